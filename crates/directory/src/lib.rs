@@ -1,0 +1,1 @@
+//! The `directory` crate of SpectraMesh.

@@ -1,0 +1,1 @@
+//! The `formats` crate of SpectraMesh.

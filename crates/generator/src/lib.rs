@@ -1,0 +1,1 @@
+//! The `generator` crate of SpectraMesh.

@@ -1,0 +1,1 @@
+//! The `index` crate of SpectraMesh.

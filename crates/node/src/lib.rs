@@ -1,0 +1,1 @@
+//! The `node` crate of SpectraMesh.

@@ -1,0 +1,1 @@
+//! The `search` crate of SpectraMesh.

@@ -1,0 +1,1 @@
+//! The `spectra` crate of SpectraMesh.

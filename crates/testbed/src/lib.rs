@@ -1,0 +1,1 @@
+//! The `testbed` crate of SpectraMesh.
