@@ -1,1 +1,19 @@
-//! The `api` crate of SpectraMesh.
+//! What clients and nodes say to each other over HTTP, and the `mesh.json` that tells a client
+//! where to say it. `docs/api.md` describes the same in prose.
+
+mod answer;
+mod deposit;
+mod mesh_file;
+mod openapi;
+mod problem;
+mod request;
+
+pub use answer::{Coverage, Hit, SearchAnswer, SpectrumResult, Status};
+pub use deposit::{DepositList, DepositReceipt, DepositRecord};
+pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
+pub use openapi::openapi;
+pub use problem::Problem;
+pub use request::{
+    Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
+    MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest, parse_search,
+};

@@ -1,1 +1,25 @@
-fn main() {}
+//! The `spectramesh` binary.
+//!
+//! `main` starts no runtime and no thread pool. Thousands of labs may share a machine, so each
+//! command starts only the threads that it needs.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Search MS/MS spectra across many labs, while each lab's data stays where it is.
+#[derive(Parser)]
+#[command(name = "spectramesh", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    Arguments::parse().command.run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,43 @@
+//! What a lab answers about its deposits.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The deposit is on the lab's disk, and a majority of the directory has recorded it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DepositReceipt {
+    pub lab: String,
+    /// The deposit's number at this lab, from 1.
+    pub deposit: u32,
+    /// How many spectra it holds.
+    pub spectra: u64,
+    /// How many entries were left out for being marked as decoys.
+    #[serde(default)]
+    pub decoys: u64,
+    /// How many faulty entries were left out because of `skip_invalid=true`.
+    #[serde(default)]
+    pub skipped: u64,
+    /// What was wrong with the skipped entries. A very long list is cut short.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub problems: Vec<String>,
+}
+
+/// A lab's recorded deposits, by rising number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DepositList {
+    pub lab: String,
+    pub deposits: Vec<DepositRecord>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DepositRecord {
+    pub deposit: u32,
+    /// The name that the file was deposited under.
+    pub name: String,
+    pub spectra: u64,
+    /// The digest that the directory recorded, in hexadecimal.
+    pub digest: String,
+    /// A retired deposit keeps its number and is no longer searched.
+    #[serde(default)]
+    pub retired: bool,
+}

@@ -1,0 +1,71 @@
+//! The OpenAPI description. Its schemas are derived from the very types that the nodes use.
+//!
+//! The handlers live in crates that import this one, so each operation is declared on an empty
+//! function here.
+#![allow(dead_code)]
+
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+
+use crate::{DepositList, DepositReceipt, Problem, SearchAnswer, SearchRequest};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "SpectraMesh",
+        description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
+    ),
+    paths(search, deposit, list_deposits),
+    security(("token" = [])),
+    tags(
+        (name = "gateway", description = "Served by gateways, for a researcher's token."),
+        (name = "lab", description = "Served by each lab, for its curator's token."),
+    )
+)]
+struct Description;
+
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    let mut description = Description::openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    description
+}
+
+/// Search a batch of spectra.
+#[utoipa::path(post, path = "/v1/search", tag = "gateway", request_body = SearchRequest, responses(
+    (status = 200, description = "The exact top k over the covered labs.", body = SearchAnswer),
+    (status = 400, description = "The request is wrong.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 403, description = "The token was revoked.", body = Problem, content_type = "application/problem+json"),
+    (status = 413, description = "The batch must be split.", body = Problem, content_type = "application/problem+json"),
+    (status = 429, description = "More than this researcher's share; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "The gateway cannot answer now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+))]
+fn search() {}
+
+/// Deposit a spectral library.
+///
+/// All or nothing. The same bytes get the same number and add nothing, so it is safe to retry.
+#[utoipa::path(post, path = "/v1/deposits", tag = "lab",
+    params(
+        ("name" = String, Query, description = "The file's name."),
+        ("skip_invalid" = Option<bool>, Query, description = "Leave faulty entries out instead of refusing the file."),
+    ),
+    request_body(content = String, content_type = "application/octet-stream",
+        description = "MGF with SEQ, MSP, sptxt or mzSpecLib text, gzipped or not."),
+    responses(
+        (status = 201, description = "Saved.", body = DepositReceipt),
+        (status = 200, description = "These bytes were saved before.", body = DepositReceipt),
+        (status = 400, description = "The file is faulty; nothing was deposited.", body = Problem, content_type = "application/problem+json"),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn deposit() {}
+
+/// List the lab's deposits.
+#[utoipa::path(get, path = "/v1/deposits", tag = "lab", responses(
+    (status = 200, description = "The recorded deposits.", body = DepositList),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+))]
+fn list_deposits() {}
