@@ -1,1 +1,27 @@
-//! The `spectra` crate of SpectraMesh.
+//! Spectra, their preparation, the score and the order of hits. No I/O.
+//!
+//! Every machine must rank alike, so all of this is defined to the last digit: `docs/api.md` is
+//! the specification, and [`round`] its one rounding rule.
+
+pub mod bins;
+mod hit;
+mod options;
+mod outline;
+mod packed;
+mod peaks;
+pub mod score;
+mod spectrum;
+
+pub use bins::Bins;
+pub use hit::{Hit, LabId, TopK};
+pub use options::{Distinct, FragmentTolerance, PrecursorTolerance, SearchOptions};
+pub use outline::{Outline, Summary};
+pub use packed::{MalformedQuery, PackedQuery};
+pub use peaks::{MAX_PEAKS, MAX_POSITION, Peaks, Query};
+pub use spectrum::{Entry, InvalidSpectrum, Spectrum, precursor_key};
+
+/// Rounds halves up, also below zero, where `f64::round` would round them down.
+#[inline]
+pub fn round(x: f64) -> f64 {
+    (x + 0.5).floor()
+}

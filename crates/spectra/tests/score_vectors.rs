@@ -1,0 +1,43 @@
+//! The worked cases that define the score to the last digit.
+
+use std::path::PathBuf;
+
+use serde_json::Value;
+use spectramesh_spectra::{FragmentTolerance, Peaks, Spectrum, score};
+
+fn prepared(case: &Value) -> Peaks {
+    let numbers = |field: &str| serde_json::from_value(case[field].clone()).unwrap();
+    let peaks = Peaks::prepare(&Spectrum {
+        precursor_mz: case["precursor_mz"].as_f64().unwrap(),
+        charge: None,
+        mz: numbers("mz"),
+        intensity: numbers("intensity"),
+    });
+    let expected: Vec<(u32, u8)> = serde_json::from_value(case["prepared"].clone()).unwrap();
+    assert_eq!(peaks.iter().collect::<Vec<_>>(), expected, "{}", case["id"]);
+    peaks
+}
+
+#[test]
+fn every_worked_case_matches_to_the_last_digit() {
+    let Some(data) = std::env::var_os("SPECTRAMESH_DATA") else {
+        use std::io::Write;
+        // Past the test harness's capture, so that it is seen.
+        writeln!(std::io::stderr(), "SKIPPED: no score vectors; set SPECTRAMESH_DATA").unwrap();
+        return;
+    };
+    let text = std::fs::read(PathBuf::from(data).join("../score-vectors.json")).unwrap();
+    let cases: Vec<Value> = serde_json::from_slice(&text).unwrap();
+    assert!(!cases.is_empty());
+    for case in cases {
+        let (query, library) = (prepared(&case["query"]), prepared(&case["library"]));
+        for expected in case["scores"].as_array().unwrap() {
+            let tolerance = match expected["fragment_da"].as_f64() {
+                Some(da) => FragmentTolerance::Da(da),
+                None => FragmentTolerance::Ppm(expected["fragment_ppm"].as_f64().unwrap()),
+            };
+            let found = score::cosine(&query, &library, tolerance).millionths;
+            assert_eq!(found, expected["millionths"], "{} at {tolerance:?}", case["query"]["id"]);
+        }
+    }
+}
