@@ -44,6 +44,9 @@ pub struct Coverage {
     /// Lab to the deposits among 1 to N that it has withdrawn, which were not searched.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retired: BTreeMap<String, Vec<u32>>,
+    /// The gateway has not heard from the directory lately, so a new lab may be in neither list.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stale_members: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
