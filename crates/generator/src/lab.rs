@@ -1,0 +1,102 @@
+//! The spectra of one lab.
+
+use std::ops::Range;
+
+use spectra::{Entry, Peaks, Spectrum};
+
+use crate::proteome::{COMMON_SHARE, Proteome, RARE_ORGANISMS};
+use crate::random::{Random, exp, mix};
+use crate::scan::{Scan, Setup};
+
+/// Combinations of instrument, method and sample in one lab.
+const SETUPS: u64 = 16;
+/// The width of a specialist's band, in m/z.
+const SPECIALTY: f64 = 100.0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LabProfile {
+    /// Holds only precursors in one band of 100 m/z, which routing can exploit.
+    pub specialist: bool,
+    /// Emits only the peaks that preparation keeps, at its precision, to save disk.
+    pub prepared_only: bool,
+}
+
+/// Random access to every entry that a lab will ever deposit.
+#[derive(Clone, Debug)]
+pub struct LabSource {
+    seed: u64,
+    common: Proteome,
+    rare: [Proteome; 2],
+    band: Range<f64>,
+    prepared_only: bool,
+}
+
+impl LabSource {
+    pub(crate) fn new(world: u64, lab_index: u32, profile: LabProfile) -> Self {
+        let seed = mix(mix(world, 10), u64::from(lab_index));
+        let mut random = Random::new(seed);
+        let rare = [(); 2].map(|()| Proteome::rare(world, random.below(RARE_ORGANISMS)));
+        let from = 400.0 + random.below(500) as f64;
+        let band = if profile.specialist { from..from + SPECIALTY } else { 0.0..f64::INFINITY };
+        let common = Proteome::common(world);
+        Self { seed, common, rare, band, prepared_only: profile.prepared_only }
+    }
+
+    pub fn entry(&self, deposit: u32, index: u32) -> Entry {
+        let scan = self.scan(deposit, index);
+        let raw = scan.spectrum();
+        let spectrum = if self.prepared_only { only_prepared(raw) } else { raw };
+        Entry { index, peptide: scan.peptide.proforma(), usi: None, spectrum }
+    }
+
+    /// The precursor m/z and charge of [`Self::entry`], at a hundredth of its cost.
+    pub fn precursor(&self, deposit: u32, index: u32) -> (f64, u8) {
+        let scan = self.scan(deposit, index);
+        (scan.precursor_mz, scan.peptide.charge)
+    }
+
+    /// The peptide of [`Self::entry`], without its peaks.
+    pub fn peptide(&self, deposit: u32, index: u32) -> String {
+        self.scan(deposit, index).peptide.proforma()
+    }
+
+    pub(crate) fn scan(&self, deposit: u32, index: u32) -> Scan {
+        let mut random = Random::new(mix(self.seed, u64::from(deposit) << 32 | u64::from(index)));
+        let setup = Setup(mix(!self.seed, random.below(SETUPS)));
+        // The emptiest band holds one precursor in twenty.
+        loop {
+            let rare = &self.rare[random.below(2) as usize];
+            let proteome = if random.chance(COMMON_SHARE) { &self.common } else { rare };
+            let scan = Scan::new(proteome.draw(&mut random), setup, &mut random);
+            if self.band.contains(&scan.precursor_mz) {
+                return scan;
+            }
+        }
+    }
+}
+
+fn only_prepared(mut spectrum: Spectrum) -> Spectrum {
+    let peaks = Peaks::prepare(&spectrum);
+    spectrum.mz = peaks.positions().iter().map(|&position| f64::from(position) / 1000.0).collect();
+    spectrum.intensity = peaks.weights().iter().map(|&weight| f64::from(weight).powi(2)).collect();
+    spectrum
+}
+
+/// Sizes for `labs` labs that sum to `labs * mean`, the largest ten times the smallest.
+pub fn lab_sizes(seed: u64, labs: usize, mean: u64) -> Vec<u64> {
+    let step = std::f64::consts::LN_10 / labs.saturating_sub(1).max(1) as f64;
+    let mut shares: Vec<f64> = (0..labs).map(|rank| exp(step * rank as f64)).collect();
+    let mut random = Random::new(mix(seed, 11));
+    for last in (1..labs).rev() {
+        shares.swap(last, random.below(last as u64 + 1) as usize);
+    }
+    // Rounding the running total, not each size, keeps the sum exact.
+    let per_share = (labs as u64 * mean) as f64 / shares.iter().sum::<f64>();
+    let (mut running, mut given) = (0.0, 0);
+    let sizes = shares.iter().map(|share| {
+        running += share;
+        let total = (running * per_share).round() as u64;
+        total - std::mem::replace(&mut given, total)
+    });
+    sizes.collect()
+}

@@ -1,0 +1,90 @@
+//! The spectra that researchers ask about.
+
+use std::ops::Range;
+
+use spectra::Spectrum;
+
+use crate::peptide::Peptide;
+use crate::proteome::{COMMON_SHARE, Proteome, RARE_ORGANISMS};
+use crate::random::{Random, mix};
+use crate::scan::{Scan, Setup};
+
+/// A fifth of the precursor range, 350 to 1,400 m/z.
+const CROWDED_BAND: Range<f64> = 500.0..710.0;
+const CROWDED_SHARE: f64 = 0.8;
+const HOT_PEPTIDES: u64 = 100;
+
+/// What a stream of queries is made of. The default is the main job.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct QueryMix {
+    /// Streams with different numbers share no spectrum.
+    pub stream: u64,
+    /// The share of peptides that no lab holds. A few short ones are held by coincidence, so the
+    /// default leaves a margin over the main job's 60%.
+    pub unheld_share: f64,
+    /// The share that asks about the hundred most popular peptides, beyond their usual share.
+    pub hot_share: f64,
+    /// Puts 80% of the queries in a fifth of the precursor range.
+    pub crowded: bool,
+}
+
+impl Default for QueryMix {
+    fn default() -> Self {
+        Self { stream: 0, unheld_share: 0.65, hot_share: 0.02, crowded: false }
+    }
+}
+
+/// Random access to a stream of raw query spectra.
+#[derive(Clone, Debug)]
+pub struct QuerySource {
+    world: u64,
+    seed: u64,
+    mix: QueryMix,
+}
+
+impl QuerySource {
+    pub(crate) fn new(world: u64, query_mix: QueryMix) -> Self {
+        Self { world, seed: mix(mix(world, 20), query_mix.stream), mix: query_mix }
+    }
+
+    pub fn spectrum(&self, n: u64) -> Spectrum {
+        self.scan(n).spectrum()
+    }
+
+    /// The peptide that [`Self::spectrum`] really came from.
+    pub fn peptide(&self, n: u64) -> String {
+        self.scan(n).peptide.proforma()
+    }
+
+    /// The precursor m/z and charge of [`Self::spectrum`], at a hundredth of its cost.
+    pub fn precursor(&self, n: u64) -> (f64, u8) {
+        let scan = self.scan(n);
+        (scan.precursor_mz, scan.peptide.charge)
+    }
+
+    fn scan(&self, n: u64) -> Scan {
+        let mut random = Random::new(mix(self.seed, n));
+        // No query is measured under a set-up that a lab has used.
+        let setup = Setup(random.bits());
+        let in_band = random.chance(CROWDED_SHARE);
+        loop {
+            let scan = Scan::new(self.draw(&mut random), setup, &mut random);
+            if !self.mix.crowded || CROWDED_BAND.contains(&scan.precursor_mz) == in_band {
+                return scan;
+            }
+        }
+    }
+
+    fn draw(&self, random: &mut Random) -> Peptide {
+        let kind = random.unit();
+        if kind < self.mix.unheld_share {
+            Proteome::unheld(self.world).draw(random)
+        } else if kind < self.mix.unheld_share + self.mix.hot_share {
+            Proteome::common(self.world).peptide(random.below(HOT_PEPTIDES))
+        } else if random.chance(COMMON_SHARE) {
+            Proteome::common(self.world).draw(random)
+        } else {
+            Proteome::rare(self.world, random.below(RARE_ORGANISMS)).draw(random)
+        }
+    }
+}
