@@ -7,6 +7,7 @@ mod mesh_file;
 mod openapi;
 mod problem;
 mod request;
+mod scanner;
 
 pub use answer::{Coverage, Hit, SearchAnswer, SpectrumResult, Status};
 pub use deposit::{DepositList, DepositReceipt, DepositRecord};

@@ -1,8 +1,12 @@
 //! A search request, and every check that it must pass.
 
+use std::collections::BTreeSet;
+use std::fmt::{Debug, Display};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use spectra::{FragmentTolerance, PrecursorTolerance, Query, SearchOptions, Spectrum};
 use utoipa::ToSchema;
 
 use crate::Problem;
@@ -19,7 +23,7 @@ const DEFAULT_DEADLINE_MS: u64 = 1000;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SearchRequest {
-    #[schema(max_items = 200)]
+    #[schema(min_items = 1, max_items = 200)]
     pub spectra: Vec<QuerySpectrum>,
     /// How many hits to return for each spectrum.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -86,14 +90,151 @@ pub enum Distinct {
     Spectrum,
 }
 
-/// Reads the body of `POST /v1/search`.
+/// Reads the body of `POST /v1/search`. Its values are checked by [`SearchRequest::options`] and
+/// [`SearchRequest::queries`].
 pub fn parse_search(body: &[u8]) -> Result<SearchRequest, Problem> {
-    serde_json::from_slice(body).map_err(|error| Problem::bad_request(error.to_string()))
+    if body.len() > MAX_SEARCH_BODY_BYTES {
+        let limit = MAX_SEARCH_BODY_BYTES >> 20;
+        return Err(Problem::too_large(format!("the body is over {limit} MiB; split the batch")));
+    }
+    crate::scanner::scan(body).map_or_else(|| parse_with_care(body), Ok)
+}
+
+fn parse_with_care(body: &[u8]) -> Result<SearchRequest, Problem> {
+    let complaint = |what: &dyn Display| {
+        // An error may quote the input, which may be huge.
+        let what: String = what.to_string().chars().take(500).collect();
+        Problem::bad_request(format!("the body is not a search request: {what}"))
+    };
+    // Serde would also take an array of the fields' values.
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(complaint(&r#"send a JSON object such as {"spectra": [...]}"#));
+    }
+    let mut json = serde_json::Deserializer::from_slice(body);
+    let request = serde_path_to_error::deserialize(&mut json).map_err(|error| complaint(&error))?;
+    json.end().map_err(|error| complaint(&error))?;
+    Ok(request)
 }
 
 impl SearchRequest {
+    /// Checks every field but `spectra`, and fills in the defaults.
+    pub fn options(&self) -> Result<SearchOptions, Problem> {
+        let defaults = SearchOptions::default();
+        within("deadline_ms", self.deadline_ms, 1..=MAX_DEADLINE_MS as i64)?;
+        let precursor = match (self.precursor_ppm, self.precursor_da) {
+            (Some(_), Some(_)) => return Err(only_one_of("precursor_ppm", "precursor_da")),
+            (ppm, da) => (within("precursor_ppm", ppm, 0.0..=100_000.0)?
+                .map(PrecursorTolerance::Ppm))
+            .or(within("precursor_da", da, 0.0..=500.0)?.map(PrecursorTolerance::Da)),
+        };
+        // 1,000 ppm is 1 m/z at m/z 1,000.
+        let fragment = match (self.fragment_ppm, self.fragment_da) {
+            (Some(_), Some(_)) => return Err(only_one_of("fragment_ppm", "fragment_da")),
+            (ppm, da) => (within("fragment_ppm", ppm, 0.0..=1000.0)?.map(FragmentTolerance::Ppm))
+                .or(within("fragment_da", da, 0.0..=1.0)?.map(FragmentTolerance::Da)),
+        };
+        let min_score = within("min_score", self.min_score, 0.0..=1.0)?;
+        Ok(SearchOptions {
+            k: within("k", self.k, 1..=100)?.map_or(defaults.k, |k| k as u16),
+            distinct: match self.distinct {
+                Some(Distinct::Spectrum) => spectra::Distinct::Spectrum,
+                Some(Distinct::Peptide) | None => spectra::Distinct::Peptide,
+            },
+            precursor: precursor.unwrap_or(defaults.precursor),
+            isotope_errors: self.distinct_isotope_errors()?.unwrap_or(defaults.isotope_errors),
+            fragment: fragment.unwrap_or(defaults.fragment),
+            floor: min_score.map_or(defaults.floor, SearchOptions::floor_of),
+        })
+    }
+
+    fn distinct_isotope_errors(&self) -> Result<Option<Vec<i8>>, Problem> {
+        let Some(errors) = &self.isotope_errors else { return Ok(None) };
+        if errors.is_empty() {
+            return Err(Problem::bad_request("isotope_errors is empty; give [0] to allow none"));
+        }
+        let mut distinct = BTreeSet::new();
+        for &error in errors {
+            within("each of isotope_errors", Some(error), -10..=10)?;
+            distinct.insert(error as i8);
+        }
+        Ok(Some(distinct.into_iter().collect()))
+    }
+
+    /// Checks and prepares the spectra, in their order.
+    pub fn queries(&self) -> Result<Vec<Query>, Problem> {
+        match self.spectra.len() {
+            0 => return Err(Problem::bad_request("spectra is empty; send at least one spectrum")),
+            1..=MAX_BATCH_SPECTRA => {}
+            count => {
+                return Err(Problem::too_large(format!(
+                    "the batch has {count} spectra; split it into batches of at most {MAX_BATCH_SPECTRA}"
+                )));
+            }
+        }
+        let mut scratch = Spectrum::default();
+        let mut queries = Vec::with_capacity(self.spectra.len());
+        for (place, spectrum) in self.spectra.iter().enumerate() {
+            spectrum.check_into(&mut scratch).map_err(|problem| {
+                let detail =
+                    format!("spectra[{place}] (id {:.60}): {}", spectrum.id, problem.detail);
+                Problem { detail, ..problem }
+            })?;
+            queries.push(Query::prepare(&scratch));
+        }
+        Ok(queries)
+    }
+
     pub fn deadline(&self) -> Duration {
         let milliseconds = self.deadline_ms.map_or(DEFAULT_DEADLINE_MS, |ms| ms.max(1) as u64);
         Duration::from_millis(milliseconds.min(MAX_DEADLINE_MS))
     }
+
+    /// `k`, or its default.
+    pub fn hits_wanted(&self) -> usize {
+        self.k.map_or(SearchOptions::default().k.into(), |k| k.max(1) as usize)
+    }
+}
+
+impl QuerySpectrum {
+    pub fn new(id: impl Into<String>, spectrum: Spectrum) -> Self {
+        let Spectrum { precursor_mz, charge, mz, intensity } = spectrum;
+        Self { id: id.into(), precursor_mz, charge: charge.map(i64::from), mz, intensity }
+    }
+
+    fn check_into(&self, spectrum: &mut Spectrum) -> Result<(), Problem> {
+        if self.id.len() > MAX_ID_BYTES {
+            return Err(Problem::bad_request(format!("shorten the id to {MAX_ID_BYTES} bytes")));
+        }
+        if self.mz.len().max(self.intensity.len()) > MAX_SPECTRUM_PEAKS {
+            return Err(Problem::too_large(format!(
+                "it has more than {MAX_SPECTRUM_PEAKS} peaks; send centroids, not a profile"
+            )));
+        }
+        let charge = within("charge (0 or null if unknown)", self.charge, 0..=u8::MAX.into())?;
+        spectrum.charge = charge.map(|charge| charge as u8).filter(|&charge| charge != 0);
+        spectrum.precursor_mz = self.precursor_mz;
+        spectrum.mz.clone_from(&self.mz);
+        spectrum.intensity.clone_from(&self.intensity);
+        spectrum.validate().map_err(|fault| Problem::bad_request(fault.to_string()))
+    }
+}
+
+fn within<T: PartialOrd + Debug>(
+    field: &str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> Result<Option<T>, Problem> {
+    match value {
+        Some(value) if !range.contains(&value) => {
+            let (least, most) = range.into_inner();
+            Err(Problem::bad_request(format!(
+                "{field} must be from {least:?} to {most:?}, not {value:?}"
+            )))
+        }
+        _ => Ok(value),
+    }
+}
+
+fn only_one_of(first: &str, second: &str) -> Problem {
+    Problem::bad_request(format!("{first} and {second} replace each other; give only one"))
 }
