@@ -1,1 +1,5 @@
-//! The `testbed` crate of SpectraMesh.
+//! Everything that puts a mesh to the test: a launcher, load, faults, an oracle and a checker.
+//! No node depends on it.
+
+pub mod checker;
+pub mod oracle;

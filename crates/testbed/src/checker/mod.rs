@@ -1,0 +1,228 @@
+//! Holds a record of what clients sent and got against each promise. All times in a record count
+//! from its start.
+
+mod freshness;
+mod listing;
+mod violation;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use api::{SearchAnswer, SearchRequest, Status};
+
+pub use freshness::{FRESHNESS, Freshness};
+pub use listing::{LabFaults, Listing, Members, RECOVERY};
+pub use violation::{Promise, Shortfall, Violation, compare_hits};
+
+use crate::oracle::{Deposit, Oracle, Question};
+
+/// A good batch is answered within this time of when it was scheduled to be sent.
+pub const GOOD_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default)]
+pub struct Record {
+    /// The member labs.
+    pub labs: Vec<String>,
+    /// One for each different file sent to a lab. The checker learns numbers from receipts alone,
+    /// so send each file until it has one.
+    pub deposits: Vec<SentDeposit>,
+    pub searches: Vec<SentSearch>,
+    /// Each lab that a fault touched, and when.
+    pub lab_faults: Vec<(String, Range<Duration>)>,
+    /// How much longer than its deadline an answer may take as the client sees it, which includes
+    /// the way there and back.
+    pub deadline_slack: Duration,
+}
+
+#[derive(Clone)]
+pub struct SentDeposit {
+    pub lab: String,
+    pub content: Deposit,
+    pub first_sent: Duration,
+    /// When each acknowledgement came, and the number that it gave.
+    pub receipts: Vec<(Duration, u32)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SentSearch {
+    pub request: SearchRequest,
+    pub scheduled: Duration,
+    pub sent: Duration,
+    pub finished: Duration,
+    /// Whether the gateway was free of faults throughout. If not, the batch need not be good or
+    /// in time, but its answer must still be right.
+    pub gateway_working: bool,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Answer(SearchAnswer),
+    /// Any HTTP status but 200.
+    Refusal {
+        status: u16,
+        retry_after: bool,
+    },
+    /// The connection failed, or the client gave up.
+    Nothing(String),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Verdict {
+    pub answers: u64,
+    /// Query spectra whose hits were compared with the oracle's: those of every answer.
+    pub checked: u64,
+    /// Batches sent to a working gateway.
+    pub judged: u64,
+    pub good: u64,
+    pub shortfalls: BTreeMap<Shortfall, u64>,
+    pub violations: Vec<Violation>,
+}
+
+impl Verdict {
+    pub fn good_share(&self) -> f64 {
+        self.good as f64 / self.judged.max(1) as f64
+    }
+}
+
+pub fn check(record: &Record) -> Verdict {
+    let members = Members::new(record.labs.clone());
+    let mut verdict = Verdict::default();
+    let mut freshness = Freshness::new(record.labs.len());
+    let oracle = check_deposits(record, &members, &mut freshness, &mut verdict.violations);
+    let mut faults = LabFaults::default();
+    for (lab, during) in &record.lab_faults {
+        faults.insert(members.place(lab).expect("faults are of member labs"), during.clone());
+    }
+
+    let inexact = check_hits(record, &oracle, &mut verdict);
+    for (number, (search, inexact)) in record.searches.iter().zip(inexact).enumerate() {
+        let mut violations = Vec::from_iter(check_timing(search, record.deadline_slack));
+        let mut shortfall = match &search.outcome {
+            Outcome::Nothing(_) => Some(Shortfall::NoAnswer),
+            Outcome::Refusal { .. } => Some(Shortfall::Refused),
+            Outcome::Answer(answer) => match listing_of(answer, &members) {
+                Err(detail) => {
+                    violations.push(Promise::Exact.broken(detail));
+                    Some(Shortfall::Wrong)
+                }
+                Ok(listing) => {
+                    let during = search.sent..search.finished;
+                    freshness.answered(&listing, during.clone());
+                    if search.finished.saturating_sub(search.scheduled) > GOOD_WAIT {
+                        Some(Shortfall::Late)
+                    } else {
+                        let mut missed = listing.healthy_but_missing(&faults, during);
+                        missed.next().map(|_| Shortfall::HealthyLabMissing)
+                    }
+                }
+            },
+        };
+        if let Some(detail) = inexact {
+            violations.push(Promise::Exact.broken(detail));
+            shortfall = Some(Shortfall::Wrong);
+        }
+        if search.gateway_working {
+            verdict.judged += 1;
+            match shortfall {
+                None => verdict.good += 1,
+                Some(shortfall) => *verdict.shortfalls.entry(shortfall).or_default() += 1,
+            }
+        }
+        verdict.violations.extend(violations.into_iter().map(|Violation { promise, detail }| {
+            promise.broken(format!("search {number}, sent at {:.3?}: {detail}", search.sent))
+        }));
+    }
+    verdict.violations.extend(freshness.violations(&members, Duration::ZERO));
+    verdict
+}
+
+fn listing_of(answer: &SearchAnswer, members: &Members) -> Result<Listing, String> {
+    members.listing(
+        answer.status == Status::Complete,
+        answer.coverage.covered.iter().map(|(lab, &count)| (lab.as_str(), count)),
+        answer.coverage.missing.keys().map(String::as_str),
+    )
+}
+
+/// Checks that files and numbers pair up one to one, with no gaps, and returns the pairs.
+fn check_deposits(
+    record: &Record,
+    members: &Members,
+    freshness: &mut Freshness,
+    violations: &mut Vec<Violation>,
+) -> Oracle {
+    let mut oracle = Oracle::default();
+    let mut numbers: BTreeMap<&str, (Vec<u32>, u32)> = BTreeMap::new();
+    for SentDeposit { lab, content, first_sent, receipts } in &record.deposits {
+        let (taken, files) = numbers.entry(lab).or_default();
+        *files += 1;
+        let Some(&(acknowledged, number)) = receipts.iter().min() else { continue };
+        if let Some((_, other)) = receipts.iter().find(|receipt| receipt.1 != number) {
+            let detail = format!("{lab} gave one file the numbers {number} and {other}");
+            violations.push(Promise::Saved.broken(detail));
+        }
+        if taken.contains(&number) {
+            let detail = format!("{lab} gave the number {number} to two files");
+            violations.push(Promise::Saved.broken(detail));
+        }
+        taken.push(number);
+        oracle.insert(lab, number, content.clone());
+        let place = members.place(lab).expect("deposits are sent to member labs");
+        freshness.deposited(place, number, *first_sent, Some(acknowledged));
+    }
+    for (lab, (taken, files)) in numbers {
+        if let Some(number) = taken.iter().find(|number| !(1..=files).contains(*number)) {
+            let detail = format!("{lab} was sent {files} files, and numbered one {number}");
+            violations.push(Promise::Saved.broken(detail));
+        }
+    }
+    oracle
+}
+
+/// For each search, how its hits depart from the oracle's, if they do.
+fn check_hits(record: &Record, oracle: &Oracle, verdict: &mut Verdict) -> Vec<Option<String>> {
+    let mut inexact = vec![None; record.searches.len()];
+    let (mut questions, mut given) = (Vec::new(), Vec::new());
+    for (number, SentSearch { request, outcome, .. }) in record.searches.iter().enumerate() {
+        let Outcome::Answer(answer) = outcome else { continue };
+        verdict.answers += 1;
+        let asked = request.spectra.iter().map(|spectrum| &spectrum.id);
+        if !asked.eq(answer.results.iter().map(|result| &result.id)) {
+            inexact[number] = Some("the results do not follow the spectra".to_owned());
+            continue;
+        }
+        for (spectrum, result) in request.spectra.iter().zip(&answer.results) {
+            questions.push(Question { request, spectrum, coverage: &answer.coverage });
+            given.push((number, result));
+        }
+    }
+    // Each thread of the oracle keeps hits for all the questions that it is asked at once.
+    let truths = questions.chunks(4096).flat_map(|questions| oracle.truths(questions));
+    for (truth, (number, result)) in truths.zip(given) {
+        verdict.checked += 1;
+        if let Err(detail) = compare_hits(&result.hits, &truth.hits) {
+            inexact[number].get_or_insert(format!("spectrum {}: {detail}", result.id));
+        }
+    }
+    inexact
+}
+
+fn check_timing(search: &SentSearch, slack: Duration) -> Option<Violation> {
+    let took = search.finished.saturating_sub(search.sent);
+    let detail = match &search.outcome {
+        Outcome::Refusal { status: 429 | 503, retry_after: true } => return None,
+        Outcome::Refusal { status: status @ (429 | 503), .. } => {
+            format!("refused with {status} and no Retry-After")
+        }
+        Outcome::Refusal { status, .. } => format!("a valid search got status {status}"),
+        _ if !search.gateway_working => return None,
+        Outcome::Answer(_) if took <= search.request.deadline() + slack => return None,
+        Outcome::Answer(_) => format!("the answer took {took:.3?}"),
+        Outcome::Nothing(reason) => {
+            format!("a working gateway gave nothing in {took:.3?}: {reason}")
+        }
+    };
+    Some(Promise::Timely.broken(detail))
+}

@@ -1,0 +1,36 @@
+//! The oracle's own scorer against the worked cases.
+
+use std::path::PathBuf;
+
+use api::SearchRequest;
+use serde_json::Value;
+use spectramesh_testbed::oracle::score::{Rules, prepare};
+
+fn prepared(spectrum: &Value) -> Vec<(i64, i64)> {
+    let numbers = |field| serde_json::from_value::<Vec<f64>>(Value::clone(field)).unwrap();
+    let precursor_mz = spectrum["precursor_mz"].as_f64().unwrap();
+    let peaks = prepare(precursor_mz, &numbers(&spectrum["mz"]), &numbers(&spectrum["intensity"]));
+    assert_eq!(serde_json::to_value(&peaks).unwrap(), spectrum["prepared"]);
+    peaks
+}
+
+#[test]
+fn the_oracle_gives_the_worked_scores() {
+    let Some(data) = std::env::var_os("SPECTRAMESH_DATA") else {
+        return eprintln!("SKIPPED: set SPECTRAMESH_DATA to check the oracle's worked scores");
+    };
+    let file = std::fs::read(PathBuf::from(data).join("../score-vectors.json")).unwrap();
+    let cases: Vec<Value> = serde_json::from_slice(&file).unwrap();
+    assert!(!cases.is_empty());
+    for case in cases {
+        let (query, library) = (prepared(&case["query"]), prepared(&case["library"]));
+        for score in case["scores"].as_array().unwrap() {
+            let rules = Rules::of(&SearchRequest {
+                fragment_da: score["fragment_da"].as_f64(),
+                fragment_ppm: score["fragment_ppm"].as_f64(),
+                ..Default::default()
+            });
+            assert_eq!(rules.score(&query, &library).0, score["millionths"].as_i64().unwrap());
+        }
+    }
+}
