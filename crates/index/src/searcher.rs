@@ -1,0 +1,94 @@
+//! The way in for searches.
+
+use spectra::{Hit, PackedQuery, SearchOptions};
+
+use crate::Snapshot;
+use crate::scan::Scan;
+
+/// The deposits that a search may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Scope<'a> {
+    /// Deposits 1 to this,
+    pub through: u32,
+    /// except these, in any order.
+    pub without: &'a [u32],
+}
+
+impl Scope<'_> {
+    pub const EVERYTHING: Scope<'static> = Scope { through: u32::MAX, without: &[] };
+
+    #[inline]
+    pub fn holds(&self, deposit: u32) -> bool {
+        deposit <= self.through && !self.without.contains(&deposit)
+    }
+}
+
+/// One query spectrum, and the score below which its hits are of no use.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe<'a> {
+    pub query: PackedQuery<'a>,
+    pub threshold: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the search was told to stop")]
+pub struct Stopped;
+
+/// One thread's working memory for searches. Keep it from call to call.
+#[derive(Default)]
+pub struct Searcher {
+    scan: Scan,
+}
+
+impl Searcher {
+    /// A searcher that scores every candidate in full.
+    pub fn plain() -> Searcher {
+        Searcher::default()
+    }
+
+    /// For each probe, emits the exact top k among the hits that score at least its threshold and
+    /// the options' floor, with `lab` 0. A probe's hits come together, best first; probes come in
+    /// any order.
+    ///
+    /// `keep_going` is asked at the start and then at least every few hundred microseconds. Once
+    /// it says no, the remaining probes emit nothing.
+    pub fn search(
+        &mut self,
+        snapshot: &Snapshot,
+        scope: Scope<'_>,
+        options: &SearchOptions,
+        probes: &[Probe<'_>],
+        keep_going: &mut dyn FnMut() -> bool,
+        mut emit: impl FnMut(usize, Hit),
+    ) -> Result<(), Stopped> {
+        let mut pace = Pace { keep_going, credit: 0 };
+        for (place, probe) in probes.iter().enumerate() {
+            let hits = self.scan.search(snapshot, scope, options, probe, &mut pace)?;
+            hits.for_each(|hit| emit(place, hit));
+        }
+        Ok(())
+    }
+}
+
+/// Asks whether to go on, but not so often that reading a clock would show in the cost.
+pub(crate) struct Pace<'a> {
+    keep_going: &'a mut dyn FnMut() -> bool,
+    credit: u32,
+}
+
+impl Pace<'_> {
+    const WORK_BETWEEN_QUESTIONS: u32 = 128;
+
+    /// Accounts for `work`, in units of about one full score.
+    #[inline]
+    pub fn spend(&mut self, work: u32) -> Result<(), Stopped> {
+        if self.credit < work {
+            if !(self.keep_going)() {
+                return Err(Stopped);
+            }
+            self.credit = Self::WORK_BETWEEN_QUESTIONS;
+        }
+        self.credit = self.credit.saturating_sub(work);
+        Ok(())
+    }
+}

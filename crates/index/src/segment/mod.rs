@@ -1,0 +1,143 @@
+//! A segment: the spectra of one or more whole deposits, sorted by charge and precursor.
+//!
+//! ```text
+//! block | block | ... | block table | deposit table | footer
+//! ```
+//! A file is written once, from front to back, with `write`, so a full disk is an ordinary error.
+//! It is read through a memory map, and only after its checksums have been verified.
+
+mod block;
+mod mapping;
+mod record;
+mod trailer;
+mod writer;
+
+use std::fs::File;
+use std::ops::{Range, RangeInclusive};
+use std::path::{Path, PathBuf};
+
+use memmap2::Mmap;
+use spectra::Bins;
+use spectra::bins::bin_of;
+
+pub(crate) use block::{Block, BlockEntry};
+pub(crate) use record::Record;
+pub(crate) use trailer::{HeldDeposit, Trailer};
+pub(crate) use writer::SegmentWriter;
+
+use crate::folder::Draft;
+use crate::{Error, Result};
+
+pub(crate) struct Segment {
+    pub path: PathBuf,
+    bytes: Mmap,
+    trailer: Trailer,
+    charges: Vec<u8>,
+    rows: u64,
+}
+
+impl Segment {
+    /// Opens a file that an earlier process left, trusting nothing in it.
+    pub fn open(path: &Path) -> Result<Segment> {
+        let file = File::open(path).map_err(Error::at(path))?;
+        let bytes = mapping::map(&file).map_err(Error::at(path))?;
+        let trailer = Trailer::decode(&bytes)
+            .map_err(|fault| Error::Damaged { path: path.to_owned(), fault })?;
+        let segment = Segment::new(path, bytes, trailer);
+        segment.verify()?;
+        Ok(segment)
+    }
+
+    /// Maps a file that this process has just written.
+    pub fn from_draft(draft: &Draft, trailer: Trailer) -> Result<Segment> {
+        let bytes = mapping::map(&draft.file).map_err(Error::at(&draft.path))?;
+        Ok(Segment::new(&draft.path, bytes, trailer))
+    }
+
+    fn new(path: &Path, bytes: Mmap, trailer: Trailer) -> Segment {
+        let mut charges: Vec<u8> = trailer.blocks.iter().map(|block| block.charge).collect();
+        charges.dedup();
+        let rows = trailer.blocks.iter().map(|block| u64::from(block.rows)).sum();
+        Segment { path: path.to_owned(), bytes, trailer, charges, rows }
+    }
+
+    pub fn verify(&self) -> Result<()> {
+        let body = &self.bytes[..self.trailer.body_bytes as usize];
+        if crc32fast::hash(body) != self.trailer.body_checksum {
+            return Err(Error::Damaged { path: self.path.clone(), fault: "a wrong checksum" });
+        }
+        Ok(())
+    }
+
+    /// Gives a staged deposit its number. The trailer keeps its length and its place in `draft`,
+    /// so this needs no free space.
+    pub fn number(&mut self, deposit: HeldDeposit, draft: &Draft) -> Result<()> {
+        self.trailer.deposits = vec![deposit];
+        self.trailer.write_to(draft)
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// In order of number, and never empty.
+    pub fn deposits(&self) -> &[HeldDeposit] {
+        &self.trailer.deposits
+    }
+
+    pub fn deposit(&self, number: u32) -> Option<&HeldDeposit> {
+        let place = self.deposits().binary_search_by_key(&number, |deposit| deposit.number);
+        place.ok().map(|place| &self.deposits()[place])
+    }
+
+    /// A deposit's own segment is written before its number is known, so its records hold none.
+    #[inline]
+    pub fn deposit_of(&self, record: Record<'_>) -> u32 {
+        record.deposit().unwrap_or_else(|| self.trailer.deposits[0].number)
+    }
+
+    /// The charges that occur, rising.
+    pub fn charges(&self) -> &[u8] {
+        &self.charges
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = Block<'_>> {
+        self.trailer.blocks.iter().map(|entry| Block::new(entry, &self.bytes))
+    }
+
+    /// In order of charge and key.
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.blocks().flat_map(|block| (0..block.rows()).map(move |row| block.record(row)))
+    }
+
+    pub fn note_bins(&self, bins: &mut Bins) {
+        for block in self.blocks() {
+            let charge = block.charge();
+            for keys in block.keys().chunk_by(|&a, &b| bin_of(a, charge) == bin_of(b, charge)) {
+                bins.insert(keys[0], charge);
+            }
+        }
+    }
+
+    /// The rows of one charge whose keys lie in `keys`, block by block.
+    pub fn window(
+        &self,
+        charge: u8,
+        keys: RangeInclusive<u32>,
+    ) -> impl Iterator<Item = (Block<'_>, Range<usize>)> {
+        let (low, high) = keys.into_inner();
+        let blocks = &self.trailer.blocks;
+        let first = blocks.partition_point(|block| (block.charge, block.last_key) < (charge, low));
+        blocks[first..]
+            .iter()
+            .take_while(move |block| (block.charge, block.first_key) <= (charge, high))
+            .map(move |entry| {
+                let block = Block::new(entry, &self.bytes);
+                (block, block.rows_between(low, high))
+            })
+    }
+}

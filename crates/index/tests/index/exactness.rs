@@ -1,0 +1,113 @@
+//! Every searcher gives the brute-force answer, whatever the options and the segments.
+
+use proptest::prelude::{ProptestConfig, any, proptest};
+use rand::prelude::*;
+use spectra::{Distinct, FragmentTolerance, PackedQuery, PrecursorTolerance, SearchOptions};
+use spectramesh_index::{Index, Probe, Scope, Searcher, Stopped};
+
+use crate::fixture::{BruteForce, Chemistry, install, pack, search};
+
+fn searchers() -> Vec<Searcher> {
+    vec![Searcher::plain()]
+}
+
+fn random_options(random: &mut StdRng) -> SearchOptions {
+    use {FragmentTolerance as Fragment, PrecursorTolerance as Precursor};
+    let precursors = [0.0, 2.0, 20.0, 20.0].map(Precursor::Ppm);
+    let fragments = [0.0, 0.02, 0.02, 0.02, 0.06, 0.5, 1.0].map(Fragment::Da);
+    let isotope_errors: [&[i8]; 4] = [&[0], &[0], &[1, 0], &[-1, 2, 0, 1, 0]];
+    SearchOptions {
+        k: *[1, 3, 10, 10, 100].choose(random).unwrap(),
+        distinct: if random.random_bool(0.7) { Distinct::Peptide } else { Distinct::Spectrum },
+        precursor: match random.random_bool(0.8) {
+            true => *precursors.choose(random).unwrap(),
+            false => Precursor::Da(*[0.3, 500.0].choose(random).unwrap()),
+        },
+        isotope_errors: isotope_errors.choose(random).unwrap().to_vec(),
+        fragment: match random.random_bool(0.8) {
+            true => *fragments.choose(random).unwrap(),
+            false => Fragment::Ppm(*[20.0, 1000.0].choose(random).unwrap()),
+        },
+        floor: *[1, 1, 1, 300_000, 700_000, 1_000_000].choose(random).unwrap(),
+    }
+}
+
+fn check_a_lab(seed: u64) {
+    let mut chemistry = Chemistry::new(seed);
+    let dir = tempfile::tempdir().unwrap();
+    let index = Index::open(dir.path()).unwrap();
+    let mut deposits = Vec::new();
+    for _ in 0..4 {
+        let entries = *[0, 1, 30, 400, 2500].choose(&mut chemistry.random).unwrap();
+        deposits.push(chemistry.deposit(entries));
+    }
+    for number in [2, 1, 4, 3] {
+        install(&index, number, &deposits[number as usize - 1]);
+        if chemistry.random.random_bool(0.4) {
+            index.merge_all().unwrap();
+        }
+    }
+
+    let (snapshot, brute_force, mut searchers) =
+        (index.snapshot(), BruteForce::new(&deposits), searchers());
+    for _ in 0..4 {
+        let options = random_options(&mut chemistry.random);
+        let scopes = [(4, &[][..]), (4, &[]), (3, &[]), (4, &[3, 1])];
+        let &(through, without) = scopes.choose(&mut chemistry.random).unwrap();
+        let scope = Scope { through, without };
+        let (mut queries, mut expected) = (Vec::new(), Vec::new());
+        for _ in 0..chemistry.random.random_range(1..8) {
+            let query = chemistry.query();
+            let candidates = brute_force.candidates(&options, &query).count() as u64;
+            assert_eq!(snapshot.candidates(&options, query.key, query.charge), candidates);
+            let mut hits = brute_force.search(scope, &options, &query);
+            // A threshold at a hit's very score keeps it, and one a millionth higher does not.
+            let edge = hits.choose(&mut chemistry.random).map_or(0, |hit| hit.score);
+            let threshold = *[0, 0, edge, edge + 1].choose(&mut chemistry.random).unwrap();
+            hits.retain(|hit| hit.score >= threshold);
+            queries.push((query, threshold));
+            expected.push(hits);
+        }
+        for (place, searcher) in searchers.iter_mut().enumerate() {
+            let hits = search(searcher, &snapshot, scope, &options, &queries);
+            assert_eq!(hits, expected, "searcher {place}, {options:?}, {scope:?}");
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn answers_equal_brute_force(seed in any::<u64>()) {
+        check_a_lab(seed);
+    }
+}
+
+#[test]
+fn a_costly_query_stops_when_told_and_leaves_nothing_behind() {
+    let mut chemistry = Chemistry::new(1);
+    let dir = tempfile::tempdir().unwrap();
+    let index = Index::open(dir.path()).unwrap();
+    let deposits = [chemistry.deposit(40_000)];
+    install(&index, 1, &deposits[0]);
+    let snapshot = index.snapshot();
+    let options = SearchOptions { precursor: PrecursorTolerance::Da(500.0), ..Default::default() };
+    let mut queries = std::iter::repeat_with(|| chemistry.query())
+        .filter(|query| query.charge == 0 && query.peaks.len() > 20);
+    let (packed, next_query) = (pack(&queries.next().unwrap()), queries.next().unwrap());
+    let probes = [Probe { query: PackedQuery::split(&packed).unwrap().0, threshold: 0 }];
+    let expected = BruteForce::new(&deposits).search(Scope::EVERYTHING, &options, &next_query);
+
+    for mut searcher in searchers() {
+        let mut answers = [true, true, false].into_iter();
+        let keep_going = &mut || answers.next().expect("no question after a no");
+        let emit = |_, hit| panic!("half a search emitted {hit:?}");
+        let outcome =
+            searcher.search(&snapshot, Scope::EVERYTHING, &options, &probes, keep_going, emit);
+        assert_eq!(outcome, Err(Stopped));
+        let queries = [(next_query.clone(), 0)];
+        let hits = search(&mut searcher, &snapshot, Scope::EVERYTHING, &options, &queries);
+        assert_eq!(hits[0], expected);
+    }
+}

@@ -1,0 +1,5 @@
+//! The index through its public interface.
+
+mod exactness;
+mod fixture;
+mod storage;
