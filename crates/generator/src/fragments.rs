@@ -14,15 +14,15 @@ pub(crate) const NEUTRON: f64 = 1.003_354_835;
 const COMMON_IONS: [(f64, f32); 11] = [
     (101.0709, -3.2), // immonium Q
     (102.0550, -3.0), // immonium E
-    (110.0713, -2.3), // immonium H
-    (120.0808, -2.1), // immonium F
-    (129.1022, -1.5), // K
-    (130.0863, -2.6), // y1 K less ammonia
-    (136.0757, -1.6), // immonium Y
-    (147.1128, -2.0), // y1 K
+    (110.0713, -2.8), // immonium H
+    (120.0808, -2.9), // immonium F
+    (129.1022, -1.8), // K
+    (130.0863, -3.3), // y1 K less ammonia
+    (136.0757, -2.1), // immonium Y
+    (147.1128, -2.5), // y1 K
     (158.0924, -3.6), // y1 R less ammonia
     (159.0917, -3.4), // immonium W
-    (175.1190, -2.0), // y1 R
+    (175.1190, -2.3), // y1 R
 ];
 
 #[derive(Clone, Copy)]
@@ -53,8 +53,8 @@ struct Collision<'a> {
 impl Collision<'_> {
     /// Adds an ion of strength `mean`, give or take `spread`, and returns what it came to.
     fn add(&mut self, mz: f64, mean: f32, spread: f32) -> f32 {
-        let strength = mean + spread * self.pattern.normal() + 0.5 * self.departure.normal();
-        let tilt = self.conditions.energy * (450.0 - mz.min(1200.0) as f32) * 0.0009;
+        let strength = mean + spread * self.pattern.normal() + 0.35 * self.departure.normal();
+        let tilt = self.conditions.energy * (450.0 - mz.min(1200.0) as f32) * 0.0008;
         self.ions.push(Ion { mz, strength: self.level + strength + tilt });
         strength
     }
@@ -62,7 +62,7 @@ impl Collision<'_> {
     /// Adds a backbone ion with its isotope peak and its neutral losses.
     fn add_family(&mut self, mass: f64, charge: f64, mean: f32, losses: f32) -> f32 {
         let (mz, step) = (mass / charge + PROTON, 1.0 / charge);
-        let strength = self.add(mz, mean, 0.45);
+        let strength = self.add(mz, mean, 0.35);
         let heavy = -0.15 - 900.0 / (mass as f32 + 150.0) + self.conditions.isolation;
         let parent = self.ions[self.ions.len() - 1].strength;
         self.ions.push(Ion { mz: mz + NEUTRON * step, strength: parent + heavy });
@@ -73,24 +73,24 @@ impl Collision<'_> {
 
     fn backbone(&mut self, peptide: &Peptide, residues: &[&Residue]) {
         let length = residues.len();
-        let b_level = -1.25 + 0.5 * self.pattern.normal();
+        let b_level = -1.15 + 0.5 * self.pattern.normal();
         let mut y_mass = WATER;
         for y in 1..length {
             let b = length - y;
             y_mass += residues[y - 1].mass;
             let b_mass = peptide.mass - y_mass;
             let bond = residues[y - 1].breaks_before + residues[y].breaks_after;
-            let bond = 0.8 * bond + 0.4 * self.pattern.normal();
+            let bond = 0.7 * bond + 0.35 * self.pattern.normal();
 
             let too_long = (y_mass as f32 - 900.0).max(0.0) * 0.0022;
             let shape = match (y, b) {
                 (1, _) => -0.2 - 0.6 * bond,
                 (_, 1) => -2.6,
-                (2..=3, _) => -0.45,
-                _ => 0.15,
+                (2..=3, _) => -0.6,
+                _ => -0.05,
             };
             let crowded = if peptide.charge > 2 { 1.8 } else { 1.0 };
-            self.add_family(y_mass, 1.0, bond + shape - too_long * crowded, -2.5);
+            self.add_family(y_mass, 1.0, bond + shape - too_long * crowded, -2.7);
             if y_mass > 600.0 && (peptide.charge > 2 || b <= 3) {
                 let doubly = if peptide.charge > 2 { -1.1 } else { -2.2 };
                 self.add_family(y_mass, 2.0, 1.3 * bond + doubly, -2.2);
@@ -110,10 +110,10 @@ impl Collision<'_> {
     /// Pieces from two breaks, which mostly start at a proline.
     fn internal(&mut self, residues: &[&Residue]) {
         for start in 2..residues.len() - 1 {
-            let mean = -2.35 + 0.9 * residues[start].breaks_before;
+            let mean = -2.15 + 0.8 * residues[start].breaks_before;
             let pair = residues[start].mass + residues[start - 1].mass + PROTON;
             let strength = self.add(pair, mean + 0.6 * residues[start - 1].breaks_after, 0.8);
-            self.add(pair - CARBON_MONOXIDE, strength - 0.7, 0.9);
+            self.add(pair - CARBON_MONOXIDE, strength - 0.4, 0.9);
             if start > 2 {
                 self.add(pair + residues[start - 2].mass, mean - 0.5, 0.9);
             }
@@ -122,11 +122,11 @@ impl Collision<'_> {
 
     fn single_residues(&mut self, peptide: &Peptide, residues: &[&Residue]) {
         for residue in residues.iter().filter(|residue| residue.immonium > -5.0) {
-            self.add(residue.mass + PROTON - CARBON_MONOXIDE, residue.immonium - 0.7, 0.6);
+            self.add(residue.mass + PROTON - CARBON_MONOXIDE, residue.immonium - 0.45, 0.6);
         }
         if peptide.codes_from_c_terminus()[0] == LYSINE {
-            self.add(129.1022, -0.6, 0.5);
-            self.add(130.0863, -1.2, 0.5);
+            self.add(129.1022, -0.4, 0.5);
+            self.add(130.0863, -1.4, 0.5);
         }
     }
 }
@@ -161,7 +161,7 @@ pub(crate) fn fragment(
 /// peptides share, and the b, a and y ions of random short sequences.
 pub(crate) fn haze(random: &mut Random, level: f32, ions: &mut Vec<Ion>) {
     for (mz, mean) in COMMON_IONS {
-        ions.push(Ion { mz, strength: level + mean + 1.2 * random.normal() });
+        ions.push(Ion { mz, strength: level + mean + 1.4 * random.normal() });
     }
     let mass_of = |random: &mut Random| RESIDUES[usize::from(random_residue(random))].mass;
     for _ in 0..6 {

@@ -75,11 +75,21 @@ impl LabSource {
     }
 }
 
-fn only_prepared(mut spectrum: Spectrum) -> Spectrum {
-    let peaks = Peaks::prepare(&spectrum);
-    spectrum.mz = peaks.positions().iter().map(|&position| f64::from(position) / 1000.0).collect();
-    spectrum.intensity = peaks.weights().iter().map(|&weight| f64::from(weight).powi(2)).collect();
-    spectrum
+fn only_prepared(raw: Spectrum) -> Spectrum {
+    let peaks = Peaks::prepare(&raw);
+    let is_fragment = |mz: f64| (mz - raw.precursor_mz).abs() > 1.5;
+    let mz_at = |&position: &u32| {
+        let rounded = f64::from(position) / 1000.0;
+        if is_fragment(rounded) {
+            return rounded;
+        }
+        // Rounding would move this peak into the precursor's region, so it keeps its digits.
+        let is_original = |mz: &f64| (mz - rounded).abs() < 0.001 && is_fragment(*mz);
+        raw.mz.iter().copied().find(is_original).unwrap_or(rounded)
+    };
+    let mz = peaks.positions().iter().map(mz_at).collect();
+    let intensity = peaks.weights().iter().map(|&weight| f64::from(weight).powi(2)).collect();
+    Spectrum { mz, intensity, ..raw }
 }
 
 /// Sizes for `labs` labs that sum to `labs * mean`, the largest ten times the smallest.

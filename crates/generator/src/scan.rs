@@ -64,14 +64,14 @@ impl Scan {
         self.add_company(&conditions, &mut elution, &mut scan, &mut ions);
 
         // Few ions make a noisy count.
-        let noise = 0.15 + 0.2 * (-0.3 - signal).max(0.0);
+        let noise = 0.17 + 0.25 * (0.2 - signal).max(0.0);
         for ion in &mut ions {
             ion.strength += noise * scan.normal();
         }
         ions.retain(|ion| (LOWEST_MZ..HIGHEST_MZ).contains(&ion.mz));
         self.add_noise(peaks, signal, &mut scan, &mut ions);
         if ions.len() > peaks {
-            ions.select_nth_unstable_by_key(peaks, |ion| rank_by_strength(ion));
+            ions.select_nth_unstable_by_key(peaks, rank_by_strength);
             ions.truncate(peaks);
         }
         self.record(&ions, signal, &mut scan)
@@ -85,26 +85,26 @@ impl Scan {
         scan: &mut Random,
         ions: &mut Vec<Ion>,
     ) {
-        let impurity = 0.75 * elution.normal() + 0.35 * scan.normal();
+        let impurity = 0.75 * elution.normal() + 0.6 * scan.normal();
         let charge = if elution.chance(0.7) { 2 } else { 3 };
         let neighbour = Peptide::near(self.precursor_mz, charge, elution.bits());
-        let level = -2.2 + impurity + 0.5 * elution.normal() + 0.5 * scan.normal();
+        let level = -2.0 + impurity + 0.4 * elution.normal() + 0.8 * scan.normal();
         fragment(&neighbour, conditions, level, ions);
-        haze(elution, 0.6 * impurity, ions);
+        haze(elution, 0.1 + 0.9 * impurity, ions);
         // Fragments that no simple rule explains: half are the peptide's, and half the sample's.
         let mut own = Random::new(self.peptide.pattern ^ 1);
-        for _ in 0..10 {
-            for (random, level) in [(&mut own, -2.9), (&mut *elution, -3.0 + 0.5 * impurity)] {
+        for _ in 0..16 {
+            for (random, level) in [(&mut own, -2.25), (&mut *elution, -2.55 + 0.7 * impurity)] {
                 let mz = self.organic_mz(random);
-                ions.push(Ion { mz, strength: level + 1.25 * random.normal() });
+                ions.push(Ion { mz, strength: level + 1.1 * random.normal() });
             }
         }
     }
 
     /// Adds peaks near the limit of detection, which differ in every scan.
     fn add_noise(&self, peaks: usize, signal: f32, scan: &mut Random, ions: &mut Vec<Ion>) {
-        let limit = -3.6 - 0.8 * signal;
-        let wanted = (4 + peaks / 6).max(peaks.saturating_sub(ions.len()));
+        let limit = -2.9 - 0.6 * signal;
+        let wanted = (4 + peaks / 5).max(peaks.saturating_sub(ions.len()));
         for _ in 0..wanted {
             ions.push(Ion { mz: self.organic_mz(scan), strength: limit + 0.35 * scan.normal() });
         }
@@ -113,7 +113,7 @@ impl Scan {
     /// A random m/z with the mass defect of peptide matter, more often low than high.
     fn organic_mz(&self, random: &mut Random) -> f64 {
         let (top, share) = (self.peptide.mass.min(1300.0), random.unit());
-        let nominal = f64::from((105.0 + (top - 105.0) * share * (0.3 + 0.7 * share)) as i32);
+        let nominal = f64::from((105.0 + (top - 105.0) * share * (0.55 + 0.45 * share)) as i32);
         nominal * 1.000_53 + (0.022 + nominal * 3e-5) * f64::from(random.normal())
     }
 

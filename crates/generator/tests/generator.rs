@@ -1,0 +1,81 @@
+use std::collections::HashSet;
+
+use spectra::{Peaks, Query};
+use spectramesh_generator::{LabProfile, QueryMix, World, calibration, lab_sizes};
+
+#[test]
+fn every_median_is_near_the_real_one() {
+    for figure in calibration::measure(5, 4_000).figures.iter().filter(|f| f.real.len() == 5) {
+        let (real, generated) = (figure.real[2], figure.generated[2]);
+        let slack = 0.15 * real + 0.01;
+        assert!((generated - real).abs() <= slack, "{}: {generated}, not {real}", figure.name);
+    }
+}
+
+/// Benchmarks are comparable between commits only while this holds. If the model must change, fit
+/// it again and time the baseline on the new data too.
+#[test]
+fn the_workload_has_not_changed() {
+    let world = World::new(1);
+    let (lab, queries) = (world.lab(3, LabProfile::default()), world.queries(QueryMix::default()));
+    let spectra = (0..500).flat_map(|n| [lab.entry(2, n).spectrum, queries.spectrum(n.into())]);
+    let numbers = spectra.flat_map(|s| [s.mz, s.intensity, vec![s.precursor_mz]].concat());
+    let digest = numbers.fold(0u64, |all, x| all.wrapping_mul(1_000_003).wrapping_add(x.to_bits()));
+    assert_eq!(digest, 13_827_164_195_871_038_429);
+}
+
+#[test]
+fn prepared_only_entries_prepare_to_the_same_peaks() {
+    let world = World::new(2);
+    let raw = world.lab(0, LabProfile::default());
+    let prepared = world.lab(0, LabProfile { prepared_only: true, ..LabProfile::default() });
+    for index in 0..2_000 {
+        let (raw_entry, small) = (raw.entry(1, index), prepared.entry(1, index));
+        raw_entry.spectrum.validate().unwrap();
+        assert!(small.spectrum.mz.len() <= 50);
+        assert_eq!(Peaks::prepare(&raw_entry.spectrum), Peaks::prepare(&small.spectrum));
+        let (mz, charge) = raw.precursor(1, index);
+        assert_eq!((small.spectrum.precursor_mz, small.spectrum.charge), (mz, Some(charge)));
+    }
+}
+
+#[test]
+fn only_specialists_keep_to_a_band() {
+    let span = |specialist| {
+        let lab = World::new(3).lab(9, LabProfile { specialist, ..LabProfile::default() });
+        let mz = || (0..2_000).map(|index| lab.precursor(1, index).0);
+        mz().fold(0.0, f64::max) - mz().fold(f64::MAX, f64::min)
+    };
+    assert!(span(true) <= 100.0 && span(false) > 800.0);
+}
+
+#[test]
+fn most_queries_are_unheld_and_none_is_a_copy() {
+    let world = World::new(4);
+    let lab = world.lab(0, LabProfile::default());
+    let held: HashSet<_> = (0..500_000).map(|index| lab.peptide(1, index)).collect();
+    let queries = world.queries(QueryMix::default());
+    let known = (0..5_000).filter(|&n| held.contains(&queries.peptide(n))).count();
+    assert!((500..=2_000).contains(&known), "{known} of 5,000 are held");
+
+    let hot = world.queries(QueryMix { unheld_share: 0.0, hot_share: 1.0, ..QueryMix::default() });
+    let peaks = |n| Query::prepare(&hot.spectrum(n)).peaks.positions().to_vec();
+    assert_eq!((0..2_000).map(peaks).collect::<HashSet<_>>().len(), 2_000);
+}
+
+#[test]
+fn crowded_queries_fall_mostly_in_one_band() {
+    let queries = World::new(5).queries(QueryMix { crowded: true, ..QueryMix::default() });
+    let inside = (0..5_000).filter(|&n| (500.0..710.0).contains(&queries.precursor(n).0)).count();
+    assert!((3_900..4_100).contains(&inside), "{inside} of 5,000");
+}
+
+#[test]
+fn lab_sizes_span_tenfold_and_keep_their_sum() {
+    assert_eq!(lab_sizes(1, 1, 777), [777]);
+    assert!(lab_sizes(1, 0, 777).is_empty());
+    let sizes = lab_sizes(1, 200, 20_000);
+    assert_eq!(sizes.iter().sum::<u64>(), 4_000_000);
+    let spread = *sizes.iter().max().unwrap() as f64 / *sizes.iter().min().unwrap() as f64;
+    assert!((spread - 10.0).abs() < 0.01);
+}
