@@ -1,1 +1,33 @@
-//! The `search` crate of SpectraMesh.
+//! Routing, ceilings, merging, coverage and deadlines, as state machines with no sockets and no
+//! clock: events and the time go in, commands come out.
+//!
+//! A batch enters at a gateway's [`Coordinator`], descends through one [`Relay`] in each tier as
+//! [`Ask`]s, and comes back as [`Reply`]s.
+//!
+//! # Invariants
+//!
+//! - Every ask pins each lab to the deposits in the gateway's [`View`]. All replies about a lab
+//!   therefore agree, and it does not matter how many of them arrive, or in which order.
+//! - A reply's hits and the labs that it covers are one value: it is merged whole or not at all,
+//!   and a covered lab stays covered. So the k-th score of a list never falls, and it is safe to
+//!   withhold whatever lies strictly below it.
+
+mod atlas;
+mod coordinator;
+mod inquiry;
+mod message;
+mod outlines;
+mod pack;
+mod relay;
+mod tuning;
+mod view;
+pub mod wire;
+
+pub use coordinator::{BatchId, Coordinator};
+pub use inquiry::{Answer, Batch};
+pub use message::{Ask, Down, Outcome, Pin, Reason, Reply, Route, Target, Terms, Up};
+pub use outlines::PairCounts;
+pub use pack::{MAX_PROBES, Pack, Probe, Probes};
+pub use relay::{ChildId, ChildKind, Command, PULSE, ParentId, Relay};
+pub use tuning::Tuning;
+pub use view::{Member, Roster, View};

@@ -1,0 +1,145 @@
+//! What tiers say to each other. The same few messages serve every link of the tree.
+
+use std::fmt;
+use std::sync::Arc;
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use spectra::{Hit, LabId, Outline, SearchOptions};
+
+use crate::Probes;
+
+/// From a parent to a child.
+#[derive(Clone, Debug)]
+pub enum Down {
+    Ask(Ask),
+    /// Asks for an [`Up::Pong`] at once.
+    Ping,
+}
+
+/// From a child to a parent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Up {
+    Reply(Reply),
+    /// Alive, and still at work.
+    Pulse,
+    Pong,
+    /// Every lab that the child can be asked for. It replaces any list of a lower version.
+    Reach {
+        version: u64,
+        routes: Vec<Route>,
+    },
+    /// A lab's outline of at least its deposits `after + 1` to `through`.
+    Outline {
+        after: u32,
+        through: u32,
+        outline: Box<Outline>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub lab: LabId,
+    /// 0 on the lab's first choice of path, 1 on its second, and so on up to [`Route::DOWN`].
+    pub cost: u8,
+}
+
+impl Route {
+    /// The lab is stalled or gone, and asking yields only the reason and its ceilings.
+    pub const DOWN: u8 = 8;
+}
+
+/// The state of a lab that an answer must be exact over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    /// Deposits 1 to this.
+    pub deposits: u32,
+    /// Less the first so many that were retired.
+    pub retired: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    pub lab: LabId,
+    /// The lab's place in the gateway's roster. Hits and outcomes name it by this.
+    pub rank: u16,
+    pub pin: Pin,
+}
+
+/// What all asks for one batch share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub options: SearchOptions,
+    pub researcher: CompactString,
+    /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
+    /// its pin is still current.
+    pub vouch: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Ask {
+    /// Chosen by the parent, and repeated in each reply.
+    pub id: u64,
+    /// After this long the parent has no more use for replies.
+    pub budget_ms: u32,
+    pub terms: Arc<Terms>,
+    /// In order of rank.
+    pub targets: SmallVec<[Target; 1]>,
+    pub probes: Probes,
+}
+
+/// News about some of an ask's targets. An ask may get several replies.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub id: u64,
+    pub outcomes: Vec<(u16, Outcome)>,
+    /// For each probe, by its number, the top k over the labs that this reply covers.
+    pub hits: Vec<(u8, Hit)>,
+    /// For labs that have not been heard: the highest score that each could give each probe.
+    pub ceilings: Vec<(u16, Vec<u32>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Covered,
+    /// The lab has gone quiet; another outcome will follow.
+    Late,
+    Missing(Reason),
+}
+
+/// Why a lab is not covered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// Connected, but silent.
+    Stalled,
+    Unreachable,
+    /// Still searching when the answer was due.
+    Deadline,
+    Overloaded,
+    /// It has not yet caught up with the deposits that the directory has recorded.
+    Behind,
+    /// It has lost deposits, which its operator must restore.
+    Damaged,
+    /// Without a directory, it cannot prove that it is current.
+    Unproven,
+    /// Without a directory, it vouches for this many deposits, which is more than its pin.
+    Ahead(u32),
+    /// It sent something that no honest lab would.
+    Invalid,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Reason::Stalled => "stalled",
+            Reason::Unreachable => "unreachable",
+            Reason::Deadline => "deadline",
+            Reason::Overloaded => "overloaded",
+            Reason::Behind => "behind",
+            Reason::Damaged => "damaged",
+            Reason::Unproven | Reason::Ahead(_) => "unproven",
+            Reason::Invalid => "invalid",
+        })
+    }
+}

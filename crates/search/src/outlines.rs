@@ -1,0 +1,130 @@
+//! What a leaf knows of its labs' spectra: enough to send each only the probes that concern it,
+//! and to give its ceilings when it cannot speak for itself.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use spectra::{LabId, Outline, Query, Summary};
+
+use crate::atlas::Atlas;
+use crate::pack::Choice;
+use crate::{Pack, Probes, Target, Terms};
+
+/// What became of the (spectrum, lab) pairs that reached a leaf.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PairCounts {
+    pub offered: u64,
+    /// The lab has a bin in the window.
+    pub routed: u64,
+    /// Routed, but the lab's ceiling is below the threshold.
+    pub settled: u64,
+}
+
+/// Invariant: an outline speaks only for the deposits that it was built from. For a pin beyond
+/// them nothing is ruled out.
+struct Known {
+    seat: usize,
+    bins_through: u32,
+    summary: Summary,
+    summary_through: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Outlines {
+    labs: FxHashMap<LabId, Known>,
+    atlases: Vec<Atlas>,
+    pub pairs: PairCounts,
+}
+
+/// One pack, routed to all of a leaf's labs at once.
+#[derive(Default)]
+pub(crate) struct Routing {
+    by_seat: Vec<Choice>,
+    /// The probes whose ceilings are worth a look: place, threshold and query.
+    demanding: Vec<(usize, u32, Query)>,
+}
+
+impl Outlines {
+    pub fn learn(&mut self, lab: LabId, after: u32, through: u32, outline: &Outline) {
+        let seat = self.labs.len();
+        let known = self.labs.entry(lab).or_insert_with(|| Known {
+            seat,
+            bins_through: 0,
+            summary: Summary::default(),
+            summary_through: 0,
+        });
+        Atlas::add(&mut self.atlases, known.seat, &outline.bins);
+        if after <= known.bins_through {
+            known.bins_through = known.bins_through.max(through);
+        }
+        match &outline.summary {
+            Some(summary) if after <= known.summary_through => {
+                known.summary.union_with(summary);
+                known.summary_through = known.summary_through.max(through);
+            }
+            Some(_) => {}
+            None => (known.summary, known.summary_through) = (Summary::default(), 0),
+        }
+    }
+
+    pub fn route(&self, pack: &Pack, terms: &Terms, ceilings_from: u32) -> Routing {
+        let mut routing = Routing::default();
+        if self.labs.is_empty() {
+            return routing;
+        }
+        routing.by_seat.resize(self.labs.len(), Choice::default());
+        for (place, probe) in pack.iter().enumerate() {
+            if probe.query.peak_count() == 0 {
+                continue;
+            }
+            for (atlas, choices) in self.atlases.iter().zip(routing.by_seat.chunks_mut(Atlas::LABS))
+            {
+                let holders = atlas.holders(probe.query, &terms.options);
+                for (bit, choice) in choices.iter_mut().enumerate() {
+                    choice[place / 64] |= (holders >> bit & 1) << (place % 64);
+                }
+            }
+            let threshold = probe.threshold.max(terms.options.floor);
+            if threshold >= ceilings_from {
+                routing.demanding.push((place, threshold, probe.query.unpack()));
+            }
+        }
+        routing
+    }
+
+    /// The probes for which `target` may have a hit that matters.
+    pub fn choose(
+        &mut self,
+        routing: &Routing,
+        pack: &Arc<Pack>,
+        terms: &Terms,
+        target: Target,
+    ) -> Probes {
+        self.pairs.offered += pack.len() as u64;
+        let known = self.labs.get(&target.lab);
+        let Some(known) = known.filter(|known| known.bins_through >= target.pin.deposits) else {
+            self.pairs.routed += pack.len() as u64;
+            return Probes::all(pack.clone());
+        };
+        let mut chosen = routing.by_seat[known.seat];
+        self.pairs.routed += chosen.iter().map(|word| u64::from(word.count_ones())).sum::<u64>();
+        if known.summary_through >= target.pin.deposits {
+            for (place, threshold, query) in &routing.demanding {
+                let (word, bit) = (&mut chosen[place / 64], 1 << (place % 64));
+                if *word & bit != 0 && known.summary.ceiling(query, &terms.options) < *threshold {
+                    *word &= !bit;
+                    self.pairs.settled += 1;
+                }
+            }
+        }
+        Probes::some(pack.clone(), chosen)
+    }
+
+    /// The lab's ceiling for each probe, if it has published a summary that speaks for the pin.
+    pub fn ceilings(&self, pack: &Pack, terms: &Terms, target: Target) -> Option<Vec<u32>> {
+        let known = self.labs.get(&target.lab)?;
+        let ceiling = |query: &Query| known.summary.ceiling(query, &terms.options);
+        (known.summary_through >= target.pin.deposits && !terms.vouch)
+            .then(|| pack.iter().map(|probe| ceiling(&probe.query.unpack())).collect())
+    }
+}

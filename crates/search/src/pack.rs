@@ -1,0 +1,134 @@
+//! A batch's queries as bytes, which every tier passes on without decoding the peaks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use spectra::{MalformedQuery, PackedQuery, Query};
+
+/// A probe's number is one byte.
+pub const MAX_PROBES: usize = 256;
+/// The number, and the threshold in three bytes.
+const PREFIX_BYTES: usize = 4;
+
+/// One query spectrum on its way to the labs.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe<'a> {
+    /// The spectrum's place in its batch.
+    pub number: u8,
+    /// Hits that score below this cannot matter.
+    pub threshold: u32,
+    pub query: PackedQuery<'a>,
+}
+
+impl<'a> Probe<'a> {
+    #[inline]
+    fn split(bytes: &'a [u8]) -> Result<(Probe<'a>, &'a [u8]), MalformedQuery> {
+        let (&prefix, rest) = bytes.split_first_chunk::<PREFIX_BYTES>().ok_or(MalformedQuery)?;
+        let (query, rest) = PackedQuery::split(rest)?;
+        Ok((Probe { number: prefix[0], threshold: u32::from_le_bytes(prefix) >> 8, query }, rest))
+    }
+}
+
+/// Well-formed probes, end to end.
+#[derive(Debug)]
+pub struct Pack {
+    bytes: Bytes,
+    /// Where each probe starts, and where the last one ends.
+    bounds: Vec<u32>,
+}
+
+impl Pack {
+    /// # Panics
+    /// With more than [`MAX_PROBES`] queries.
+    pub fn new(queries: &[Query]) -> Pack {
+        assert!(queries.len() <= MAX_PROBES, "a batch is limited before it is packed");
+        let (mut bytes, mut bounds) = (Vec::with_capacity(queries.len() * 176), vec![0]);
+        for (number, query) in queries.iter().enumerate() {
+            bytes.extend([number as u8, 0, 0, 0]);
+            query.pack(&mut bytes);
+            bounds.push(bytes.len() as u32);
+        }
+        Pack { bytes: bytes.into(), bounds }
+    }
+
+    pub fn parse(bytes: Bytes) -> Result<Pack, MalformedQuery> {
+        let mut bounds = Vec::with_capacity(2 + (bytes.len() / 128).min(MAX_PROBES));
+        bounds.push(0);
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            if bounds.len() > MAX_PROBES {
+                return Err(MalformedQuery);
+            }
+            rest = Probe::split(rest)?.1;
+            bounds.push((bytes.len() - rest.len()) as u32);
+        }
+        Ok(Pack { bytes, bounds })
+    }
+
+    pub fn len(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Probe<'_>> {
+        (0..self.len()).map(|place| self.probe(place))
+    }
+
+    #[inline]
+    pub fn probe(&self, place: usize) -> Probe<'_> {
+        let bytes = &self.bytes[self.bounds[place] as usize..];
+        Probe::split(bytes).expect("a pack holds well-formed probes").0
+    }
+}
+
+/// Some of a pack's probes. A leaf makes one for each lab, and copies no bytes until it sends it.
+#[derive(Clone, Debug)]
+pub struct Probes {
+    pack: Arc<Pack>,
+    chosen: Choice,
+}
+
+/// A bit for each place in a pack.
+pub(crate) type Choice = [u64; MAX_PROBES / 64];
+
+impl Probes {
+    pub fn all(pack: Arc<Pack>) -> Probes {
+        let in_word = |word: usize| pack.len().saturating_sub(64 * word).min(64);
+        let chosen = std::array::from_fn(|word| ((1u128 << in_word(word)) - 1) as u64);
+        Probes { pack, chosen }
+    }
+
+    pub(crate) fn some(pack: Arc<Pack>, chosen: Choice) -> Probes {
+        Probes { pack, chosen }
+    }
+
+    /// The whole pack. Probes that came off the wire are all of theirs.
+    pub fn pack(&self) -> &Arc<Pack> {
+        &self.pack
+    }
+
+    pub fn len(&self) -> usize {
+        self.chosen.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The chosen probes' bytes, in the longest runs possible.
+    pub(crate) fn runs(&self) -> impl Iterator<Item = &[u8]> {
+        self.chosen.iter().enumerate().flat_map(move |(word, &bits)| {
+            let mut bits = u128::from(bits);
+            std::iter::from_fn(move || {
+                let first = (bits != 0).then(|| bits.trailing_zeros())?;
+                let end = first + (bits >> first).trailing_ones();
+                bits = bits >> end << end;
+                let bound = |bit: u32| self.pack.bounds[64 * word + bit as usize] as usize;
+                Some(&self.pack.bytes[bound(first)..bound(end)])
+            })
+        })
+    }
+}

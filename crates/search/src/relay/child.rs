@@ -1,0 +1,148 @@
+//! One link downward: what its far end owes, and whether it is keeping up.
+//!
+//! A child at work sends a pulse every few tens of milliseconds, so silence means that it is
+//! stalled or cut off, however big or far it is.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use spectra::LabId;
+
+use crate::tuning::ms;
+use crate::{Down, Route, Tuning};
+
+/// A child on probation is pinged this often, in case its last words were lost with their batch.
+const PROBATION_PING: Duration = ms(1000);
+/// Assumed until the first pong; the longest round trip on Earth.
+const UNKNOWN_ROUND_TRIP: Duration = ms(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ChildId(pub(super) u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChildKind {
+    /// One node of this lab, which may speak for no other.
+    Lab(LabId),
+    Aggregator,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    Live,
+    /// Overdue: its work is hedged.
+    Quiet,
+    /// On probation: it gets no work until it speaks.
+    Stalled,
+}
+
+/// Outcomes that the child owes for one gathering.
+struct Debt {
+    gathering: u64,
+    since: Instant,
+    labs: usize,
+    probes: usize,
+}
+
+pub(super) struct Child {
+    pub kind: ChildKind,
+    pub health: Health,
+    pub routes: Vec<Route>,
+    pub reach_version: u64,
+    pub outbox: Vec<Down>,
+    /// The (probe, lab) pairs that it owes.
+    pub load: usize,
+    debts: VecDeque<Debt>,
+    round_trip: Option<Duration>,
+    last_heard: Instant,
+    first_ping: Option<Instant>,
+    /// When a child that is not live next needs attention.
+    review_at: Instant,
+}
+
+impl Child {
+    pub fn new(kind: ChildKind, now: Instant) -> Child {
+        Child {
+            kind,
+            health: Health::Live,
+            routes: Vec::new(),
+            reach_version: 0,
+            outbox: vec![Down::Ping],
+            load: 0,
+            debts: VecDeque::new(),
+            round_trip: None,
+            last_heard: now,
+            first_ping: Some(now),
+            review_at: now,
+        }
+    }
+
+    pub fn is_lab(&self) -> bool {
+        self.kind != ChildKind::Aggregator
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP)
+    }
+
+    pub fn hear(&mut self, now: Instant) {
+        self.last_heard = now;
+        self.health = Health::Live;
+    }
+
+    pub fn hear_pong(&mut self, now: Instant) {
+        if let Some(pinged) = self.first_ping.take() {
+            self.round_trip = Some((now - pinged).min(UNKNOWN_ROUND_TRIP));
+        }
+    }
+
+    /// Restarts the count of its silence, which this node itself was too late to notice.
+    pub fn excuse(&mut self, now: Instant, lateness: Duration) {
+        self.last_heard = (self.last_heard + lateness).min(now);
+        self.review_at += lateness;
+    }
+
+    /// Notes that one more lab's outcome is owed from `since` on.
+    pub fn owe(&mut self, gathering: u64, probes: usize, since: Instant) {
+        self.load += probes;
+        match self.debts.back_mut() {
+            Some(debt) if debt.gathering == gathering => debt.labs += 1,
+            _ => self.debts.push_back(Debt { gathering, since, labs: 1, probes }),
+        }
+    }
+
+    pub fn settle(&mut self, gathering: u64) {
+        let Some(place) = self.debts.iter().position(|debt| debt.gathering == gathering) else {
+            return;
+        };
+        let debt = &mut self.debts[place];
+        self.load -= debt.probes;
+        debt.labs -= 1;
+        if debt.labs == 0 {
+            self.debts.remove(place);
+        }
+    }
+
+    /// When `review` has something to do, unless the child speaks first.
+    pub fn due(&self, tuning: &Tuning) -> Option<Instant> {
+        if self.health != Health::Live {
+            return Some(self.review_at);
+        }
+        let expected = self.last_heard.max(self.debts.front()?.since + self.round_trip());
+        Some(expected + ms(tuning.quiet_ms) + self.round_trip() / 4)
+    }
+
+    /// Returns whether its health got worse.
+    pub fn review(&mut self, now: Instant, tuning: &Tuning) -> bool {
+        if self.due(tuning).is_none_or(|due| now < due) {
+            return false;
+        }
+        self.outbox.push(Down::Ping);
+        let before = self.health;
+        let grace = ms(tuning.stalled_ms.saturating_sub(tuning.quiet_ms)) + self.round_trip();
+        (self.health, self.review_at) = match before {
+            Health::Live => (Health::Quiet, now + grace),
+            Health::Quiet | Health::Stalled => (Health::Stalled, now + PROBATION_PING),
+        };
+        self.health != before
+    }
+}

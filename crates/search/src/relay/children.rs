@@ -1,0 +1,65 @@
+//! All links downward, and which of them is the best way to each lab.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use spectra::LabId;
+
+use super::child::{Child, ChildId, Health};
+use crate::Route;
+
+/// A quiet child is worse than any path that is up, and better than none.
+const QUIET_COST: u8 = Route::DOWN - 1;
+
+#[derive(Default)]
+pub(super) struct Children {
+    pub by_id: FxHashMap<ChildId, Child>,
+    /// A lab stays listed after its last link is gone, since its ceilings are still known.
+    paths: FxHashMap<LabId, SmallVec<[(ChildId, u8); 4]>>,
+}
+
+impl Children {
+    pub fn set_routes(&mut self, id: ChildId, routes: Vec<Route>) {
+        let Some(child) = self.by_id.get_mut(&id) else { return };
+        for route in &child.routes {
+            self.paths.entry(route.lab).or_default().retain(|(through, _)| *through != id);
+        }
+        for route in &routes {
+            self.paths.entry(route.lab).or_default().push((id, route.cost));
+        }
+        child.routes = routes;
+    }
+
+    /// The cheapest child for `lab` that `allowed` lets through and that is not on probation, and
+    /// whether the lab is up that way. Among equals, the one with the least work.
+    pub fn best(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<(ChildId, bool)> {
+        let paths = self.paths.get(&lab)?.iter().filter(|(id, _)| allowed(*id));
+        let rated = paths.filter_map(|&(id, cost)| {
+            let child = &self.by_id[&id];
+            match child.health {
+                Health::Live => Some((cost, child.load, id)),
+                Health::Quiet => Some((cost.max(QUIET_COST), child.load, id)),
+                Health::Stalled => None,
+            }
+        });
+        rated.min().map(|(cost, _, id)| (id, cost < QUIET_COST))
+    }
+
+    /// Whether one of the lab's own nodes is connected here.
+    pub fn is_connected(&self, lab: LabId) -> bool {
+        let paths = self.paths.get(&lab);
+        paths.is_some_and(|paths| paths.iter().any(|(id, _)| self.by_id[id].is_lab()))
+    }
+
+    /// What this node offers its own parents.
+    pub fn reach(&self) -> Vec<Route> {
+        let cost = |&(id, cost): &(ChildId, u8)| match self.by_id[&id].health {
+            Health::Stalled => Route::DOWN,
+            Health::Live | Health::Quiet => cost,
+        };
+        let routes = self.paths.iter().map(|(&lab, paths)| Route {
+            lab,
+            cost: paths.iter().map(cost).min().unwrap_or(Route::DOWN),
+        });
+        routes.collect()
+    }
+}

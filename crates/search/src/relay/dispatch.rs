@@ -1,0 +1,100 @@
+//! Sending an ask's labs down the best paths, and down others when those fail.
+
+use std::time::Instant;
+
+use smallvec::{SmallVec, smallvec};
+
+use super::child::ChildId;
+use super::children::Children;
+use super::gathering::Gathering;
+use crate::outlines::Outlines;
+use crate::{Ask, Down, Outcome, Probes, Reason, Target};
+
+/// A child that owes this many (probe, lab) pairs is seconds behind, and gets no more.
+const MAX_LAB_LOAD: usize = 200_000;
+
+/// What dispatching needs of a relay, borrowed apart from its gatherings.
+pub(super) struct Dispatch<'a> {
+    pub children: &'a mut Children,
+    pub outlines: &'a mut Outlines,
+    pub ceilings_from: u32,
+    pub now: Instant,
+}
+
+impl Dispatch<'_> {
+    /// Asks for every lab of a new gathering, or says at once why that cannot be done.
+    pub fn start(&mut self, id: u64, gathering: &mut Gathering) {
+        let mut plan = Vec::with_capacity(gathering.slots.len());
+        for place in 0..gathering.slots.len() {
+            let lab = gathering.slots[place].target.lab;
+            plan.push((place, self.children.best(lab, |_| true).map(|(child, _)| child)));
+        }
+        self.send(id, gathering, plan);
+    }
+
+    /// Asks again for the open labs at `places` that are up on a path not yet tried.
+    pub fn retry(&mut self, id: u64, gathering: &mut Gathering, places: &[usize]) {
+        let plan = places.iter().filter_map(|&place| {
+            let slot = &gathering.slots[place];
+            let (child, is_up) = self.children.best(slot.target.lab, |id| !slot.has_tried(id))?;
+            (is_up && slot.is_open()).then_some((place, Some(child)))
+        });
+        let mut plan: Vec<_> = plan.collect();
+        plan.sort_unstable();
+        plan.dedup();
+        if !plan.is_empty() {
+            self.send(id, gathering, plan);
+        }
+    }
+
+    fn send(&mut self, id: u64, gathering: &mut Gathering, plan: Vec<(usize, Option<ChildId>)>) {
+        let (terms, pack) = (gathering.terms.clone(), gathering.pack.clone());
+        let budget_ms = gathering.expires.saturating_duration_since(self.now).as_millis() as u32;
+        let ask = |targets, probes| {
+            Down::Ask(Ask { id, budget_ms, terms: terms.clone(), targets, probes })
+        };
+        let routing = self.outlines.route(&pack, &terms, self.ceilings_from);
+        let mut by_aggregator: Vec<(ChildId, SmallVec<[Target; 1]>)> = Vec::new();
+
+        for (place, child_id) in plan {
+            let target = gathering.slots[place].target;
+            let child = child_id.and_then(|id| Some((id, self.children.by_id.get_mut(&id)?)));
+            let (child_id, child) = match child {
+                Some((child_id, child)) if !child.is_lab() => {
+                    match by_aggregator.iter_mut().find(|(id, _)| *id == child_id) {
+                        Some((_, targets)) => targets.push(target),
+                        None => by_aggregator.push((child_id, smallvec![target])),
+                    }
+                    (child_id, child)
+                }
+                lab_or_none => {
+                    let probes = self.outlines.choose(&routing, &pack, &terms, target);
+                    if probes.is_empty() && !terms.vouch {
+                        gathering.record(place, Outcome::Covered);
+                        continue;
+                    }
+                    let Some((child_id, child)) = lab_or_none else {
+                        let is_connected = self.children.is_connected(target.lab);
+                        let reason =
+                            if is_connected { Reason::Stalled } else { Reason::Unreachable };
+                        gathering.give_up(place, reason);
+                        continue;
+                    };
+                    if child.load > MAX_LAB_LOAD {
+                        gathering.give_up(place, Reason::Overloaded);
+                        continue;
+                    }
+                    child.outbox.push(ask(smallvec![target], probes));
+                    (child_id, child)
+                }
+            };
+            child.owe(id, pack.len(), self.now);
+            gathering.slots[place].tries.push((child_id, true));
+        }
+        for (child_id, targets) in by_aggregator {
+            if let Some(child) = self.children.by_id.get_mut(&child_id) {
+                child.outbox.push(ask(targets, Probes::all(pack.clone())));
+            }
+        }
+    }
+}

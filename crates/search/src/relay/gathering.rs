@@ -1,0 +1,184 @@
+//! One ask inside a relay: where each of its labs stands, and the news not yet passed up.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use smallvec::SmallVec;
+use spectra::{Entry, TopK, score};
+
+use super::{ChildId, ParentId};
+use crate::{Ask, Outcome, Pack, Reason, Reply, Target, Terms};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Awaited,
+    /// Still hoped for, but no longer a reason to hold the others' results back.
+    Late,
+    Missing,
+    Covered,
+}
+
+pub(super) struct Slot {
+    pub target: Target,
+    pub standing: Standing,
+    /// Each child that was asked, and whether its outcome is still to come.
+    pub tries: SmallVec<[(ChildId, bool); 2]>,
+    pub has_ceilings: bool,
+}
+
+impl Slot {
+    pub fn is_open(&self) -> bool {
+        matches!(self.standing, Standing::Awaited | Standing::Late)
+    }
+
+    pub fn has_tried(&self, child: ChildId) -> bool {
+        self.tries.iter().any(|(tried, _)| *tried == child)
+    }
+
+    pub fn awaits(&self, child: ChildId) -> bool {
+        self.tries.contains(&(child, true))
+    }
+
+    pub fn awaits_any(&self) -> bool {
+        self.tries.iter().any(|(_, awaited)| *awaited)
+    }
+}
+
+pub(super) struct Gathering {
+    pub parent: ParentId,
+    pub terms: Arc<Terms>,
+    pub pack: Arc<Pack>,
+    pub expires: Instant,
+    pub hold: Duration,
+    /// When news goes up even though labs are still awaited.
+    pub flush_at: Option<Instant>,
+    /// In order of rank.
+    pub slots: Vec<Slot>,
+    pub awaited: usize,
+    pub open: usize,
+    news: Reply,
+    /// By probe number: the top k over the labs that `news` covers.
+    tops: Vec<TopK>,
+}
+
+impl Gathering {
+    pub fn new(parent: ParentId, ask: Ask, hold: Duration, now: Instant) -> Gathering {
+        let budget = Duration::from_millis(ask.budget_ms.into());
+        let slot = |&target| Slot {
+            target,
+            standing: Standing::Awaited,
+            tries: SmallVec::new(),
+            has_ceilings: false,
+        };
+        Gathering {
+            parent,
+            tops: vec![TopK::default(); ask.probes.pack().len()],
+            pack: ask.probes.pack().clone(),
+            terms: ask.terms,
+            expires: now + budget,
+            hold: hold.min(budget / 6),
+            flush_at: Some(now + budget / 2),
+            slots: ask.targets.iter().map(slot).collect(),
+            awaited: ask.targets.len(),
+            open: ask.targets.len(),
+            news: Reply { id: ask.id, ..Reply::default() },
+        }
+    }
+
+    pub fn place_of(&self, rank: u16) -> Option<usize> {
+        self.slots.binary_search_by_key(&rank, |slot| slot.target.rank).ok()
+    }
+
+    /// A lab only moves forward: from awaited to late, to missing, to covered. The last step is
+    /// forced: once its hits have displaced others from a list, the lab cannot be left out.
+    pub fn record(&mut self, place: usize, outcome: Outcome) {
+        let slot = &mut self.slots[place];
+        let standing = match outcome {
+            Outcome::Late if slot.standing == Standing::Awaited => Standing::Late,
+            Outcome::Missing(_) if slot.is_open() => Standing::Missing,
+            Outcome::Covered if slot.standing != Standing::Covered => Standing::Covered,
+            _ => return,
+        };
+        self.awaited -= usize::from(slot.standing == Standing::Awaited);
+        self.open -= usize::from(slot.is_open() && standing != Standing::Late);
+        slot.standing = standing;
+        self.news.outcomes.push((slot.target.rank, outcome));
+    }
+
+    pub fn give_up(&mut self, place: usize, reason: Reason) {
+        self.record(place, Outcome::Missing(reason));
+    }
+
+    pub fn add_ceilings(&mut self, place: usize, ceilings: Vec<u32>) {
+        let slot = &mut self.slots[place];
+        if !std::mem::replace(&mut slot.has_ceilings, true) {
+            self.news.ceilings.push((slot.target.rank, ceilings));
+        }
+    }
+
+    /// Whether an honest `child` could have sent `reply`.
+    pub fn is_plausible(&self, child: ChildId, reply: &Reply) -> bool {
+        let asked = |rank| self.place_of(rank).filter(|&place| self.slots[place].has_tried(child));
+        let mut covered: SmallVec<[Target; 4]> = SmallVec::new();
+        for &(rank, outcome) in &reply.outcomes {
+            let Some(place) = asked(rank) else { return false };
+            if outcome == Outcome::Covered {
+                covered.push(self.slots[place].target);
+            }
+        }
+        covered.sort_unstable_by_key(|target| target.rank);
+        let hits_are_plausible = reply.hits.iter().all(|(number, hit)| {
+            let lab = covered.binary_search_by_key(&hit.lab, |target| target.rank);
+            lab.is_ok_and(|lab| (1..=covered[lab].pin.deposits).contains(&hit.deposit))
+                && usize::from(*number) < self.tops.len()
+                && (self.terms.options.floor..=score::PERFECT).contains(&hit.score)
+                && (1..=Entry::MAX_PEPTIDE_BYTES).contains(&hit.peptide.len())
+                && hit.usi.as_ref().is_none_or(|usi| usi.len() <= Entry::MAX_USI_BYTES)
+                && hit.precursor_mz.is_finite()
+        });
+        hits_are_plausible
+            && reply.hits.len() <= self.tops.len() * usize::from(self.terms.options.k)
+            && (reply.ceilings.iter())
+                .all(|(rank, ceilings)| asked(*rank).is_some() && ceilings.len() == self.tops.len())
+    }
+
+    /// Takes in a plausible reply's hits, and the coverage that goes with them.
+    pub fn merge(&mut self, reply: &mut Reply) {
+        let covered = reply.outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::Covered);
+        let mut repeated: SmallVec<[u16; 4]> = SmallVec::new();
+        for &(rank, _) in covered {
+            let Some(place) = self.place_of(rank) else { continue };
+            if self.slots[place].standing == Standing::Covered {
+                repeated.push(rank);
+            }
+            self.record(place, Outcome::Covered);
+        }
+        repeated.sort_unstable();
+        for (number, hit) in reply.hits.drain(..) {
+            // A hedge's twin: whatever these hits displaced, their first copies displace too.
+            if repeated.binary_search(&hit.lab).is_err() {
+                self.tops[usize::from(number)].offer(hit, &self.terms.options);
+            }
+        }
+        for (rank, ceilings) in reply.ceilings.drain(..) {
+            if let Some(place) = self.place_of(rank) {
+                self.add_ceilings(place, ceilings);
+            }
+        }
+    }
+
+    /// Everything learnt since the last call.
+    pub fn take_news(&mut self) -> Option<Reply> {
+        self.flush_at = None;
+        if self.news.outcomes.is_empty() && self.news.ceilings.is_empty() {
+            return None;
+        }
+        let id = self.news.id;
+        let mut reply = std::mem::replace(&mut self.news, Reply { id, ..Reply::default() });
+        reply.hits.reserve(self.tops.iter().map(|top| top.hits().len()).sum());
+        for (top, number) in self.tops.iter_mut().zip(0..=u8::MAX) {
+            reply.hits.extend(top.drain().map(|hit| (number, hit)));
+        }
+        Some(reply)
+    }
+}

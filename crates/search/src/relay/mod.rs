@@ -1,0 +1,319 @@
+//! One tier of the tree: asks come from parents, are split among children, and their replies are
+//! merged on the way back. Gateways and aggregators of every tier run the same relay.
+
+mod child;
+mod children;
+mod dispatch;
+mod gathering;
+mod trouble;
+
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+
+use self::child::{Child, Health};
+pub use self::child::{ChildId, ChildKind};
+use self::children::Children;
+use self::dispatch::Dispatch;
+use self::gathering::{Gathering, Standing};
+use crate::outlines::{Outlines, PairCounts};
+use crate::tuning::ms;
+use crate::{Ask, Down, Outcome, Reason, Reply, Route, Tuning, Up, View};
+
+/// How often a node at work tells its parents that it is alive.
+pub const PULSE: Duration = ms(50);
+const MAX_GATHERINGS: usize = 50_000;
+/// Timers fire no closer together than this, since each looks at every gathering.
+const TIMER_GRAIN: Duration = ms(5);
+/// Changes of reach are announced no more often than this.
+const REACH_DELAY: Duration = ms(20);
+/// When more labs than this are slow, load is the cause, and computing ceilings would add to it.
+const MAX_SLOW_CEILINGS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ParentId(u64);
+
+#[derive(Debug)]
+pub enum Command {
+    SendDown(ChildId, Vec<Down>),
+    SendUp(ParentId, Vec<Up>),
+    /// The child broke the protocol, and the relay has forgotten it.
+    Disconnect(ChildId),
+}
+
+struct Parent {
+    outbox: Vec<Up>,
+    gatherings: usize,
+    last_sent: Instant,
+}
+
+pub struct Relay {
+    tuning: Tuning,
+    /// At a gateway, whose children have each tried all that can be done for a lab that they reach.
+    is_root: bool,
+    parents: FxHashMap<ParentId, Parent>,
+    children: Children,
+    outlines: Outlines,
+    gatherings: FxHashMap<u64, Gathering>,
+    next_id: u64,
+    /// How many late labs may still be hedged; see `trouble`.
+    hedges_left: f64,
+    announce_at: Option<Instant>,
+    wake_at: Option<Instant>,
+    commands: Vec<Command>,
+}
+
+impl Relay {
+    pub fn new(tuning: Tuning) -> Relay {
+        Relay {
+            tuning,
+            is_root: false,
+            parents: FxHashMap::default(),
+            children: Children::default(),
+            outlines: Outlines::default(),
+            gatherings: FxHashMap::default(),
+            next_id: 0,
+            hedges_left: trouble::HEDGE_BURST,
+            announce_at: None,
+            wake_at: None,
+            commands: Vec::new(),
+        }
+    }
+
+    pub(crate) fn root(tuning: Tuning) -> Relay {
+        Relay { is_root: true, ..Relay::new(Tuning { hold_ms: 0, ..tuning }) }
+    }
+
+    pub fn pairs(&self) -> PairCounts {
+        self.outlines.pairs
+    }
+
+    /// Each lab that this node has a way to, and at what cost.
+    pub fn reach(&self) -> Vec<Route> {
+        self.children.reach()
+    }
+
+    pub fn add_parent(&mut self, now: Instant) -> ParentId {
+        let id = ParentId(self.fresh_id());
+        let outbox = if self.is_root { Vec::new() } else { vec![self.reach_message()] };
+        self.parents.insert(id, Parent { outbox, gatherings: 0, last_sent: now });
+        id
+    }
+
+    pub fn remove_parent(&mut self, id: ParentId) {
+        self.parents.remove(&id);
+    }
+
+    pub fn add_child(&mut self, kind: ChildKind, now: Instant) -> ChildId {
+        let id = ChildId(self.fresh_id());
+        self.children.by_id.insert(id, Child::new(kind, now));
+        id
+    }
+
+    /// The link is gone; whatever it owed is asked of others.
+    pub fn remove_child(&mut self, id: ChildId, now: Instant) {
+        self.forget_child(id, Reason::Unreachable, now);
+    }
+
+    pub fn hear_parent(&mut self, id: ParentId, message: Down, now: Instant) {
+        let Some(parent) = self.parents.get_mut(&id) else { return };
+        match message {
+            Down::Ping => parent.outbox.push(Up::Pong),
+            Down::Ask(ask) if self.gatherings.len() >= MAX_GATHERINGS => {
+                let refusal = Outcome::Missing(Reason::Overloaded);
+                let outcomes = ask.targets.iter().map(|target| (target.rank, refusal)).collect();
+                parent.outbox.push(Up::Reply(Reply { id: ask.id, outcomes, ..Reply::default() }));
+            }
+            Down::Ask(ask) => {
+                parent.gatherings += 1;
+                self.start(id, ask, now);
+            }
+        }
+    }
+
+    pub fn hear_child(&mut self, id: ChildId, message: Up, now: Instant) {
+        let Some(child) = self.children.by_id.get_mut(&id) else { return };
+        if child.health == Health::Stalled {
+            self.announce_at.get_or_insert(now + REACH_DELAY);
+        }
+        child.hear(now);
+        match (message, child.kind) {
+            (Up::Pulse, _) => {}
+            (Up::Pong, _) => child.hear_pong(now),
+            (Up::Reply(reply), _) => self.hear_reply(id, reply, now),
+            (Up::Reach { version, routes }, kind) if is_plausible_reach(kind, &routes) => {
+                if version >= child.reach_version {
+                    child.reach_version = version;
+                    self.children.set_routes(id, routes);
+                    self.announce_at.get_or_insert(now + REACH_DELAY);
+                }
+            }
+            (Up::Outline { after, through, outline }, ChildKind::Lab(lab)) => {
+                self.outlines.learn(lab, after, through, &outline);
+            }
+            (Up::Reach { .. } | Up::Outline { .. }, _) => self.expel(id, now),
+        }
+    }
+
+    /// Does what is due, and returns what must be sent. Call it after events, and at `wake_at`.
+    pub fn poll(&mut self, now: Instant) -> Vec<Command> {
+        if let Some(due) = self.wake_at.take_if(|due| *due <= now) {
+            self.review_children(now, now - due);
+            let ids: Vec<u64> = self.gatherings.keys().copied().collect();
+            ids.into_iter().for_each(|id| self.advance(id, now));
+        }
+        if self.announce_at.take_if(|due| *due <= now).is_some() && !self.is_root {
+            let reach = self.reach_message();
+            self.parents.values_mut().for_each(|parent| parent.outbox.push(reach.clone()));
+        }
+
+        let mut next = self.announce_at;
+        for (&id, child) in &mut self.children.by_id {
+            if !child.outbox.is_empty() {
+                self.commands.push(Command::SendDown(id, std::mem::take(&mut child.outbox)));
+            }
+            next = earlier(next, child.due(&self.tuning));
+        }
+        for (&id, parent) in &mut self.parents {
+            let is_at_work = parent.gatherings > 0 && !self.is_root;
+            if is_at_work && parent.outbox.is_empty() && parent.last_sent + PULSE <= now {
+                parent.outbox.push(Up::Pulse);
+            }
+            if !parent.outbox.is_empty() {
+                parent.last_sent = now;
+                self.commands.push(Command::SendUp(id, std::mem::take(&mut parent.outbox)));
+            }
+            next = earlier(next, is_at_work.then_some(parent.last_sent + PULSE));
+        }
+        self.wake_by(next, now);
+        std::mem::take(&mut self.commands)
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.wake_at
+    }
+
+    fn start(&mut self, parent: ParentId, ask: Ask, now: Instant) {
+        let id = self.fresh_id();
+        self.earn_hedges(ask.targets.len());
+        let mut gathering = Gathering::new(parent, ask, ms(self.tuning.hold_ms), now);
+        let (mut dispatch, gatherings) = self.dispatch(now);
+        dispatch.start(id, &mut gathering);
+        if gathering.hold.is_zero() {
+            gathering.flush_at = Some(now);
+        }
+        gatherings.insert(id, gathering);
+        self.advance(id, now);
+    }
+
+    fn hear_reply(&mut self, child_id: ChildId, mut reply: Reply, now: Instant) {
+        // A reply may outlive its gathering.
+        let Some(gathering) = self.gatherings.get_mut(&reply.id) else { return };
+        let Some(child) = self.children.by_id.get_mut(&child_id) else { return };
+        // A lab's word on its own ceilings would reach the gateway as the leaf's.
+        if !gathering.is_plausible(child_id, &reply) || child.is_lab() && !reply.ceilings.is_empty()
+        {
+            return self.expel(child_id, now);
+        }
+        gathering.merge(&mut reply);
+        let mut troubled = Vec::new();
+        for (rank, outcome) in reply.outcomes {
+            let Some(place) = gathering.place_of(rank) else { continue };
+            let mut tries = gathering.slots[place].tries.iter_mut();
+            if outcome != Outcome::Late
+                && let Some((_, awaited)) = tries.find(|try_| **try_ == (child_id, true))
+            {
+                *awaited = false;
+                child.settle(reply.id);
+            }
+            if outcome != Outcome::Covered {
+                troubled.push((place, outcome));
+            }
+        }
+        let is_lab = child.is_lab();
+        self.hear_trouble(reply.id, is_lab, &troubled, now);
+    }
+
+    /// Starts the gathering's hold, since it has news.
+    fn note_news(&mut self, id: u64, now: Instant) {
+        if let Some(gathering) = self.gatherings.get_mut(&id) {
+            gathering.flush_at = earlier(gathering.flush_at, Some(now + gathering.hold));
+        }
+        self.advance(id, now);
+    }
+
+    /// Passes a gathering's news up if it is due, and ends the gathering if it is over.
+    fn advance(&mut self, id: u64, now: Instant) {
+        let Some(gathering) = self.gatherings.get_mut(&id) else { return };
+        let parent = self.parents.get_mut(&gathering.parent);
+        let is_wanted = parent.is_some() && now < gathering.expires;
+        if gathering.awaited == 0 || gathering.flush_at.is_some_and(|due| due <= now) {
+            add_ceilings(gathering, &self.outlines);
+            if let (Some(parent), Some(news)) = (parent, gathering.take_news()) {
+                parent.outbox.push(Up::Reply(news));
+            }
+            // Stragglers go up promptly: time is short by now, and they are few.
+            gathering.hold = gathering.hold.min(PULSE / 4);
+        }
+        if is_wanted && gathering.open > 0 {
+            let next = earlier(gathering.flush_at, Some(gathering.expires));
+            return self.wake_by(next, now);
+        }
+
+        let tries = gathering.slots.iter().flat_map(|slot| &slot.tries);
+        for (child, _) in tries.filter(|(_, awaited)| *awaited) {
+            self.children.by_id.entry(*child).and_modify(|child| child.settle(id));
+        }
+        self.parents.entry(gathering.parent).and_modify(|parent| parent.gatherings -= 1);
+        self.gatherings.remove(&id);
+    }
+
+    fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Gathering>) {
+        let Relay { children, outlines, gatherings, tuning, .. } = self;
+        (Dispatch { children, outlines, ceilings_from: tuning.ceilings_from, now }, gatherings)
+    }
+
+    fn wake_by(&mut self, due: Option<Instant>, now: Instant) {
+        self.wake_at = earlier(self.wake_at, due.map(|due| due.max(now + TIMER_GRAIN)));
+    }
+
+    fn reach_message(&mut self) -> Up {
+        Up::Reach { version: self.fresh_id(), routes: self.children.reach() }
+    }
+
+    fn fresh_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+}
+
+/// Lets the gateway rule out the labs that have not been heard.
+fn add_ceilings(gathering: &mut Gathering, outlines: &Outlines) {
+    let are_few_slow = gathering.awaited <= MAX_SLOW_CEILINGS;
+    for place in 0..gathering.slots.len() {
+        let slot = &gathering.slots[place];
+        let is_unheard = match slot.standing {
+            Standing::Awaited => are_few_slow,
+            Standing::Late | Standing::Missing => true,
+            Standing::Covered => false,
+        };
+        if is_unheard
+            && !slot.has_ceilings
+            && let Some(ceilings) =
+                outlines.ceilings(&gathering.pack, &gathering.terms, slot.target)
+        {
+            gathering.add_ceilings(place, ceilings);
+        }
+    }
+}
+
+fn is_plausible_reach(kind: ChildKind, routes: &[Route]) -> bool {
+    match kind {
+        ChildKind::Lab(lab) => matches!(routes, [route] if route.lab == lab),
+        ChildKind::Aggregator => routes.len() <= View::MAX_MEMBERS,
+    }
+}
+
+pub(crate) fn earlier(a: Option<Instant>, b: Option<Instant>) -> Option<Instant> {
+    a.into_iter().chain(b).min()
+}

@@ -1,0 +1,125 @@
+//! What a relay does when a path is slow or gone: hedge, retry, and in the end give the reason.
+
+use std::time::{Duration, Instant};
+
+use super::child::{ChildId, Health};
+use super::{Command, PULSE, REACH_DELAY, Relay};
+use crate::{Outcome, Reason};
+
+/// Under overload every lab is late, and hedging them all would double the load. So hedges of late
+/// labs are earned: this many for each lab that is asked, saved up to the burst.
+const HEDGES_PER_TARGET: f64 = 0.03;
+pub(super) const HEDGE_BURST: f64 = 200.0;
+
+impl Relay {
+    pub(super) fn earn_hedges(&mut self, targets: usize) {
+        self.hedges_left = (self.hedges_left + HEDGES_PER_TARGET * targets as f64).min(HEDGE_BURST);
+    }
+
+    /// A child has replied, and said that the labs at these places are late or missing.
+    pub(super) fn hear_trouble(
+        &mut self,
+        id: u64,
+        from_lab: bool,
+        troubled: &[(usize, Outcome)],
+        now: Instant,
+    ) {
+        let mut worth_retrying = Vec::new();
+        for &(place, outcome) in troubled {
+            let retry = match outcome {
+                // Another node of the same lab may be in better shape.
+                _ if from_lab => true,
+                Outcome::Missing(Reason::Unreachable) => true,
+                // The fault may lie in the path between the lab and one of its leaves.
+                Outcome::Missing(Reason::Stalled) => !self.is_root,
+                Outcome::Late if !self.is_root && self.hedges_left >= 1.0 => {
+                    self.hedges_left -= 1.0;
+                    true
+                }
+                _ => false,
+            };
+            worth_retrying.extend(retry.then_some(place));
+        }
+        let (mut dispatch, gatherings) = self.dispatch(now);
+        let Some(gathering) = gatherings.get_mut(&id) else { return };
+        dispatch.retry(id, gathering, &worth_retrying);
+        for &(place, outcome) in troubled {
+            let is_hoped_for = gathering.slots[place].awaits_any();
+            match outcome {
+                Outcome::Missing(Reason::Stalled) if is_hoped_for => {
+                    gathering.record(place, Outcome::Late);
+                }
+                Outcome::Missing(_) if is_hoped_for => {}
+                _ => gathering.record(place, outcome),
+            }
+        }
+        self.note_news(id, now);
+    }
+
+    /// Finds the children that have been silent for too long. `lateness` is this node's own.
+    pub(super) fn review_children(&mut self, now: Instant, lateness: Duration) {
+        let mut worsened = Vec::new();
+        for (&id, child) in &mut self.children.by_id {
+            // After a pause here, the children's replies are waiting in the sockets.
+            if lateness > PULSE {
+                child.excuse(now, lateness);
+            } else if child.review(now, &self.tuning) {
+                worsened.push((id, child.health, child.is_lab()));
+            }
+        }
+        for (id, health, is_lab) in worsened {
+            if health == Health::Stalled {
+                self.announce_at.get_or_insert(now + REACH_DELAY);
+            }
+            let reason = if is_lab { Reason::Stalled } else { Reason::Unreachable };
+            self.work_around(id, (health == Health::Stalled).then_some(reason), now);
+        }
+    }
+
+    pub(super) fn expel(&mut self, id: ChildId, now: Instant) {
+        self.commands.push(Command::Disconnect(id));
+        self.forget_child(id, Reason::Invalid, now);
+    }
+
+    pub(super) fn forget_child(&mut self, id: ChildId, reason: Reason, now: Instant) {
+        self.children.set_routes(id, Vec::new());
+        if self.children.by_id.remove(&id).is_some() {
+            self.announce_at.get_or_insert(now + REACH_DELAY);
+            self.work_around(id, Some(reason), now);
+        }
+    }
+
+    /// Asks others for all that `child` owes. With a `verdict`, stops waiting for it too.
+    fn work_around(&mut self, child: ChildId, verdict: Option<Reason>, now: Instant) {
+        let ids: Vec<u64> = self.gatherings.keys().copied().collect();
+        for id in ids {
+            let (mut dispatch, gatherings) = self.dispatch(now);
+            let Some(gathering) = gatherings.get_mut(&id) else { continue };
+            let slots = gathering.slots.iter().enumerate();
+            let owed: Vec<usize> =
+                slots.filter(|(_, slot)| slot.awaits(child)).map(|(place, _)| place).collect();
+            if owed.is_empty() {
+                continue;
+            }
+            let is_unhedged = |place: &usize| {
+                let tries = &gathering.slots[*place].tries;
+                tries.iter().all(|&(tried, awaited)| tried == child || !awaited)
+            };
+            let unhedged: Vec<usize> = owed.iter().copied().filter(is_unhedged).collect();
+            dispatch.retry(id, gathering, &unhedged);
+
+            for place in owed {
+                let tries = &mut gathering.slots[place].tries;
+                let has_other = tries.iter().any(|&(tried, awaited)| tried != child && awaited);
+                if verdict.is_some() {
+                    tries.iter_mut().for_each(|(tried, awaited)| *awaited &= *tried != child);
+                    dispatch.children.by_id.entry(child).and_modify(|child| child.settle(id));
+                }
+                if !has_other {
+                    gathering.record(place, verdict.map_or(Outcome::Late, Outcome::Missing));
+                }
+            }
+            self.note_news(id, now);
+        }
+    }
+}
