@@ -1,1 +1,32 @@
-//! The `net` crate of SpectraMesh.
+//! How nodes talk: identities, mutual TLS, frames, calls, HTTP, and a simulated WAN.
+//!
+//! An [`Endpoint`] dials and listens. Either way the result is a [`Connection`] whose peer has
+//! proved an [`Identity`], and which splits into a [`FrameSender`] and a [`FrameReceiver`].
+
+mod authority;
+mod connection;
+mod endpoint;
+mod error;
+mod frame;
+mod handshake;
+pub mod http;
+mod identity;
+mod pool;
+mod receiver;
+pub mod rpc;
+mod sender;
+mod session;
+mod socket;
+mod tls;
+mod traffic;
+pub mod wan;
+
+pub use authority::{Authority, CertificateRequest, Credentials};
+pub use connection::Connection;
+pub use endpoint::{Endpoint, Listener, NetConfig};
+pub use error::{NetError, Result};
+pub use identity::{Identity, Revoked, Role, Service};
+pub use receiver::FrameReceiver;
+pub use sender::{FrameSender, SendError};
+pub use traffic::{Lateness, Traffic};
+pub use wan::WanConfig;

@@ -1,0 +1,156 @@
+//! The mesh's certificate authority.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+    SanType,
+};
+use serde::{Deserialize, Serialize};
+use time::{Duration, OffsetDateTime};
+
+use crate::tls::MESH_HOST;
+use crate::{Identity, NetConfig, NetError, Result};
+
+const AUTHORITY_LIFE: Duration = Duration::days(20 * 365);
+const CERTIFICATE_LIFE: Duration = Duration::days(365);
+/// A machine whose clock is behind must still accept a new certificate.
+const BACKDATING: Duration = Duration::days(7);
+
+pub struct Authority {
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+/// All that a node needs to prove who it is, as PEM.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credentials {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+/// A new private key, and the request that gets it certified without its leaving the machine.
+pub struct CertificateRequest {
+    pub request: String,
+    pub key: String,
+}
+
+impl Authority {
+    pub const CERTIFICATE_FILE: &str = "authority.pem";
+    pub const KEY_FILE: &str = "authority.key";
+
+    pub fn generate() -> Result<Self> {
+        let mut params = params_for("SpectraMesh authority", AUTHORITY_LIFE);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate()?;
+        let certificate = params.self_signed(&key)?.pem();
+        Ok(Self { certificate, issuer: Issuer::new(params, key) })
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        let read = |name: &str| {
+            let path = dir.join(name);
+            fs::read_to_string(&path).map_err(|error| NetError::file(&path, error))
+        };
+        let certificate = read(Self::CERTIFICATE_FILE)?;
+        let key = KeyPair::from_pem(&read(Self::KEY_FILE)?)?;
+        Ok(Self { issuer: Issuer::from_ca_cert_pem(&certificate, key)?, certificate })
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        replace_file(&dir.join(Self::KEY_FILE), &self.issuer.key().serialize_pem(), 0o600)?;
+        replace_file(&dir.join(Self::CERTIFICATE_FILE), &self.certificate, 0o644)
+    }
+
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate
+    }
+
+    /// Makes a key and certifies it. `hosts` are the names or IP addresses at which the node
+    /// serves HTTPS; connections between nodes need none.
+    pub fn issue(&self, identity: &Identity, hosts: &[String]) -> Result<Credentials> {
+        let key = KeyPair::generate()?;
+        Ok(Credentials {
+            authority: self.certificate.clone(),
+            certificate: self.certify(&key, identity, hosts)?,
+            key: key.serialize_pem(),
+        })
+    }
+
+    /// Certifies the key of a PEM request. Whatever else the request asks for is ignored.
+    pub fn sign(&self, request: &str, identity: &Identity, hosts: &[String]) -> Result<String> {
+        let request = CertificateSigningRequestParams::from_pem(request)?;
+        self.certify(&request.public_key, identity, hosts)
+    }
+
+    fn certify(
+        &self,
+        key: &impl PublicKeyData,
+        identity: &Identity,
+        hosts: &[String],
+    ) -> Result<String> {
+        let mut params = params_for(&identity.name, CERTIFICATE_LIFE);
+        params.serial_number = Some(identity.serial.into());
+        params.subject_alt_names = CertificateParams::new(hosts)?.subject_alt_names;
+        params.subject_alt_names.push(SanType::DnsName(MESH_HOST.try_into()?));
+        params.subject_alt_names.push(SanType::URI(identity.to_uri()?.try_into()?));
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        Ok(params.signed_by(key, &self.issuer)?.pem())
+    }
+}
+
+impl CertificateRequest {
+    pub fn generate() -> Result<Self> {
+        Self::for_key(&KeyPair::generate()?.serialize_pem())
+    }
+
+    /// A request for a key that the node already has, as when renewing.
+    pub fn for_key(key: &str) -> Result<Self> {
+        let request = CertificateParams::default().serialize_request(&KeyPair::from_pem(key)?)?;
+        Ok(Self { request: request.pem()?, key: key.to_owned() })
+    }
+}
+
+impl Credentials {
+    /// Writes the three files into `dir`, and returns the configuration that names them.
+    pub fn save(&self, dir: &Path) -> Result<NetConfig> {
+        let config = NetConfig::in_dir(dir);
+        replace_file(&config.authority, &self.authority, 0o644)?;
+        replace_file(&config.key, &self.key, 0o600)?;
+        replace_file(&config.certificate, &self.certificate, 0o644)?;
+        Ok(config)
+    }
+}
+
+fn params_for(common_name: &str, life: Duration) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    let now = OffsetDateTime::now_utc();
+    (params.not_before, params.not_after) = (now - BACKDATING, now + life);
+    params
+}
+
+/// By a rename, so that a reader never sees half a file.
+pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        if let Some(dir) = path.parent() {
+            fs::create_dir_all(dir)?;
+        }
+        let draft = path.with_added_extension("new");
+        let mut options = fs::OpenOptions::new();
+        let mut file = options.write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        fs::rename(draft, path)
+    };
+    write().map_err(|error| NetError::file(path, error))
+}

@@ -1,0 +1,289 @@
+//! A node's place on the network: it dials, listens, and turns revoked peers away.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Once, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+
+use crate::connection::Link;
+use crate::handshake::{Hello, Secured, Welcome};
+use crate::session::Session;
+use crate::tls::Tls;
+use crate::traffic::Counters;
+use crate::wan::{Faults, Route, Wan};
+use crate::{Connection, Identity, NetError, Result, Revoked, Service, Traffic, WanConfig, socket};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_HANDSHAKES: usize = 4096;
+/// So that no member can use up a node's memory or descriptors by dialling it again and again.
+const MAX_LINKS_PER_PEER: usize = 256;
+const FAULT_POLL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetConfig {
+    /// The certificate of the mesh's authority.
+    pub authority: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wan: Option<WanConfig>,
+}
+
+impl NetConfig {
+    /// Names the files that [`crate::Credentials::save`] writes into `dir`.
+    pub fn in_dir(dir: &Path) -> Self {
+        Self {
+            authority: dir.join(crate::Authority::CERTIFICATE_FILE),
+            certificate: dir.join("node.pem"),
+            key: dir.join("node.key"),
+            wan: None,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+struct Shared {
+    config: NetConfig,
+    identity: Identity,
+    tls: Mutex<Arc<Tls>>,
+    wan: Option<Wan>,
+    watching_faults: Once,
+    counters: Arc<Counters>,
+    /// One lock, so that no link slips in between a revocation or a fault and its enforcement.
+    peers: Mutex<Peers>,
+}
+
+#[derive(Default)]
+struct Peers {
+    revoked: Revoked,
+    faults: Faults,
+    dialled: Vec<Weak<Link>>,
+    accepted: Vec<Weak<Link>>,
+}
+
+impl Endpoint {
+    pub fn new(config: &NetConfig) -> Result<Self> {
+        let tls = Tls::load(config)?;
+        Ok(Self(Arc::new(Shared {
+            config: config.clone(),
+            identity: tls.identity.clone(),
+            tls: Mutex::new(Arc::new(tls)),
+            wan: config.wan.as_ref().map(Wan::new).transpose()?,
+            watching_faults: Once::new(),
+            counters: Arc::default(),
+            peers: Mutex::default(),
+        })))
+    }
+
+    /// As of the node's start: a renewed certificate has another serial number.
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    pub fn config(&self) -> &NetConfig {
+        &self.0.config
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.0.counters.read()
+    }
+
+    /// Reads the certificate files again, for new connections. Open ones are not disturbed.
+    pub fn reload(&self) -> Result<Identity> {
+        let tls = Tls::load(&self.0.config)?;
+        let renewed = tls.identity.clone();
+        if (Identity { serial: self.0.identity.serial, ..renewed.clone() }) != self.0.identity {
+            return Err(NetError::file(&self.0.config.certificate, format!("it is for {renewed}")));
+        }
+        *self.0.tls.lock() = Arc::new(tls);
+        Ok(renewed)
+    }
+
+    /// Replaces the list of revoked peers, and breaks every connection with one of them.
+    pub fn set_revoked(&self, revoked: Revoked) {
+        let mut peers = self.0.peers.lock();
+        let links = peers.dialled.iter().chain(&peers.accepted).filter_map(Weak::upgrade);
+        links.filter(|link| revoked.covers(&link.peer)).for_each(|link| link.broken.cancel());
+        peers.revoked = revoked;
+    }
+
+    /// Connects to `host:port`, or gives up after 5 s.
+    pub async fn dial(&self, address: &str, service: Service) -> Result<Connection> {
+        let unreachable = |problem: String| NetError::Dial { address: address.into(), problem };
+        let dial = async {
+            let socket =
+                socket::connect(address).await.map_err(|error| unreachable(error.to_string()))?;
+            let mut secured = Secured::establish(socket, Session::dialer(&self.tls())?).await?;
+            let peer = secured.session.peer()?;
+            service.check(self.identity(), &peer)?;
+            secured.greet(&Hello { service, site: self.0.wan.as_ref().map(Wan::site) }).await?;
+            secured.greeting::<Welcome>().await?.map_err(NetError::Refused)?;
+            self.register(secured, peer, service, None, |peers| &mut peers.dialled)
+        };
+        let outcome = timeout(HANDSHAKE_TIMEOUT, Box::pin(dial)).await;
+        outcome.map_err(|_| unreachable("it did not answer in time".into()))?
+    }
+
+    pub async fn listen(&self, address: &str) -> Result<Listener> {
+        let socket = socket::listen(address).await?;
+        if let Some(path) = self.0.config.wan.as_ref().and_then(|wan| wan.faults.clone()) {
+            self.0.watching_faults.call_once(|| {
+                self.apply_faults(&path);
+                tokio::spawn(watch_faults(Arc::downgrade(&self.0), path));
+            });
+        }
+        let (ready, connections) = mpsc::channel(64);
+        let address = socket.local_addr()?;
+        tokio::spawn(self.clone().accept_all(socket, ready));
+        Ok(Listener { address, connections })
+    }
+
+    fn tls(&self) -> Arc<Tls> {
+        self.0.tls.lock().clone()
+    }
+
+    async fn accept_all(self, listener: TcpListener, ready: mpsc::Sender<Connection>) {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        loop {
+            let (socket, from) = tokio::select! {
+                accepted = socket::accept(&listener) => accepted,
+                () = ready.closed() => return,
+            };
+            let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
+            let (endpoint, ready) = (self.clone(), ready.clone());
+            tokio::spawn(async move {
+                let outcome = timeout(HANDSHAKE_TIMEOUT, endpoint.welcome(socket)).await;
+                match outcome.unwrap_or(Err(NetError::TimedOut)) {
+                    Ok(connection) => drop(ready.send(connection).await),
+                    Err(error) => tracing::debug!(%from, %error, "turned a connection away"),
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn welcome(&self, socket: TcpStream) -> Result<Connection> {
+        let mut secured = Secured::establish(socket, Session::acceptor(&self.tls())?).await?;
+        let peer = secured.session.peer()?;
+        let hello = match secured.greeting().await.and_then(|hello| self.admit(&peer, hello)) {
+            Ok(hello) => hello,
+            Err(error) => {
+                secured.greet(&Welcome::Err(error.to_string())).await?;
+                return Err(error);
+            }
+        };
+        let route = self.0.wan.as_ref().zip(hello.site).and_then(|(wan, site)| wan.route_to(&site));
+        if let Some(route) = &route {
+            sleep(route.handshake_time()).await;
+        }
+        while self.0.peers.lock().faults.separates(&self.identity().name, &peer.name) {
+            sleep(FAULT_POLL).await;
+        }
+        secured.greet(&Welcome::Ok(())).await?;
+        let connection =
+            self.register(secured, peer, hello.service, route, |peers| &mut peers.accepted)?;
+        self.enforce(&self.0.peers.lock().faults, &connection.link);
+        Ok(connection)
+    }
+
+    fn admit(&self, peer: &Identity, hello: Hello) -> Result<Hello> {
+        hello.service.check(peer, self.identity())?;
+        let peers = self.0.peers.lock();
+        if peers.revoked.covers(peer) {
+            return Err(NetError::Revoked(peer.to_string()));
+        }
+        let links = peers.accepted.iter().filter_map(Weak::upgrade);
+        if links.filter(|link| link.peer.serial == peer.serial).count() >= MAX_LINKS_PER_PEER {
+            return Err(NetError::Refused(format!("{peer} has too many connections open")));
+        }
+        Ok(hello)
+    }
+
+    fn register(
+        &self,
+        secured: Secured,
+        peer: Identity,
+        service: Service,
+        route: Option<Route>,
+        list: fn(&mut Peers) -> &mut Vec<Weak<Link>>,
+    ) -> Result<Connection> {
+        let mut peers = self.0.peers.lock();
+        if peers.revoked.covers(&peer) {
+            return Err(NetError::Revoked(peer.to_string()));
+        }
+        let link = Arc::new(Link::new(peer, secured.session, self.0.counters.clone()));
+        let links = list(&mut peers);
+        links.retain(|link| link.strong_count() > 0);
+        links.push(Arc::downgrade(&link));
+        Ok(Connection {
+            socket: secured.socket,
+            link,
+            service,
+            early_plaintext: secured.plaintext,
+            route,
+        })
+    }
+
+    /// Like the rest of the simulation, faults are the accepting side's job in both directions.
+    fn apply_faults(&self, path: &Path) {
+        let faults = match Faults::load(path) {
+            Ok(faults) => faults,
+            Err(error) => return tracing::warn!(%error, "keeping the previous network faults"),
+        };
+        let mut peers = self.0.peers.lock();
+        if faults == peers.faults {
+            return;
+        }
+        for link in peers.accepted.iter().filter_map(Weak::upgrade) {
+            self.enforce(&faults, &link);
+            if faults.resets_since(&peers.faults, &self.identity().name, &link.peer.name) {
+                link.broken.cancel();
+            }
+        }
+        peers.faults = faults;
+    }
+
+    fn enforce(&self, faults: &Faults, link: &Link) {
+        let (here, there) = (&self.identity().name, &link.peer.name);
+        link.outward.set_cut(faults.cuts(here, there));
+        link.inward.set_cut(faults.cuts(there, here));
+    }
+}
+
+async fn watch_faults(endpoint: Weak<Shared>, path: PathBuf) {
+    loop {
+        sleep(FAULT_POLL).await;
+        let Some(endpoint) = endpoint.upgrade() else { return };
+        Endpoint(endpoint).apply_faults(&path);
+    }
+}
+
+/// Handshakes run in the background, so a slow or hostile dialer holds nobody up.
+pub struct Listener {
+    address: SocketAddr,
+    connections: mpsc::Receiver<Connection>,
+}
+
+impl Listener {
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The next peer that has proved who it is. Cancelling this loses nothing.
+    pub async fn accept(&mut self) -> Connection {
+        match self.connections.recv().await {
+            Some(connection) => connection,
+            // The runtime is shutting down.
+            None => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Serves an axum router: plain on loopback, TLS anywhere else, and proof against slow clients.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::ConnectInfo;
+use bytes::Bytes;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tower_service::Service;
+
+use crate::{Endpoint, Result, socket, tls};
+
+const MAX_CONNECTIONS: u32 = 8192;
+/// For a TLS handshake or a request's head, and so also for an idle connection.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
+/// A body may keep the server waiting this long, and earns the time back at [`SLOWEST_BODY`].
+const BODY_PATIENCE: Duration = Duration::from_secs(20);
+/// Bytes a second.
+const SLOWEST_BODY: f64 = 8192.0;
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
+const CERTIFICATE_REFRESH: Duration = Duration::from_secs(10);
+
+/// A certificate chain and its key, as PEM files. They are read again when they are renewed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+pub struct HttpListener {
+    socket: TcpListener,
+    address: SocketAddr,
+    https: Option<Https>,
+}
+
+struct Https {
+    files: TlsFiles,
+    acceptor: TlsAcceptor,
+    read_at: Instant,
+}
+
+impl HttpListener {
+    /// Off loopback, this serves TLS with the node's own certificate.
+    pub async fn bind(address: &str, endpoint: &Endpoint) -> Result<Self> {
+        let config = endpoint.config();
+        let files = TlsFiles { certificate: config.certificate.clone(), key: config.key.clone() };
+        let socket = socket::listen(address).await?;
+        let address = socket.local_addr()?;
+        let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
+        Ok(Self { socket, address, https })
+    }
+
+    /// Serves TLS with this certificate instead, such as one that browsers trust, on any address.
+    pub fn with_tls(self, files: TlsFiles) -> Result<Self> {
+        Ok(Self { https: Some(Https::read(files)?), ..self })
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn url(&self) -> String {
+        format!("{}://{}", if self.https.is_some() { "https" } else { "http" }, self.address)
+    }
+
+    /// Handlers can extract `ConnectInfo<SocketAddr>`.
+    pub async fn serve(self, router: Router) {
+        self.serve_until(router, std::future::pending()).await;
+    }
+
+    /// Once `shutdown` is ready, takes no more requests and gives those under way 2 s to finish.
+    pub async fn serve_until(mut self, router: Router, shutdown: impl Future<Output = ()>) {
+        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS as usize));
+        let stopping = CancellationToken::new();
+        let mut shutdown = pin!(shutdown);
+        loop {
+            let (socket, from) = tokio::select! {
+                accepted = socket::accept(&self.socket) => accepted,
+                () = &mut shutdown => break,
+            };
+            let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
+            let acceptor = self.https.as_mut().map(Https::acceptor);
+            let (router, stopping) = (router.clone(), stopping.child_token());
+            tokio::spawn(async move {
+                match acceptor {
+                    None => serve_connection(socket, from, router, stopping).await,
+                    Some(acceptor) => {
+                        if let Ok(Ok(stream)) = timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await
+                        {
+                            serve_connection(stream, from, router, stopping).await;
+                        }
+                    }
+                }
+                drop(slot);
+            });
+        }
+        drop(self.socket);
+        stopping.cancel();
+        let _ = timeout(SHUTDOWN_GRACE, slots.acquire_many(MAX_CONNECTIONS)).await;
+    }
+}
+
+impl Https {
+    fn read(files: TlsFiles) -> Result<Self> {
+        let acceptor = tls::public_server(&files.certificate, &files.key)?.into();
+        Ok(Self { files, acceptor, read_at: Instant::now() })
+    }
+
+    fn acceptor(&mut self) -> TlsAcceptor {
+        if self.read_at.elapsed() > CERTIFICATE_REFRESH {
+            self.read_at = Instant::now();
+            match Self::read(self.files.clone()) {
+                Ok(renewed) => *self = renewed,
+                Err(error) => tracing::warn!(%error, "keeping the previous HTTPS certificate"),
+            }
+        }
+        self.acceptor.clone()
+    }
+}
+
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    from: SocketAddr,
+    router: Router,
+    stopping: CancellationToken,
+) {
+    let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
+        request.extensions_mut().insert(ConnectInfo(from));
+        router.clone().call(request.map(PacedBody::new))
+    });
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    if stopping.run_until_cancelled(&mut connection).await.is_none() {
+        connection.as_mut().graceful_shutdown();
+        let _ = connection.await;
+    }
+}
+
+/// A request body that fails if it trickles. Time that the handler spends on other things is free.
+struct PacedBody {
+    body: Incoming,
+    patience: Duration,
+    waiting: Option<Pin<Box<Sleep>>>,
+}
+
+impl PacedBody {
+    fn new(body: Incoming) -> Self {
+        Self { body, patience: BODY_PATIENCE, waiting: None }
+    }
+}
+
+impl Body for PacedBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+            let patience = self.patience;
+            ready!(
+                self.waiting
+                    .get_or_insert_with(|| Box::pin(sleep(patience)))
+                    .as_mut()
+                    .poll(context)
+            );
+            let error =
+                io::Error::new(io::ErrorKind::TimedOut, "the request's body came too slowly");
+            return Poll::Ready(Some(Err(error)));
+        };
+        if let Some(waiting) = self.waiting.take() {
+            self.patience = waiting.deadline().saturating_duration_since(Instant::now());
+        }
+        if let Some(data) = frame.iter().flatten().find_map(Frame::data_ref) {
+            let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BODY);
+            self.patience = BODY_PATIENCE.min(self.patience + earned);
+        }
+        Poll::Ready(frame.map(|frame| frame.map_err(io::Error::other)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

@@ -1,0 +1,178 @@
+//! Who a node is, as its certificate says, and whom it may talk to.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+use spectra::LabId;
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
+
+use crate::{NetError, Result};
+
+const URI_SCHEME: &str = "spectramesh://";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Directory,
+    Gateway,
+    Aggregator,
+    Lab,
+    Admin,
+}
+
+impl Role {
+    const ALL: [Role; 5] =
+        [Self::Directory, Self::Gateway, Self::Aggregator, Self::Lab, Self::Admin];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Directory => "directory",
+            Self::Gateway => "gateway",
+            Self::Aggregator => "aggregator",
+            Self::Lab => "lab",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+/// Invariant: `lab` is set exactly when the role is [`Role::Lab`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub role: Role,
+    /// The node's name. A lab's replicas differ in this, and share `lab`.
+    pub name: String,
+    pub lab: Option<(LabId, String)>,
+    /// The certificate's serial number, by which it is revoked.
+    pub serial: u64,
+}
+
+impl Identity {
+    /// Any node but a lab's, with a fresh serial number.
+    pub fn node(role: Role, name: impl Into<String>) -> Self {
+        // 63 bits, so that the number fits TOML's integers.
+        Self { role, name: name.into(), lab: None, serial: rand::random_range(1..1 << 63) }
+    }
+
+    /// One of a lab's nodes, with a fresh serial number.
+    pub fn lab(name: impl Into<String>, id: LabId, lab_name: impl Into<String>) -> Self {
+        Self { lab: Some((id, lab_name.into())), ..Self::node(Role::Lab, name) }
+    }
+
+    pub fn lab_id(&self) -> Option<LabId> {
+        self.lab.as_ref().map(|(id, _)| *id)
+    }
+
+    /// What a PEM certificate claims. Its signature is not checked here.
+    pub fn from_pem(certificate: &str) -> Result<Self> {
+        let der = CertificateDer::from_pem_slice(certificate.as_bytes());
+        Self::from_der(&der.map_err(NetError::certificate)?)
+    }
+
+    pub(crate) fn from_der(der: &[u8]) -> Result<Self> {
+        let (_, certificate) = X509Certificate::from_der(der).map_err(NetError::certificate)?;
+        let serial = u64::try_from(&certificate.serial).map_err(NetError::certificate)?;
+        let names = certificate.subject_alternative_name().map_err(NetError::certificate)?;
+        names
+            .iter()
+            .flat_map(|extension| &extension.value.general_names)
+            .find_map(|name| match name {
+                GeneralName::URI(uri) => Self::from_uri(uri, serial),
+                _ => None,
+            })
+            .ok_or_else(|| NetError::certificate("it names no SpectraMesh node"))
+    }
+
+    /// `spectramesh://ROLE/NAME`, followed for a lab's node by `/ID/LAB`.
+    pub(crate) fn to_uri(&self) -> Result<String> {
+        if self.lab.is_some() != (self.role == Role::Lab) {
+            return Err(NetError::certificate("a lab's node, and no other, must name its lab"));
+        }
+        let mut uri = format!("{URI_SCHEME}{}/{}", self.role, checked_name(&self.name)?);
+        if let Some((id, lab_name)) = &self.lab {
+            uri += &format!("/{}/{}", id.0, checked_name(lab_name)?);
+        }
+        Ok(uri)
+    }
+
+    fn from_uri(uri: &str, serial: u64) -> Option<Self> {
+        let mut parts = uri.strip_prefix(URI_SCHEME)?.split('/');
+        let role = parts.next()?;
+        let role = Role::ALL.into_iter().find(|known| known.as_str() == role)?;
+        let name = parts.next()?.to_owned();
+        let lab = match role {
+            Role::Lab => Some((LabId(parts.next()?.parse().ok()?), parts.next()?.to_owned())),
+            _ => None,
+        };
+        parts.next().is_none().then_some(Self { role, name, lab, serial })
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {}", self.role, self.name)
+    }
+}
+
+fn checked_name(name: &str) -> Result<&str> {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if (1..=64).contains(&name.len()) && name.bytes().all(allowed) {
+        return Ok(name);
+    }
+    Err(NetError::Certificate(format!(
+        "{name:?} is not a name; use 1 to 64 letters, digits, '-', '_' or '.'"
+    )))
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// A gateway, an aggregator or a lab dials an aggregator.
+    Search,
+    /// Any member dials a directory replica.
+    Directory,
+    /// Between directory replicas.
+    Raft,
+    /// Between the nodes of one lab.
+    Replication,
+}
+
+impl Service {
+    /// Both ends check this, so a lab can pose neither as a client nor as a server of another role.
+    pub(crate) fn check(self, dialer: &Identity, acceptor: &Identity) -> Result<()> {
+        let allowed = match self {
+            Self::Search => {
+                acceptor.role == Role::Aggregator
+                    && matches!(dialer.role, Role::Gateway | Role::Aggregator | Role::Lab)
+            }
+            Self::Directory => acceptor.role == Role::Directory,
+            Self::Raft => acceptor.role == Role::Directory && dialer.role == Role::Directory,
+            Self::Replication => acceptor.lab.is_some() && acceptor.lab == dialer.lab,
+        };
+        let refusal =
+            || NetError::Refused(format!("{dialer} may not dial {acceptor} for {self:?}"));
+        allowed.then_some(()).ok_or_else(refusal)
+    }
+}
+
+/// The certificates and the whole labs that are no longer members.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revoked {
+    pub serials: BTreeSet<u64>,
+    pub labs: BTreeSet<LabId>,
+}
+
+impl Revoked {
+    pub fn covers(&self, identity: &Identity) -> bool {
+        self.serials.contains(&identity.serial)
+            || identity.lab_id().is_some_and(|lab| self.labs.contains(&lab))
+    }
+}

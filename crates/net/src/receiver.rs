@@ -1,0 +1,148 @@
+//! The receiving half of a connection. It has no task: whoever waits for a frame reads the socket.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::tcp::OwnedReadHalf;
+use tokio::time::Sleep;
+
+use crate::connection::Link;
+use crate::frame::Decoder;
+use crate::session::HEADROOM;
+use crate::wan::{Line, Path};
+use crate::{NetError, Result};
+
+/// Bytes per system call.
+const READ_SIZE: usize = 128 * 1024;
+
+thread_local! {
+    static RECORDS: RefCell<Vec<u8>> = RefCell::new(vec![0; HEADROOM + READ_SIZE]);
+}
+
+pub struct FrameReceiver {
+    socket: OwnedReadHalf,
+    link: Arc<Link>,
+    decoder: Decoder,
+    /// Frames, and behind them the way in which the stream ended.
+    line: Line<Result<Option<Bytes>>>,
+    reading: bool,
+    /// Kept between calls, since callers cancel often.
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl FrameReceiver {
+    pub(crate) fn new(
+        socket: OwnedReadHalf,
+        link: Arc<Link>,
+        path: Option<Path>,
+        max_frame: usize,
+        early_plaintext: &[u8],
+    ) -> Self {
+        let (mut decoder, mut line) = (Decoder::new(max_frame), Line::new(path));
+        let outcome = decode(&mut decoder, &mut line, early_plaintext);
+        let mut receiver = Self { socket, link, decoder, line, reading: true, timer: None };
+        if let Err(error) = outcome {
+            receiver.end(Err(error));
+        }
+        receiver
+    }
+
+    /// The next frame, or `None` once either side has closed. Cancelling this loses nothing.
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        tokio::task::consume_budget().await;
+        let link = self.link.clone();
+        loop {
+            let mut closed = pin!(link.closed.cancelled());
+            let arrival = poll_fn(|context| {
+                if closed.as_mut().poll(context).is_ready() {
+                    let broken = link.broken.is_cancelled();
+                    return Poll::Ready(Some(if broken {
+                        Err(NetError::Closed)
+                    } else {
+                        Ok(None)
+                    }));
+                }
+                if link.inward.is_cut() {
+                    return Poll::Ready(None);
+                }
+                self.poll_arrival(context).map(Some)
+            });
+            if let Some(arrival) = arrival.await {
+                match &arrival {
+                    Ok(Some(_)) => drop(link.counters.frames_received.fetch_add(1, Relaxed)),
+                    Ok(None) => {}
+                    Err(_) => link.broken.cancel(),
+                }
+                return arrival;
+            }
+            link.closed.run_until_cancelled(link.inward.opened()).await;
+            self.line.excuse_lateness(Instant::now());
+        }
+    }
+
+    fn poll_arrival(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>>> {
+        // A simulated path reads ahead by its window, so that frames are in flight together.
+        while self.reading && self.line.bytes() <= self.line.window() {
+            match RECORDS.with_borrow_mut(|records| self.poll_read(context, records)) {
+                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Err(error)) => self.end(Err(error)),
+                Poll::Pending => break,
+            }
+        }
+        loop {
+            if let Some(arrival) = self.line.pop(Instant::now(), &self.link.counters) {
+                return Poll::Ready(arrival);
+            }
+            let Some(due) = self.line.next_arrival() else {
+                return if self.reading { Poll::Pending } else { Poll::Ready(Ok(None)) };
+            };
+            let timer =
+                self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(due.into())));
+            if timer.deadline() != due.into() {
+                timer.as_mut().reset(due.into());
+            }
+            ready!(timer.as_mut().poll(context));
+        }
+    }
+
+    fn poll_read(&mut self, context: &mut Context<'_>, records: &mut [u8]) -> Poll<Result<()>> {
+        let mut space = ReadBuf::new(&mut records[HEADROOM..]);
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut space))?;
+        let size = space.filled().len();
+        if size == 0 {
+            self.end(if self.decoder.is_between_frames() {
+                Ok(None)
+            } else {
+                Err(NetError::Closed)
+            });
+            return Poll::Ready(Ok(()));
+        }
+        self.link.counters.wire_bytes_received.fetch_add(size as u64, Relaxed);
+        let deliver = &mut |plaintext: &[u8]| decode(&mut self.decoder, &mut self.line, plaintext);
+        let mut session = self.link.session.lock();
+        Poll::Ready(session.open(&mut records[..HEADROOM + size], deliver))
+    }
+
+    fn end(&mut self, ending: Result<Option<Bytes>>) {
+        self.reading = false;
+        self.line.push(ending, 0, Instant::now());
+    }
+}
+
+fn decode(
+    decoder: &mut Decoder,
+    line: &mut Line<Result<Option<Bytes>>>,
+    plaintext: &[u8],
+) -> Result<()> {
+    decoder.feed(plaintext, |frame| {
+        let length = frame.len();
+        line.push(Ok(Some(frame)), length, Instant::now());
+    })
+}

@@ -1,0 +1,216 @@
+//! Typed calls, many at a time over one connection.
+//!
+//! A request or a reply is one frame: the call's number, then the message, both in postcard.
+
+use std::collections::HashMap;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinHandle;
+
+use crate::{Connection, Endpoint, FrameReceiver, FrameSender, NetError, Result, Service};
+
+/// Further requests of a connection wait in its socket.
+const MAX_CALLS_SERVED: usize = 256;
+/// A connection that has answered nothing for this long is replaced when a call times out: after a
+/// partition, a new one gets through long before TCP's backed-off retransmissions do.
+const SILENCE: Duration = Duration::from_secs(3);
+
+/// Answers the peer's calls concurrently, until it hangs up or sends something malformed.
+/// A call that has begun runs to its end, whatever becomes of the connection.
+pub async fn serve<Request, Reply, Answer>(
+    connection: Connection,
+    max_frame: usize,
+    mut handler: impl FnMut(Request) -> Answer,
+) -> Result<()>
+where
+    Request: DeserializeOwned,
+    Reply: Serialize,
+    Answer: Future<Output = Reply> + Send + 'static,
+{
+    let (sender, mut receiver) = connection.split(max_frame);
+    let calls = Arc::new(Semaphore::new(MAX_CALLS_SERVED));
+    loop {
+        let permit = calls.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let Some(frame) = receiver.next().await? else { return Ok(()) };
+        let (number, request): (u64, Request) = decode(&frame).inspect_err(|_| sender.close())?;
+        let (answer, sender) = (handler(request), sender.clone());
+        tokio::spawn(async move {
+            let reply = encode(number, &answer.await);
+            let _ = sender.send(reply).await;
+            drop(permit);
+        });
+    }
+}
+
+/// Calls one address. It dials on first use and again after a failure, and never repeats a call.
+pub struct Client<Request, Reply> {
+    dialer: Arc<Dialer>,
+    messages: PhantomData<fn(Request) -> Reply>,
+}
+
+struct Dialer {
+    endpoint: Endpoint,
+    address: String,
+    service: Service,
+    max_frame: usize,
+    state: tokio::sync::Mutex<DialState>,
+}
+
+#[derive(Default)]
+struct DialState {
+    channel: Option<Arc<Channel>>,
+    /// Outlives the call that began it, whose time limit may be shorter than a handshake.
+    dialling: Option<JoinHandle<Result<Arc<Channel>>>>,
+}
+
+impl<Request, Reply> Clone for Client<Request, Reply> {
+    fn clone(&self) -> Self {
+        Self { dialer: self.dialer.clone(), messages: PhantomData }
+    }
+}
+
+impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
+    pub fn new(
+        endpoint: Endpoint,
+        address: impl Into<String>,
+        service: Service,
+        max_frame: usize,
+    ) -> Self {
+        let dialer = Dialer {
+            endpoint,
+            address: address.into(),
+            service,
+            max_frame,
+            state: Default::default(),
+        };
+        Self { dialer: Arc::new(dialer), messages: PhantomData }
+    }
+
+    pub fn address(&self) -> &str {
+        &self.dialer.address
+    }
+
+    /// `limit` includes any dialling. After an error the peer may or may not have acted.
+    pub async fn call(&self, request: &Request, limit: Duration) -> Result<Reply> {
+        let deadline = tokio::time::Instant::now() + limit;
+        let channel = tokio::time::timeout_at(deadline, self.dialer.channel()).await;
+        let channel = channel.map_err(|_| NetError::TimedOut)??;
+        let Ok(frame) = tokio::time::timeout_at(deadline, channel.exchange(request)).await else {
+            channel.close_if_silent();
+            return Err(NetError::TimedOut);
+        };
+        let (_, reply): (u64, Reply) = decode(&frame?)?;
+        Ok(reply)
+    }
+
+    /// Lets go of the connection once the calls on it have ended. The next call dials again.
+    pub async fn hang_up(&self) {
+        self.dialer.state.lock().await.channel = None;
+    }
+}
+
+impl Dialer {
+    async fn channel(&self) -> Result<Arc<Channel>> {
+        let mut state = self.state.lock().await;
+        loop {
+            if let Some(channel) =
+                state.channel.as_ref().filter(|channel| !channel.sender.is_closed())
+            {
+                return Ok(channel.clone());
+            }
+            let is_stale = state.dialling.as_ref().is_some_and(JoinHandle::is_finished);
+            let outcome = state.dialling.get_or_insert_with(|| self.dial()).await;
+            state.dialling = None;
+            match outcome.unwrap_or(Err(NetError::Closed)) {
+                Ok(channel) if is_stale => state.channel = Some(channel),
+                Ok(channel) => return Ok(state.channel.insert(channel).clone()),
+                Err(_) if is_stale => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn dial(&self) -> JoinHandle<Result<Arc<Channel>>> {
+        let (endpoint, address) = (self.endpoint.clone(), self.address.clone());
+        let (service, max_frame) = (self.service, self.max_frame);
+        tokio::spawn(async move {
+            let (sender, receiver) = endpoint.dial(&address, service).await?.split(max_frame);
+            let calls = Arc::new(Mutex::new(Calls::default()));
+            tokio::spawn(route_replies(receiver, sender.clone(), calls.clone()));
+            Ok(Arc::new(Channel { sender, calls }))
+        })
+    }
+}
+
+/// One connection and the calls waiting on it.
+struct Channel {
+    sender: FrameSender,
+    calls: Arc<Mutex<Calls>>,
+}
+
+#[derive(Default)]
+struct Calls {
+    last_number: u64,
+    waiting: HashMap<u64, oneshot::Sender<Bytes>>,
+    /// When the first request since the last reply was sent.
+    silent_since: Option<Instant>,
+}
+
+impl Channel {
+    async fn exchange(&self, request: &impl Serialize) -> Result<Bytes> {
+        let (reply_to, reply) = oneshot::channel();
+        let number = {
+            let mut calls = self.calls.lock();
+            calls.waiting.retain(|_, caller| !caller.is_closed());
+            calls.silent_since.get_or_insert_with(Instant::now);
+            calls.last_number += 1;
+            let number = calls.last_number;
+            calls.waiting.insert(number, reply_to);
+            number
+        };
+        self.sender.send(encode(number, request)).await.map_err(|_| NetError::Closed)?;
+        reply.await.map_err(|_| NetError::Closed)
+    }
+
+    fn close_if_silent(&self) {
+        if self.calls.lock().silent_since.is_some_and(|since| since.elapsed() >= SILENCE) {
+            self.sender.close();
+        }
+    }
+}
+
+impl Drop for Channel {
+    fn drop(&mut self) {
+        self.sender.close();
+    }
+}
+
+async fn route_replies(mut receiver: FrameReceiver, sender: FrameSender, calls: Arc<Mutex<Calls>>) {
+    while let Ok(Some(frame)) = receiver.next().await
+        && let Ok(number) = decode::<u64>(&frame)
+    {
+        let mut calls = calls.lock();
+        calls.silent_since = None;
+        if let Some(caller) = calls.waiting.remove(&number) {
+            let _ = caller.send(frame);
+        }
+    }
+    // In this order, so that a call registered after the clearing fails to send.
+    sender.close();
+    calls.lock().waiting.clear();
+}
+
+fn encode(number: u64, message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(&(number, message)).expect("messages are plain data of known length").into()
+}
+
+fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
+    postcard::from_bytes(frame).map_err(|_| NetError::Protocol("a malformed call or reply"))
+}

@@ -1,0 +1,289 @@
+//! The sending half of a connection: a bounded queue, and a task that seals and writes it.
+//!
+//! Frames wait as shared plaintext, on the simulated WAN too, and are encrypted only on their way
+//! into the socket, through one buffer per thread that stays in the cache.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::net::tcp::OwnedWriteHalf;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout_at};
+
+use crate::Result;
+use crate::connection::Link;
+use crate::session::{RECORD, Session};
+use crate::wan::{Line, Path};
+
+const DEFAULT_QUEUE_LIMIT: usize = 16 << 20;
+/// Plaintext per system call.
+const WRITE_SIZE: usize = 256 * 1024;
+/// How long a closed connection keeps trying to deliver what was queued.
+const LINGER: Duration = Duration::from_secs(10);
+
+thread_local! {
+    static RECORDS: RefCell<Vec<u8>> = RefCell::new(vec![0; WRITE_SIZE + Session::sealed_size(RECORD)]);
+    static GATHERED: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(RECORD));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    #[error("the peer is not keeping up with what is sent to it")]
+    Full,
+    #[error("the connection is closed")]
+    Closed,
+}
+
+#[derive(Clone)]
+pub struct FrameSender(Arc<Handle>);
+
+/// Tells the writer when the last sender has gone.
+struct Handle(Arc<Outbox>);
+
+struct Outbox {
+    link: Arc<Link>,
+    queue: Mutex<Queue>,
+    wake_writer: Notify,
+    room: Notify,
+}
+
+struct Queue {
+    line: Line<Vec<Bytes>>,
+    limit: usize,
+    /// The socket is full, so what waits here is a backlog and not merely in simulated flight.
+    blocked: bool,
+    finished: bool,
+}
+
+impl FrameSender {
+    pub(crate) fn start(socket: OwnedWriteHalf, link: Arc<Link>, path: Option<Path>) -> Self {
+        let queue = Queue {
+            line: Line::new(path),
+            limit: DEFAULT_QUEUE_LIMIT,
+            blocked: false,
+            finished: false,
+        };
+        let outbox = Arc::new(Outbox {
+            link,
+            queue: Mutex::new(queue),
+            wake_writer: Notify::new(),
+            room: Notify::new(),
+        });
+        tokio::spawn(Writer { socket, outbox: outbox.clone(), pieces: VecDeque::new() }.run());
+        Self(Arc::new(Handle(outbox)))
+    }
+
+    fn outbox(&self) -> &Outbox {
+        &self.0.0
+    }
+
+    /// Queues a frame, unless the queue has reached its limit. Never waits.
+    pub fn try_send(&self, frame: Bytes) -> Result<(), SendError> {
+        self.try_send_parts(vec![frame])
+    }
+
+    /// Queues one frame made of several parts, without joining them. A part that goes to many
+    /// peers is thus never copied for any of them.
+    pub fn try_send_parts(&self, parts: Vec<Bytes>) -> Result<(), SendError> {
+        let outbox = self.outbox();
+        let length: usize = parts.iter().map(Bytes::len).sum();
+        let mut queue = outbox.queue.lock();
+        if queue.finished {
+            return Err(SendError::Closed);
+        }
+        let in_flight = if queue.blocked { 0 } else { queue.line.window() };
+        if queue.line.bytes() >= queue.limit + in_flight || u32::try_from(length).is_err() {
+            return Err(SendError::Full);
+        }
+        let changes_next_arrival = queue.line.push(parts, length, Instant::now());
+        drop(queue);
+        if changes_next_arrival {
+            outbox.wake_writer.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Queues a frame, waiting for room. If cancelled, it has queued nothing.
+    pub async fn send(&self, frame: Bytes) -> Result<(), SendError> {
+        loop {
+            let room = self.outbox().room.notified();
+            match self.try_send(frame.clone()) {
+                Err(SendError::Full) => room.await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The backlog in bytes at which frames are refused. It starts at 16 MB.
+    pub fn set_queue_limit(&self, bytes: usize) {
+        self.outbox().queue.lock().limit = bytes.max(1);
+    }
+
+    /// Whether frames are waiting because the peer does not take them as fast as they come.
+    pub fn is_backed_up(&self) -> bool {
+        self.outbox().queue.lock().blocked
+    }
+
+    /// Ends the connection in both directions. Frames already queued are still delivered.
+    pub fn close(&self) {
+        self.outbox().finish();
+        self.outbox().link.closed.cancel();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.outbox().link.closed.is_cancelled()
+    }
+
+    /// Returns once the connection has been closed here, or has failed.
+    pub async fn closed(&self) {
+        self.outbox().link.closed.cancelled().await;
+    }
+}
+
+impl std::fmt::Debug for FrameSender {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "sender to {}", self.outbox().link.peer)
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.0.finish();
+    }
+}
+
+impl Outbox {
+    fn finish(&self) {
+        self.queue.lock().finished = true;
+        self.wake_writer.notify_one();
+        self.room.notify_waiters();
+    }
+}
+
+struct Writer {
+    socket: OwnedWriteHalf,
+    outbox: Arc<Outbox>,
+    /// Headers and parts of the frames being written, in order.
+    pieces: VecDeque<Bytes>,
+}
+
+impl Writer {
+    async fn run(mut self) {
+        let link = self.outbox.link.clone();
+        let given_up = async {
+            link.closed.cancelled().await;
+            sleep(LINGER).await;
+        };
+        tokio::select! {
+            biased;
+            () = link.broken.cancelled() => {}
+            outcome = self.write_until_finished() => if let Err(error) = outcome {
+                tracing::debug!(peer = %link.peer, %error, "cannot write");
+                link.broken.cancel();
+            },
+            () = given_up => {}
+        }
+        self.outbox.finish();
+        self.outbox.queue.lock().line.clear();
+    }
+
+    async fn write_until_finished(&mut self) -> Result<()> {
+        let outbox = self.outbox.clone();
+        loop {
+            if outbox.link.outward.is_cut() {
+                outbox.link.outward.opened().await;
+                outbox.queue.lock().line.excuse_lateness(Instant::now());
+            }
+            let (next_arrival, finished) = self.take_due_frames();
+            if !self.pieces.is_empty() {
+                outbox.room.notify_waiters();
+                self.write_pieces().await?;
+                continue;
+            }
+            match next_arrival {
+                Some(arrival) => {
+                    drop(timeout_at(arrival.into(), outbox.wake_writer.notified()).await)
+                }
+                None if finished => return Ok(()),
+                None => outbox.wake_writer.notified().await,
+            }
+        }
+    }
+
+    /// Returns when the next frame is due, and whether more may be queued.
+    fn take_due_frames(&mut self) -> (Option<Instant>, bool) {
+        let counters = &self.outbox.link.counters;
+        let (mut queue, now) = (self.outbox.queue.lock(), Instant::now());
+        let mut taken = 0;
+        while taken < WRITE_SIZE
+            && let Some(parts) = queue.line.pop(now, counters)
+        {
+            let length: usize = parts.iter().map(Bytes::len).sum();
+            let header = (length as u32).to_le_bytes();
+            self.pieces.push_back(Bytes::copy_from_slice(&header));
+            self.pieces.extend(parts);
+            taken += header.len() + length;
+            counters.frames_sent.fetch_add(1, Relaxed);
+        }
+        (queue.line.next_arrival(), queue.finished)
+    }
+
+    async fn write_pieces(&mut self) -> Result<()> {
+        while !self.pieces.is_empty() {
+            let unwritten = RECORDS.with_borrow_mut(|records| self.seal_and_write(records))?;
+            if !unwritten.is_empty() {
+                self.outbox.queue.lock().blocked = true;
+                self.socket.write_all(&unwritten).await?;
+                let mut queue = self.outbox.queue.lock();
+                queue.blocked = false;
+                queue.line.excuse_lateness(Instant::now());
+            }
+            tokio::task::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// Returns what the socket would not take.
+    fn seal_and_write(&mut self, records: &mut [u8]) -> Result<Vec<u8>> {
+        let mut size = 0;
+        while size < WRITE_SIZE && !self.pieces.is_empty() {
+            size += self.seal_record(&mut records[size..])?;
+        }
+        self.outbox.link.counters.wire_bytes_sent.fetch_add(size as u64, Relaxed);
+        let written = match self.socket.try_write(&records[..size]) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            outcome => outcome?,
+        };
+        Ok(records[written..size].to_vec())
+    }
+
+    /// Seals a full record straight from a large piece, or else gathers one from small pieces.
+    fn seal_record(&mut self, records: &mut [u8]) -> Result<usize> {
+        let session = &self.outbox.link.session;
+        if let Some(piece) = self.pieces.front_mut().filter(|piece| piece.len() > RECORD) {
+            let size = session.lock().seal(&piece[..RECORD], records)?;
+            piece.advance(RECORD);
+            return Ok(size);
+        }
+        GATHERED.with_borrow_mut(|gathered| {
+            gathered.clear();
+            while let Some(piece) = self.pieces.front_mut() {
+                let count = piece.len().min(RECORD - gathered.len());
+                gathered.extend_from_slice(&piece[..count]);
+                piece.advance(count);
+                if !piece.is_empty() {
+                    break;
+                }
+                self.pieces.pop_front();
+            }
+            session.lock().seal(gathered, records)
+        })
+    }
+}

@@ -1,0 +1,69 @@
+//! TCP sockets, set up alike everywhere.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+use crate::{NetError, Result};
+
+/// Enough for every lab to come back at once. The kernel caps it.
+const BACKLOG: u32 = 8192;
+
+pub(crate) async fn listen(address: &str) -> Result<TcpListener> {
+    let bind = async {
+        let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = socket_for(address)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    let failure =
+        |error: io::Error| NetError::Listen { address: address.into(), problem: error.to_string() };
+    bind.await.map_err(failure)
+}
+
+/// Waits out errors such as a full table of file descriptors, which pass.
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
+    for address in lookup_host(address).await? {
+        match socket_for(address)?.connect(address).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+/// Accepted sockets inherit all of this from their listener.
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // On dialling sockets too, or one that was given a dead node's port would keep it from restarting.
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(15));
+    options.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(5)))?;
+    #[cfg(target_os = "linux")]
+    {
+        options.set_tcp_user_timeout(Some(Duration::from_secs(60)))?;
+        // Loss-based congestion control collapses on long, lossy paths, so ask for BBR. Loopback
+        // loses nothing, and there BBR's pacing only costs timers. The kernel may say no.
+        let algorithm: &[u8] = if address.ip().is_loopback() { b"reno" } else { b"bbr" };
+        let _ = options.set_tcp_congestion(algorithm);
+    }
+    Ok(socket)
+}

@@ -1,0 +1,91 @@
+//! A node's TLS settings: version 1.3, AES-128-GCM, and only the mesh's authority trusted.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::{Identity, NetConfig, NetError, Result};
+
+/// Every node's certificate carries this name. Nodes are told apart by their identity, so they
+/// may move between addresses.
+pub(crate) const MESH_HOST: &str = "node.spectramesh.internal";
+
+pub(crate) struct Tls {
+    pub identity: Identity,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub fn load(config: &NetConfig) -> Result<Self> {
+        let mut roots = RootCertStore::empty();
+        for authority in read_certificates(&config.authority)? {
+            roots.add(authority).map_err(|error| NetError::file(&config.authority, error))?;
+        }
+        let roots = Arc::new(roots);
+        let chain = read_certificates(&config.certificate)?;
+        let key = read_key(&config.key)?;
+        let identity = Identity::from_der(&chain[0])
+            .map_err(|error| NetError::file(&config.certificate, error))?;
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..provider()
+        });
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())
+            .map_err(|error| NetError::file(&config.key, error))?;
+        // Connections last for days, and every one should show a current certificate.
+        client.resumption = Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+            .build()
+            .map_err(NetError::certificate)?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, key)?;
+        server.send_tls13_tickets = 0;
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+
+        Ok(Self { identity, client: Arc::new(client), server: Arc::new(server) })
+    }
+}
+
+/// For HTTPS, whose clients show a token and no certificate.
+pub(crate) fn public_server(certificate: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
+    let server = ServerConfig::builder_with_provider(Arc::new(provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(read_certificates(certificate)?, read_key(key)?)
+        .map_err(|error| NetError::file(key, error))?;
+    Ok(Arc::new(server))
+}
+
+/// At least one.
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|error| NetError::file(path, error))?;
+    if certificates.is_empty() {
+        return Err(NetError::file(path, "it holds no PEM certificate"));
+    }
+    Ok(certificates)
+}
+
+fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_file(path).map_err(|error| NetError::file(path, error))
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds in seconds")]
+fn provider() -> CryptoProvider {
+    ring::default_provider()
+}

@@ -1,0 +1,208 @@
+//! One direction of a connection, as a queue of frames that each know when they arrive.
+//!
+//! A receiver can use a frame only when its last byte and all before it are there, so delaying whole
+//! frames gives the same times as delaying segments. Loss is delay: a lost segment holds up its
+//! frame, and all behind it, until TCP has noticed and sent it again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::Rng;
+
+use crate::frame::wire_size;
+use crate::traffic::Counters;
+
+/// The payload of a segment on a path of 1,500-byte packets, and what TCP, IP and Ethernet add.
+const SEGMENT: usize = 1448;
+const SEGMENT_OVERHEAD: usize = 90;
+/// What Linux adds to the round trip to get its retransmission timeout.
+const MIN_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// A rate limit: bytes leave in the order in which they were offered.
+pub(crate) struct Pipe {
+    bytes_per_s: f64,
+    busy_until: Mutex<Option<Instant>>,
+}
+
+impl Pipe {
+    pub fn new(bytes_per_s: f64) -> Self {
+        Self { bytes_per_s, busy_until: Mutex::new(None) }
+    }
+
+    /// When the first and the last of these bytes leave.
+    fn reserve(&self, bytes: usize, now: Instant) -> (Instant, Instant) {
+        let mut busy_until = self.busy_until.lock();
+        let start = busy_until.map_or(now, |busy_until| busy_until.max(now));
+        let end = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
+        *busy_until = Some(end);
+        (start, end)
+    }
+}
+
+pub(crate) struct Path {
+    pub round_trip: Duration,
+    pub jitter: Duration,
+    pub loss: f64,
+    pub window: usize,
+    /// The accepting node's own link, which all its connections share.
+    pub shared: Arc<Pipe>,
+    /// The tightest of the limits that are this connection's alone.
+    pub own: Pipe,
+}
+
+/// Without a path, a plain queue.
+pub(crate) struct Line<T> {
+    path: Option<Path>,
+    frames: VecDeque<Flight<T>>,
+    bytes: usize,
+    /// Until then frames were held up by something that is not the simulator's lateness.
+    held_until: Option<Instant>,
+}
+
+struct Flight<T> {
+    frame: T,
+    size: usize,
+    first_sent: Instant,
+    last_sent: Instant,
+    /// One way, with jitter.
+    delay: Duration,
+    holes: Vec<Hole>,
+}
+
+/// A lost segment.
+struct Hole {
+    sent: Instant,
+    /// The segments of its frame that come after it.
+    followers: usize,
+    /// Retransmissions can be lost too.
+    times_lost: u32,
+}
+
+impl<T> Line<T> {
+    pub fn new(path: Option<Path>) -> Self {
+        Self { path, frames: VecDeque::new(), bytes: 0, held_until: None }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// How many bytes may be here merely because they are on their way.
+    pub fn window(&self) -> usize {
+        self.path.as_ref().map_or(0, |path| path.window)
+    }
+
+    pub fn clear(&mut self) {
+        (self.frames, self.bytes) = (VecDeque::new(), 0);
+    }
+
+    pub fn excuse_lateness(&mut self, until: Instant) {
+        self.held_until = Some(until);
+    }
+
+    /// Returns whether this may have changed [`Line::next_arrival`].
+    pub fn push(&mut self, frame: T, length: usize, now: Instant) -> bool {
+        self.push_with(frame, length, now, &mut rand::rng())
+    }
+
+    fn push_with(&mut self, frame: T, length: usize, now: Instant, rng: &mut impl Rng) -> bool {
+        let size = wire_size(length);
+        let mut flight = Flight {
+            frame,
+            size,
+            first_sent: now,
+            last_sent: now,
+            delay: Duration::ZERO,
+            holes: Vec::new(),
+        };
+        if let Some(path) = &self.path {
+            path.launch(&mut flight, rng);
+        }
+        let changes = self.frames.front().is_none_or(|first| !first.holes.is_empty());
+        self.bytes += size;
+        self.frames.push_back(flight);
+        changes
+    }
+
+    /// When the first frame arrives. A later frame can bring this forward, by exposing a loss.
+    pub fn next_arrival(&self) -> Option<Instant> {
+        let first = self.frames.front()?;
+        let Some(path) = &self.path else { return Some(first.last_sent) };
+        let repairs = first.holes.iter().map(|hole| self.repair_time(path, first, hole));
+        Some(repairs.fold(first.last_sent, Instant::max) + first.delay)
+    }
+
+    /// The first frame, if it has arrived.
+    pub fn pop(&mut self, now: Instant, counters: &Counters) -> Option<T> {
+        if self.path.is_some() {
+            let arrival = self.next_arrival().filter(|&arrival| arrival <= now)?;
+            let arrival = self.held_until.map_or(arrival, |held_until| held_until.max(arrival));
+            self.held_until = Some(arrival);
+            counters.record_lateness(now.saturating_duration_since(arrival));
+        }
+        let flight = self.frames.pop_front()?;
+        self.bytes -= flight.size;
+        Some(flight.frame)
+    }
+
+    /// When the copy that gets through is sent, by RFC 8985 (RACK-TLP) as Linux has it.
+    fn repair_time(&self, path: &Path, flight: &Flight<T>, hole: &Hole) -> Instant {
+        let round_trip = path.round_trip;
+        let timeout = round_trip + MIN_TIMEOUT;
+        let mut sent = hole.sent;
+        for attempt in 0..hole.times_lost {
+            // With nothing behind it, a probe follows after two round trips. A lone segment waits
+            // out a delayed acknowledgement too, and a lost retransmission the backed-off timeout.
+            let timer = match attempt {
+                0 if flight.size > SEGMENT => {
+                    (2 * round_trip + Duration::from_millis(2)).min(timeout)
+                }
+                _ => timeout * (1 << attempt.min(6)),
+            };
+            // Otherwise the acknowledgement of a later segment exposes it: at once if there are
+            // three, or else after a quarter of a round trip's allowance for reordering.
+            let exposed = match (attempt, hole.followers) {
+                (0, 3..) => Some(sent + round_trip),
+                (0, 1..) => Some(sent + round_trip + round_trip / 4),
+                _ => self
+                    .first_sent_after(sent)
+                    .map(|next| next.max(sent + round_trip / 4) + round_trip),
+            };
+            sent = exposed.map_or(sent + timer, |exposed| exposed.min(sent + timer));
+        }
+        sent
+    }
+
+    fn first_sent_after(&self, time: Instant) -> Option<Instant> {
+        let later = self.frames.partition_point(|flight| flight.last_sent <= time);
+        self.frames.get(later).map(|flight| flight.first_sent.max(time))
+    }
+}
+
+impl Path {
+    fn launch<T>(&self, flight: &mut Flight<T>, rng: &mut impl Rng) {
+        let segments = flight.size.div_ceil(SEGMENT);
+        let bytes = flight.size + segments * SEGMENT_OVERHEAD;
+        let (start, shared_end) = self.shared.reserve(bytes, flight.first_sent);
+        let (start, own_end) = self.own.reserve(bytes, start);
+        (flight.first_sent, flight.last_sent) = (start, shared_end.max(own_end));
+        flight.delay = self.round_trip / 2 + self.jitter.mul_f64(rng.random());
+
+        if self.loss == 0.0 {
+            return;
+        }
+        let mut passed = 0usize;
+        loop {
+            // The gaps between losses are geometric: one draw per loss, not one per segment.
+            let gap = (1.0 - rng.random::<f64>()).ln() / (-self.loss).ln_1p();
+            passed = passed.saturating_add(gap as usize).saturating_add(1);
+            let Some(followers) = segments.checked_sub(passed) else { break };
+            let sent = flight.last_sent
+                - (flight.last_sent - start).mul_f64(followers as f64 / segments as f64);
+            let times_lost = 1 + (0..).take_while(|_| rng.random_bool(self.loss)).count() as u32;
+            flight.holes.push(Hole { sent, followers, times_lost });
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! The crate's behaviour over real sockets.
+
+mod calls;
+mod frames;
+mod members;
+mod trust;
