@@ -134,7 +134,7 @@ impl Endpoint {
     }
 
     pub async fn listen(&self, address: &str) -> Result<Listener> {
-        let socket = socket::listen(address).await?;
+        let socket = socket::listen(address, socket::Patience::NODE).await?;
         if let Some(path) = self.0.config.wan.as_ref().and_then(|wan| wan.faults.clone()) {
             self.0.watching_faults.call_once(|| {
                 self.apply_faults(&path);

@@ -60,7 +60,7 @@ impl HttpListener {
     pub async fn bind(address: &str, endpoint: &Endpoint) -> Result<Self> {
         let config = endpoint.config();
         let files = TlsFiles { certificate: config.certificate.clone(), key: config.key.clone() };
-        let socket = socket::listen(address).await?;
+        let socket = socket::listen(address, socket::Patience::CLIENT).await?;
         let address = socket.local_addr()?;
         let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
         Ok(Self { socket, address, https })

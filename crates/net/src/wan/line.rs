@@ -206,3 +206,93 @@ impl Path {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(40);
+
+    fn path(loss: f64, bytes_per_s: f64) -> Path {
+        let (shared, own) = (Arc::new(Pipe::new(f64::INFINITY)), Pipe::new(bytes_per_s));
+        Path { round_trip: ROUND_TRIP, jitter: Duration::ZERO, loss, window: 1 << 20, shared, own }
+    }
+
+    fn arrival_ms(line: &Line<()>, start: Instant) -> u128 {
+        (line.next_arrival().unwrap() - start).as_millis()
+    }
+
+    /// A line whose one frame, sent at `start`, has lost a segment.
+    fn with_hole(length: usize, followers: usize, times_lost: u32, start: Instant) -> Line<()> {
+        let mut line = Line::new(Some(path(0.0, f64::INFINITY)));
+        line.push((), length, start);
+        line.frames[0].holes.push(Hole { sent: start, followers, times_lost });
+        line
+    }
+
+    #[test]
+    fn latency_is_no_limit_on_throughput() {
+        let (mut line, start) = (Line::new(Some(path(0.0, f64::INFINITY))), Instant::now());
+        (0..1000).for_each(|_| _ = line.push((), 1000, start));
+        let counters = Counters::default();
+        assert!(line.pop(start + ROUND_TRIP / 3, &counters).is_none());
+        let now = start + ROUND_TRIP / 2 + Duration::from_millis(3);
+        assert_eq!(std::iter::from_fn(|| line.pop(now, &counters)).count(), 1000);
+        assert_eq!(counters.read().lateness.max, Duration::from_millis(3));
+    }
+
+    #[test]
+    fn a_rate_counts_headers_and_a_nodes_connections_share_its_link() {
+        let (shared, start) = (Arc::new(Pipe::new(10e6)), Instant::now());
+        let send = |own_rate| {
+            let mut line = Line::new(Some(Path { shared: shared.clone(), ..path(0.0, own_rate) }));
+            line.push((), 1_000_000, start);
+            arrival_ms(&line, start)
+        };
+        assert_eq!(send(1e6), 1063 + 20);
+        assert_eq!(send(1e9), 2 * 106 + 20);
+    }
+
+    #[test]
+    fn a_loss_costs_what_it_costs_tcp() {
+        let start = Instant::now();
+        let cost = |length, followers, times_lost| {
+            arrival_ms(&with_hole(length, followers, times_lost, start), start) - 20
+        };
+        assert_eq!(cost(100_000, 30, 1), 40, "three later segments expose it");
+        assert_eq!(cost(100_000, 1, 1), 50, "one later segment, and the reordering window");
+        assert_eq!(cost(100_000, 0, 1), 82, "a tail-loss probe");
+        assert_eq!(cost(100, 0, 1), 240, "a lone segment");
+        assert_eq!(cost(100_000, 30, 2), 40 + 480, "the retransmission is lost too");
+    }
+
+    #[test]
+    fn a_later_frame_exposes_a_lost_tail_and_waits_behind_it() {
+        let start = Instant::now();
+        let mut line = with_hole(100, 0, 1, start);
+        assert!(line.push((), 100, start + Duration::from_millis(15)));
+        assert_eq!(arrival_ms(&line, start), 15 + 40 + 20);
+        let counters = Counters::default();
+        assert!(line.pop(start + Duration::from_millis(74), &counters).is_none());
+        let now = start + Duration::from_millis(75);
+        assert_eq!(std::iter::from_fn(|| line.pop(now, &counters)).count(), 2);
+        assert_eq!(counters.read().lateness.max, Duration::ZERO);
+    }
+
+    #[test]
+    fn one_segment_in_a_thousand_is_lost_whatever_the_frame_size() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for segments in [1, 10, 1000] {
+            let (mut line, now) = (Line::new(Some(path(0.001, f64::INFINITY))), Instant::now());
+            let mut lost = 0;
+            for _ in 0..2_000_000 / segments {
+                line.push_with((), segments * SEGMENT * 99 / 100 - 40, now, &mut rng);
+                lost += line.frames.pop_front().unwrap().holes.len();
+            }
+            assert!((1800..2200).contains(&lost), "{lost} of 2,000,000 in frames of {segments}");
+        }
+    }
+}

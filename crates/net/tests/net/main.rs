@@ -4,3 +4,4 @@ mod calls;
 mod frames;
 mod members;
 mod trust;
+mod wan;
