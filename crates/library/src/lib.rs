@@ -1,1 +1,26 @@
-//! The `library` crate of SpectraMesh.
+//! One lab's storage: the log of its deposits, and the index derived from it. No network.
+//!
+//! A deposit enters in two steps. [`Library::stage`] makes it durable and builds its segment, all
+//! before it has a number. Once the directory has given it one, [`Library::confirm`] makes it
+//! searchable, which takes no time worth measuring. Only the log is precious: whatever the index
+//! lacks, `confirm` rebuilds.
+
+mod disk;
+mod error;
+mod library;
+mod log;
+#[cfg(test)]
+mod tests;
+
+pub use disk::Draft;
+pub use error::{Damage, Error};
+pub use library::Library;
+pub use log::Condition;
+pub use log::file::Manifest;
+
+/// The BLAKE3 hash of a deposited file's bytes, which identifies a deposit within its lab.
+pub type Digest = [u8; 32];
+
+pub fn hex(digest: &Digest) -> String {
+    digest.iter().map(|byte| format!("{byte:02x}")).collect()
+}

@@ -1,0 +1,49 @@
+//! What can go wrong with a lab's storage.
+
+use std::io;
+
+use crate::log::{block, file};
+
+/// Why a deposit's file cannot be used.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Damage {
+    #[error("it is not on this disk")]
+    Absent,
+    #[error("its file is corrupt")]
+    Corrupt,
+    #[error("its file cannot be read: {0}")]
+    Unreadable(String),
+    #[error(
+        "its file has format {0} but this program reads format {current}; run the release that wrote it",
+        current = file::VERSION
+    )]
+    Version(u8),
+}
+
+impl From<io::Error> for Damage {
+    fn from(error: io::Error) -> Damage {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => Damage::Corrupt,
+            _ => Damage::Unreadable(error.to_string()),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the lab's disk failed: {0}; free some space on it, or have it checked")]
+    Disk(#[from] io::Error),
+    #[error("the lab's index failed: {0}")]
+    Index(#[from] index::Error),
+    #[error("the deposit must be restored: {0}")]
+    Damaged(Damage),
+    #[error("the index holds other spectra as deposit {0}; clear it and rebuild it from the log")]
+    Renumbered(u32),
+    #[error("there is no spectrum to deposit")]
+    Empty,
+    #[error(
+        "entry {0} needs a charge, finite numbers and at most {most} peaks; mend or remove it",
+        most = block::MAX_PEAKS
+    )]
+    Inadmissible(u32),
+}

@@ -1,0 +1,202 @@
+//! The log and the index, kept in step.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::fs::File;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use index::{Index, Staged};
+use spectra::Entry;
+
+use crate::disk::{Disk, Draft, RealDisk};
+use crate::log::file::{self, DepositWriter};
+use crate::log::{Log, block};
+use crate::{Condition, Digest, Error, Manifest};
+
+/// Every method may wait for the disk, except `holds`, `condition` and `digests`.
+pub struct Library {
+    log: Log,
+    index: Index,
+    /// Segments of deposits that are durable and wait for their numbers.
+    staged: Mutex<HashMap<Digest, Staged>>,
+    /// What the index holds under each number. Locked while the index changes.
+    indexed: Mutex<HashMap<u32, Digest>>,
+}
+
+impl Library {
+    /// Opens the library in `folder`, or starts an empty one. Files are checked as they are read.
+    pub fn open(folder: &Path) -> Result<Library, Error> {
+        Library::open_on(Arc::new(RealDisk), folder)
+    }
+
+    pub(crate) fn open_on(disk: Arc<dyn Disk>, folder: &Path) -> Result<Library, Error> {
+        let log = Log::open(disk, folder)?;
+        let index = Index::open(folder.join("index"))?;
+        let indexed = Mutex::new(index.deposits().into_iter().collect());
+        Ok(Library { log, index, staged: Mutex::default(), indexed })
+    }
+
+    /// Makes a deposit durable and builds its segment. After the first `Err` among the entries,
+    /// which is handed back as the inner error, nothing of the deposit is kept.
+    pub fn stage<E>(
+        &self,
+        name: &str,
+        digest: Digest,
+        entries: impl Iterator<Item = Result<Entry, E>>,
+    ) -> Result<Result<Manifest, E>, Error> {
+        self.stage_in_order(self.log.file_count() as u32 + 1, name, digest, entries)
+    }
+
+    fn stage_in_order<E>(
+        &self,
+        order: u32,
+        name: &str,
+        digest: Digest,
+        entries: impl Iterator<Item = Result<Entry, E>>,
+    ) -> Result<Result<Manifest, E>, Error> {
+        let mut writer = DepositWriter::new(self.log.draft()?, digest)?;
+        let mut builder = self.index.builder();
+        let mut spectra = 0;
+        for entry in entries {
+            let entry = match entry {
+                Ok(entry) if block::admits(&entry) => entry,
+                Ok(entry) => return Err(Error::Inadmissible(entry.index)),
+                Err(problem) => return Ok(Err(problem)),
+            };
+            writer.push(&entry)?;
+            builder.push(&entry);
+            spectra += 1;
+        }
+        if spectra == 0 {
+            return Err(Error::Empty);
+        }
+        let segment = builder.finish()?;
+        let bins = segment.bins().clone();
+        let manifest = Manifest { name: name.to_owned(), spectra, bins, order };
+        self.log.commit(writer.finish(&manifest)?, &digest)?;
+        self.staged.lock().unwrap().insert(digest, segment);
+        Ok(Ok(manifest))
+    }
+
+    /// Like [`stage`](Self::stage), for a copy of the file that another node [`export`]ed.
+    ///
+    /// [`export`]: Self::export
+    pub fn adopt(&self, digest: Digest, copy: Draft) -> Result<Manifest, Error> {
+        let mut builder = self.index.builder();
+        let manifest = file::replay(copy.read()?, &digest, |entry| builder.push(entry))
+            .map_err(Error::Damaged)?;
+        let segment = builder.finish()?;
+        self.log.commit(copy, &digest)?;
+        self.staged.lock().unwrap().insert(digest, segment);
+        Ok(manifest)
+    }
+
+    /// Opens a deposit's file, to be copied to another node of the lab.
+    pub fn export(&self, digest: &Digest) -> Result<File, Error> {
+        Ok(File::open(self.log.path(digest))?)
+    }
+
+    /// A scratch file on the library's disk.
+    pub fn draft(&self) -> Result<Draft, Error> {
+        Ok(self.log.draft()?)
+    }
+
+    /// Reads a deposit's whole file. The library no longer [`holds`](Self::holds) one that fails.
+    pub fn verify(&self, digest: &Digest) -> Result<Manifest, Error> {
+        self.log.verify(digest)
+    }
+
+    /// Makes sure that a file which was merely found in the log is whole and durable. A process that
+    /// was killed may have left it named but not yet synced.
+    pub fn secure(&self, digest: &Digest) -> Result<Manifest, Error> {
+        let manifest = self.log.verify(digest)?;
+        self.log.sync_names()?;
+        Ok(manifest)
+    }
+
+    /// Visits a deposit's entries, with every peak as it was deposited.
+    pub fn replay(&self, digest: &Digest, visit: impl FnMut(&Entry)) -> Result<Manifest, Error> {
+        self.log.replay(digest, visit)
+    }
+
+    /// Whether the log has this deposit, for all that is known.
+    pub fn holds(&self, digest: &Digest) -> bool {
+        self.log.holds(digest)
+    }
+
+    /// `None` if the log has no file for this deposit.
+    pub fn condition(&self, digest: &Digest) -> Option<Condition> {
+        self.log.condition(digest)
+    }
+
+    /// Every deposit that the log [`holds`](Self::holds), in no order.
+    pub fn digests(&self) -> Vec<Digest> {
+        self.log.digests()
+    }
+
+    /// Does the slow part of [`confirm`](Self::confirm), if it has one.
+    pub fn prepare(&self, digest: &Digest, number: u32) -> Result<(), Error> {
+        let is_indexed = self.indexed.lock().unwrap().contains_key(&number);
+        if !is_indexed && !self.staged.lock().unwrap().contains_key(digest) {
+            let segment = self.rebuild(digest)?;
+            self.staged.lock().unwrap().insert(*digest, segment);
+        }
+        Ok(())
+    }
+
+    /// Makes a deposit searchable under its number. Doing so again changes nothing.
+    pub fn confirm(&self, digest: &Digest, number: u32) -> Result<(), Error> {
+        let mut indexed = self.indexed.lock().unwrap();
+        let segment = self.staged.lock().unwrap().remove(digest);
+        if let Some(held) = indexed.get(&number) {
+            return if held == digest { Ok(()) } else { Err(Error::Renumbered(number)) };
+        }
+        let segment = segment.map_or_else(|| self.rebuild(digest), Ok)?;
+        self.index.install(number, *digest, segment)?;
+        indexed.insert(number, *digest);
+        Ok(())
+    }
+
+    /// Drops the segment of a deposit that will never be confirmed.
+    pub fn unstage(&self, digest: &Digest) {
+        self.staged.lock().unwrap().remove(digest);
+    }
+
+    fn rebuild(&self, digest: &Digest) -> Result<Staged, Error> {
+        let mut builder = self.index.builder();
+        self.log.replay(digest, |entry| builder.push(entry))?;
+        Ok(builder.finish()?)
+    }
+
+    /// Empties the index. Every deposit must then be confirmed again.
+    pub fn clear_index(&self) {
+        let mut indexed = self.indexed.lock().unwrap();
+        self.index.clear();
+        indexed.clear();
+    }
+
+    /// Fills a lab that has never run, from any number of threads. At its first boot the lab records
+    /// these deposits by rising `number`, so if those count from 1, the index is ready at once.
+    pub fn prefill(
+        &self,
+        number: u32,
+        name: &str,
+        digest: Digest,
+        entries: impl Iterator<Item = Entry>,
+    ) -> Result<Manifest, Error> {
+        let entries = entries.map(Ok::<_, Infallible>);
+        let Ok(manifest) = self.stage_in_order(number, name, digest, entries)?;
+        self.confirm(&digest, number)?;
+        Ok(manifest)
+    }
+
+    /// Merges a prefilled index into one segment.
+    pub fn merge(&self) -> Result<(), Error> {
+        Ok(self.index.merge_all()?)
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+}

@@ -1,0 +1,149 @@
+//! One deposit's file: a header, blocks of entries, and a manifest, each in a checksummed frame.
+//!
+//! A frame is a kind (1 byte), a length (4 bytes, little-endian), the payload and a CRC-32. The CRC
+//! also covers the deposit's digest and the frame's place in the file, so a frame that is whole but
+//! misplaced is caught too. The manifest comes last, so a file that was cut short has none.
+
+use std::io::{self, BufReader, Read};
+
+use serde::{Deserialize, Serialize};
+use spectra::{Bins, Entry};
+
+use super::block::{self, BlockEncoder};
+use crate::disk::Draft;
+use crate::{Damage, Digest};
+
+const MAGIC: &[u8] = b"SpectraMesh deposit";
+pub const VERSION: u8 = 1;
+/// More than a block that ends in the largest entry can take.
+const MAX_FRAME_BYTES: u32 = 40 << 20;
+
+const HEADER: u8 = b'H';
+const BLOCK: u8 = b'B';
+const MANIFEST: u8 = b'M';
+
+/// What the directory needs to record a deposit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub name: String,
+    pub spectra: u64,
+    pub bins: Bins,
+    /// Deposits that are found unrecorded at boot are recorded in this order.
+    pub order: u32,
+}
+
+fn checksum(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    for part in [&digest[..], &place.to_le_bytes(), &[kind], payload] {
+        hasher.update(part);
+    }
+    hasher.finalize().to_le_bytes()
+}
+
+pub struct DepositWriter {
+    draft: Draft,
+    digest: Digest,
+    frames: u64,
+    block: BlockEncoder,
+}
+
+impl DepositWriter {
+    pub fn new(draft: Draft, digest: Digest) -> io::Result<DepositWriter> {
+        DepositWriter::of_version(draft, digest, VERSION)
+    }
+
+    pub fn of_version(draft: Draft, digest: Digest, version: u8) -> io::Result<DepositWriter> {
+        let mut writer = DepositWriter { draft, digest, frames: 0, block: BlockEncoder::default() };
+        writer.write_frame(HEADER, &[MAGIC, &[version]].concat())?;
+        Ok(writer)
+    }
+
+    pub fn push(&mut self, entry: &Entry) -> io::Result<()> {
+        self.block.push(entry);
+        if self.block.is_full() { self.write_block() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self, manifest: &Manifest) -> io::Result<Draft> {
+        if !self.block.is_empty() {
+            self.write_block()?;
+        }
+        self.write_frame(MANIFEST, &postcard::to_stdvec(manifest).map_err(io::Error::other)?)?;
+        Ok(self.draft)
+    }
+
+    fn write_block(&mut self) -> io::Result<()> {
+        let block = self.block.take()?;
+        self.write_frame(BLOCK, &block)
+    }
+
+    fn write_frame(&mut self, kind: u8, payload: &[u8]) -> io::Result<()> {
+        let length = (payload.len() as u32).to_le_bytes();
+        let checksum = checksum(&self.digest, self.frames, kind, payload);
+        self.frames += 1;
+        self.draft.append(&[&[kind][..], &length, payload, &checksum].concat())
+    }
+}
+
+/// Checks every checksum, without decoding the entries.
+pub fn verify(file: impl Read, digest: &Digest) -> Result<Manifest, Damage> {
+    read_blocks(file, digest, |_| Some(()))
+}
+
+/// Visits the entries in order. Those visited before an error are to be thrown away.
+pub fn replay(
+    file: impl Read,
+    digest: &Digest,
+    mut visit: impl FnMut(&Entry),
+) -> Result<Manifest, Damage> {
+    let mut spectra = 0;
+    let manifest = read_blocks(file, digest, |block| {
+        block::decode(block, &mut visit).map(|entries| spectra += u64::from(entries))
+    })?;
+    if spectra == manifest.spectra { Ok(manifest) } else { Err(Damage::Corrupt) }
+}
+
+fn read_blocks(
+    file: impl Read,
+    digest: &Digest,
+    mut visit: impl FnMut(&[u8]) -> Option<()>,
+) -> Result<Manifest, Damage> {
+    let mut file = BufReader::new(file);
+    let mut payload = Vec::new();
+    let mut place = 0;
+    loop {
+        match (place, read_frame(&mut file, digest, place, &mut payload)?) {
+            (0, HEADER) => match payload.strip_prefix(MAGIC) {
+                Some(&[VERSION]) => {}
+                Some(&[version, ..]) => return Err(Damage::Version(version)),
+                _ => return Err(Damage::Corrupt),
+            },
+            (1.., BLOCK) => visit(&payload).ok_or(Damage::Corrupt)?,
+            (1.., MANIFEST) if file.read(&mut [0])? == 0 => {
+                return postcard::from_bytes(&payload).map_err(|_| Damage::Corrupt);
+            }
+            _ => return Err(Damage::Corrupt),
+        }
+        place += 1;
+    }
+}
+
+/// Fills `payload` and gives the frame's kind.
+fn read_frame(
+    file: &mut impl Read,
+    digest: &Digest,
+    place: u64,
+    payload: &mut Vec<u8>,
+) -> Result<u8, Damage> {
+    let mut head = [0; 5];
+    file.read_exact(&mut head)?;
+    let [kind, length @ ..] = head;
+    let length = u32::from_le_bytes(length);
+    if length > MAX_FRAME_BYTES {
+        return Err(Damage::Corrupt);
+    }
+    payload.resize(length as usize, 0);
+    file.read_exact(payload)?;
+    let mut stored = [0; 4];
+    file.read_exact(&mut stored)?;
+    if stored == checksum(digest, place, kind, payload) { Ok(kind) } else { Err(Damage::Corrupt) }
+}

@@ -1,0 +1,150 @@
+//! The deposit log: one immutable file for each deposit, named by its digest.
+//!
+//! Invariants: a file gets its name only once all its bytes are synced, so a crash leaves a deposit
+//! whole or absent; and a file that was once reported durable is never removed. The log knows no
+//! deposit numbers. They are the directory's, so an old disk cannot hand one out again.
+
+mod bits;
+pub(crate) mod block;
+mod column;
+pub(crate) mod file;
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use spectra::Entry;
+
+use crate::disk::{Disk, Draft};
+use crate::{Damage, Digest, Error, Manifest, hex};
+
+const FILE_ENDING: &str = ".deposit";
+
+/// What is known of a deposit's file since the log was opened.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Condition {
+    Unchecked,
+    Sound,
+    Damaged(Damage),
+}
+
+pub struct Log {
+    disk: Arc<dyn Disk>,
+    root: PathBuf,
+    folder: PathBuf,
+    drafts: PathBuf,
+    /// Never held during I/O, so that it may be taken on an async thread.
+    files: Mutex<HashMap<Digest, Condition>>,
+    /// Held while a file gets its name, so that two copies of one deposit do not race.
+    naming: Mutex<()>,
+}
+
+impl Log {
+    pub fn open(disk: Arc<dyn Disk>, root: &Path) -> io::Result<Log> {
+        let (folder, drafts) = (root.join("log"), root.join("drafts"));
+        fs::create_dir_all(&folder)?;
+        fs::create_dir_all(&drafts)?;
+        for leftover in fs::read_dir(&drafts)? {
+            fs::remove_file(leftover?.path())?;
+        }
+        let mut files = HashMap::new();
+        for file in fs::read_dir(&folder)? {
+            let digest = file?.file_name().to_str().and_then(digest_of_file_name);
+            files.extend(digest.map(|digest| (digest, Condition::Unchecked)));
+        }
+        let root = std::path::absolute(root)?;
+        Ok(Log { disk, root, folder, drafts, files: Mutex::new(files), naming: Mutex::new(()) })
+    }
+
+    pub fn path(&self, digest: &Digest) -> PathBuf {
+        self.folder.join(hex(digest) + FILE_ENDING)
+    }
+
+    pub fn draft(&self) -> io::Result<Draft> {
+        Draft::new(self.disk.clone(), &self.drafts)
+    }
+
+    pub fn condition(&self, digest: &Digest) -> Option<Condition> {
+        self.files.lock().unwrap().get(digest).cloned()
+    }
+
+    pub fn holds(&self, digest: &Digest) -> bool {
+        matches!(self.condition(digest), Some(Condition::Unchecked | Condition::Sound))
+    }
+
+    pub fn digests(&self) -> Vec<Digest> {
+        let files = self.files.lock().unwrap();
+        let held = files.iter().filter(|(_, state)| !matches!(state, Condition::Damaged(_)));
+        held.map(|(digest, _)| *digest).collect()
+    }
+
+    pub fn file_count(&self) -> usize {
+        self.files.lock().unwrap().len()
+    }
+
+    /// Makes a finished draft durable under its deposit's name.
+    pub fn commit(&self, draft: Draft, digest: &Digest) -> io::Result<()> {
+        draft.sync()?;
+        let _naming = self.naming.lock().unwrap();
+        if self.condition(digest) != Some(Condition::Sound) {
+            draft.rename(&self.path(digest))?;
+        }
+        // After a failure the name is not trusted: the next copy is renamed over it, and synced.
+        self.sync_names()?;
+        self.files.lock().unwrap().insert(*digest, Condition::Sound);
+        Ok(())
+    }
+
+    /// Syncs the log's folder, and the two above it that may be as new as this boot.
+    pub fn sync_names(&self) -> io::Result<()> {
+        self.disk.sync_folder(&self.folder)?;
+        self.disk.sync_folder(&self.root)?;
+        match self.root.parent().map(|parent| self.disk.sync_folder(parent)) {
+            // A folder that this process cannot read is not one in which it made anything.
+            Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn verify(&self, digest: &Digest) -> Result<Manifest, Error> {
+        self.read(digest, |source| file::verify(source, digest))
+    }
+
+    pub fn replay(&self, digest: &Digest, visit: impl FnMut(&Entry)) -> Result<Manifest, Error> {
+        self.read(digest, |source| file::replay(source, digest, visit))
+    }
+
+    /// Reads a file, and remembers how it was found.
+    fn read(
+        &self,
+        digest: &Digest,
+        read: impl FnOnce(File) -> Result<Manifest, Damage>,
+    ) -> Result<Manifest, Error> {
+        let before = self.condition(digest).ok_or(Error::Damaged(Damage::Absent))?;
+        let outcome = match File::open(self.path(digest)) {
+            Ok(file) => read(file),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Damage::Absent),
+            // Running out of descriptors, say, tells nothing about the file.
+            Err(error) => return Err(error.into()),
+        };
+        let found = outcome.as_ref().err().cloned().map_or(Condition::Sound, Condition::Damaged);
+        // Unless a fresh copy took the file's place meanwhile.
+        if let Some(condition) = self.files.lock().unwrap().get_mut(digest)
+            && *condition == before
+        {
+            *condition = found;
+        }
+        outcome.map_err(Error::Damaged)
+    }
+}
+
+fn digest_of_file_name(name: &str) -> Option<Digest> {
+    let digits = name.strip_suffix(FILE_ENDING)?;
+    let mut digest = Digest::default();
+    for (place, byte) in digest.iter_mut().enumerate() {
+        *byte = u8::from_str_radix(digits.get(2 * place..2 * place + 2)?, 16).ok()?;
+    }
+    (hex(&digest) == digits).then_some(digest)
+}

@@ -1,0 +1,125 @@
+//! A crash, a power cut, a full disk or a failed sync at every step of a deposit.
+
+use std::sync::Arc;
+
+use tempfile::{TempDir, tempdir};
+
+use super::simulated_disk::{Fault, SimulatedDisk};
+use super::*;
+
+/// Enough for several blocks.
+const SPECTRA: u32 = 800;
+
+struct Lab {
+    machine: TempDir,
+    disk: Arc<SimulatedDisk>,
+}
+
+impl Lab {
+    fn new() -> Lab {
+        Lab { machine: tempdir().unwrap(), disk: Arc::default() }
+    }
+
+    fn boot(&self) -> Library {
+        Library::open_on(self.disk.clone(), &self.machine.path().join("data")).unwrap()
+    }
+
+    /// Cuts the power, and checks that what was reported durable is whole and the rest whole or absent.
+    fn survives_power_loss(&self, durable: &[u8], keep_names: bool) -> Result<(), String> {
+        self.disk.lose_power(self.machine.path(), keep_names);
+        let library = self.boot();
+        for seed in [1, 2] {
+            let must_be_whole = durable.contains(&seed) || library.holds(&digest(seed));
+            if must_be_whole && replayed(&library, seed).ok() != Some(entries(seed, SPECTRA)) {
+                return Err(format!("deposit {seed} is not whole"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn steps_of_a_deposit() -> usize {
+    let lab = Lab::new();
+    stage(&lab.boot(), 2, SPECTRA).unwrap();
+    assert!(lab.disk.operations() >= 8);
+    lab.disk.operations()
+}
+
+#[test]
+fn a_crash_at_any_step_leaves_a_deposit_whole_or_absent() {
+    let steps = steps_of_a_deposit();
+    for (step, keep_names) in (0..=steps).flat_map(|step| [(step, false), (step, true)]) {
+        let lab = Lab::new();
+        let library = lab.boot();
+        stage(&library, 1, SPECTRA).unwrap();
+        lab.disk.inject(Fault::FailFrom(step));
+        let is_durable = stage(&library, 2, SPECTRA).is_ok();
+        assert_eq!(is_durable, step == steps);
+        drop(library);
+        let durable: &[u8] = if is_durable { &[1, 2] } else { &[1] };
+        assert_eq!(lab.survives_power_loss(durable, keep_names), Ok(()), "step {step}");
+    }
+}
+
+#[test]
+fn a_full_disk_or_failed_sync_refuses_the_deposit_and_a_retry_saves_it() {
+    for step in 0..steps_of_a_deposit() {
+        let lab = Lab::new();
+        let library = lab.boot();
+        stage(&library, 1, SPECTRA).unwrap();
+        library.confirm(&digest(1), 1).unwrap();
+        let before = searchable(&library);
+
+        lab.disk.inject(Fault::FailOnce(step));
+        assert!(matches!(stage(&library, 2, SPECTRA), Err(Error::Disk(_))), "step {step}");
+        assert_eq!((library.digests(), searchable(&library)), (vec![digest(1)], before));
+
+        stage(&library, 2, SPECTRA).unwrap();
+        drop(library);
+        assert_eq!(lab.survives_power_loss(&[1, 2], false), Ok(()), "step {step}");
+    }
+}
+
+#[test]
+fn a_failed_second_copy_does_not_harm_the_first() {
+    for step in 0..steps_of_a_deposit() {
+        let lab = Lab::new();
+        stage(&lab.boot(), 1, SPECTRA).unwrap();
+        let library = lab.boot();
+        lab.disk.inject(Fault::FailFrom(step));
+        stage(&library, 1, SPECTRA).unwrap_err();
+        drop(library);
+        assert_eq!(lab.survives_power_loss(&[1], true), Ok(()), "step {step}");
+    }
+}
+
+#[test]
+fn a_file_that_a_killed_process_left_unsynced_is_secured_before_it_counts() {
+    for is_secured in [true, false] {
+        let lab = Lab::new();
+        // Just after the rename.
+        lab.disk.inject(Fault::FailFrom(steps_of_a_deposit() - 3));
+        stage(&lab.boot(), 2, SPECTRA).unwrap_err();
+        lab.disk.inject(Fault::None);
+        let library = lab.boot();
+        assert!(library.holds(&digest(2)));
+        if is_secured {
+            library.secure(&digest(2)).unwrap();
+        }
+        drop(library);
+        assert_eq!(lab.survives_power_loss(&[2], false).is_ok(), is_secured);
+    }
+}
+
+/// The check above can fail: take either kind of sync away, and it does.
+#[test]
+fn an_acknowledgement_before_fsync_is_caught() {
+    for (fault, survives) in
+        [(Fault::None, true), (Fault::SkipFileSync, false), (Fault::SkipFolderSync, false)]
+    {
+        let lab = Lab::new();
+        lab.disk.inject(fault);
+        stage(&lab.boot(), 1, SPECTRA).unwrap();
+        assert_eq!(lab.survives_power_loss(&[1], false).is_ok(), survives, "{fault:?}");
+    }
+}

@@ -1,0 +1,88 @@
+//! Deposits on a disk that works.
+
+use std::fs;
+use std::io::Read;
+
+use tempfile::tempdir;
+
+use super::*;
+
+#[test]
+fn every_peak_comes_back_after_a_restart() {
+    let folder = tempdir().unwrap();
+    // Enough entries for several blocks.
+    stage(&Library::open(folder.path()).unwrap(), 1, 2000).unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    assert_eq!(library.digests(), [digest(1)]);
+    assert_eq!(replayed(&library, 1).unwrap(), entries(1, 2000));
+}
+
+#[test]
+fn a_deposit_is_searchable_only_once_confirmed_and_only_once() {
+    let folder = tempdir().unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    stage(&library, 1, 1).unwrap();
+    assert_eq!(searchable(&library), 0);
+    library.confirm(&digest(1), 1).unwrap();
+    stage(&library, 1, 1).unwrap();
+    library.confirm(&digest(1), 1).unwrap();
+    assert_eq!(searchable(&library), 1);
+}
+
+#[test]
+fn a_faulty_entry_leaves_nothing_behind() {
+    let folder = tempdir().unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    let items = entries(1, 2000).into_iter().map(Ok).chain([Err("no charge")]);
+    assert_eq!(library.stage("run.mgf", digest(1), items).unwrap(), Err("no charge"));
+    assert!(matches!(stage(&library, 2, 0), Err(Error::Empty)));
+    assert!(library.digests().is_empty());
+    for part in ["log", "drafts"] {
+        assert_eq!(fs::read_dir(folder.path().join(part)).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn a_lost_index_is_rebuilt_from_the_log() {
+    let folder = tempdir().unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    library.prefill(1, "run.mgf", digest(1), entries(1, 300).into_iter()).unwrap();
+    let before = searchable(&library);
+    drop(library);
+
+    fs::remove_dir_all(folder.path().join("index")).unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    assert_eq!(searchable(&library), 0);
+    library.confirm(&digest(1), 1).unwrap();
+    assert!(before > 0 && searchable(&library) == before);
+}
+
+#[test]
+fn a_number_never_silently_changes_its_content() {
+    let folder = tempdir().unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    library.prefill(1, "run.mgf", digest(1), entries(1, 30).into_iter()).unwrap();
+    stage(&library, 2, 1).unwrap();
+    assert!(matches!(library.confirm(&digest(2), 1), Err(Error::Renumbered(1))));
+    library.clear_index();
+    library.confirm(&digest(2), 1).unwrap();
+    assert_eq!(searchable(&library), 1);
+}
+
+#[test]
+fn a_copy_is_adopted_only_under_its_own_digest() {
+    let (here, there) = (tempdir().unwrap(), tempdir().unwrap());
+    let (source, library) =
+        (Library::open(here.path()).unwrap(), Library::open(there.path()).unwrap());
+    let manifest = stage(&source, 1, 50).unwrap();
+    let copy = || {
+        let (mut bytes, mut draft) = (Vec::new(), library.draft().unwrap());
+        source.export(&digest(1)).unwrap().read_to_end(&mut bytes).unwrap();
+        draft.append(&bytes).unwrap();
+        draft
+    };
+    assert!(matches!(library.adopt(digest(2), copy()), Err(Error::Damaged(_))));
+    assert_eq!(library.adopt(digest(1), copy()).unwrap(), manifest);
+    assert_eq!(library.digests(), [digest(1)]);
+    assert_eq!(replayed(&library, 1).unwrap(), entries(1, 50));
+}
