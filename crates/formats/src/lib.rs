@@ -1,1 +1,39 @@
-//! The `formats` crate of SpectraMesh.
+//! Reads the files of real proteomics tools as streams of spectra.
+//!
+//! [`read_queries`] and [`read_library`] take MGF, mzML, MSP, sptxt and mzSpecLib text, gzipped or
+//! not, and tell them apart by content.
+//!
+//! # Invariants
+//!
+//! - A reader ends only at the file's clean end, or right after a [`Problem`] that says why.
+//! - Memory is bounded whatever the file holds: by one line, and by one entry's peaks.
+//! - Every spectrum handed out passes `Spectrum::validate`, and every peptide is canonical.
+//!
+//! ```
+//! let file = "BEGIN IONS\nPEPMASS=310.6\nCHARGE=2+\nSEQ=PEM(ox)PK\n244.17 80\nEND IONS\n";
+//! let mut library = formats::read_library(file.as_bytes(), "run.mgf").unwrap();
+//! let Some(Ok(formats::LibraryItem::Entry(entry))) = library.next() else { panic!() };
+//! assert_eq!(entry.peptide, "PEM[Oxidation]PK");
+//! ```
+
+mod fields;
+mod format;
+mod input;
+mod inspection;
+mod lines;
+pub mod mgf;
+mod msp;
+mod mzml;
+mod mzspeclib;
+mod peak_list;
+mod peptide;
+mod problem;
+mod reader;
+mod record;
+
+pub use format::Format;
+pub use inspection::{Inspection, inspect};
+pub use peptide::{Composition, Peptide, PeptideError, PlacedModification};
+pub use problem::{FileError, Problem};
+pub use reader::{LibraryReader, QueryReader, read_library, read_queries};
+pub use record::{LibraryItem, NamedSpectrum};

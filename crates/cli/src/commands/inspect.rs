@@ -1,0 +1,64 @@
+//! `spectramesh inspect`: what a file holds, without a mesh.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use formats::Inspection;
+use serde_json::json;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// An MGF, mzML, MSP, sptxt or mzSpecLib text file, gzipped or not.
+    file: PathBuf,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Fails when the file cannot be read to its end. Faulty entries alone are reported, but are no failure.
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let inspection = match formats::inspect(&arguments.file) {
+        Ok(inspection) => inspection,
+        Err(error) => {
+            if arguments.json {
+                let problems = [error.to_string()];
+                println!("{}", json!({"spectra": 0, "annotated": 0, "problems": problems, "whole": false}));
+            }
+            return Err(error.into());
+        }
+    };
+    if arguments.json {
+        println!("{}", as_json(&inspection));
+    } else {
+        print_summary(&arguments, &inspection);
+    }
+    Ok(if inspection.whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn as_json(inspection: &Inspection) -> serde_json::Value {
+    json!({
+        "format": inspection.format.to_string(),
+        "spectra": inspection.spectra,
+        "annotated": inspection.annotated,
+        "decoys": inspection.decoys,
+        "problems": inspection.problems.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "problem_count": inspection.problem_count,
+        "whole": inspection.whole,
+    })
+}
+
+fn print_summary(arguments: &Arguments, inspection: &Inspection) {
+    println!("file         {}", arguments.file.display());
+    println!("format       {}", inspection.format);
+    println!("MS2 spectra  {}", inspection.spectra);
+    println!("annotated    {}", inspection.annotated);
+    println!("decoys       {}", inspection.decoys);
+    println!("problems     {}", inspection.problem_count);
+    for problem in &inspection.problems {
+        println!("  {problem}");
+    }
+    let unlisted = inspection.problem_count - inspection.problems.len() as u64;
+    if unlisted > 0 {
+        println!("  and {unlisted} more");
+    }
+}

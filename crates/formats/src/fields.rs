@@ -1,0 +1,128 @@
+//! The values that every format has, as real tools spell them.
+
+use crate::problem::{Fault, excerpt};
+
+/// What a file says of a precursor's charge.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum Charge {
+    #[default]
+    Unstated,
+    One(u8),
+    Several,
+}
+
+impl Charge {
+    /// Reads `2`, `2+`, `+2`, `2.0+` and lists such as `2+ and 3+`. Zero is no charge.
+    pub fn parse(text: &[u8]) -> Result<Self, Fault> {
+        let mut charge = Self::Unstated;
+        for word in text.split(|byte| b" \t,;/|".contains(byte)) {
+            let fillers = ["", "+", "and", "or", "Mr", "none", "null", "NA", "unknown"];
+            if fillers.iter().any(|filler| is(word, filler)) {
+                continue;
+            }
+            let unsigned = word.strip_suffix(b"+").or(word.strip_suffix(b"-")).unwrap_or(word);
+            let value = fast_float2::parse(unsigned).unwrap_or(f64::NAN);
+            if value == 0.0 {
+                continue;
+            }
+            if value < 0.0 || (value > 0.0 && word.ends_with(b"-")) {
+                return Err(Fault::NegativeCharge(excerpt(text)));
+            }
+            if value != f64::from(value as u8) {
+                return Err(Fault::NotACharge(excerpt(text)));
+            }
+            charge = charge.and(Self::One(value as u8));
+        }
+        Ok(charge)
+    }
+
+    /// Both statements together.
+    pub fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Unstated, only) | (only, Self::Unstated) => only,
+            _ if self == other => self,
+            _ => Self::Several,
+        }
+    }
+
+    /// This statement, or the fallback where there is none.
+    pub fn or(self, fallback: Self) -> Self {
+        if self == Self::Unstated { fallback } else { self }
+    }
+
+    pub fn known(self) -> Option<u8> {
+        if let Self::One(charge) = self { Some(charge) } else { None }
+    }
+}
+
+/// A correctly rounded, finite double.
+pub(crate) fn number(field: &'static str, text: &[u8]) -> Result<f64, Fault> {
+    let value = fast_float2::parse::<f64, _>(text.trim_ascii()).ok().filter(|value| value.is_finite());
+    value.ok_or_else(|| Fault::NotANumber { field, text: excerpt(text) })
+}
+
+/// An m/z or a mass. Tools write an empty value or a zero when they have none.
+pub(crate) fn mass(field: &'static str, text: &[u8]) -> Result<Option<f64>, Fault> {
+    if text.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(number(field, text)?).filter(|&value| value != 0.0))
+}
+
+pub(crate) fn count(field: &'static str, text: &[u8]) -> Result<usize, Fault> {
+    Ok(number(field, text)? as usize)
+}
+
+pub(crate) fn leading_integer(text: &str) -> Option<u64> {
+    text.split(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok()
+}
+
+/// Files in Latin-1 or a Windows code page are common, and only titles suffer from the loss.
+pub(crate) fn string(text: &[u8]) -> String {
+    String::from_utf8_lossy(text).into_owned()
+}
+
+pub(crate) fn is(text: &[u8], word: &str) -> bool {
+    text.eq_ignore_ascii_case(word.as_bytes())
+}
+
+pub(crate) fn starts_with(text: &[u8], word: &str) -> bool {
+    text.get(..word.len()).is_some_and(|head| is(head, word))
+}
+
+pub(crate) fn is_yes(text: &[u8]) -> bool {
+    ["1", "true", "yes", "y", "+", "decoy"].iter().any(|word| is(text, word))
+}
+
+pub(crate) fn is_comment(line: &[u8]) -> bool {
+    matches!(line, [b'#' | b';' | b'!' | b'/', ..])
+}
+
+pub(crate) fn unquote(text: &[u8]) -> &[u8] {
+    match text {
+        [b'"', inner @ .., b'"'] => inner,
+        _ => text,
+    }
+}
+
+/// Both sides of the first `separator`, trimmed.
+pub(crate) fn split_at(text: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
+    let place = text.iter().position(|&byte| byte == separator)?;
+    Some((text[..place].trim_ascii(), text[place + 1..].trim_ascii()))
+}
+
+/// Whether a protein or an entry has one of the prefixes that search engines give to decoys.
+pub(crate) fn is_decoy_name(name: &[u8]) -> bool {
+    ["DECOY_", "DECOY-", "rev_", "reverse_", "XXX_"].iter().any(|prefix| starts_with(name, prefix))
+}
+
+/// Whether a list names proteins, and only decoys. A peptide that a target shares is a target.
+pub(crate) fn are_decoy_proteins(list: &[u8]) -> bool {
+    // SpectraST puts a count first: `2/DECOY_a/DECOY_b`.
+    let mut names = list
+        .split(|byte| b",;/".contains(byte))
+        .map(<[u8]>::trim_ascii)
+        .filter(|name| !name.iter().all(u8::is_ascii_digit))
+        .peekable();
+    names.peek().is_some() && names.all(is_decoy_name)
+}

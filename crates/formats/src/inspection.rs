@@ -1,0 +1,68 @@
+//! What a file holds, and what is wrong with it.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use crate::reader::Records;
+use crate::{FileError, Format, Problem};
+
+const MAX_LISTED_PROBLEMS: usize = 1000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Inspection {
+    pub format: Format,
+    /// Whole MS2 entries, faulty ones included.
+    pub spectra: u64,
+    /// Those that name a peptide.
+    pub annotated: u64,
+    pub decoys: u64,
+    /// The first thousand, and always the one that stopped the reading.
+    pub problems: Vec<Problem>,
+    pub problem_count: u64,
+    /// Whether the file was read to a clean end.
+    pub whole: bool,
+}
+
+/// Reads a whole file. An entry that names a peptide is held to a library's rules, any other to a query's.
+pub fn inspect(path: &Path) -> Result<Inspection, FileError> {
+    let name = path.display().to_string();
+    let file = File::open(path).map_err(|error| FileError::unreadable(&name, error))?;
+    Inspection::of(file, &name)
+}
+
+impl Inspection {
+    pub fn of(source: impl Read + Send, file_name: &str) -> Result<Self, FileError> {
+        let records = Records::open(source, file_name)?;
+        let format = records.format;
+        let mut found = Self {
+            format,
+            spectra: 0,
+            annotated: 0,
+            decoys: 0,
+            problems: Vec::new(),
+            problem_count: 0,
+            whole: true,
+        };
+        for record in records {
+            let verdict = record.and_then(|record| {
+                found.spectra += 1;
+                found.annotated += u64::from(record.peptide.is_some());
+                found.decoys += u64::from(record.decoy);
+                if record.peptide.is_none() && matches!(format, Format::Mgf | Format::MzMl) {
+                    record.into_query(format).map(drop)
+                } else {
+                    record.into_library_item(format).map(drop)
+                }
+            });
+            if let Err(finding) = verdict {
+                found.problem_count += 1;
+                found.whole = !finding.fault.ends_reading();
+                if !found.whole || found.problems.len() < MAX_LISTED_PROBLEMS {
+                    found.problems.push(finding.in_file(file_name));
+                }
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,194 @@
+//! Mascot generic format: `KEY=value` lines and peaks, between `BEGIN IONS` and `END IONS`.
+
+use std::io::{self, Write};
+
+use spectra::{Entry, Spectrum};
+
+use crate::fields::{self, Charge, is, is_comment, split_at, starts_with};
+use crate::lines::{Line, Lines};
+use crate::peptide::{self, Peptide};
+use crate::problem::{Fault, Finding, excerpt};
+use crate::record::{Parser, Record};
+
+const BEGIN: &str = "BEGIN IONS";
+const END: &str = "END IONS";
+
+/// Writes a library entry so that reading gives back every double. The index is not written.
+pub fn write_entry(out: &mut impl Write, entry: &Entry) -> io::Result<()> {
+    writeln!(out, "{BEGIN}")?;
+    write_text(out, "SEQ", &entry.peptide)?;
+    if let Some(usi) = &entry.usi {
+        write_text(out, "USI", usi)?;
+    }
+    write_spectrum(out, &entry.spectrum)
+}
+
+/// Writes a query spectrum so that reading gives back every double.
+pub fn write_query(out: &mut impl Write, id: &str, spectrum: &Spectrum) -> io::Result<()> {
+    writeln!(out, "{BEGIN}")?;
+    write_text(out, "TITLE", id)?;
+    write_spectrum(out, spectrum)
+}
+
+fn write_text(out: &mut impl Write, key: &str, value: &str) -> io::Result<()> {
+    writeln!(out, "{key}={}", value.replace(['\r', '\n'], " "))
+}
+
+fn write_spectrum(out: &mut impl Write, spectrum: &Spectrum) -> io::Result<()> {
+    let mut digits = ryu::Buffer::new();
+    writeln!(out, "PEPMASS={}", digits.format(spectrum.precursor_mz))?;
+    if let Some(charge) = spectrum.charge {
+        writeln!(out, "CHARGE={charge}+")?;
+    }
+    for (&mz, &intensity) in spectrum.mz.iter().zip(&spectrum.intensity) {
+        out.write_all(digits.format(mz).as_bytes())?;
+        out.write_all(b" ")?;
+        out.write_all(digits.format(intensity).as_bytes())?;
+        out.write_all(b"\n")?;
+    }
+    writeln!(out, "{END}")
+}
+
+pub(crate) struct Mgf<'a> {
+    lines: Lines<'a>,
+    /// A `CHARGE` outside the entries holds for those after it that have none.
+    default_charge: Result<Charge, Fault>,
+    /// One lost `BEGIN IONS` is one problem, not one for each peak.
+    stray_reported: bool,
+}
+
+impl<'a> Mgf<'a> {
+    pub fn new(lines: Lines<'a>) -> Self {
+        Self { lines, default_charge: Ok(Charge::Unstated), stray_reported: false }
+    }
+
+    /// Finds the next `BEGIN IONS`, and gives its line.
+    fn seek_entry(&mut self) -> Result<Option<u64>, Finding> {
+        while let Some(Line { text, number, terminated }) = self.lines.next()? {
+            if is_marker(text, BEGIN) {
+                self.stray_reported = false;
+                return Ok(Some(number));
+            }
+            if !terminated && BEGIN.as_bytes().starts_with(text) {
+                return Err(Finding::between_entries(Fault::CutOff, Some(number)));
+            }
+            match split_at(text, b'=') {
+                Some((key, value)) if is(key, "CHARGE") => self.default_charge = Charge::parse(value),
+                None if is_debris(text) && !self.stray_reported => {
+                    self.stray_reported = true;
+                    return Err(Finding::between_entries(Fault::Stray(excerpt(text)), Some(number)));
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Parser for Mgf<'_> {
+    fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
+        let Some(first_line) = self.seek_entry()? else { return Ok(None) };
+        let mut record = Record::starting_at(index, first_line);
+        let mut header = Header::default();
+        loop {
+            let line = self.lines.next().map_err(|stop| record.interrupted_by(stop))?;
+            let line = line.ok_or_else(|| record.finding(Fault::CutOff))?;
+            let (text, number) = (line.text, line.number);
+            // Ion mobility comes as `1/K0=0.9`, so a digit alone does not make a peak.
+            let outcome = if text[0].is_ascii_digit() && text.get(1) != Some(&b'/') {
+                record.peaks.push(&line)
+            } else if is_marker(text, END) {
+                break;
+            } else if is_marker(text, BEGIN) {
+                record.note(Err(Fault::Unclosed), None);
+                self.lines.put_back();
+                break;
+            } else if is_comment(text) {
+                Ok(())
+            } else if let Some((key, value)) = split_at(text, b'=') {
+                header.read(&mut record, key, value)
+            } else {
+                record.peaks.push(&line)
+            };
+            record.note(outcome, Some(number));
+        }
+        header.finish(&mut record, &self.default_charge);
+        Ok(Some(record))
+    }
+}
+
+fn is_marker(line: &[u8], marker: &str) -> bool {
+    starts_with(line, marker) && matches!(line[marker.len()..], [] | [b' ' | b'\t' | 0x1a, ..])
+}
+
+/// Prose between entries is harmless. Peaks and binary data there mean that an entry was lost.
+fn is_debris(line: &[u8]) -> bool {
+    line[0].is_ascii_digit() || line.contains(&0) || starts_with(line, END) || starts_with(line, BEGIN)
+}
+
+/// The fields whose meaning depends on others, which may come in any order.
+#[derive(Default)]
+struct Header {
+    has_charge_line: bool,
+    /// Mascot allows `PEPMASS=m/z intensity charge`.
+    charge_in_pepmass: Charge,
+    sequences: Option<String>,
+    sequence_lines_differ: bool,
+    /// PRIDE's modifications: a list for each peptide of `SEQ`, parted by semicolons.
+    pride_modifications: String,
+}
+
+impl Header {
+    fn read(&mut self, record: &mut Record, key: &[u8], value: &[u8]) -> Result<(), Fault> {
+        if is(key, "PEPMASS") {
+            let mut words = value.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+            let mz = fields::mass("PEPMASS", words.next().unwrap_or_default())?;
+            if record.precursor_mz.is_none() {
+                record.precursor_mz = mz;
+                self.charge_in_pepmass = Charge::parse(words.nth(1).unwrap_or_default())?;
+            }
+        } else if is(key, "CHARGE") {
+            self.has_charge_line = true;
+            record.charge = record.charge.and(Charge::parse(value)?);
+        } else if is(key, "SEQ") && value.iter().any(u8::is_ascii_alphabetic) {
+            let sequences = fields::string(value);
+            self.sequence_lines_differ |= self.sequences.as_ref().is_some_and(|first| *first != sequences);
+            self.sequences = Some(sequences);
+        } else if is(key, "TITLE") && !value.is_empty() {
+            record.decoy |= starts_with(value, "DECOY_");
+            record.title = Some(fields::string(value));
+        } else if is(key, "SCANS") {
+            record.scan = fields::string(value).rsplit(':').next().and_then(fields::leading_integer);
+        } else if is(key, "USI") {
+            record.usi = Some(fields::string(value));
+        } else if is(key, "USER03") {
+            self.pride_modifications = fields::string(value);
+        } else if is(key, "USER05") {
+            record.decoy |= value.split(|&byte| byte == b';').all(|mark| is(mark, "decoy:true"));
+        } else if is(key, "DECOY") || is(key, "ISDECOY") || is(key, "IS_DECOY") {
+            record.decoy |= fields::is_yes(value);
+        } else if is(key, "PROTEIN") {
+            record.decoy |= fields::are_decoy_proteins(value);
+        }
+        Ok(())
+    }
+
+    fn finish(self, record: &mut Record, default_charge: &Result<Charge, Fault>) {
+        let mut modifications = self.pride_modifications.split(';');
+        for text in self.sequences.iter().flat_map(|list| peptide::alternatives(list)) {
+            let listed = peptide::SiteList::Pride(modifications.next().unwrap_or_default());
+            record.add_peptide(text, Peptide::with_sites(text, listed));
+        }
+        if self.sequence_lines_differ {
+            record.peptide = Some(Err(Fault::SeveralPeptides));
+        }
+        record.charge = record.charge.or(self.charge_in_pepmass).or(record.peptide_charge());
+        if record.charge == Charge::Unstated && !self.has_charge_line {
+            let outcome = default_charge.clone().map(|charge| record.charge = charge);
+            record.note(outcome, None);
+        }
+        if record.usi.is_none() {
+            record.usi = record.title.as_ref().filter(|title| title.starts_with("mzspec:")).cloned();
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! NIST's MSP and SpectraST's sptxt: `Name:`, other `Key: value` lines, and a counted list of peaks.
+
+use crate::fields::{self, Charge, is, is_comment, split_at, starts_with, unquote};
+use crate::lines::Lines;
+use crate::peptide::{PROTON, Peptide, SiteList};
+use crate::problem::{Fault, Finding, excerpt};
+use crate::record::{Parser, Record};
+
+const NAME: &str = "Name:";
+
+pub(crate) struct Msp<'a> {
+    lines: Lines<'a>,
+    /// One lost `Name:` is one problem, not one for each peak.
+    stray_reported: bool,
+}
+
+impl<'a> Msp<'a> {
+    pub fn new(lines: Lines<'a>) -> Self {
+        Self { lines, stray_reported: false }
+    }
+
+    fn seek_entry(&mut self, index: u32) -> Result<Option<Record>, Finding> {
+        while let Some(line) = self.lines.next()? {
+            let here = |fault| Finding::between_entries(fault, Some(line.number));
+            if starts_with(line.text, NAME) {
+                self.stray_reported = false;
+                let name = fields::string(line.text[NAME.len()..].trim_ascii());
+                let title = Some(name).filter(|name| !name.is_empty());
+                return Ok(Some(Record { title, ..Record::starting_at(index, line.number) }));
+            }
+            if !line.terminated && starts_with(NAME.as_bytes(), &fields::string(line.text)) {
+                return Err(here(Fault::CutOff));
+            }
+            let is_debris = line.text[0].is_ascii_digit() || line.text.contains(&0);
+            if is_debris && !std::mem::replace(&mut self.stray_reported, true) {
+                return Err(here(Fault::Stray(excerpt(line.text))));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Parser for Msp<'_> {
+    fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
+        let Some(mut record) = self.seek_entry(index)? else { return Ok(None) };
+        let mut header = Header::default();
+        loop {
+            let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
+                if record.peaks.is_cut_off(header.announced_peaks) {
+                    return Err(record.finding(Fault::CutOff));
+                }
+                break;
+            };
+            let (text, number) = (line.text, line.number);
+            let has_all_peaks = !record.peaks.is_empty() && record.peaks.check_count(header.announced_peaks).is_ok();
+            let outcome = if text[0].is_ascii_digit() && text.get(1) != Some(&b'/') {
+                record.peaks.push(&line)
+            } else if is_comment(text) {
+                Ok(())
+            } else if starts_with(text, NAME) || (has_all_peaks && !starts_with(text, "NaN")) {
+                self.lines.put_back();
+                break;
+            } else if let Some((key, value)) = split_at(text, b':') {
+                header.read(&mut record, key, value)
+            } else if header.announced_peaks.is_some() {
+                record.peaks.push(&line)
+            } else {
+                // A comment that runs over several lines.
+                header.read_comment(&mut record, text)
+            };
+            record.note(outcome, Some(number));
+        }
+        header.finish(&mut record);
+        Ok(Some(record))
+    }
+}
+
+/// The fields whose meaning depends on others, which may come in any order.
+#[derive(Default)]
+struct Header {
+    announced_peaks: Option<usize>,
+    parent: Option<f64>,
+    /// Parsed only when needed, so that an unused `MW: N/A` does no harm.
+    molecular_weight: Vec<u8>,
+    modifications: Option<String>,
+}
+
+impl Header {
+    /// Takes a `Key: value` line or a comment's `Key=value`: tools put the same facts in either.
+    fn read(&mut self, record: &mut Record, key: &[u8], value: &[u8]) -> Result<(), Fault> {
+        let is_any = |names: &[&str]| names.iter().any(|name| is(key, name));
+        if is_any(&["Comment", "Comments"]) {
+            return self.read_comment(record, value);
+        } else if is_any(&["Num peaks", "NumPeaks", "Num_peaks"]) {
+            self.announced_peaks = Some(fields::count("the number of peaks", value)?);
+        } else if is_any(&["PrecursorMZ", "Precursor_MZ", "PEPMASS"]) {
+            record.precursor_mz = record.precursor_mz.or(fields::mass("PrecursorMZ", value)?);
+        } else if is(key, "Parent") {
+            self.parent = fields::mass("Parent", value)?;
+        } else if is(key, "MW") {
+            self.molecular_weight = value.to_vec();
+        } else if is_any(&["Charge", "PrecursorCharge", "Precursor_charge"]) {
+            record.charge = record.charge.and(Charge::parse(value)?);
+        } else if is(key, "Mods") {
+            self.modifications = Some(fields::string(value));
+        } else if is(key, "USI") {
+            record.usi = Some(fields::string(value));
+        } else if is_any(&["Remark", "Status", "Spec"]) {
+            record.decoy |= starts_with(value, "DECOY");
+        } else if is_any(&["Decoy", "IsDecoy", "Is_decoy"]) {
+            record.decoy |= fields::is_yes(value);
+        } else if is(key, "Protein") {
+            record.decoy |= fields::are_decoy_proteins(value);
+        }
+        Ok(())
+    }
+
+    fn read_comment(&mut self, record: &mut Record, comment: &[u8]) -> Result<(), Fault> {
+        let mut outcome = Ok(());
+        for word in words(comment) {
+            match split_at(unquote(word), b'=') {
+                Some((key, _)) if starts_with(key, "Comment") || starts_with(key, "Num") => {}
+                Some((key, value)) => outcome = outcome.and(self.read(record, key, unquote(value))),
+                None => record.decoy |= word == b"DECOY",
+            }
+        }
+        outcome
+    }
+
+    fn finish(self, record: &mut Record) {
+        if let Some(name) = record.title.clone() {
+            let notation = name.strip_prefix("DECOY_").unwrap_or(&name);
+            record.decoy |= notation.len() < name.len();
+            let listed = self.modifications.as_deref().or_else(|| list_in_name(notation));
+            let sites = SiteList::Nist(listed.unwrap_or_default());
+            record.add_peptide(notation, Peptide::with_sites(notation, sites));
+        }
+        record.charge = record.charge.or(record.peptide_charge());
+        record.precursor_mz = record.precursor_mz.or(self.parent);
+        if record.precursor_mz.is_none() {
+            let outcome = fields::mass("MW", &self.molecular_weight).map(|weight| {
+                record.precursor_mz = weight.map(|weight| precursor_from_weight(weight, record));
+            });
+            record.note(outcome, None);
+        }
+        record.note(record.peaks.check_count(self.announced_peaks), None);
+    }
+}
+
+/// NIST repeats the modifications in the name: `PEPCK/2_1(3,C,CAM)_46eV`.
+fn list_in_name(name: &str) -> Option<&str> {
+    let (_, list) = name.split_once('/')?.1.split_once('_')?;
+    Some(&list[..=list.rfind(')')?]).filter(|list| list.contains(','))
+}
+
+/// `MW` is the m/z to Prosit, the ion's mass to NIST, and the neutral mass to MS2PIP. The peptide tells which.
+fn precursor_from_weight(weight: f64, record: &Record) -> f64 {
+    let (Some(peptide), Some(charge)) = (record.sound_peptide(), record.charge.known()) else {
+        return weight;
+    };
+    let charge = f64::from(charge);
+    let expected = peptide.known_mass() / charge + PROTON;
+    let miss = |mz: &f64| (mz - expected).abs();
+    let readings = [weight, weight / charge, weight / charge + PROTON];
+    readings.into_iter().min_by(|a, b| miss(a).total_cmp(&miss(b))).unwrap_or(weight)
+}
+
+/// Splits at blanks, except in quotes and in the parentheses of `Mods=1(3,C,Two words)`.
+fn words(comment: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut rest = comment;
+    std::iter::from_fn(move || {
+        let is_site_list = starts_with(rest, "Mods=");
+        let (mut quoted, mut depth) = (false, 0);
+        let length = rest.iter().position(|&byte| {
+            quoted ^= byte == b'"';
+            depth += i32::from(byte == b'(') - i32::from(byte == b')');
+            byte.is_ascii_whitespace() && !quoted && !(is_site_list && depth > 0)
+        });
+        let (word, after) = rest.split_at(length.unwrap_or(rest.len()));
+        rest = after.trim_ascii_start();
+        Some(word).filter(|word| !word.is_empty())
+    })
+}

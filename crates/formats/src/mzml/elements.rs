@@ -1,0 +1,123 @@
+//! A stream of XML elements, with the bounds and the end-of-file check that quick-xml leaves to its caller.
+
+use std::borrow::Cow;
+use std::io::{self, BufReader, Read};
+
+use quick_xml::events::{BytesEnd, BytesStart, Event};
+use quick_xml::{Error, Reader, XmlVersion};
+
+use crate::input::Input;
+use crate::problem::{Fault, excerpt};
+
+/// One tag or run of text. The longest in a real file is a profile scan's or a chromatogram's array.
+const MAX_EVENT_BYTES: usize = 64 << 20;
+/// With the length of a name, this bounds the parser's stack of open elements.
+const MAX_DEPTH: usize = 64;
+const MAX_NAME_BYTES: usize = 256;
+
+pub(super) struct Elements<'a> {
+    reader: Reader<BufReader<Rationed<'a>>>,
+    buffer: Vec<u8>,
+    depth: usize,
+    has_root: bool,
+}
+
+pub(super) enum Step<'a> {
+    Open(Element<'a>),
+    Text(Cow<'a, str>),
+    Close(Closing<'a>),
+    Other,
+    /// The clean end of the document.
+    End,
+}
+
+pub(super) struct Element<'a>(BytesStart<'a>);
+pub(super) struct Closing<'a>(BytesEnd<'a>);
+
+impl<'a> Elements<'a> {
+    pub fn new(input: Input<'a>) -> Self {
+        let rationed = Rationed { input, allowance: MAX_EVENT_BYTES, ended: false };
+        let mut reader = Reader::from_reader(BufReader::with_capacity(128 << 10, rationed));
+        reader.config_mut().expand_empty_elements = true;
+        // Some converters leave the `&` of a file's path unescaped.
+        reader.config_mut().allow_dangling_amp = true;
+        Self { reader, buffer: Vec::new(), depth: 0, has_root: false }
+    }
+
+    pub fn next(&mut self) -> Result<Step<'_>, Fault> {
+        self.buffer.clear();
+        self.reader.get_mut().get_mut().allowance = MAX_EVENT_BYTES;
+        match self.reader.read_event_into(&mut self.buffer) {
+            Ok(Event::Start(start)) => {
+                self.depth += 1;
+                self.has_root = true;
+                if self.depth > MAX_DEPTH || start.name().into_inner().len() > MAX_NAME_BYTES {
+                    return Err(Fault::Xml("elements are nested too deep, or named too long".into()));
+                }
+                Ok(Step::Open(Element(start)))
+            }
+            Ok(Event::End(end)) => {
+                self.depth = self.depth.saturating_sub(1);
+                Ok(Step::Close(Closing(end)))
+            }
+            Ok(Event::Text(text)) => Ok(Step::Text(text.into_inner())),
+            Ok(Event::CData(text)) => Ok(Step::Text(text.into_inner())),
+            Ok(Event::Eof) if self.depth == 0 && self.has_root => Ok(Step::End),
+            Ok(Event::Eof) => Err(Fault::CutOff),
+            Ok(_) => Ok(Step::Other),
+            Err(Error::Io(error)) => Err(Fault::from_io(&error)),
+            Err(Error::Syntax(_)) if self.reader.get_ref().get_ref().ended => Err(Fault::CutOff),
+            Err(error) => {
+                let offset = self.reader.error_position();
+                Err(Fault::Xml(format!("{} (near byte {offset})", excerpt(error.to_string()))))
+            }
+        }
+    }
+}
+
+impl Element<'_> {
+    pub fn name(&self) -> &str {
+        self.0.local_name().into_inner()
+    }
+
+    pub fn attribute(&self, name: &str) -> Result<Option<Cow<'_, str>>, Fault> {
+        let found = self.0.try_get_attribute(name);
+        let found = found.map_err(|error| Fault::Xml(format!("in <{}>: {error}", self.name())))?;
+        Ok(found.map(|found| found.normalized_value(XmlVersion::Implicit1_0).unwrap_or(found.value)))
+    }
+
+    /// A `cvParam`'s accession and value.
+    pub fn parameter(&self) -> Result<(Cow<'_, str>, Cow<'_, str>), Fault> {
+        let accession = self.attribute("accession")?.unwrap_or_default();
+        Ok((accession, self.attribute("value")?.unwrap_or_default()))
+    }
+}
+
+impl Closing<'_> {
+    pub fn name(&self) -> &str {
+        self.0.local_name().into_inner()
+    }
+}
+
+/// Gives the parser only so many bytes for each event, and only ASCII.
+struct Rationed<'a> {
+    input: Input<'a>,
+    allowance: usize,
+    ended: bool,
+}
+
+impl Read for Rationed<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.input.read(buffer)?;
+        self.ended = count == 0;
+        self.allowance = self.allowance.checked_sub(count).ok_or_else(|| {
+            let excess = format!("there is an XML element of over {} MiB", MAX_EVENT_BYTES >> 20);
+            io::Error::other(Fault::Excess(excess))
+        })?;
+        // The parser insists on UTF-8, but many files are Latin-1. Nothing that we read needs either.
+        if !buffer[..count].is_ascii() {
+            buffer[..count].iter_mut().filter(|byte| !byte.is_ascii()).for_each(|byte| *byte = b'?');
+        }
+        Ok(count)
+    }
+}

@@ -1,0 +1,194 @@
+//! mzML, read front to back. An index is checked for being whole, and otherwise ignored.
+
+mod array;
+mod elements;
+mod numpress;
+
+use std::collections::HashMap;
+
+use self::array::{Array, Quantity};
+use self::elements::{Element, Elements, Step};
+use crate::fields::{self, Charge};
+use crate::input::Input;
+use crate::problem::{Fault, Finding};
+use crate::record::{Parser, Record};
+
+/// Parameter groups stay in memory, and are applied to spectrum after spectrum.
+const MAX_GROUP_BYTES: usize = 1 << 20;
+
+pub(crate) struct MzMl<'a> {
+    elements: Elements<'a>,
+    groups: Groups,
+    /// Spectra of every level met so far.
+    position: u64,
+}
+
+/// The `referenceableParamGroup`s: each one's accessions and values.
+#[derive(Default)]
+struct Groups {
+    by_id: HashMap<String, Vec<(String, String)>>,
+    open: Option<String>,
+    bytes: usize,
+}
+
+impl<'a> MzMl<'a> {
+    pub fn new(input: Input<'a>) -> Self {
+        Self { elements: Elements::new(input), groups: Groups::default(), position: 0 }
+    }
+
+    /// Finds the next `<spectrum>`.
+    fn seek_spectrum(&mut self, index: u32) -> Result<Option<Scan>, Fault> {
+        loop {
+            match self.elements.next()? {
+                Step::Open(element) if element.name() == "spectrum" => {
+                    let title = element.attribute("id")?.map(String::from);
+                    let length = element.attribute("defaultArrayLength")?;
+                    let announces_peaks = length.is_some_and(|length| length != "0");
+                    let position = Some(self.position);
+                    self.position += 1;
+                    let record = Record { index, title, position, ..Record::default() };
+                    return Ok(Some(Scan { record, announces_peaks, ..Scan::default() }));
+                }
+                Step::Open(element) => self.groups.open_element(&element)?,
+                Step::Close(end) if end.name() == "referenceableParamGroup" => self.groups.open = None,
+                Step::End => return Ok(None),
+                _ => {}
+            }
+        }
+    }
+
+    fn read_spectrum(&mut self, scan: &mut Scan) -> Result<(), Fault> {
+        loop {
+            match self.elements.next()? {
+                Step::Open(element) => scan.open_element(&element, &self.groups)?,
+                Step::Text(text) => scan.add_text(&text),
+                Step::Close(end) if end.name() == "spectrum" => return Ok(()),
+                Step::Close(end) => scan.close_element(end.name()),
+                Step::Other => {}
+                Step::End => return Err(Fault::CutOff),
+            }
+        }
+    }
+}
+
+impl Parser for MzMl<'_> {
+    fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
+        let between_entries = |fault| Finding::between_entries(fault, None);
+        while let Some(mut scan) = self.seek_spectrum(index).map_err(between_entries)? {
+            self.read_spectrum(&mut scan).map_err(|fault| scan.record.finding(fault))?;
+            if scan.is_ms2() {
+                return Ok(Some(scan.finish()));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Groups {
+    fn open_element(&mut self, element: &Element<'_>) -> Result<(), Fault> {
+        match (element.name(), &self.open) {
+            ("referenceableParamGroup", _) => self.open = element.attribute("id")?.map(String::from),
+            ("cvParam", Some(id)) => {
+                let (accession, value) = element.parameter()?;
+                self.bytes += size_of::<(String, String)>() + id.len() + accession.len() + value.len();
+                if self.bytes > MAX_GROUP_BYTES {
+                    return Err(Fault::Excess("there is over 1 MiB of parameter groups".into()));
+                }
+                self.by_id.entry(id.clone()).or_default().push((accession.into(), value.into()));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// A `<spectrum>` of any level, while it is being read.
+#[derive(Default)]
+struct Scan {
+    record: Record,
+    level: Option<f64>,
+    has_precursor: bool,
+    selected_ions: u64,
+    in_selected_ion: bool,
+    possible_charge: Charge,
+    /// `defaultArrayLength` says that there are peaks.
+    announces_peaks: bool,
+    array: Option<Array>,
+}
+
+impl Scan {
+    fn is_ms2(&self) -> bool {
+        self.level.map_or(self.has_precursor, |level| level == 2.0)
+    }
+
+    fn open_element(&mut self, element: &Element<'_>, groups: &Groups) -> Result<(), Fault> {
+        match element.name() {
+            "cvParam" => {
+                let (accession, value) = element.parameter()?;
+                self.add_parameter(&accession, &value);
+            }
+            "referenceableParamGroupRef" => {
+                let group = element.attribute("ref")?.and_then(|id| groups.by_id.get(&*id));
+                for (accession, value) in group.into_iter().flatten() {
+                    self.add_parameter(accession, value);
+                }
+            }
+            "precursor" => self.has_precursor = true,
+            "selectedIon" => {
+                self.selected_ions += 1;
+                self.in_selected_ion = true;
+            }
+            // Most of a run's bytes are survey scans, which need no decoding.
+            "binaryDataArray" if self.is_ms2() => self.array = Some(Array::default()),
+            "spectrum" => return Err(Fault::Xml("one spectrum lies inside another".into())),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn add_parameter(&mut self, accession: &str, value: &str) {
+        let value = value.trim().as_bytes();
+        let record = &mut self.record;
+        let outcome = match (&mut self.array, accession) {
+            (Some(array), _) => return array.add_parameter(accession),
+            (None, "MS:1000511") => fields::number("the MS level", value).map(|level| self.level = Some(level)),
+            // Further selected ions are co-isolated species.
+            (None, _) if !self.in_selected_ion || self.selected_ions > 1 => return,
+            (None, "MS:1000744" | "MS:1000040") => {
+                fields::mass("the selected ion m/z", value).map(|mz| record.precursor_mz = mz)
+            }
+            (None, "MS:1000041") => Charge::parse(value).map(|z| record.charge = record.charge.and(z)),
+            (None, "MS:1000633") => {
+                Charge::parse(value).map(|z| self.possible_charge = self.possible_charge.and(z))
+            }
+            (None, _) => return,
+        };
+        record.note(outcome, None);
+    }
+
+    fn add_text(&mut self, text: &str) {
+        if let Some(array) = &mut self.array {
+            self.record.note(array.add_base64(text), None);
+        }
+    }
+
+    fn close_element(&mut self, name: &str) {
+        self.in_selected_ion &= name != "selectedIon";
+        let Some(array) = self.array.take_if(|_| name == "binaryDataArray") else { return };
+        let values = match array.quantity {
+            Some(Quantity::Mz) => &mut self.record.peaks.mz,
+            Some(Quantity::Intensity) => &mut self.record.peaks.intensity,
+            None => return,
+        };
+        let outcome = array.decode().map(|decoded| *values = decoded);
+        self.record.note(outcome, None);
+    }
+
+    fn finish(mut self) -> Record {
+        self.record.charge = self.record.charge.or(self.possible_charge);
+        if self.announces_peaks && self.record.peaks.mz.is_empty() {
+            self.record.note(Err(Fault::Array("the m/z array is missing or empty".into())), None);
+        }
+        self.record
+    }
+}

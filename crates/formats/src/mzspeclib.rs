@@ -1,0 +1,251 @@
+//! The text form of HUPO-PSI's mzSpecLib: sections of `accession|name=value` attributes.
+
+use std::collections::HashMap;
+
+use crate::fields::{self, Charge, is, split_at, starts_with};
+use crate::lines::{Line, Lines};
+use crate::peptide::{PROTON, Peptide};
+use crate::problem::{Fault, Finding, excerpt};
+use crate::record::{Parser, Record};
+
+/// The attribute sets stay in memory, and are applied to entry after entry.
+const MAX_SET_BYTES: usize = 1 << 20;
+/// Kinds of decoy spectrum, and "decoy peptide".
+const DECOY_TERMS: [&str; 6] =
+    ["MS:1003192", "MS:1003193", "MS:1003194", "MS:1003195", "MS:1003196", "MS:1002217"];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Section {
+    #[default]
+    Spectrum,
+    Analyte,
+    Peaks,
+    /// Interpretations and clusters, which say nothing that a search needs.
+    Other,
+}
+
+/// What a section says. Its own attributes override those that it takes from a set.
+#[derive(Clone, Debug, Default)]
+struct Attributes {
+    name: Option<String>,
+    usi: Option<String>,
+    experimental_mz: Option<f64>,
+    selected_mz: Option<f64>,
+    theoretical_mz: Option<f64>,
+    neutral_mass: Option<f64>,
+    charge: Charge,
+    announced_peaks: Option<usize>,
+    proforma: Option<String>,
+    stripped_sequence: Option<String>,
+    decoy: Option<bool>,
+    only_decoy_proteins: Option<bool>,
+    /// The last "other attribute name" asked whether this is a decoy.
+    decoy_flag_follows: bool,
+}
+
+impl Attributes {
+    fn read(&mut self, accession: &[u8], value: &[u8]) -> Result<(), Fault> {
+        let text = || Some(fields::string(value)).filter(|text| !text.is_empty());
+        let is_decoy_term = |text| DECOY_TERMS.iter().any(|term| starts_with(text, term));
+        match accession {
+            b"MS:1003061" => self.name = text(),
+            b"MS:1003063" => self.usi = text(),
+            b"MS:1003208" => self.experimental_mz = fields::mass("the precursor m/z", value)?,
+            b"MS:1000744" => self.selected_mz = fields::mass("the selected ion m/z", value)?,
+            b"MS:1003053" => self.theoretical_mz = fields::mass("the theoretical m/z", value)?,
+            b"MS:1001117" => self.neutral_mass = fields::mass("the mass", value).unwrap_or(None),
+            b"MS:1000041" | b"MS:1000633" => self.charge = self.charge.and(Charge::parse(value)?),
+            b"MS:1003059" => self.announced_peaks = Some(fields::count("the peak count", value)?),
+            b"MS:1003270" | b"MS:1003169" => self.proforma = text(),
+            b"MS:1000889" if self.proforma.is_none() => self.proforma = text(),
+            b"MS:1000888" => self.stripped_sequence = text(),
+            b"MS:1003072" => self.decoy = Some(is_decoy_term(value)),
+            b"MS:1000885" => {
+                *self.only_decoy_proteins.get_or_insert(true) &= fields::are_decoy_proteins(value);
+            }
+            b"MS:1003275" => self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy"),
+            b"MS:1003276" if self.decoy_flag_follows && fields::is_yes(value) => self.decoy = Some(true),
+            _ if is_decoy_term(accession) => self.decoy = Some(value.is_empty() || fields::is_yes(value)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Fills in what this section leaves unsaid.
+    fn inherit(&mut self, set: &Self) {
+        self.name = self.name.take().or_else(|| set.name.clone());
+        self.usi = self.usi.take().or_else(|| set.usi.clone());
+        self.experimental_mz = self.experimental_mz.or(set.experimental_mz);
+        self.selected_mz = self.selected_mz.or(set.selected_mz);
+        self.theoretical_mz = self.theoretical_mz.or(set.theoretical_mz);
+        self.neutral_mass = self.neutral_mass.or(set.neutral_mass);
+        self.charge = self.charge.or(set.charge);
+        self.announced_peaks = self.announced_peaks.or(set.announced_peaks);
+        self.proforma = self.proforma.take().or_else(|| set.proforma.clone());
+        self.stripped_sequence = self.stripped_sequence.take().or_else(|| set.stripped_sequence.clone());
+        // Writers copy "observed spectrum" from the set `all` into entries that name a decoy set.
+        self.decoy = self.decoy.max(set.decoy);
+        self.only_decoy_proteins = self.only_decoy_proteins.or(set.only_decoy_proteins);
+    }
+}
+
+/// A spectrum or an analyte that is being read.
+#[derive(Default)]
+struct OpenSection {
+    kind: Section,
+    own: Attributes,
+    from_sets: Attributes,
+}
+
+pub(crate) struct MzSpecLib<'a> {
+    lines: Lines<'a>,
+    sets: Sets,
+}
+
+#[derive(Default)]
+struct Sets {
+    by_name: HashMap<(Section, Vec<u8>), Attributes>,
+    bytes: usize,
+}
+
+impl<'a> MzSpecLib<'a> {
+    pub fn new(lines: Lines<'a>) -> Self {
+        Self { lines, sets: Sets::default() }
+    }
+
+    /// Finds the next `<Spectrum=N>`, and learns the attribute sets on the way.
+    fn seek_entry(&mut self) -> Result<Option<u64>, Finding> {
+        let mut set = None;
+        let mut stray = None;
+        while let Some(Line { text, number, terminated }) = self.lines.next()? {
+            let here = |fault| Finding::between_entries(fault, Some(number));
+            if is_spectrum_heading(text) {
+                let Some(stray) = stray else { return Ok(Some(number)) };
+                self.lines.put_back();
+                return Err(stray);
+            }
+            if text.starts_with(b"<") {
+                if !terminated && !text.ends_with(b">") {
+                    return Err(here(Fault::CutOff));
+                }
+                set = set_heading(text);
+            } else if text[0].is_ascii_digit() || text.contains(&0) {
+                stray = stray.or_else(|| Some(here(Fault::Stray(excerpt(text)))));
+            } else if let (Some(key), Some((accession, value))) = (&set, attribute(text)) {
+                self.sets.bytes += text.len() + key.1.len();
+                if self.sets.bytes > MAX_SET_BYTES {
+                    return Err(here(Fault::Excess("there is over 1 MiB of attribute sets".into())));
+                }
+                let outcome = self.sets.by_name.entry(key.clone()).or_default().read(accession, value);
+                stray = stray.or(outcome.err().map(here));
+            }
+        }
+        stray.map_or(Ok(None), Err)
+    }
+}
+
+impl Parser for MzSpecLib<'_> {
+    fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
+        let Some(first_line) = self.seek_entry()? else { return Ok(None) };
+        let mut record = Record::starting_at(index, first_line);
+        let mut entry = Attributes::default();
+        let mut open = OpenSection::default();
+        let at_end_of_file = loop {
+            let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
+                break true;
+            };
+            if line.text.starts_with(b"<") {
+                let kind = section_heading(line.text);
+                let peaks_are_done = open.kind == Section::Peaks;
+                if peaks_are_done || is_spectrum_heading(line.text) {
+                    self.lines.put_back();
+                    break false;
+                }
+                let next = OpenSection { kind, ..OpenSection::default() };
+                self.sets.close(std::mem::replace(&mut open, next), &mut entry, &mut record);
+            } else if !line.text.starts_with(b"#") {
+                let outcome = self.sets.read(&mut open, &line, &mut record);
+                record.note(outcome, Some(line.number));
+            }
+        };
+        let reached_peaks = open.kind == Section::Peaks;
+        self.sets.close(open, &mut entry, &mut record);
+        if at_end_of_file && (!reached_peaks || record.peaks.is_cut_off(entry.announced_peaks)) {
+            return Err(record.finding(Fault::CutOff));
+        }
+        finish(entry, &mut record);
+        Ok(Some(record))
+    }
+}
+
+impl Sets {
+    fn read(&self, open: &mut OpenSection, line: &Line<'_>, record: &mut Record) -> Result<(), Fault> {
+        match (open.kind, attribute(line.text)) {
+            (Section::Peaks, _) => record.peaks.push(line),
+            (_, None) if line.text[0].is_ascii_digit() => Err(Fault::Stray(excerpt(line.text))),
+            (Section::Other, _) | (_, None) => Ok(()),
+            (kind, Some((b"MS:1003212", name))) => {
+                if let Some(set) = self.by_name.get(&(kind, name.to_vec())) {
+                    let earlier_sets = std::mem::replace(&mut open.from_sets, set.clone());
+                    open.from_sets.inherit(&earlier_sets);
+                }
+                Ok(())
+            }
+            (_, Some((accession, value))) => open.own.read(accession, value),
+        }
+    }
+
+    /// Adds a finished section to its entry.
+    fn close(&self, section: OpenSection, entry: &mut Attributes, record: &mut Record) {
+        let OpenSection { kind, mut own, from_sets } = section;
+        own.inherit(&from_sets);
+        if let Some(all) = self.by_name.get(&(kind, b"all".to_vec())) {
+            own.inherit(all);
+        }
+        if let Some(text) = own.proforma.as_ref().or(own.stripped_sequence.as_ref()) {
+            record.add_peptide(text, Peptide::parse(text));
+        }
+        entry.inherit(&own);
+        record.title.clone_from(&entry.name);
+    }
+}
+
+fn finish(entry: Attributes, record: &mut Record) {
+    record.usi = entry.usi;
+    record.decoy = entry.decoy == Some(true) || entry.only_decoy_proteins == Some(true);
+    record.charge = entry.charge.or(record.peptide_charge());
+    let from_mass = entry.neutral_mass.zip(record.charge.known());
+    let from_mass = from_mass.map(|(mass, charge)| mass / f64::from(charge) + PROTON);
+    record.precursor_mz =
+        entry.experimental_mz.or(entry.selected_mz).or(entry.theoretical_mz).or(from_mass);
+    record.note(record.peaks.check_count(entry.announced_peaks), None);
+}
+
+fn is_spectrum_heading(line: &[u8]) -> bool {
+    starts_with(line, "<Spectrum")
+}
+
+fn section_heading(line: &[u8]) -> Section {
+    match line {
+        _ if starts_with(line, "<Analyte") => Section::Analyte,
+        _ if starts_with(line, "<Peaks") => Section::Peaks,
+        _ => Section::Other,
+    }
+}
+
+/// Reads `<AttributeSet Spectrum=DECOY>`.
+fn set_heading(line: &[u8]) -> Option<(Section, Vec<u8>)> {
+    match split_at(line.strip_prefix(b"<AttributeSet")?.strip_suffix(b">")?, b'=')? {
+        (b"Spectrum", name) => Some((Section::Spectrum, name.to_vec())),
+        (b"Analyte", name) => Some((Section::Analyte, name.to_vec())),
+        _ => None,
+    }
+}
+
+/// The accession and the value of `[group]accession|name=value`.
+fn attribute(line: &[u8]) -> Option<(&[u8], &[u8])> {
+    let ungrouped = if line.starts_with(b"[") { split_at(line, b']')?.1 } else { line };
+    let (accession, rest) = split_at(ungrouped, b'|')?;
+    let value = split_at(rest, b'=').map_or(&[][..], |(_, value)| value);
+    Some((accession, fields::unquote(value)))
+}

@@ -1,0 +1,100 @@
+//! The peak lines of the text formats.
+
+use crate::lines::Line;
+use crate::problem::{Fault, excerpt};
+
+/// Room for a profile spectrum, in 16 MB.
+pub(crate) const MAX_PEAKS: usize = 1_000_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct PeakList {
+    pub mz: Vec<f64>,
+    pub intensity: Vec<f64>,
+    /// Peaks met, sound or not.
+    listed: usize,
+    /// Those of them with a third column.
+    annotated: usize,
+    /// The file's unterminated last line is a peak that looks shortened.
+    ragged: bool,
+}
+
+impl PeakList {
+    /// Enough for a prepared spectrum without growing.
+    pub fn with_room() -> Self {
+        Self { mz: Vec::with_capacity(64), intensity: Vec::with_capacity(64), ..Self::default() }
+    }
+
+    /// Adds `m/z intensity [anything]`, or several pairs that semicolons part, as NIST allows.
+    #[inline]
+    pub fn push(&mut self, line: &Line<'_>) -> Result<(), Fault> {
+        let mut rest = line.text;
+        loop {
+            self.listed += 1;
+            let Some((mz, intensity, tail)) = pair(rest) else {
+                self.ragged = !line.terminated;
+                return Err(Fault::MalformedPeak(excerpt(line.text)));
+            };
+            if !(mz.is_finite() && intensity.is_finite()) {
+                return Err(Fault::PeakNotFinite(excerpt(line.text)));
+            }
+            if self.mz.len() == MAX_PEAKS {
+                return Err(Fault::TooManyPeaks);
+            }
+            self.mz.push(mz);
+            self.intensity.push(intensity);
+            match tail {
+                [b';', more @ ..] if matches!(more.trim_ascii_start(), [b'0'..=b'9', ..]) => {
+                    rest = more.trim_ascii_start();
+                }
+                _ => {
+                    self.note_ending(tail, line.terminated);
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// A cut inside the last intensity leaves a valid, wrong number. Its missing annotation tells.
+    #[inline]
+    fn note_ending(&mut self, annotation: &[u8], terminated: bool) {
+        if !terminated {
+            let the_others_have_one = self.annotated > 0 && self.annotated + 1 == self.listed;
+            let open_quote = annotation.iter().filter(|&&byte| byte == b'"').count() % 2 == 1;
+            self.ragged = open_quote || (annotation.is_empty() && the_others_have_one);
+        }
+        self.annotated += usize::from(!annotation.is_empty());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.listed == 0
+    }
+
+    /// Whether a list at the very end of a file was cut short.
+    pub fn is_cut_off(&self, announced: Option<usize>) -> bool {
+        self.ragged || self.listed < announced.unwrap_or(1)
+    }
+
+    pub fn check_count(&self, announced: Option<usize>) -> Result<(), Fault> {
+        match announced {
+            Some(announced) if announced != self.listed => {
+                Err(Fault::PeakCount { announced, found: self.listed })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[inline]
+fn pair(text: &[u8]) -> Option<(f64, f64, &[u8])> {
+    let (mz, rest) = leading_number(text)?;
+    let (intensity, rest) = leading_number(rest)?;
+    Some((mz, intensity, rest))
+}
+
+/// A number must end at a blank: `175,119` is a decimal comma, not 175.
+#[inline]
+fn leading_number(text: &[u8]) -> Option<(f64, &[u8])> {
+    let (value, length) = fast_float2::parse_partial(text).ok()?;
+    let rest = &text[length..];
+    matches!(rest, [] | [b' ' | b'\t' | b';' | b'"', ..]).then(|| (value, rest.trim_ascii_start()))
+}

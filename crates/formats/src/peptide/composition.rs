@@ -1,0 +1,51 @@
+//! A peptide taken apart, for writers and plots that need its sites and masses.
+
+use super::modification::Modification;
+use super::{PeptideError, Site, notation};
+
+/// ```
+/// let parts = formats::Composition::of("[Acetyl]-PEM[Oxidation]K").unwrap();
+/// assert_eq!(parts.sequence, "PEMK");
+/// let oxidation = &parts.modifications[1];
+/// assert_eq!((oxidation.position, oxidation.unimod), (Some(3), Some(35)));
+/// ```
+#[derive(Clone, Debug, PartialEq)]
+pub struct Composition {
+    /// The residues alone, in capitals.
+    pub sequence: String,
+    /// In order of position.
+    pub modifications: Vec<PlacedModification>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct PlacedModification {
+    /// As mzTab counts: 0 is the N-terminus, and one past the last residue the C-terminus.
+    /// `None` when the site is not known.
+    pub position: Option<usize>,
+    pub name: String,
+    pub unimod: Option<u32>,
+    /// The monoisotopic shift. `None` for an unknown name.
+    pub mass: Option<f64>,
+}
+
+impl Composition {
+    pub fn of(peptide: &str) -> Result<Self, PeptideError> {
+        let mut draft = notation::parse(peptide)?;
+        draft.modifications.sort_by_key(|(site, _)| *site);
+        let describe = |(site, modification): &(Site, Modification)| PlacedModification {
+            position: match site {
+                Site::Unlocalised => None,
+                Site::NTerminus => Some(0),
+                Site::Residue(index) => Some(index + 1),
+                Site::CTerminus => Some(draft.residues.len() + 1),
+            },
+            name: modification.name().to_owned(),
+            unimod: modification.accession(),
+            mass: modification.mass(),
+        };
+        Ok(Self {
+            sequence: draft.residues.iter().copied().map(char::from).collect(),
+            modifications: draft.modifications.iter().map(describe).collect(),
+        })
+    }
+}

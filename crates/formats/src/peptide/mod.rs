@@ -1,0 +1,193 @@
+//! A peptide's identity: one ProForma string, however a tool spelt it.
+//!
+//! # Invariants
+//!
+//! - A known modification has its Unimod name. An unknown one keeps its spelling, and is never dropped.
+//! - Parsing a canonical string gives the same string.
+
+mod composition;
+mod modification;
+mod notation;
+mod site_list;
+mod unimod;
+
+use spectra::Entry;
+
+pub use self::composition::{Composition, PlacedModification};
+use self::modification::Modification;
+pub(crate) use self::notation::alternatives;
+pub(crate) use self::site_list::SiteList;
+
+pub(crate) const PROTON: f64 = 1.007_276_466_621;
+const WATER: f64 = 18.010_564_684;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PeptideError {
+    #[error("it has no residues")]
+    Empty,
+    #[error("it is over {} bytes long", Entry::MAX_PEPTIDE_BYTES)]
+    TooLong,
+    #[error("it is several peptides")]
+    Several,
+    #[error("its brackets do not match")]
+    Brackets,
+    #[error("\"{0}\" is unexpected; write it in ProForma, like PEM[Oxidation]K")]
+    Unexpected(String),
+    #[error("the listed modification \"{0}\" does not fit its sequence")]
+    Site(String),
+}
+
+/// A peptide in canonical form.
+///
+/// ```
+/// let peptide = formats::Peptide::parse("K.n[43]PEC(UniMod:4)M+15.995K.A/2").unwrap();
+/// assert_eq!(peptide.proforma(), "[Acetyl]-PEC[Carbamidomethyl]M[Oxidation]K");
+/// assert_eq!(peptide.charge(), Some(2));
+/// ```
+#[derive(Clone, Debug, PartialEq)]
+pub struct Peptide {
+    proforma: String,
+    charge: Option<u8>,
+    known_mass: f64,
+}
+
+impl Peptide {
+    pub fn parse(text: &str) -> Result<Self, PeptideError> {
+        notation::parse(text)?.finish()
+    }
+
+    /// For formats that list the modifications apart from the sequence.
+    pub(crate) fn with_sites(text: &str, list: SiteList<'_>) -> Result<Self, PeptideError> {
+        let mut draft = notation::parse(text)?;
+        draft.add_listed(list.parse(&draft.residues)?);
+        draft.finish()
+    }
+
+    /// Without the charge.
+    pub fn proforma(&self) -> &str {
+        &self.proforma
+    }
+
+    pub fn into_proforma(self) -> String {
+        self.proforma
+    }
+
+    /// The charge that the notation gave, as in `PEPK/2`.
+    pub fn charge(&self) -> Option<u8> {
+        self.charge
+    }
+
+    /// The neutral monoisotopic mass, less any modification whose mass is unknown.
+    pub(crate) fn known_mass(&self) -> f64 {
+        self.known_mass
+    }
+}
+
+/// Where a modification sits, in the order that ProForma writes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Site {
+    Unlocalised,
+    NTerminus,
+    Residue(usize),
+    CTerminus,
+}
+
+/// A site with what Unimod needs to know of its surroundings.
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    site: Site,
+    /// The residue at the site, or next to the terminus.
+    residue: u8,
+    at_start: bool,
+    at_end: bool,
+}
+
+impl Site {
+    /// `residues` is not empty, and holds the site.
+    fn within(self, residues: &[u8]) -> Place {
+        let last = residues.len() - 1;
+        let index = match self {
+            Self::Unlocalised => return Place { site: self, residue: b'X', at_start: false, at_end: false },
+            Self::NTerminus => 0,
+            Self::Residue(index) => index,
+            Self::CTerminus => last,
+        };
+        let at_start = index == 0 && self != Self::CTerminus;
+        let at_end = index == last && self != Self::NTerminus;
+        Place { site: self, residue: residues[index], at_start, at_end }
+    }
+}
+
+type Placed = (Site, Modification);
+
+/// A peptide that has been read, but not yet put in order.
+struct Draft {
+    /// Capital letters, at least one.
+    residues: Vec<u8>,
+    modifications: Vec<Placed>,
+    charge: Option<u8>,
+}
+
+impl Draft {
+    /// SpectraST and NIST say each modification twice: roughly in the name, and exactly in the list.
+    fn add_listed(&mut self, mut listed: Vec<Placed>) {
+        let inline = &mut self.modifications;
+        let is_taken = |site, by: &[Placed]| by.iter().any(|(other, _)| *other == site);
+        if listed.len() < inline.len() {
+            listed.retain(|(site, _)| !is_taken(*site, inline));
+            inline.append(&mut listed);
+            return;
+        }
+        for (site, modification) in listed.iter_mut().filter(|(_, listed)| !listed.is_known()) {
+            if let Some((_, known)) = inline.iter().find(|(at, inline)| at == site && inline.is_known()) {
+                *modification = known.clone();
+            }
+        }
+        // A name may also hold what the list lacks, such as a fixed modification. On the first
+        // residue and its terminus the two may merely disagree about the site.
+        let is_front = |site| matches!(site, Site::NTerminus | Site::Residue(0));
+        let front = |all: &[Placed]| all.iter().filter(|(site, _)| is_front(*site)).count();
+        let front_is_listed = front(&listed) >= front(inline);
+        inline.retain(|(site, _)| !(is_taken(*site, &listed) || (is_front(*site) && front_is_listed)));
+        inline.append(&mut listed);
+    }
+
+    fn finish(mut self) -> Result<Peptide, PeptideError> {
+        self.modifications.sort_by(|a, b| (a.0, a.1.name()).cmp(&(b.0, b.1.name())));
+        let mut proforma = String::with_capacity(self.residues.len() + 20 * self.modifications.len());
+        let mut pending = self.modifications.iter().peekable();
+        let mut write_site = |proforma: &mut String, site, before, after| {
+            if pending.peek().is_some_and(|(at, _)| *at == site) {
+                proforma.push_str(before);
+                while let Some((_, modification)) = pending.next_if(|(at, _)| *at == site) {
+                    proforma.extend(["[", modification.name(), "]"]);
+                }
+                proforma.push_str(after);
+            }
+        };
+        write_site(&mut proforma, Site::Unlocalised, "", "?");
+        write_site(&mut proforma, Site::NTerminus, "", "-");
+        for (index, &residue) in self.residues.iter().enumerate() {
+            proforma.push(residue.into());
+            write_site(&mut proforma, Site::Residue(index), "", "");
+        }
+        write_site(&mut proforma, Site::CTerminus, "-", "");
+        if proforma.len() > Entry::MAX_PEPTIDE_BYTES {
+            return Err(PeptideError::TooLong);
+        }
+        let residues: f64 = self.residues.iter().map(|&residue| residue_mass(residue)).sum();
+        let added: f64 = self.modifications.iter().filter_map(|(_, modification)| modification.mass()).sum();
+        Ok(Peptide { proforma, charge: self.charge, known_mass: WATER + residues + added })
+    }
+}
+
+/// The monoisotopic mass of a capital letter's residue. B and Z are means; X has none.
+fn residue_mass(residue: u8) -> f64 {
+    #[rustfmt::skip]
+    const MASSES: [f64; 26] = [
+        71.037114, 114.534935, 103.009185, 115.026943, 129.042593, 147.068414, 57.021464, 137.058912, 113.084064,
+        113.084064, 128.094963, 113.084064, 131.040485, 114.042927, 237.147727, 97.052764, 128.058578, 156.101111,
+        87.032028, 101.047679, 150.953636, 99.068414, 186.079313, 0.0, 163.063329, 128.550586,
+    ];
+    MASSES[usize::from(residue - b'A')]
+}

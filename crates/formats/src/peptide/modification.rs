@@ -1,0 +1,175 @@
+//! From one modification's spelling to its identity and its site.
+
+use super::unimod::{self, Known};
+use super::{PeptideError, Place, Placed, Site, WATER, residue_mass};
+use crate::problem::excerpt;
+
+const HYDROGEN: f64 = 1.007_825_032;
+
+#[derive(Clone, Debug)]
+pub(super) enum Modification {
+    Known(&'static Known),
+    /// A signed shift that Unimod does not explain, as written.
+    Shift(String),
+    Unknown(String),
+}
+
+impl Modification {
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Known(known) => known.name,
+            Self::Shift(text) | Self::Unknown(text) => text,
+        }
+    }
+
+    pub fn is_known(&self) -> bool {
+        matches!(self, Self::Known(_))
+    }
+
+    pub fn accession(&self) -> Option<u32> {
+        if let Self::Known(known) = self { Some(known.accession) } else { None }
+    }
+
+    pub fn mass(&self) -> Option<f64> {
+        match self {
+            Self::Known(known) => Some(known.mass),
+            Self::Shift(text) => text.parse().ok(),
+            Self::Unknown(_) => None,
+        }
+    }
+}
+
+/// Whether a notation can tell the first residue from the N-terminus.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Termini {
+    Distinct,
+    Conflated,
+}
+
+pub(super) fn resolve(
+    text: &str,
+    site: Site,
+    residues: &[u8],
+    termini: Termini,
+) -> Result<Placed, PeptideError> {
+    let text = text.trim();
+    let place = site.within(residues);
+    // ProForma allows several spellings at once: `[+15.995|Oxidation]`.
+    let mut readings = text.split('|').map(|spelling| (spelling, identify(spelling.trim(), place)));
+    match readings.find(|(_, reading)| reading.as_ref().is_some_and(|it| it.is_known() || !text.contains('|'))) {
+        Some((spelling, Some(Modification::Known(known)))) => {
+            // Tools that write bare masses hang the terminus's on the first residue.
+            let termini = if decimals(spelling).is_some() { Termini::Conflated } else { termini };
+            Ok((settle(known, site, residues, termini), Modification::Known(known)))
+        }
+        Some((_, Some(shift))) => Ok((site, shift)),
+        _ if text.is_empty() || text.contains(char::is_control) => {
+            Err(PeptideError::Unexpected(format!("[{}]", excerpt(text))))
+        }
+        _ if !has_balanced_brackets(text) => Err(PeptideError::Brackets),
+        _ => Ok((site, Modification::Unknown(text.to_owned()))),
+    }
+}
+
+fn identify(text: &str, place: Place) -> Option<Modification> {
+    let bare = ["U:", "M:", "Obs:"].iter().find_map(|prefix| strip_prefix(text, prefix)).unwrap_or(text);
+    match decimals(bare) {
+        Some(decimals) => from_mass(bare, decimals, place),
+        None => from_name(bare, place).map(Modification::Known),
+    }
+}
+
+/// How many decimals a plain number has; `None` for any other text.
+fn decimals(text: &str) -> Option<usize> {
+    let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let digits = whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+    (digits && whole.len() <= 6 && whole.len() + fraction.len() > 0).then_some(fraction.len())
+}
+
+/// A signed number is a shift. An unsigned one is a shift to Comet, but to SpectraST the residue's whole mass.
+fn from_mass(text: &str, decimals: usize, place: Place) -> Option<Modification> {
+    let mass: f64 = text.parse().ok()?;
+    // Printing doubles turns 57.02 into 57.020000, and 16 into 16.0.
+    let significant = if decimals > 0 { text.trim_end_matches('0') } else { text };
+    let significant = significant.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    let known = |shift| {
+        let exact = unimod::by_mass(shift, decimals, place);
+        exact.or_else(|| unimod::by_mass(shift, significant.max(1).min(decimals), place)).map(Modification::Known)
+    };
+    if text.starts_with(['+', '-']) {
+        return known(mass).or_else(|| Some(Modification::Shift(text.to_owned())));
+    }
+    let unmodified = match place.site {
+        Site::Residue(_) => residue_mass(place.residue),
+        Site::NTerminus => HYDROGEN,
+        Site::CTerminus => WATER - HYDROGEN,
+        Site::Unlocalised => 0.0,
+    };
+    let shift = mass - unmodified;
+    if decimals > 0 {
+        return known(mass).or_else(|| known(shift)).or_else(|| from_mass(&format!("+{text}"), decimals, place));
+    }
+    // No modification takes more than a side chain away.
+    let is_whole_mass = mass > unmodified - 50.0;
+    let fallback = format!("{:+.0}", if is_whole_mass { shift } else { mass });
+    known(shift).or_else(|| known(mass)).or_else(|| from_mass(&fallback, 0, place))
+}
+
+fn from_name(text: &str, place: Place) -> Option<&'static Known> {
+    if let Some(Ok(accession)) = strip_prefix(text, "UNIMOD:").map(|digits| digits.trim().parse()) {
+        return unimod::by_accession(accession);
+    }
+    if let Some(Ok(accession)) = strip_prefix(text, "MOD:").map(str::parse::<u32>) {
+        return unimod::by_name(&format!("MOD:{accession:05}"));
+    }
+    let by_name = |name: &str| match (name, place.residue) {
+        // MaxQuant's two letters, and NIST's old name, depend on the residue.
+        ("gl", b'K') => unimod::by_name("GG"),
+        ("gl" | "py" | "Pyro-glu" | "Pyro_glu", b'E') => unimod::by_name("Glu->pyro-Glu"),
+        ("gl" | "py", b'Q') => unimod::by_name("Gln->pyro-Glu"),
+        _ => unimod::by_name(name),
+    };
+    by_name(text).or_else(|| {
+        // MetaMorpheus: `Common Fixed:Carbamidomethyl on C`.
+        let (name, _) = text.rsplit_once(" on ")?;
+        by_name(name).or_else(|| by_name(name.split_once(':')?.1))
+    }).or_else(|| {
+        // MaxQuant and Mascot: `Oxidation (M)`. AlphaPept: `Oxidation@M`.
+        by_name(text.rsplit_once(" (").or(text.rsplit_once('@'))?.0)
+    })
+}
+
+/// Moves a modification from an outer residue to its terminus, when that is where it belongs.
+fn settle(known: &Known, site: Site, residues: &[u8], termini: Termini) -> Site {
+    let place = site.within(residues);
+    if !matches!(site, Site::Residue(_)) || known.is_side_chain_of(place.residue, false) {
+        return site;
+    }
+    let could_be_side_chain = known.is_side_chain_of(place.residue, true);
+    let belongs_at = |terminus: Site| match (could_be_side_chain, termini) {
+        (false, _) => known.fits(terminus.within(residues)),
+        (true, Termini::Conflated) => known.is_common_at(terminus.within(residues)),
+        (true, Termini::Distinct) => false,
+    };
+    match place {
+        Place { at_start: true, .. } if belongs_at(Site::NTerminus) => Site::NTerminus,
+        // Methyl on a last K or R is far likelier than the ester that Unimod calls common.
+        Place { at_end: true, .. } if !could_be_side_chain && belongs_at(Site::CTerminus) => Site::CTerminus,
+        _ => site,
+    }
+}
+
+fn strip_prefix<'a>(text: &'a str, prefix: &str) -> Option<&'a str> {
+    let (head, rest) = text.split_at_checked(prefix.len())?;
+    head.eq_ignore_ascii_case(prefix).then_some(rest)
+}
+
+fn has_balanced_brackets(text: &str) -> bool {
+    let step = |depth: usize, byte| match byte {
+        b'[' => Some(depth + 1),
+        b']' => depth.checked_sub(1),
+        _ => Some(depth),
+    };
+    text.bytes().try_fold(0, step) == Some(0)
+}

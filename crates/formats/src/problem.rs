@@ -1,0 +1,158 @@
+//! What can be wrong with a file, in words that say what to do about it.
+
+use std::{fmt, io};
+
+use crate::PeptideError;
+
+/// Why a file cannot be read at all.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("{file}: {reason}")]
+    Unreadable { file: String, reason: String },
+    #[error("{file}: the file is empty")]
+    Empty { file: String },
+    #[error("{file}: this is not MGF, mzML, MSP, sptxt or mzSpecLib text; {advice}")]
+    UnknownFormat { file: String, advice: &'static str },
+    #[error("{file}: {reason}")]
+    Identifications { file: String, reason: String },
+}
+
+impl FileError {
+    pub(crate) fn unreadable(file: &str, reason: impl fmt::Display) -> Self {
+        Self::Unreadable { file: file.to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// An entry that was left out, or the reason why reading stopped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Problem {
+    pub file: String,
+    /// The entry's index, from 0. `None` when the fault lies between entries.
+    pub entry: Option<u32>,
+    /// The entry's title, name or id.
+    pub title: Option<String>,
+    /// Where in the uncompressed text, from 1.
+    pub line: Option<u64>,
+    pub message: String,
+    /// The rest of the file is out of reach, so this must not be skipped.
+    pub fatal: bool,
+    /// The file ends early. Every entry before this point was whole, and none follows.
+    pub cut_off: bool,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}", self.file)?;
+        if let Some(line) = self.line {
+            write!(out, ", line {line}")?;
+        }
+        if let Some(entry) = self.entry {
+            write!(out, ", entry {entry}")?;
+        }
+        if let Some(title) = &self.title {
+            write!(out, " ({title})")?;
+        }
+        write!(out, ": {}", self.message)
+    }
+}
+
+impl std::error::Error for Problem {}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("the precursor m/z is missing; give {0}")]
+    NoPrecursor(&'static str),
+    #[error("{field} must be a finite number, not \"{text}\"")]
+    NotANumber { field: &'static str, text: String },
+    #[error("\"{0}\" is not a charge; write it like 2+")]
+    NotACharge(String),
+    #[error("the charge \"{0}\" is negative; only positive ions can be searched")]
+    NegativeCharge(String),
+    #[error("the charge is missing or ambiguous; a library entry needs exactly one charge")]
+    NoSingleCharge,
+    #[error("the peptide is missing; give {0}")]
+    NoPeptide(&'static str),
+    #[error("there are several peptides; a library entry needs exactly one peptide")]
+    SeveralPeptides,
+    #[error("the peptide \"{text}\" cannot be read: {error}")]
+    Peptide { text: String, error: PeptideError },
+    #[error("the USI is over {} bytes long", spectra::Entry::MAX_USI_BYTES)]
+    LongUsi,
+    #[error("the peak \"{0}\" is malformed; give an m/z and an intensity")]
+    MalformedPeak(String),
+    #[error("the peak \"{0}\" holds a NaN or an infinity; give finite numbers")]
+    PeakNotFinite(String),
+    #[error("there are over {} peaks; centroid the spectrum", crate::peak_list::MAX_PEAKS)]
+    TooManyPeaks,
+    #[error("the entry announces {announced} peaks but has {found}")]
+    PeakCount { announced: usize, found: usize },
+    #[error("END IONS is missing before the next BEGIN IONS")]
+    Unclosed,
+    #[error("\"{0}\" belongs to no entry; the line that starts its entry is missing or damaged")]
+    Stray(String),
+    #[error("a peak array cannot be decoded: {0}")]
+    Array(String),
+    #[error(transparent)]
+    Spectrum(#[from] spectra::InvalidSpectrum),
+
+    #[error("the file is truncated: it is cut off here, before its proper end; copy it again")]
+    CutOff,
+    #[error("the XML is malformed, so the rest cannot be read: {0}")]
+    Xml(String),
+    #[error("{0}, which no real file has; the rest is not read")]
+    Excess(String),
+    #[error("reading failed: {0}")]
+    Io(String),
+}
+
+impl Fault {
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::Xml(_) | Self::Excess(_) | Self::Io(_))
+    }
+
+    pub fn ends_reading(&self) -> bool {
+        self.is_fatal() || *self == Self::CutOff
+    }
+
+    /// Recovers a fault that had to travel through `Read` as an I/O error.
+    pub fn from_io(error: &io::Error) -> Self {
+        let carried = error.get_ref().and_then(|inner| inner.downcast_ref::<Self>());
+        carried.cloned().unwrap_or_else(|| Self::Io(error.to_string()))
+    }
+}
+
+/// A fault, and where it is.
+#[derive(Clone, Debug)]
+pub(crate) struct Finding {
+    pub fault: Fault,
+    pub entry: Option<u32>,
+    pub title: Option<String>,
+    pub line: Option<u64>,
+}
+
+impl Finding {
+    pub fn between_entries(fault: Fault, line: Option<u64>) -> Self {
+        Self { fault, entry: None, title: None, line }
+    }
+
+    pub fn in_file(self, file: &str) -> Problem {
+        Problem {
+            file: file.to_owned(),
+            entry: self.entry,
+            title: self.title,
+            line: self.line,
+            message: self.fault.to_string(),
+            fatal: self.fault.is_fatal(),
+            cut_off: self.fault == Fault::CutOff,
+        }
+    }
+}
+
+/// A file's own text, made short and safe to print.
+pub(crate) fn excerpt(text: impl AsRef<[u8]>) -> String {
+    const MAX_BYTES: usize = 120;
+    let text = text.as_ref();
+    let shown = String::from_utf8_lossy(&text[..text.len().min(MAX_BYTES)]);
+    let ellipsis = if text.len() > MAX_BYTES { "..." } else { "" };
+    shown.replace(char::is_control, " ") + ellipsis
+}

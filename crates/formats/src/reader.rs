@@ -1,0 +1,89 @@
+//! Opening a file, and numbering its entries.
+
+use std::io::Read;
+
+use crate::lines::Lines;
+use crate::problem::{Fault, FileError, Finding, Problem};
+use crate::record::{LibraryItem, NamedSpectrum, Parser, Record};
+use crate::{Format, mgf, msp, mzml, mzspeclib};
+
+/// Streams a file's MS2 spectra. `file_name` serves only in messages.
+pub fn read_queries<'a>(
+    source: impl Read + Send + 'a,
+    file_name: &str,
+) -> Result<QueryReader<'a>, FileError> {
+    Records::open(source, file_name).map(QueryReader)
+}
+
+/// Streams a file's annotated spectra. `file_name` serves only in messages.
+pub fn read_library<'a>(
+    source: impl Read + Send + 'a,
+    file_name: &str,
+) -> Result<LibraryReader<'a>, FileError> {
+    Records::open(source, file_name).map(LibraryReader)
+}
+
+/// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
+pub struct QueryReader<'a>(Records<'a>);
+
+/// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
+pub struct LibraryReader<'a>(Records<'a>);
+
+impl Iterator for QueryReader<'_> {
+    type Item = Result<NamedSpectrum, Problem>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let query = self.0.next()?.and_then(|record| record.into_query(self.0.format));
+        Some(query.map_err(|finding| finding.in_file(&self.0.file)))
+    }
+}
+
+impl Iterator for LibraryReader<'_> {
+    type Item = Result<LibraryItem, Problem>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let item = self.0.next()?.and_then(|record| record.into_library_item(self.0.format));
+        Some(item.map_err(|finding| finding.in_file(&self.0.file)))
+    }
+}
+
+pub(crate) struct Records<'a> {
+    pub file: String,
+    pub format: Format,
+    /// `None` once reading has ended.
+    parser: Option<Box<dyn Parser + 'a>>,
+    next_index: u32,
+}
+
+impl<'a> Records<'a> {
+    pub fn open(source: impl Read + Send + 'a, file: &str) -> Result<Self, FileError> {
+        let mut lines = Lines::open(source, file)?;
+        let format = Format::detect(&mut lines, file)?;
+        let parser: Box<dyn Parser + 'a> = match format {
+            Format::Mgf => Box::new(mgf::Mgf::new(lines)),
+            Format::MzMl => Box::new(mzml::MzMl::new(lines.into_input())),
+            Format::Msp | Format::Sptxt => Box::new(msp::Msp::new(lines)),
+            Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
+        };
+        Ok(Self { file: file.to_owned(), format, parser: Some(parser), next_index: 0 })
+    }
+}
+
+impl Iterator for Records<'_> {
+    type Item = Result<Record, Finding>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut outcome = self.parser.as_mut()?.next_record(self.next_index).transpose();
+        match &outcome {
+            Some(Ok(_)) if self.next_index == u32::MAX => {
+                let excess = Fault::Excess("there are over 4 billion entries".into());
+                outcome = Some(Err(Finding::between_entries(excess, None)));
+                self.parser = None;
+            }
+            Some(Ok(_)) => self.next_index += 1,
+            Some(Err(finding)) if !finding.fault.ends_reading() => {}
+            _ => self.parser = None,
+        }
+        outcome
+    }
+}

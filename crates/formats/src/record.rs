@@ -1,0 +1,134 @@
+//! An entry as a file gives it, and what makes it fit for a query or a library.
+
+use spectra::{Entry, Spectrum};
+
+use crate::Format;
+use crate::fields::Charge;
+use crate::peak_list::PeakList;
+use crate::peptide::{Peptide, PeptideError};
+use crate::problem::{Fault, Finding, excerpt};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct NamedSpectrum {
+    /// The MGF title, mzML id or library name; `index=N` where there is none.
+    pub id: String,
+    /// The spectrum's place among the file's MS2 entries, from 0.
+    pub index: u32,
+    pub spectrum: Spectrum,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum LibraryItem {
+    Entry(Entry),
+    /// Marked as a decoy: to be left out, and reported.
+    Decoy { index: u32 },
+}
+
+/// One format's parser. An `Err` is a fault outside any whole entry.
+pub(crate) trait Parser: Send {
+    fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding>;
+}
+
+/// A whole entry, sound or faulty.
+#[derive(Debug, Default)]
+pub(crate) struct Record {
+    pub index: u32,
+    pub line: Option<u64>,
+    pub title: Option<String>,
+    /// The place among spectra of all MS levels, in a file that has several.
+    pub position: Option<u64>,
+    /// MGF's `SCANS`.
+    pub scan: Option<u64>,
+    pub precursor_mz: Option<f64>,
+    pub charge: Charge,
+    pub peaks: PeakList,
+    /// `None` when the entry names no peptide. A fault here does not matter to a query.
+    pub peptide: Option<Result<Peptide, Fault>>,
+    pub usi: Option<String>,
+    pub decoy: bool,
+    /// The first fault that spoils the entry for any use, and its line.
+    pub fault: Option<(Fault, Option<u64>)>,
+}
+
+impl Record {
+    pub fn starting_at(index: u32, line: u64) -> Self {
+        Self { index, line: Some(line), peaks: PeakList::with_room(), ..Self::default() }
+    }
+
+    /// Keeps the first fault. Parsing goes on, to find where the entry ends.
+    #[inline]
+    pub fn note(&mut self, outcome: Result<(), Fault>, line: Option<u64>) {
+        if let Err(fault) = outcome {
+            self.fault.get_or_insert((fault, line));
+        }
+    }
+
+    /// Takes one more statement of the peptide. Saying the same again is no ambiguity.
+    pub fn add_peptide(&mut self, text: &str, parsed: Result<Peptide, PeptideError>) {
+        let parsed = parsed.map_err(|error| match error {
+            PeptideError::Several => Fault::SeveralPeptides,
+            error => Fault::Peptide { text: excerpt(text), error },
+        });
+        match &self.peptide {
+            None => self.peptide = Some(parsed),
+            Some(earlier) if *earlier == parsed => {}
+            Some(_) => self.peptide = Some(Err(Fault::SeveralPeptides)),
+        }
+    }
+
+    pub fn sound_peptide(&self) -> Option<&Peptide> {
+        self.peptide.as_ref()?.as_ref().ok()
+    }
+
+    /// The charge in the peptide's notation, such as `PEPK/2`.
+    pub fn peptide_charge(&self) -> Charge {
+        self.sound_peptide().and_then(Peptide::charge).map_or(Charge::Unstated, Charge::One)
+    }
+
+    pub fn finding(&self, fault: Fault) -> Finding {
+        let title = self.title.as_ref().map(excerpt);
+        Finding { fault, entry: Some(self.index), title, line: self.line }
+    }
+
+    /// Names this entry as the one in which reading stopped.
+    pub fn interrupted_by(&self, stop: Finding) -> Finding {
+        Finding { line: stop.line, ..self.finding(stop.fault) }
+    }
+
+    pub fn into_query(mut self, format: Format) -> Result<NamedSpectrum, Finding> {
+        let spectrum = self.take_spectrum(format)?;
+        let id = self.title.unwrap_or_else(|| format!("index={}", self.index));
+        Ok(NamedSpectrum { id, index: self.index, spectrum })
+    }
+
+    pub fn into_library_item(mut self, format: Format) -> Result<LibraryItem, Finding> {
+        let index = self.index;
+        if self.decoy {
+            return Ok(LibraryItem::Decoy { index });
+        }
+        let spectrum = self.take_spectrum(format)?;
+        let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));
+        let peptide = peptide.map_err(|fault| self.finding(fault))?.into_proforma();
+        if spectrum.charge.is_none() {
+            return Err(self.finding(Fault::NoSingleCharge));
+        }
+        if self.usi.as_ref().is_some_and(|usi| usi.len() > Entry::MAX_USI_BYTES) {
+            return Err(self.finding(Fault::LongUsi));
+        }
+        let usi = self.usi.filter(|usi| !usi.is_empty());
+        Ok(LibraryItem::Entry(Entry { index, peptide, usi, spectrum }))
+    }
+
+    fn take_spectrum(&mut self, format: Format) -> Result<Spectrum, Finding> {
+        if let Some((fault, line)) = self.fault.take() {
+            return Err(Finding { line: line.or(self.line), ..self.finding(fault) });
+        }
+        let Some(precursor_mz) = self.precursor_mz else {
+            return Err(self.finding(Fault::NoPrecursor(format.precursor_field())));
+        };
+        let PeakList { mz, intensity, .. } = std::mem::take(&mut self.peaks);
+        let spectrum = Spectrum { precursor_mz, charge: self.charge.known(), mz, intensity };
+        spectrum.validate().map_err(|invalid| self.finding(invalid.into()))?;
+        Ok(spectrum)
+    }
+}
