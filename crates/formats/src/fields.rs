@@ -57,7 +57,8 @@ impl Charge {
 
 /// A correctly rounded, finite double.
 pub(crate) fn number(field: &'static str, text: &[u8]) -> Result<f64, Fault> {
-    let value = fast_float2::parse::<f64, _>(text.trim_ascii()).ok().filter(|value| value.is_finite());
+    let value =
+        fast_float2::parse::<f64, _>(text.trim_ascii()).ok().filter(|value| value.is_finite());
     value.ok_or_else(|| Fault::NotANumber { field, text: excerpt(text) })
 }
 

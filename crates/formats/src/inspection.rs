@@ -20,6 +20,8 @@ pub struct Inspection {
     /// The first thousand, and always the one that stopped the reading.
     pub problems: Vec<Problem>,
     pub problem_count: u64,
+    /// Oddities in entries that are usable all the same.
+    pub warnings: Vec<Problem>,
     /// Whether the file was read to a clean end.
     pub whole: bool,
 }
@@ -33,7 +35,7 @@ pub fn inspect(path: &Path) -> Result<Inspection, FileError> {
 
 impl Inspection {
     pub fn of(source: impl Read + Send, file_name: &str) -> Result<Self, FileError> {
-        let records = Records::open(source, file_name)?;
+        let mut records = Records::open(source, file_name)?;
         let format = records.format;
         let mut found = Self {
             format,
@@ -42,9 +44,10 @@ impl Inspection {
             decoys: 0,
             problems: Vec::new(),
             problem_count: 0,
+            warnings: Vec::new(),
             whole: true,
         };
-        for record in records {
+        for record in records.by_ref() {
             let verdict = record.and_then(|record| {
                 found.spectra += 1;
                 found.annotated += u64::from(record.peptide.is_some());
@@ -63,6 +66,6 @@ impl Inspection {
                 }
             }
         }
-        Ok(found)
+        Ok(Self { warnings: records.warnings, ..found })
     }
 }

@@ -11,8 +11,8 @@
 //!
 //! ```
 //! let file = "BEGIN IONS\nPEPMASS=310.6\nCHARGE=2+\nSEQ=PEM(ox)PK\n244.17 80\nEND IONS\n";
-//! let mut library = formats::read_library(file.as_bytes(), "run.mgf").unwrap();
-//! let Some(Ok(formats::LibraryItem::Entry(entry))) = library.next() else { panic!() };
+//! let mut library = spectramesh_formats::read_library(file.as_bytes(), "run.mgf").unwrap();
+//! let Some(Ok(spectramesh_formats::LibraryItem::Entry(entry))) = library.next() else { panic!() };
 //! assert_eq!(entry.peptide, "PEM[Oxidation]PK");
 //! ```
 

@@ -6,6 +6,7 @@ use spectra::{Entry, Spectrum};
 
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with};
 use crate::lines::{Line, Lines};
+use crate::peak_list::is_peak;
 use crate::peptide::{self, Peptide};
 use crate::problem::{Fault, Finding, excerpt};
 use crate::record::{Parser, Record};
@@ -73,10 +74,15 @@ impl<'a> Mgf<'a> {
                 return Err(Finding::between_entries(Fault::CutOff, Some(number)));
             }
             match split_at(text, b'=') {
-                Some((key, value)) if is(key, "CHARGE") => self.default_charge = Charge::parse(value),
+                Some((key, value)) if is(key, "CHARGE") => {
+                    self.default_charge = Charge::parse(value)
+                }
                 None if is_debris(text) && !self.stray_reported => {
                     self.stray_reported = true;
-                    return Err(Finding::between_entries(Fault::Stray(excerpt(text)), Some(number)));
+                    return Err(Finding::between_entries(
+                        Fault::Stray(excerpt(text)),
+                        Some(number),
+                    ));
                 }
                 _ => {}
             }
@@ -94,8 +100,7 @@ impl Parser for Mgf<'_> {
             let line = self.lines.next().map_err(|stop| record.interrupted_by(stop))?;
             let line = line.ok_or_else(|| record.finding(Fault::CutOff))?;
             let (text, number) = (line.text, line.number);
-            // Ion mobility comes as `1/K0=0.9`, so a digit alone does not make a peak.
-            let outcome = if text[0].is_ascii_digit() && text.get(1) != Some(&b'/') {
+            let outcome = if is_peak(text) {
                 record.peaks.push(&line)
             } else if is_marker(text, END) {
                 break;
@@ -123,7 +128,10 @@ fn is_marker(line: &[u8], marker: &str) -> bool {
 
 /// Prose between entries is harmless. Peaks and binary data there mean that an entry was lost.
 fn is_debris(line: &[u8]) -> bool {
-    line[0].is_ascii_digit() || line.contains(&0) || starts_with(line, END) || starts_with(line, BEGIN)
+    line[0].is_ascii_digit()
+        || line.contains(&0)
+        || starts_with(line, END)
+        || starts_with(line, BEGIN)
 }
 
 /// The fields whose meaning depends on others, which may come in any order.
@@ -152,13 +160,15 @@ impl Header {
             record.charge = record.charge.and(Charge::parse(value)?);
         } else if is(key, "SEQ") && value.iter().any(u8::is_ascii_alphabetic) {
             let sequences = fields::string(value);
-            self.sequence_lines_differ |= self.sequences.as_ref().is_some_and(|first| *first != sequences);
+            self.sequence_lines_differ |=
+                self.sequences.as_ref().is_some_and(|first| *first != sequences);
             self.sequences = Some(sequences);
         } else if is(key, "TITLE") && !value.is_empty() {
             record.decoy |= starts_with(value, "DECOY_");
             record.title = Some(fields::string(value));
         } else if is(key, "SCANS") {
-            record.scan = fields::string(value).rsplit(':').next().and_then(fields::leading_integer);
+            record.scan =
+                fields::string(value).rsplit(':').next().and_then(fields::leading_integer);
         } else if is(key, "USI") {
             record.usi = Some(fields::string(value));
         } else if is(key, "USER03") {
@@ -188,7 +198,8 @@ impl Header {
             record.note(outcome, None);
         }
         if record.usi.is_none() {
-            record.usi = record.title.as_ref().filter(|title| title.starts_with("mzspec:")).cloned();
+            record.usi =
+                record.title.as_ref().filter(|title| title.starts_with("mzspec:")).cloned();
         }
     }
 }

@@ -1,7 +1,8 @@
 //! NIST's MSP and SpectraST's sptxt: `Name:`, other `Key: value` lines, and a counted list of peaks.
 
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with, unquote};
-use crate::lines::Lines;
+use crate::lines::{Line, Lines};
+use crate::peak_list::is_peak;
 use crate::peptide::{PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding, excerpt};
 use crate::record::{Parser, Record};
@@ -28,7 +29,7 @@ impl<'a> Msp<'a> {
                 let title = Some(name).filter(|name| !name.is_empty());
                 return Ok(Some(Record { title, ..Record::starting_at(index, line.number) }));
             }
-            if !line.terminated && starts_with(NAME.as_bytes(), &fields::string(line.text)) {
+            if is_cut_name(&line) {
                 return Err(here(Fault::CutOff));
             }
             let is_debris = line.text[0].is_ascii_digit() || line.text.contains(&0);
@@ -52,17 +53,18 @@ impl Parser for Msp<'_> {
                 break;
             };
             let (text, number) = (line.text, line.number);
-            let has_all_peaks = !record.peaks.is_empty() && record.peaks.check_count(header.announced_peaks).is_ok();
-            let outcome = if text[0].is_ascii_digit() && text.get(1) != Some(&b'/') {
+            let outcome = if is_peak(text) {
                 record.peaks.push(&line)
             } else if is_comment(text) {
                 Ok(())
-            } else if starts_with(text, NAME) || (has_all_peaks && !starts_with(text, "NaN")) {
+            } else if starts_with(text, NAME)
+                || (!record.peaks.is_empty() && (text.contains(&b':') || is_cut_name(&line)))
+            {
                 self.lines.put_back();
                 break;
             } else if let Some((key, value)) = split_at(text, b':') {
                 header.read(&mut record, key, value)
-            } else if header.announced_peaks.is_some() {
+            } else if header.announced_peaks.is_some() || !record.peaks.is_empty() {
                 record.peaks.push(&line)
             } else {
                 // A comment that runs over several lines.
@@ -73,6 +75,10 @@ impl Parser for Msp<'_> {
         header.finish(&mut record);
         Ok(Some(record))
     }
+}
+
+fn is_cut_name(line: &Line<'_>) -> bool {
+    !line.terminated && NAME.get(..line.text.len()).is_some_and(|start| is(line.text, start))
 }
 
 /// The fields whose meaning depends on others, which may come in any order.
@@ -143,7 +149,7 @@ impl Header {
             });
             record.note(outcome, None);
         }
-        record.note(record.peaks.check_count(self.announced_peaks), None);
+        record.warning = record.peaks.miscount(self.announced_peaks);
     }
 }
 

@@ -64,8 +64,12 @@ impl Attributes {
                 *self.only_decoy_proteins.get_or_insert(true) &= fields::are_decoy_proteins(value);
             }
             b"MS:1003275" => self.decoy_flag_follows = is(value, "decoy") || is(value, "isDecoy"),
-            b"MS:1003276" if self.decoy_flag_follows && fields::is_yes(value) => self.decoy = Some(true),
-            _ if is_decoy_term(accession) => self.decoy = Some(value.is_empty() || fields::is_yes(value)),
+            b"MS:1003276" if self.decoy_flag_follows && fields::is_yes(value) => {
+                self.decoy = Some(true)
+            }
+            _ if is_decoy_term(accession) => {
+                self.decoy = Some(value.is_empty() || fields::is_yes(value))
+            }
             _ => {}
         }
         Ok(())
@@ -82,7 +86,8 @@ impl Attributes {
         self.charge = self.charge.or(set.charge);
         self.announced_peaks = self.announced_peaks.or(set.announced_peaks);
         self.proforma = self.proforma.take().or_else(|| set.proforma.clone());
-        self.stripped_sequence = self.stripped_sequence.take().or_else(|| set.stripped_sequence.clone());
+        self.stripped_sequence =
+            self.stripped_sequence.take().or_else(|| set.stripped_sequence.clone());
         // Writers copy "observed spectrum" from the set `all` into entries that name a decoy set.
         self.decoy = self.decoy.max(set.decoy);
         self.only_decoy_proteins = self.only_decoy_proteins.or(set.only_decoy_proteins);
@@ -134,9 +139,12 @@ impl<'a> MzSpecLib<'a> {
             } else if let (Some(key), Some((accession, value))) = (&set, attribute(text)) {
                 self.sets.bytes += text.len() + key.1.len();
                 if self.sets.bytes > MAX_SET_BYTES {
-                    return Err(here(Fault::Excess("there is over 1 MiB of attribute sets".into())));
+                    return Err(here(Fault::Excess(
+                        "there is over 1 MiB of attribute sets".into(),
+                    )));
                 }
-                let outcome = self.sets.by_name.entry(key.clone()).or_default().read(accession, value);
+                let outcome =
+                    self.sets.by_name.entry(key.clone()).or_default().read(accession, value);
                 stray = stray.or(outcome.err().map(here));
             }
         }
@@ -179,7 +187,12 @@ impl Parser for MzSpecLib<'_> {
 }
 
 impl Sets {
-    fn read(&self, open: &mut OpenSection, line: &Line<'_>, record: &mut Record) -> Result<(), Fault> {
+    fn read(
+        &self,
+        open: &mut OpenSection,
+        line: &Line<'_>,
+        record: &mut Record,
+    ) -> Result<(), Fault> {
         match (open.kind, attribute(line.text)) {
             (Section::Peaks, _) => record.peaks.push(line),
             (_, None) if line.text[0].is_ascii_digit() => Err(Fault::Stray(excerpt(line.text))),
@@ -218,7 +231,7 @@ fn finish(entry: Attributes, record: &mut Record) {
     let from_mass = from_mass.map(|(mass, charge)| mass / f64::from(charge) + PROTON);
     record.precursor_mz =
         entry.experimental_mz.or(entry.selected_mz).or(entry.theoretical_mz).or(from_mass);
-    record.note(record.peaks.check_count(entry.announced_peaks), None);
+    record.warning = record.peaks.miscount(entry.announced_peaks);
 }
 
 fn is_spectrum_heading(line: &[u8]) -> bool {

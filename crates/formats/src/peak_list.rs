@@ -16,6 +16,7 @@ pub(crate) struct PeakList {
     annotated: usize,
     /// The file's unterminated last line is a peak that looks shortened.
     ragged: bool,
+    unterminated: bool,
 }
 
 impl PeakList {
@@ -28,6 +29,7 @@ impl PeakList {
     #[inline]
     pub fn push(&mut self, line: &Line<'_>) -> Result<(), Fault> {
         let mut rest = line.text;
+        self.unterminated = !line.terminated;
         loop {
             self.listed += 1;
             let Some((mz, intensity, tail)) = pair(rest) else {
@@ -69,18 +71,26 @@ impl PeakList {
         self.listed == 0
     }
 
-    /// Whether a list at the very end of a file was cut short.
+    /// Whether a list at the very end of a file was cut short. Real tools announce more peaks than
+    /// they write, so a short list proves a cut only when it is empty or ends inside a line.
     pub fn is_cut_off(&self, announced: Option<usize>) -> bool {
-        self.ragged || self.listed < announced.unwrap_or(1)
+        let is_short = self.listed < announced.unwrap_or(1);
+        self.ragged || (is_short && (self.unterminated || self.listed == 0))
     }
 
-    pub fn check_count(&self, announced: Option<usize>) -> Result<(), Fault> {
-        match announced {
-            Some(announced) if announced != self.listed => {
-                Err(Fault::PeakCount { announced, found: self.listed })
-            }
-            _ => Ok(()),
-        }
+    pub fn miscount(&self, announced: Option<usize>) -> Option<Fault> {
+        let announced = announced.filter(|&announced| announced != self.listed)?;
+        Some(Fault::PeakCount { announced, found: self.listed })
+    }
+}
+
+/// Ion mobility comes as `1/K0=0.9`, so a digit alone does not make a peak.
+#[inline]
+pub(crate) fn is_peak(line: &[u8]) -> bool {
+    match line {
+        [_, b'/', ..] => false,
+        [b'0'..=b'9', ..] => true,
+        _ => leading_number(line).is_some(),
     }
 }
 

@@ -84,7 +84,7 @@ pub(crate) enum Fault {
     PeakNotFinite(String),
     #[error("there are over {} peaks; centroid the spectrum", crate::peak_list::MAX_PEAKS)]
     TooManyPeaks,
-    #[error("the entry announces {announced} peaks but has {found}")]
+    #[error("the entry announces {announced} peaks but has {found}, which are all that is used")]
     PeakCount { announced: usize, found: usize },
     #[error("END IONS is missing before the next BEGIN IONS")]
     Unclosed,

@@ -7,6 +7,8 @@ use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::record::{LibraryItem, NamedSpectrum, Parser, Record};
 use crate::{Format, mgf, msp, mzml, mzspeclib};
 
+const MAX_WARNINGS: usize = 100;
+
 /// Streams a file's MS2 spectra. `file_name` serves only in messages.
 pub fn read_queries<'a>(
     source: impl Read + Send + 'a,
@@ -29,6 +31,20 @@ pub struct QueryReader<'a>(Records<'a>);
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
 pub struct LibraryReader<'a>(Records<'a>);
 
+impl QueryReader<'_> {
+    /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
+    pub fn warnings(&self) -> &[Problem] {
+        &self.0.warnings
+    }
+}
+
+impl LibraryReader<'_> {
+    /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
+    pub fn warnings(&self) -> &[Problem] {
+        &self.0.warnings
+    }
+}
+
 impl Iterator for QueryReader<'_> {
     type Item = Result<NamedSpectrum, Problem>;
 
@@ -50,6 +66,7 @@ impl Iterator for LibraryReader<'_> {
 pub(crate) struct Records<'a> {
     pub file: String,
     pub format: Format,
+    pub warnings: Vec<Problem>,
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
@@ -65,7 +82,8 @@ impl<'a> Records<'a> {
             Format::Msp | Format::Sptxt => Box::new(msp::Msp::new(lines)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
-        Ok(Self { file: file.to_owned(), format, parser: Some(parser), next_index: 0 })
+        let (file, warnings) = (file.to_owned(), Vec::new());
+        Ok(Self { file, format, warnings, parser: Some(parser), next_index: 0 })
     }
 }
 
@@ -80,7 +98,14 @@ impl Iterator for Records<'_> {
                 outcome = Some(Err(Finding::between_entries(excess, None)));
                 self.parser = None;
             }
-            Some(Ok(_)) => self.next_index += 1,
+            Some(Ok(record)) => {
+                self.next_index += 1;
+                if let Some(warning) = &record.warning
+                    && self.warnings.len() < MAX_WARNINGS
+                {
+                    self.warnings.push(record.finding(warning.clone()).in_file(&self.file));
+                }
+            }
             Some(Err(finding)) if !finding.fault.ends_reading() => {}
             _ => self.parser = None,
         }

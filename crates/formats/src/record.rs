@@ -21,7 +21,9 @@ pub struct NamedSpectrum {
 pub enum LibraryItem {
     Entry(Entry),
     /// Marked as a decoy: to be left out, and reported.
-    Decoy { index: u32 },
+    Decoy {
+        index: u32,
+    },
 }
 
 /// One format's parser. An `Err` is a fault outside any whole entry.
@@ -48,6 +50,8 @@ pub(crate) struct Record {
     pub decoy: bool,
     /// The first fault that spoils the entry for any use, and its line.
     pub fault: Option<(Fault, Option<u64>)>,
+    /// An oddity that leaves the entry usable.
+    pub warning: Option<Fault>,
 }
 
 impl Record {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use formats::Inspection;
+use formats::{Inspection, Problem};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -22,7 +22,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Err(error) => {
             if arguments.json {
                 let problems = [error.to_string()];
-                println!("{}", json!({"spectra": 0, "annotated": 0, "problems": problems, "whole": false}));
+                println!(
+                    "{}",
+                    json!({"spectra": 0, "annotated": 0, "problems": problems, "whole": false})
+                );
             }
             return Err(error.into());
         }
@@ -36,13 +39,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn as_json(inspection: &Inspection) -> serde_json::Value {
+    let lines = |problems: &[Problem]| Vec::from_iter(problems.iter().map(Problem::to_string));
     json!({
         "format": inspection.format.to_string(),
         "spectra": inspection.spectra,
         "annotated": inspection.annotated,
         "decoys": inspection.decoys,
-        "problems": inspection.problems.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "problems": lines(&inspection.problems),
         "problem_count": inspection.problem_count,
+        "warnings": lines(&inspection.warnings),
         "whole": inspection.whole,
     })
 }
@@ -60,5 +65,8 @@ fn print_summary(arguments: &Arguments, inspection: &Inspection) {
     let unlisted = inspection.problem_count - inspection.problems.len() as u64;
     if unlisted > 0 {
         println!("  and {unlisted} more");
+    }
+    for warning in &inspection.warnings {
+        println!("warning      {warning}");
     }
 }

@@ -1,5 +1,6 @@
 //! One file per command. Each has its `Arguments` and a `run`.
 
+mod inspect;
 mod openapi;
 
 use std::process::ExitCode;
@@ -9,6 +10,8 @@ pub enum Command {
     // For researchers.
 
     // For a lab's operator.
+    /// Count a file's spectra and list what is wrong with it.
+    Inspect(inspect::Arguments),
 
     // For whoever runs the mesh.
 
@@ -20,6 +23,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Inspect(arguments) => inspect::run(arguments),
             Self::Openapi(arguments) => openapi::run(arguments),
         }
     }

@@ -105,7 +105,8 @@ impl Array {
             Some(Compression::Zlib) => expand(flate2::bufread::ZlibDecoder::new(&bytes[..])),
             Some(Compression::Zstd) => expand_zstd(&bytes),
             Some(Compression::ShuffledZstd) => {
-                let width = if matches!(self.number, Some(Number::F32 | Number::I32)) { 4 } else { 8 };
+                let width =
+                    if matches!(self.number, Some(Number::F32 | Number::I32)) { 4 } else { 8 };
                 Ok(unshuffle(&expand_zstd(&bytes)?, width))
             }
             Some(Compression::Unsupported) => {
@@ -133,7 +134,8 @@ fn expand_zstd(bytes: &[u8]) -> Result<Vec<u8>, Fault> {
 
 fn unshuffle(bytes: &[u8], width: usize) -> Vec<u8> {
     let count = bytes.len() / width;
-    let source = |place| if place < count * width { place % width * count + place / width } else { place };
+    let source =
+        |place| if place < count * width { place % width * count + place / width } else { place };
     (0..bytes.len()).map(|place| bytes[source(place)]).collect()
 }
 

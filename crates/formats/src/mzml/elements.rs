@@ -52,7 +52,9 @@ impl<'a> Elements<'a> {
                 self.depth += 1;
                 self.has_root = true;
                 if self.depth > MAX_DEPTH || start.name().into_inner().len() > MAX_NAME_BYTES {
-                    return Err(Fault::Xml("elements are nested too deep, or named too long".into()));
+                    return Err(Fault::Xml(
+                        "elements are nested too deep, or named too long".into(),
+                    ));
                 }
                 Ok(Step::Open(Element(start)))
             }
@@ -83,7 +85,8 @@ impl Element<'_> {
     pub fn attribute(&self, name: &str) -> Result<Option<Cow<'_, str>>, Fault> {
         let found = self.0.try_get_attribute(name);
         let found = found.map_err(|error| Fault::Xml(format!("in <{}>: {error}", self.name())))?;
-        Ok(found.map(|found| found.normalized_value(XmlVersion::Implicit1_0).unwrap_or(found.value)))
+        Ok(found
+            .map(|found| found.normalized_value(XmlVersion::Implicit1_0).unwrap_or(found.value)))
     }
 
     /// A `cvParam`'s accession and value.
@@ -116,7 +119,10 @@ impl Read for Rationed<'_> {
         })?;
         // The parser insists on UTF-8, but many files are Latin-1. Nothing that we read needs either.
         if !buffer[..count].is_ascii() {
-            buffer[..count].iter_mut().filter(|byte| !byte.is_ascii()).for_each(|byte| *byte = b'?');
+            buffer[..count]
+                .iter_mut()
+                .filter(|byte| !byte.is_ascii())
+                .for_each(|byte| *byte = b'?');
         }
         Ok(count)
     }

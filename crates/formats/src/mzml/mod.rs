@@ -50,7 +50,9 @@ impl<'a> MzMl<'a> {
                     return Ok(Some(Scan { record, announces_peaks, ..Scan::default() }));
                 }
                 Step::Open(element) => self.groups.open_element(&element)?,
-                Step::Close(end) if end.name() == "referenceableParamGroup" => self.groups.open = None,
+                Step::Close(end) if end.name() == "referenceableParamGroup" => {
+                    self.groups.open = None
+                }
                 Step::End => return Ok(None),
                 _ => {}
             }
@@ -87,10 +89,13 @@ impl Parser for MzMl<'_> {
 impl Groups {
     fn open_element(&mut self, element: &Element<'_>) -> Result<(), Fault> {
         match (element.name(), &self.open) {
-            ("referenceableParamGroup", _) => self.open = element.attribute("id")?.map(String::from),
+            ("referenceableParamGroup", _) => {
+                self.open = element.attribute("id")?.map(String::from)
+            }
             ("cvParam", Some(id)) => {
                 let (accession, value) = element.parameter()?;
-                self.bytes += size_of::<(String, String)>() + id.len() + accession.len() + value.len();
+                self.bytes +=
+                    size_of::<(String, String)>() + id.len() + accession.len() + value.len();
                 if self.bytes > MAX_GROUP_BYTES {
                     return Err(Fault::Excess("there is over 1 MiB of parameter groups".into()));
                 }
@@ -151,13 +156,17 @@ impl Scan {
         let record = &mut self.record;
         let outcome = match (&mut self.array, accession) {
             (Some(array), _) => return array.add_parameter(accession),
-            (None, "MS:1000511") => fields::number("the MS level", value).map(|level| self.level = Some(level)),
+            (None, "MS:1000511") => {
+                fields::number("the MS level", value).map(|level| self.level = Some(level))
+            }
             // Further selected ions are co-isolated species.
             (None, _) if !self.in_selected_ion || self.selected_ions > 1 => return,
             (None, "MS:1000744" | "MS:1000040") => {
                 fields::mass("the selected ion m/z", value).map(|mz| record.precursor_mz = mz)
             }
-            (None, "MS:1000041") => Charge::parse(value).map(|z| record.charge = record.charge.and(z)),
+            (None, "MS:1000041") => {
+                Charge::parse(value).map(|z| record.charge = record.charge.and(z))
+            }
             (None, "MS:1000633") => {
                 Charge::parse(value).map(|z| self.possible_charge = self.possible_charge.and(z))
             }

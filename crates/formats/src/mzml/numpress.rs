@@ -36,10 +36,12 @@ fn linear(bytes: &[u8]) -> Option<Vec<f64>> {
     let (scale, rest) = scale(bytes)?;
     let (first_two, residuals) = rest.split_at(rest.len().min(8));
     let (first_two, []) = first_two.as_chunks() else { return None };
-    let mut fixed: Vec<i64> = first_two.iter().map(|&word| u32::from_le_bytes(word).into()).collect();
+    let mut fixed: Vec<i64> =
+        first_two.iter().map(|&word| u32::from_le_bytes(word).into()).collect();
     for residual in integers(residuals)? {
         let &[before, last] = fixed.last_chunk()?;
-        fixed.push(last.wrapping_mul(2).wrapping_sub(before).wrapping_add((residual as i32).into()));
+        fixed
+            .push(last.wrapping_mul(2).wrapping_sub(before).wrapping_add((residual as i32).into()));
     }
     Some(fixed.into_iter().map(|value| value as f64 / scale).collect())
 }
@@ -47,14 +49,16 @@ fn linear(bytes: &[u8]) -> Option<Vec<f64>> {
 /// Each integer is a half-byte that counts its leading 0s (or, less 8, its leading Fs), and then
 /// its other half-bytes, lowest first. Stops one past the most peaks that a spectrum may have.
 fn integers(bytes: &[u8]) -> Option<Vec<u32>> {
-    let mut halves = bytes.iter().flat_map(|&byte| [byte >> 4, byte & 15]).map(u32::from).peekable();
+    let mut halves =
+        bytes.iter().flat_map(|&byte| [byte >> 4, byte & 15]).map(u32::from).peekable();
     let mut values = Vec::new();
     while let Some(head) = halves.next() {
         let is_padding = head == 0 && halves.peek().is_none();
         if is_padding || values.len() > MAX_PEAKS {
             break;
         }
-        let (leading, mut value) = if head <= 8 { (head, 0) } else { (head - 8, !(!0 >> (4 * (head - 8)))) };
+        let (leading, mut value) =
+            if head <= 8 { (head, 0) } else { (head - 8, !(!0 >> (4 * (head - 8)))) };
         for place in 0..8 - leading {
             value |= halves.next()? << (4 * place);
         }

@@ -4,7 +4,7 @@ use super::modification::Modification;
 use super::{PeptideError, Site, notation};
 
 /// ```
-/// let parts = formats::Composition::of("[Acetyl]-PEM[Oxidation]K").unwrap();
+/// let parts = spectramesh_formats::Composition::of("[Acetyl]-PEM[Oxidation]K").unwrap();
 /// assert_eq!(parts.sequence, "PEMK");
 /// let oxidation = &parts.modifications[1];
 /// assert_eq!((oxidation.position, oxidation.unimod), (Some(3), Some(35)));

@@ -40,7 +40,7 @@ pub enum PeptideError {
 /// A peptide in canonical form.
 ///
 /// ```
-/// let peptide = formats::Peptide::parse("K.n[43]PEC(UniMod:4)M+15.995K.A/2").unwrap();
+/// let peptide = spectramesh_formats::Peptide::parse("K.n[43]PEC(UniMod:4)M+15.995K.A/2").unwrap();
 /// assert_eq!(peptide.proforma(), "[Acetyl]-PEC[Carbamidomethyl]M[Oxidation]K");
 /// assert_eq!(peptide.charge(), Some(2));
 /// ```
@@ -107,7 +107,9 @@ impl Site {
     fn within(self, residues: &[u8]) -> Place {
         let last = residues.len() - 1;
         let index = match self {
-            Self::Unlocalised => return Place { site: self, residue: b'X', at_start: false, at_end: false },
+            Self::Unlocalised => {
+                return Place { site: self, residue: b'X', at_start: false, at_end: false };
+            }
             Self::NTerminus => 0,
             Self::Residue(index) => index,
             Self::CTerminus => last,
@@ -139,7 +141,9 @@ impl Draft {
             return;
         }
         for (site, modification) in listed.iter_mut().filter(|(_, listed)| !listed.is_known()) {
-            if let Some((_, known)) = inline.iter().find(|(at, inline)| at == site && inline.is_known()) {
+            if let Some((_, known)) =
+                inline.iter().find(|(at, inline)| at == site && inline.is_known())
+            {
                 *modification = known.clone();
             }
         }
@@ -148,13 +152,16 @@ impl Draft {
         let is_front = |site| matches!(site, Site::NTerminus | Site::Residue(0));
         let front = |all: &[Placed]| all.iter().filter(|(site, _)| is_front(*site)).count();
         let front_is_listed = front(&listed) >= front(inline);
-        inline.retain(|(site, _)| !(is_taken(*site, &listed) || (is_front(*site) && front_is_listed)));
+        inline.retain(|(site, _)| {
+            !(is_taken(*site, &listed) || (is_front(*site) && front_is_listed))
+        });
         inline.append(&mut listed);
     }
 
     fn finish(mut self) -> Result<Peptide, PeptideError> {
         self.modifications.sort_by(|a, b| (a.0, a.1.name()).cmp(&(b.0, b.1.name())));
-        let mut proforma = String::with_capacity(self.residues.len() + 20 * self.modifications.len());
+        let mut proforma =
+            String::with_capacity(self.residues.len() + 20 * self.modifications.len());
         let mut pending = self.modifications.iter().peekable();
         let mut write_site = |proforma: &mut String, site, before, after| {
             if pending.peek().is_some_and(|(at, _)| *at == site) {
@@ -176,7 +183,8 @@ impl Draft {
             return Err(PeptideError::TooLong);
         }
         let residues: f64 = self.residues.iter().map(|&residue| residue_mass(residue)).sum();
-        let added: f64 = self.modifications.iter().filter_map(|(_, modification)| modification.mass()).sum();
+        let added: f64 =
+            self.modifications.iter().filter_map(|(_, modification)| modification.mass()).sum();
         Ok(Peptide { proforma, charge: self.charge, known_mass: WATER + residues + added })
     }
 }

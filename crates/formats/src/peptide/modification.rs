@@ -56,7 +56,9 @@ pub(super) fn resolve(
     let place = site.within(residues);
     // ProForma allows several spellings at once: `[+15.995|Oxidation]`.
     let mut readings = text.split('|').map(|spelling| (spelling, identify(spelling.trim(), place)));
-    match readings.find(|(_, reading)| reading.as_ref().is_some_and(|it| it.is_known() || !text.contains('|'))) {
+    match readings.find(|(_, reading)| {
+        reading.as_ref().is_some_and(|it| it.is_known() || !text.contains('|'))
+    }) {
         Some((spelling, Some(Modification::Known(known)))) => {
             // Tools that write bare masses hang the terminus's on the first residue.
             let termini = if decimals(spelling).is_some() { Termini::Conflated } else { termini };
@@ -72,7 +74,8 @@ pub(super) fn resolve(
 }
 
 fn identify(text: &str, place: Place) -> Option<Modification> {
-    let bare = ["U:", "M:", "Obs:"].iter().find_map(|prefix| strip_prefix(text, prefix)).unwrap_or(text);
+    let bare =
+        ["U:", "M:", "Obs:"].iter().find_map(|prefix| strip_prefix(text, prefix)).unwrap_or(text);
     match decimals(bare) {
         Some(decimals) => from_mass(bare, decimals, place),
         None => from_name(bare, place).map(Modification::Known),
@@ -95,7 +98,9 @@ fn from_mass(text: &str, decimals: usize, place: Place) -> Option<Modification> 
     let significant = significant.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     let known = |shift| {
         let exact = unimod::by_mass(shift, decimals, place);
-        exact.or_else(|| unimod::by_mass(shift, significant.max(1).min(decimals), place)).map(Modification::Known)
+        exact
+            .or_else(|| unimod::by_mass(shift, significant.max(1).min(decimals), place))
+            .map(Modification::Known)
     };
     if text.starts_with(['+', '-']) {
         return known(mass).or_else(|| Some(Modification::Shift(text.to_owned())));
@@ -108,7 +113,9 @@ fn from_mass(text: &str, decimals: usize, place: Place) -> Option<Modification> 
     };
     let shift = mass - unmodified;
     if decimals > 0 {
-        return known(mass).or_else(|| known(shift)).or_else(|| from_mass(&format!("+{text}"), decimals, place));
+        return known(mass)
+            .or_else(|| known(shift))
+            .or_else(|| from_mass(&format!("+{text}"), decimals, place));
     }
     // No modification takes more than a side chain away.
     let is_whole_mass = mass > unmodified - 50.0;
@@ -130,14 +137,16 @@ fn from_name(text: &str, place: Place) -> Option<&'static Known> {
         ("gl" | "py", b'Q') => unimod::by_name("Gln->pyro-Glu"),
         _ => unimod::by_name(name),
     };
-    by_name(text).or_else(|| {
-        // MetaMorpheus: `Common Fixed:Carbamidomethyl on C`.
-        let (name, _) = text.rsplit_once(" on ")?;
-        by_name(name).or_else(|| by_name(name.split_once(':')?.1))
-    }).or_else(|| {
-        // MaxQuant and Mascot: `Oxidation (M)`. AlphaPept: `Oxidation@M`.
-        by_name(text.rsplit_once(" (").or(text.rsplit_once('@'))?.0)
-    })
+    by_name(text)
+        .or_else(|| {
+            // MetaMorpheus: `Common Fixed:Carbamidomethyl on C`.
+            let (name, _) = text.rsplit_once(" on ")?;
+            by_name(name).or_else(|| by_name(name.split_once(':')?.1))
+        })
+        .or_else(|| {
+            // MaxQuant and Mascot: `Oxidation (M)`. AlphaPept: `Oxidation@M`.
+            by_name(text.rsplit_once(" (").or(text.rsplit_once('@'))?.0)
+        })
 }
 
 /// Moves a modification from an outer residue to its terminus, when that is where it belongs.
@@ -155,7 +164,9 @@ fn settle(known: &Known, site: Site, residues: &[u8], termini: Termini) -> Site 
     match place {
         Place { at_start: true, .. } if belongs_at(Site::NTerminus) => Site::NTerminus,
         // Methyl on a last K or R is far likelier than the ester that Unimod calls common.
-        Place { at_end: true, .. } if !could_be_side_chain && belongs_at(Site::CTerminus) => Site::CTerminus,
+        Place { at_end: true, .. } if !could_be_side_chain && belongs_at(Site::CTerminus) => {
+            Site::CTerminus
+        }
         _ => site,
     }
 }

@@ -33,11 +33,16 @@ pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {
         return Err(PeptideError::TooLong);
     }
     let text = text.trim();
-    let mut scanner = Scanner { rest: text, residues: Vec::with_capacity(text.len()), ..Scanner::default() };
+    let mut scanner =
+        Scanner { rest: text, residues: Vec::with_capacity(text.len()), ..Scanner::default() };
     scanner.read_front()?;
     scanner.read_chain()?;
     if scanner.residues.is_empty() {
-        return Err(if scanner.rest.is_empty() { PeptideError::Empty } else { scanner.unexpected() });
+        return Err(if scanner.rest.is_empty() || scanner.rest.starts_with('/') {
+            PeptideError::Empty
+        } else {
+            scanner.unexpected()
+        });
     }
     let charge = scanner.read_back()?;
     scanner.spread_fixed()?;
@@ -69,7 +74,8 @@ impl<'a> Scanner<'a> {
     fn read_front(&mut self) -> Result<(), PeptideError> {
         while self.rest.starts_with('<') {
             let (rule, rest) = bracketed(self.rest)?;
-            let tag = rule.rsplit_once("]@").and_then(|(tag, to)| Some((tag.strip_prefix('[')?, to)));
+            let tag =
+                rule.rsplit_once("]@").and_then(|(tag, to)| Some((tag.strip_prefix('[')?, to)));
             self.fixed.push(tag.ok_or_else(|| self.unexpected())?);
             self.rest = rest;
         }
@@ -119,7 +125,9 @@ impl<'a> Scanner<'a> {
             let (tag, rest) = match self.rest.as_bytes() {
                 [b'A'..=b'Z', ..] => return Ok(()),
                 [b'[' | b'(' | b'{' | b'<', ..] => bracketed(self.rest)?,
-                [b'+' | b'-', b'0'..=b'9' | b'.', ..] => self.rest.split_at(signed_number_length(self.rest)),
+                [b'+' | b'-', b'0'..=b'9' | b'.', ..] => {
+                    self.rest.split_at(signed_number_length(self.rest))
+                }
                 // SEQUEST's marks, whose meaning lies in a parameter file.
                 [b'*', ..] => ("INFO:*", &self.rest[1..]),
                 [b'#', ..] => ("INFO:hash", &self.rest[1..]),
@@ -127,7 +135,8 @@ impl<'a> Scanner<'a> {
                 _ => return Ok(()),
             };
             // ProForma's ranges, `(ESF)[+19]` and `(?DQ)`, hold residues. Taking them for a name would lose those.
-            let is_range = rest.starts_with('[') && tag.bytes().all(|byte| byte.is_ascii_uppercase());
+            let is_range =
+                rest.starts_with('[') && tag.bytes().all(|byte| byte.is_ascii_uppercase());
             if self.rest.starts_with("(?") || (self.rest.starts_with('(') && is_range) {
                 return Err(self.unexpected());
             }
@@ -173,7 +182,8 @@ impl<'a> Scanner<'a> {
                     b"N-term" => self.tags.push((Site::NTerminus, tag)),
                     b"C-term" => self.tags.push((Site::CTerminus, tag)),
                     [residue] => {
-                        let places = (0..self.residues.len()).filter(|&index| self.residues[index] == *residue);
+                        let places = (0..self.residues.len())
+                            .filter(|&index| self.residues[index] == *residue);
                         self.tags.extend(places.map(|index| (Site::Residue(index), tag)));
                     }
                     _ => return Err(PeptideError::Unexpected(excerpt(target))),
@@ -209,7 +219,12 @@ pub(super) fn bracketed(text: &str) -> Result<(&str, &str), PeptideError> {
 
 /// In `K+8.014.A` the second dot comes before the next residue.
 fn signed_number_length(text: &str) -> usize {
-    let digits_from = |start: usize| start + text[start..].bytes().take_while(u8::is_ascii_digit).count();
+    let digits_from =
+        |start: usize| start + text[start..].bytes().take_while(u8::is_ascii_digit).count();
     let whole = digits_from(1);
-    if matches!(text.as_bytes()[whole..], [b'.', b'0'..=b'9', ..]) { digits_from(whole + 1) } else { whole }
+    if matches!(text.as_bytes()[whole..], [b'.', b'0'..=b'9', ..]) {
+        digits_from(whole + 1)
+    } else {
+        whole
+    }
 }

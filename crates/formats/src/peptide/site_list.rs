@@ -25,9 +25,15 @@ impl SiteList<'_> {
             _ if list.len() > MAX_LIST_BYTES => Err(PeptideError::TooLong),
             (Self::Nist(_), list) => nist(list, residues),
             // `USER03` is free for any use.
-            (Self::Pride(_), list) if !list.contains("MOD:") && !list.contains("Mod:") => Ok(Vec::new()),
-            (Self::Pride(_), list) => super::alternatives(list).map(|item| pride(item, residues)).collect(),
-            (Self::FragPipe(_), list) => list.split(',').map(|item| fragpipe(item.trim(), residues)).collect(),
+            (Self::Pride(_), list) if !list.contains("MOD:") && !list.contains("Mod:") => {
+                Ok(Vec::new())
+            }
+            (Self::Pride(_), list) => {
+                super::alternatives(list).map(|item| pride(item, residues)).collect()
+            }
+            (Self::FragPipe(_), list) => {
+                list.split(',').map(|item| fragpipe(item.trim(), residues)).collect()
+            }
         }
     }
 }
@@ -50,21 +56,32 @@ fn nist(list: &str, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
     if announced.parse().is_ok_and(|announced: usize| announced > items.len()) {
         return Err(misfit(list));
     }
-    let entries: Vec<(i64, u8, &str)> =
-        items.iter().map(|item| nist_entry(item).ok_or_else(|| misfit(item))).collect::<Result<_, _>>()?;
+    let entries: Vec<(i64, u8, &str)> = items
+        .iter()
+        .map(|item| nist_entry(item).ok_or_else(|| misfit(item)))
+        .collect::<Result<_, _>>()?;
 
     // NIST and SpectraST count from 0, but MS2PIP 4 from 1. The residues' letters tell which.
     let from_zero = |position| match position {
         -1 => Some(Site::NTerminus),
         -2 => Some(Site::CTerminus),
-        _ => usize::try_from(position).ok().filter(|&index| index < residues.len()).map(Site::Residue),
+        _ => usize::try_from(position)
+            .ok()
+            .filter(|&index| index < residues.len())
+            .map(Site::Residue),
     };
-    let from_one = |position| if position == -1 { Some(Site::CTerminus) } else { counted_from_one(position, residues) };
+    let from_one = |position| {
+        if position == -1 { Some(Site::CTerminus) } else { counted_from_one(position, residues) }
+    };
     let sites_by = |count: &dyn Fn(i64) -> Option<Site>| -> Option<Vec<Site>> {
         let agrees = |site: &Site, letter: u8| {
-            site.within(residues).residue == letter || !matches!(site, Site::Residue(_)) && !is_residue(letter)
+            site.within(residues).residue == letter
+                || !matches!(site, Site::Residue(_)) && !is_residue(letter)
         };
-        entries.iter().map(|&(position, letter, _)| count(position).filter(|site| agrees(site, letter))).collect()
+        entries
+            .iter()
+            .map(|&(position, letter, _)| count(position).filter(|site| agrees(site, letter)))
+            .collect()
     };
     let sites = sites_by(&from_zero).or_else(|| sites_by(&from_one)).ok_or_else(|| misfit(list))?;
 
@@ -72,7 +89,8 @@ fn nist(list: &str, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
     for (site, (_, _, name)) in sites.into_iter().zip(entries) {
         let (mut site, modification) = resolve(name, site, residues, Termini::Conflated)?;
         // A label twice on a first lysine is once on its terminus.
-        let twice = placed.iter().any(|(at, other)| *at == site && other.name() == modification.name());
+        let twice =
+            placed.iter().any(|(at, other)| *at == site && other.name() == modification.name());
         if twice && site == Site::Residue(0) {
             site = Site::NTerminus;
         }
@@ -116,7 +134,9 @@ fn pride(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
         Site::Unlocalised
     } else {
         let position = positions.split('[').next().and_then(|digits| digits.parse().ok());
-        position.and_then(|position| counted_from_one(position, residues)).ok_or_else(|| misfit(item))?
+        position
+            .and_then(|position| counted_from_one(position, residues))
+            .ok_or_else(|| misfit(item))?
     };
     // A fragment's neutral loss may follow the name.
     let name = name.split_once("|[").map_or(name, |(name, _)| name);
@@ -124,11 +144,13 @@ fn pride(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
 }
 
 fn fragpipe(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
-    let (position, mass) = item.strip_suffix(')').and_then(|item| item.split_once('(')).ok_or_else(|| misfit(item))?;
+    let (position, mass) =
+        item.strip_suffix(')').and_then(|item| item.split_once('(')).ok_or_else(|| misfit(item))?;
     let site = match position {
         "N-term" | "n-term" => Some(Site::NTerminus),
         "C-term" | "c-term" => Some(Site::CTerminus),
-        _ => crate::fields::leading_integer(position).and_then(|position| counted_from_one(position as i64, residues)),
+        _ => crate::fields::leading_integer(position)
+            .and_then(|position| counted_from_one(position as i64, residues)),
     };
     let shift = if mass.starts_with(['+', '-']) { mass.to_owned() } else { format!("+{mass}") };
     resolve(&shift, site.ok_or_else(|| misfit(item))?, residues, Termini::Distinct)

@@ -14,7 +14,10 @@ const ALIASES: [(&str, &str); 22] = [
     ("Acetyl", "ac|ace|acet"),
     ("Amidated", "am"),
     ("Ammonia-loss", "NH3 loss"),
-    ("Carbamidomethyl", "CAM|ca|cmm|carbamidomethylation|carboxyamidomethyl|Carbamidomethylation of C"),
+    (
+        "Carbamidomethyl",
+        "CAM|ca|cmm|carbamidomethylation|carboxyamidomethyl|Carbamidomethylation of C",
+    ),
     ("Deamidated", "de|deam|Deamidation of N|Deamidation of Q"),
     ("Dehydrated", "water loss"),
     ("Dimethyl", "dimethylation|DimethLys0|DimethNter0"),
