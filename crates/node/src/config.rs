@@ -1,0 +1,97 @@
+//! One TOML file says all that a node needs to start.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use net::NetConfig;
+use serde::{Deserialize, Serialize};
+
+pub use search::Tuning;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's state. Its configuration and keys live elsewhere.
+    pub data_dir: PathBuf,
+    /// The address of each directory replica, in order of slot.
+    pub directory: Vec<String>,
+    pub net: NetConfig,
+    pub role: RoleConfig,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoleConfig {
+    Directory(DirectoryConfig),
+    Gateway(GatewayConfig),
+    Aggregator(AggregatorConfig),
+    Lab(LabConfig),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DirectoryConfig {
+    /// This replica's place in `directory`.
+    pub slot: usize,
+    pub listen: String,
+    /// Where to serve `/healthz` and `/metrics`.
+    pub status_listen: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    pub http_listen: String,
+    /// The top tier: every regional aggregator.
+    pub aggregators: Vec<String>,
+    /// Threads that parse requests and write answers; by default one for each core, up to 8.
+    pub threads: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AggregatorConfig {
+    /// Labs, lower aggregators and gateways all dial this address.
+    pub listen: String,
+    /// The aggregators of the tier above. Empty in the top tier.
+    #[serde(default)]
+    pub parents: Vec<String>,
+    /// Where to serve `/healthz` and `/metrics`.
+    pub status_listen: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LabConfig {
+    /// Where curators deposit.
+    pub http_listen: String,
+    /// The leaf aggregators to dial, first choice first.
+    pub leaves: Vec<String>,
+    /// `directory::token_hash` of each curator's token, in hexadecimal.
+    pub curator_token_hashes: Vec<String>,
+    /// Where the lab's other nodes reach this one.
+    pub peer_listen: Option<String>,
+    /// The `peer_listen` addresses of the lab's other nodes.
+    #[serde(default)]
+    pub peers: Vec<String>,
+    /// Keeps the summary at the lab, which then is asked whenever its bins match.
+    #[serde(default)]
+    pub withhold_summary: bool,
+    /// The most threads that search at once; by default one for each core, up to 16. They start
+    /// only when there is work for them.
+    pub search_threads: Option<usize>,
+}
+
+impl NodeConfig {
+    pub fn load(path: &Path) -> anyhow::Result<NodeConfig> {
+        let failure = || format!("cannot read the node configuration {}", path.display());
+        toml::from_str(&std::fs::read_to_string(path).with_context(failure)?).with_context(failure)
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        std::fs::write(path, toml::to_string_pretty(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
