@@ -48,7 +48,7 @@ impl Authority {
         let mut params = params_for("SpectraMesh authority", AUTHORITY_LIFE);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.self_signed(&key)?.pem();
         Ok(Self { certificate, issuer: Issuer::new(params, key) })
     }
@@ -75,7 +75,7 @@ impl Authority {
     /// Makes a key and certifies it. `hosts` are the names or IP addresses at which the node
     /// serves HTTPS; connections between nodes need none.
     pub fn issue(&self, identity: &Identity, hosts: &[String]) -> Result<Credentials> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Credentials {
             authority: self.certificate.clone(),
             certificate: self.certify(&key, identity, hosts)?,
@@ -110,7 +110,7 @@ impl Authority {
 
 impl CertificateRequest {
     pub fn generate() -> Result<Self> {
-        Self::for_key(&KeyPair::generate()?.serialize_pem())
+        Self::for_key(&new_key()?.serialize_pem())
     }
 
     /// A request for a key that the node already has, as when renewing.
@@ -129,6 +129,11 @@ impl Credentials {
         replace_file(&config.certificate, &self.certificate, 0o644)?;
         Ok(config)
     }
+}
+
+/// P-256, which browsers accept too. rcgen's default, P-384, makes a handshake many times dearer.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn params_for(common_name: &str, life: Duration) -> CertificateParams {

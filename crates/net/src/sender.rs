@@ -22,7 +22,7 @@ use crate::connection::Link;
 use crate::session::{RECORD, Session};
 use crate::wan::{Line, Path};
 
-const DEFAULT_QUEUE_LIMIT: usize = 16 << 20;
+const DEFAULT_QUEUE_LIMIT: usize = 32 << 20;
 /// Plaintext per system call.
 const WRITE_SIZE: usize = 256 * 1024;
 /// How long a closed connection keeps trying to deliver what was queued.
@@ -121,7 +121,7 @@ impl FrameSender {
         }
     }
 
-    /// The backlog in bytes at which frames are refused. It starts at 16 MB.
+    /// The backlog in bytes at which frames are refused. It starts at 32 MB.
     pub fn set_queue_limit(&self, bytes: usize) {
         self.outbox().queue.lock().limit = bytes.max(1);
     }
