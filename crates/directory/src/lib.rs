@@ -1,1 +1,20 @@
-//! The `directory` crate of SpectraMesh.
+//! The directory: which labs are members, which precursor bins each holds, and its deposits in order.
+//!
+//! Nodes use a [`DirectoryClient`]. A [`Replica`] keeps the state with openraft, and distrusts its
+//! own disk at every boot: it comes back under a new name, and votes only once it has caught up.
+
+mod client;
+mod error;
+mod protocol;
+mod raft;
+mod records;
+mod replica;
+mod state;
+mod storage;
+#[cfg(test)]
+mod tests;
+
+pub use client::DirectoryClient;
+pub use error::DirectoryError;
+pub use records::*;
+pub use replica::{Replica, ReplicaConfig, ReplicaError, run_replica};

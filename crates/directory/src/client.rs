@@ -1,0 +1,200 @@
+//! How every other node, and an administrator, talks to the directory.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use net::{Endpoint, Service};
+use tokio::time::{Instant, sleep};
+
+use crate::protocol::{
+    MAX_PAGE, MAX_REPLY, READ_PATIENCE, Reply, Request, Response, WRITE_PATIENCE,
+};
+use crate::state::{Command, MAX_MEMBERS_AT_ONCE};
+use crate::{
+    Delta, Detail, DirectoryError, Ledger, NewDeposit, NewLab, NewResearcher, ReplicaStatus, Roster,
+};
+use net::rpc::Client;
+
+/// Added to a replica's own patience, for the way there and back.
+const TRAVEL: Duration = Duration::from_secs(1);
+/// No new attempt starts after this long. It outlasts a change of leader.
+const GIVE_UP: Duration = Duration::from_secs(5);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
+/// Polls ask for small pages, so that silence soon shows a dead replica. Only a node that is known
+/// to be far behind asks for large ones, and waits longer.
+const SMALL_PAGE: u32 = 256 << 10;
+const LARGE_PAGE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Any replica that has caught up will do, for it relays to the leader. The client keeps to one
+/// until that fails. Every call retries for about 5 s before it returns `Unavailable`.
+#[derive(Clone)]
+pub struct DirectoryClient(Arc<Shared>);
+
+struct Shared {
+    replicas: Vec<Client<Request, Response>>,
+    preferred: AtomicUsize,
+    /// Where the last incomplete page ended.
+    paging_from: AtomicU64,
+}
+
+impl DirectoryClient {
+    /// Connects only when first used.
+    pub fn new(endpoint: Endpoint, replicas: Vec<String>) -> DirectoryClient {
+        let link = |address| Client::new(endpoint.clone(), address, Service::Directory, MAX_REPLY);
+        DirectoryClient(Arc::new(Shared {
+            preferred: AtomicUsize::new(rand::random_range(0..replicas.len().max(1))),
+            replicas: replicas.into_iter().map(link).collect(),
+            paging_from: AtomicU64::new(u64::MAX),
+        }))
+    }
+
+    /// Records a deposit of the certificate's lab, and returns its number once a majority has it.
+    /// A digest that is already recorded gets its old number.
+    pub async fn record_deposit(&self, deposit: NewDeposit) -> Result<u32, DirectoryError> {
+        match self.call(Request::RecordDeposit(deposit), WRITE_PATIENCE).await? {
+            Reply::Number(number) => Ok(number),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    /// The certificate's lab's deposits numbered above `after`. Linearizable.
+    pub async fn ledger(&self, mut after: u32) -> Result<Ledger, DirectoryError> {
+        let mut deposits = Vec::new();
+        loop {
+            let Reply::Ledger(mut page) =
+                self.call(Request::Ledger { after }, READ_PATIENCE).await?
+            else {
+                return Err(out_of_turn());
+            };
+            after = page.deposits.last().map_or(page.count, |last| last.number);
+            deposits.append(&mut page.deposits);
+            if after >= page.count {
+                return Ok(Ledger { deposits, ..page });
+            }
+        }
+    }
+
+    /// The next page of changes; start from revision 0. A complete page is linearizable.
+    pub async fn changes_since(
+        &self,
+        revision: u64,
+        detail: Detail,
+    ) -> Result<Delta, DirectoryError> {
+        let (page_bytes, patience) = match self.0.paging_from.load(Relaxed) == revision {
+            true => (MAX_PAGE, LARGE_PAGE_PATIENCE),
+            false => (SMALL_PAGE, READ_PATIENCE),
+        };
+        let request = Request::Changes { revision, detail, page_bytes };
+        let Reply::Delta(delta) = self.call(request, patience).await? else {
+            return Err(out_of_turn());
+        };
+        if detail == Detail::Full {
+            let paging_from = if delta.complete { u64::MAX } else { delta.revision };
+            self.0.paging_from.store(paging_from, Relaxed);
+        }
+        Ok(delta)
+    }
+
+    /// Adding a lab again only updates its contact.
+    pub async fn add_labs(&self, labs: Vec<NewLab>) -> Result<(), DirectoryError> {
+        for some in labs.chunks(MAX_MEMBERS_AT_ONCE) {
+            self.administer(Command::AddLabs(some.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn add_researchers(&self, all: Vec<NewResearcher>) -> Result<(), DirectoryError> {
+        for some in all.chunks(MAX_MEMBERS_AT_ONCE) {
+            self.administer(Command::AddResearchers(some.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives a deposit up for good. Its number is never used again.
+    pub async fn retire_deposit(&self, lab: &str, number: u32) -> Result<(), DirectoryError> {
+        self.administer(Command::RetireDeposit { lab: lab.to_owned(), number }).await
+    }
+
+    pub async fn revoke_lab(&self, name: &str) -> Result<(), DirectoryError> {
+        self.administer(Command::RevokeLab(name.to_owned())).await
+    }
+
+    pub async fn revoke_researcher(&self, name: &str) -> Result<(), DirectoryError> {
+        self.administer(Command::RevokeResearcher(name.to_owned())).await
+    }
+
+    pub async fn revoke_certificate(&self, serial: u64) -> Result<(), DirectoryError> {
+        self.administer(Command::RevokeCertificate(serial)).await
+    }
+
+    /// Linearizable; for administrators.
+    pub async fn roster(&self) -> Result<Roster, DirectoryError> {
+        match self.call(Request::Roster, READ_PATIENCE).await? {
+            Reply::Roster(roster) => Ok(roster),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    /// What each replica says of itself, in the order of their addresses.
+    pub async fn status(&self) -> Vec<Result<ReplicaStatus, DirectoryError>> {
+        let status = |response: Response| match response? {
+            Reply::Status(status) => Ok(status),
+            _ => Err(out_of_turn()),
+        };
+        self.ask_all(Request::Status).await.into_iter().map(status).collect()
+    }
+
+    /// Lets a directory that has no leader recover without `lost_slots`, and from a majority of
+    /// empty disks. **This can lose acknowledged deposits.** The leave lasts half a minute.
+    pub async fn force_recovery(&self, lost_slots: Vec<usize>) -> Result<(), DirectoryError> {
+        let responses = self.ask_all(Request::ForceRecovery { lost_slots: lost_slots.clone() });
+        let needed = |(slot, _): &(usize, Response)| !lost_slots.contains(slot);
+        let mut responses = responses.await.into_iter().enumerate().filter(needed);
+        responses.try_for_each(|(_, response)| response.map(drop))
+    }
+
+    async fn administer(&self, command: Command) -> Result<(), DirectoryError> {
+        self.call(Request::Administer(command), WRITE_PATIENCE).await.map(drop)
+    }
+
+    async fn ask_all(&self, request: Request) -> Vec<Response> {
+        let ask = |slot| self.ask(slot, &request, READ_PATIENCE);
+        join_all((0..self.0.replicas.len()).map(ask)).await
+    }
+
+    async fn ask(&self, slot: usize, request: &Request, patience: Duration) -> Response {
+        self.0.replicas[slot].call(request, patience + TRAVEL).await?
+    }
+
+    async fn call(&self, request: Request, patience: Duration) -> Response {
+        let (started, count) = (Instant::now(), self.0.replicas.len());
+        if count == 0 {
+            return Err(DirectoryError::Invalid("no directory replica is configured".into()));
+        }
+        let mut slot = self.0.preferred.load(Relaxed);
+        loop {
+            for _ in 0..count {
+                let failure = match self.ask(slot, &request, patience).await {
+                    Err(failure) if failure.is_transient() => failure,
+                    settled => {
+                        self.0.preferred.store(slot, Relaxed);
+                        return settled;
+                    }
+                };
+                slot = (slot + 1) % count;
+                self.0.preferred.store(slot, Relaxed);
+                if started.elapsed() >= GIVE_UP {
+                    return Err(failure);
+                }
+            }
+            // Jitter, so that 2,000 labs do not all return in the same instant.
+            sleep(PAUSE_BETWEEN_ROUNDS.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+}
+
+fn out_of_turn() -> DirectoryError {
+    DirectoryError::unavailable("a replica answered another question")
+}

@@ -1,0 +1,39 @@
+//! Why the directory did not do what it was asked.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum DirectoryError {
+    /// The only error worth a retry. A write that ends so may still take effect.
+    #[error("the directory is unavailable ({0}); try again")]
+    Unavailable(String),
+    #[error("this certificate may not {0}")]
+    Forbidden(String),
+    #[error("the lab is not a member of the mesh; ask its administrator for an invitation")]
+    NotAMember,
+    #[error("the lab's membership has been revoked; ask the mesh's administrator")]
+    Revoked,
+    #[error("{0}")]
+    Invalid(String),
+    #[error(
+        "the directory is at revision {current}, before revision {asked} that this node has seen: \
+         it was reset or forcibly recovered, so restart this node"
+    )]
+    Rewound { asked: u64, current: u64 },
+}
+
+impl DirectoryError {
+    pub fn is_transient(&self) -> bool {
+        matches!(self, DirectoryError::Unavailable(_))
+    }
+
+    pub(crate) fn unavailable(reason: impl ToString) -> DirectoryError {
+        DirectoryError::Unavailable(reason.to_string())
+    }
+}
+
+impl From<net::NetError> for DirectoryError {
+    fn from(error: net::NetError) -> DirectoryError {
+        DirectoryError::unavailable(error)
+    }
+}

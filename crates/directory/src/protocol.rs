@@ -1,0 +1,41 @@
+//! What a node may ask of a replica.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::Command;
+use crate::{Delta, Detail, DirectoryError, Ledger, NewDeposit, ReplicaStatus, Roster};
+
+/// Room for a deposit with every bin, which is the most that a lab ever sends.
+pub const MAX_MEMBER_REQUEST: usize = 64 << 10;
+pub const MAX_ADMIN_REQUEST: usize = 1 << 20;
+pub const MAX_REPLY: usize = 32 << 20;
+pub const MAX_PAGE: u32 = 4 << 20;
+
+/// How long a replica tries before it answers that the directory is unavailable.
+pub const READ_PATIENCE: Duration = Duration::from_secs(2);
+pub const WRITE_PATIENCE: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    RecordDeposit(NewDeposit),
+    Ledger { after: u32 },
+    Changes { revision: u64, detail: Detail, page_bytes: u32 },
+    Administer(Command),
+    Roster,
+    Status,
+    ForceRecovery { lost_slots: Vec<usize> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Number(u32),
+    Ledger(Ledger),
+    Delta(Delta),
+    Roster(Roster),
+    Status(ReplicaStatus),
+}
+
+pub type Response = Result<Reply, DirectoryError>;

@@ -1,0 +1,172 @@
+//! What goes into the directory and what comes out of it.
+
+use serde::{Deserialize, Serialize};
+use spectra::{Bins, LabId};
+
+/// The longest name of a deposit, in bytes.
+pub const MAX_DEPOSIT_NAME: usize = 255;
+
+/// What the directory stores in place of a bearer token. Tokens are long and random, so a fast
+/// hash is enough.
+pub fn token_hash(token: &str) -> [u8; 32] {
+    blake3::derive_key("spectramesh bearer token 1", token.as_bytes())
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewLab {
+    pub id: LabId,
+    pub name: String,
+    /// Shown to researchers beside the lab's hits. May be empty.
+    pub contact: String,
+}
+
+/// Adding a known name again replaces its token, and lifts a revocation if the token is new.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewResearcher {
+    pub name: String,
+    pub token_hash: [u8; 32],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewDeposit {
+    pub digest: [u8; 32],
+    pub name: String,
+    pub spectra: u64,
+    pub bins: Bins,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedDeposit {
+    pub number: u32,
+    pub digest: [u8; 32],
+    pub name: String,
+    pub spectra: u64,
+}
+
+/// A lab's deposits as the directory has them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// How many deposits the lab has recorded in all.
+    pub count: u32,
+    /// Chains the digests of deposits 1 to `count`; see [`extend_running_hash`].
+    pub running_hash: [u8; 32],
+    /// Those after the number asked for, in order.
+    pub deposits: Vec<RecordedDeposit>,
+    /// Every retired number, in order of retirement.
+    pub retired: Vec<u32>,
+}
+
+/// The running hash after one more deposit. It starts as all zeros.
+pub fn extend_running_hash(so_far: &[u8; 32], digest: &[u8; 32]) -> [u8; 32] {
+    *blake3::Hasher::new().update(so_far).update(digest).finalize().as_bytes()
+}
+
+/// How much of the directory a node follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    /// For gateways and administrators.
+    Full,
+    /// Only `revoked_certificates` and `revoked_labs`; any node may ask.
+    Revocations,
+}
+
+/// One page of what changed after a revision.
+///
+/// Invariant: once every page up to this one has been applied, the bins received for a lab hold
+/// all the bins of the deposits counted for it. That is so even between two pages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// What to ask with next time.
+    pub revision: u64,
+    /// True: the view now holds everything acknowledged before this page was asked for. False:
+    /// another page follows, and the view is not yet fresh.
+    pub complete: bool,
+    /// At most one for each lab.
+    pub labs: Vec<LabUpdate>,
+    pub researchers: Vec<ResearcherUpdate>,
+    /// Serial numbers, newly revoked; a revocation is never undone.
+    pub revoked_certificates: Vec<u64>,
+    pub revoked_labs: Vec<LabId>,
+}
+
+impl Delta {
+    /// Returns whether there were any, and so whether the endpoint must be told.
+    pub fn add_revocations_to(&self, revoked: &mut net::Revoked) -> bool {
+        revoked.serials.extend(&self.revoked_certificates);
+        revoked.labs.extend(&self.revoked_labs);
+        !(self.revoked_certificates.is_empty() && self.revoked_labs.is_empty())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LabUpdate {
+    pub id: LabId,
+    pub name: String,
+    pub contact: String,
+    pub deposits: u32,
+    /// The whole list, in order of retirement.
+    pub retired: Vec<u32>,
+    /// To be added to the bins already known, which it may repeat.
+    pub new_bins: Bins,
+    pub revoked: bool,
+}
+
+/// Replaces whatever was known under the name, the old token included.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResearcherUpdate {
+    pub name: String,
+    pub token_hash: [u8; 32],
+    pub revoked: bool,
+}
+
+/// The members at a glance, for an administrator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub revision: u64,
+    pub labs: Vec<LabSummary>,
+    pub researchers: u64,
+    pub revoked_researchers: u64,
+    pub revoked_certificates: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LabSummary {
+    pub id: LabId,
+    pub name: String,
+    pub contact: String,
+    pub deposits: u32,
+    pub retired: u32,
+    /// In the deposits that are not retired.
+    pub spectra: u64,
+    pub revoked: bool,
+}
+
+/// What a replica says of itself. It needs no majority, and so may be out of date.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub slot: usize,
+    pub phase: Phase,
+    pub term: u64,
+    pub last_log_index: u64,
+    pub applied_index: u64,
+    pub revision: u64,
+    /// What it waits for, in words, unless it is leading or following.
+    pub waiting_for: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Has not caught up since it started; it neither votes nor answers.
+    #[default]
+    Joining,
+    /// A member that has not heard from a leader lately.
+    Leaderless,
+    Following,
+    Leading,
+}
+
+impl Phase {
+    pub fn is_serving(self) -> bool {
+        matches!(self, Phase::Following | Phase::Leading)
+    }
+}

@@ -1,0 +1,120 @@
+//! How the leader swaps a slot's new incarnation for its predecessor.
+//!
+//! The entry that makes the newcomer a learner is also its barrier. It was written after the
+//! newcomer was born, and so after all that the predecessor ever acknowledged. Each step follows
+//! from the membership alone, so any leader can finish what another began.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use openraft::{EntryPayload, Precondition};
+use tokio::time::{sleep, timeout};
+
+use super::Core;
+use crate::raft::{Incarnation, Membership};
+use crate::{DirectoryError, Phase};
+
+/// How long one call works on an admission. The newcomer calls until it is in.
+pub const ADMISSION_PATIENCE: Duration = Duration::from_secs(2);
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
+
+#[derive(Debug, PartialEq)]
+enum Step {
+    Propose(Membership),
+    AwaitBarrier,
+    Done,
+}
+
+fn next_step(current: &Membership, newcomer: Incarnation, has_barrier: bool) -> Step {
+    let propose = |voters: Vec<BTreeSet<_>>, learners: Vec<_>| {
+        Step::Propose(Membership::new_with_defaults(voters, learners))
+    };
+    let other_slot = |id: &Incarnation| id.slot() != newcomer.slot();
+    let learners = || current.non_write_voter_ids();
+    match current.get_joint_config().as_slice() {
+        [] => Step::AwaitBarrier,
+        [_, .., latest] => propose(vec![latest.clone()], learners().collect()),
+        [voters] if voters.contains(&newcomer) => Step::Done,
+        [voters] if current.get_node(&newcomer).is_none() => {
+            propose(vec![voters.clone()], learners().filter(other_slot).chain([newcomer]).collect())
+        }
+        [_] if !has_barrier => Step::AwaitBarrier,
+        [voters] => {
+            let swapped = voters.iter().copied().filter(other_slot).chain([newcomer]).collect();
+            propose(vec![voters.clone(), swapped], learners().collect())
+        }
+    }
+}
+
+impl Core {
+    pub async fn admit(&self, newcomer: Incarnation) -> Result<(), DirectoryError> {
+        if newcomer.slot() >= self.peers.slots() || newcomer.slot() == self.slot {
+            let slot = newcomer.slot();
+            return Err(DirectoryError::Invalid(format!("slot {slot} cannot be filled from here")));
+        }
+        let admitted = async {
+            while self.phase() == Phase::Leading {
+                match self.take_step(newcomer).await {
+                    Step::Done => return Ok(()),
+                    _ => sleep(LOOK_AGAIN).await,
+                }
+            }
+            Err(DirectoryError::unavailable("this replica does not lead"))
+        };
+        let outcome = timeout(ADMISSION_PATIENCE, admitted).await;
+        outcome.map_err(|_| DirectoryError::unavailable("still catching up"))?
+    }
+
+    async fn take_step(&self, newcomer: Incarnation) -> Step {
+        let (current, stored) = self.metrics(|metrics| {
+            let stored = metrics.replication.as_ref().and_then(|all| *all.get(&newcomer)?);
+            (metrics.membership_config.clone(), stored)
+        });
+        let step = next_step(current.membership(), newcomer, stored >= *current.log_id());
+        if let Step::Propose(next) = &step {
+            // A refusal means that another change came first; the next look starts from it.
+            let last_membership_log_id = *current.log_id();
+            let unchanged = [Precondition::LastMembershipLogId { last_membership_log_id }];
+            let raft = self.life().raft;
+            let _ = raft.append_membership(next.clone(), EntryPayload::Blank, unchanged).await;
+        }
+        step
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(slot: u64, life: u64) -> Incarnation {
+        Incarnation::from(life << 8 | slot)
+    }
+
+    fn founders() -> Membership {
+        Membership::new_with_defaults(vec![[id(0, 1), id(1, 1), id(2, 1)].into()], [])
+    }
+
+    fn advance(from: Membership, newcomer: Incarnation, has_barrier: bool) -> Membership {
+        match next_step(&from, newcomer, has_barrier) {
+            Step::Propose(next) => next,
+            Step::AwaitBarrier | Step::Done => from,
+        }
+    }
+
+    #[test]
+    fn a_newcomer_without_the_barrier_never_becomes_a_voter() {
+        let settled = (0..5).fold(founders(), |from, _| advance(from, id(2, 2), false));
+        assert_eq!(settled.get_joint_config(), founders().get_joint_config());
+        assert_eq!(settled.non_write_voter_ids().collect::<Vec<_>>(), [id(2, 2)]);
+    }
+
+    #[test]
+    fn a_swap_that_stops_at_any_step_is_finished_by_the_next_incarnation() {
+        for steps in 0..=3 {
+            let abandoned = (0..steps).fold(founders(), |from, _| advance(from, id(2, 2), true));
+            let settled = (0..5).fold(abandoned, |from, _| advance(from, id(2, 3), true));
+            let voters = [id(0, 1), id(1, 1), id(2, 3)];
+            assert_eq!(settled, Membership::new_with_defaults(vec![voters.into()], []));
+        }
+    }
+}

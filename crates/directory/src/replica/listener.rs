@@ -1,0 +1,82 @@
+//! Who may connect, and how much each may ask.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use net::{Connection, Endpoint, Listener, Revoked, Role, Service, rpc};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use super::Core;
+use super::peers::MAX_PEER_FRAME;
+use crate::DirectoryError;
+use crate::protocol::{MAX_ADMIN_REQUEST, MAX_MEMBER_REQUEST};
+
+/// For all of a lab's nodes together, so that no lab crowds the others out.
+const CALLS_PER_LAB: usize = 32;
+const CALLS_PER_OTHER_CONNECTION: usize = 64;
+const REVOCATION_CHECK: Duration = Duration::from_millis(250);
+
+impl Core {
+    /// Never returns; dropping it drops every connection.
+    pub async fn listen(self: &Arc<Core>, mut listener: Listener) {
+        let mut connections = JoinSet::new();
+        let mut allowances = HashMap::new();
+        loop {
+            let connection = listener.accept().await;
+            while connections.try_join_next().is_some() {}
+            let allowance = |calls| Arc::new(Semaphore::new(calls));
+            let calls = match connection.peer().lab_id() {
+                Some(id) => {
+                    allowances.entry(id).or_insert_with(|| allowance(CALLS_PER_LAB)).clone()
+                }
+                None => allowance(CALLS_PER_OTHER_CONNECTION),
+            };
+            match connection.service() {
+                Service::Raft => connections.spawn(self.clone().serve_peer(connection)),
+                _ => connections.spawn(self.clone().serve_member(connection, calls)),
+            };
+        }
+    }
+
+    /// `net` lets only replicas dial for this service.
+    async fn serve_peer(self: Arc<Core>, connection: Connection) -> net::Result<()> {
+        rpc::serve(connection, MAX_PEER_FRAME, |request| {
+            let core = self.clone();
+            async move { core.answer_peer(request).await }
+        })
+        .await
+    }
+
+    async fn serve_member(
+        self: Arc<Core>,
+        connection: Connection,
+        calls: Arc<Semaphore>,
+    ) -> net::Result<()> {
+        let caller = Arc::new(connection.peer().clone());
+        let limit = if caller.role == Role::Admin { MAX_ADMIN_REQUEST } else { MAX_MEMBER_REQUEST };
+        rpc::serve(connection, limit, |request| {
+            let (core, caller, turn) = (self.clone(), caller.clone(), calls.clone());
+            async move {
+                let busy = |_| DirectoryError::unavailable("too many calls at once");
+                let _turn = turn.try_acquire().map_err(busy)?;
+                core.answer(&caller, request).await
+            }
+        })
+        .await
+    }
+
+    /// Never returns.
+    pub async fn enforce_revocations(&self, endpoint: &Endpoint) {
+        let (mut revoked, mut revision) = (Revoked::default(), 0);
+        loop {
+            let delta = self.machine.read().state.revocations_since(revision);
+            revision = delta.revision;
+            if delta.add_revocations_to(&mut revoked) {
+                endpoint.set_revoked(revoked.clone());
+            }
+            tokio::time::sleep(REVOCATION_CHECK).await;
+        }
+    }
+}

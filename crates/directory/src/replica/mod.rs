@@ -1,0 +1,313 @@
+//! One replica: openraft, and around it the rule that no boot is trusted.
+
+mod admission;
+mod leader;
+mod listener;
+mod peer_service;
+mod peers;
+mod recovery;
+mod service;
+mod upkeep;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use net::{Endpoint, Listener};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, RaftMetrics, ServerState, SnapshotPolicy};
+use tokio::sync::Semaphore;
+
+use self::peer_service::IncomingSnapshot;
+use self::peers::{Lane, PeerRequest, PeerResponse, Peers};
+use self::upkeep::Notes;
+use crate::raft::{Incarnation, Types};
+use crate::storage::{self, Driver, Log, Machine};
+use crate::{DirectoryError, Phase, ReplicaStatus};
+
+/// A follower stands for election after the longer time-out (openraft's lease) plus one drawn
+/// between the two. That is 1.6 to 2.1 s of silence, or six of the longest round trips.
+const ELECTION_TIMEOUT_MS: (u64, u64) = (550, 1050);
+const HEARTBEAT_MS: u64 = 150;
+/// A replica out of touch for this long no longer calls itself leading or following.
+const IN_TOUCH: Duration = Duration::from_millis(1500);
+/// Up to here it still holds requests, for a change of leader may be under way.
+const HOPEFUL: Duration = Duration::from_secs(4);
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    /// This replica's place in `replicas`.
+    pub slot: usize,
+    /// Every slot's address, in the same order on every replica.
+    pub replicas: Vec<String>,
+    pub listen: String,
+    /// Entries between two snapshots.
+    pub snapshot_every: u64,
+}
+
+impl ReplicaConfig {
+    /// Listens on the slot's own address.
+    pub fn new(slot: usize, replicas: Vec<String>) -> ReplicaConfig {
+        let listen = replicas.get(slot).cloned().unwrap_or_default();
+        ReplicaConfig { slot, replicas, listen, snapshot_every: 20_000 }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    #[error("a directory has 3 or 5 replicas (or 1, to try things), and `slot` counts them from 0")]
+    Layout,
+    #[error("the directory's disk: {0}")]
+    Disk(#[from] std::io::Error),
+    #[error(transparent)]
+    Net(#[from] net::NetError),
+    #[error("the replica has stopped ({0}); check its disk and start it again")]
+    Stopped(String),
+}
+
+/// Runs a replica until it fails.
+pub async fn run_replica(
+    config: ReplicaConfig,
+    endpoint: Endpoint,
+    data_dir: impl AsRef<Path>,
+) -> Result<(), ReplicaError> {
+    Replica::open(config, endpoint, data_dir.as_ref()).await?.run(std::future::pending()).await
+}
+
+pub struct Replica {
+    core: Arc<Core>,
+    endpoint: Endpoint,
+    listener: Listener,
+}
+
+impl Replica {
+    pub async fn open(
+        config: ReplicaConfig,
+        endpoint: Endpoint,
+        data_dir: &Path,
+    ) -> Result<Replica, ReplicaError> {
+        if ![1, 3, 5].contains(&config.replicas.len()) || config.slot >= config.replicas.len() {
+            return Err(ReplicaError::Layout);
+        }
+        let folder = data_dir.to_owned();
+        let opened = tokio::task::spawn_blocking(move || storage::open(&folder)).await;
+        let (log, machine) = opened.map_err(std::io::Error::other)??;
+        let listener = endpoint.listen(&config.listen).await?;
+        let peers = Peers::new(&endpoint, &config.replicas);
+        let raft_config = Arc::new(raft_config(config.snapshot_every));
+        let id = Incarnation::fresh(config.slot);
+        #[cfg(test)]
+        let id = crate::tests::trusting::identity_from_disk(data_dir).unwrap_or(id);
+        let life = Life::begin(id, raft_config, &peers, &log, &machine).await?;
+        let core = Core {
+            slot: config.slot,
+            peers,
+            log,
+            machine,
+            life: Mutex::new(life),
+            rebirth: tokio::sync::Mutex::default(),
+            proposed: Arc::new(Semaphore::new(leader::BYTES_IN_FLIGHT)),
+            relayed: Semaphore::new(leader::BYTES_IN_FLIGHT),
+            incoming: Mutex::default(),
+            notes: Mutex::default(),
+        };
+        Ok(Replica { core: Arc::new(core), endpoint, listener })
+    }
+
+    /// For health checks and metrics, while the replica runs.
+    pub fn status_reader(&self) -> impl Fn() -> ReplicaStatus + Clone + Send + Sync + use<> {
+        let core = self.core.clone();
+        move || core.status()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn id_reader(&self) -> impl Fn() -> Incarnation + Send + Sync + use<> {
+        let core = self.core.clone();
+        move || core.life().id
+    }
+
+    /// Serves until it fails or `stop` is ready. A leader hands over before it stops.
+    pub async fn run(self, stop: impl Future<Output = ()>) -> Result<(), ReplicaError> {
+        let Replica { core, endpoint, listener } = self;
+        let stopped = async {
+            stop.await;
+            let _ = tokio::time::timeout(HAND_OVER_PATIENCE, core.hand_over()).await;
+        };
+        let outcome = tokio::select! {
+            error = core.keep_up() => Err(error),
+            () = core.listen(listener) => Ok(()),
+            () = core.enforce_revocations(&endpoint) => Ok(()),
+            () = stopped => Ok(()),
+        };
+        let _no_rebirth = core.rebirth.lock().await;
+        let _ = core.life().raft.shutdown().await;
+        outcome
+    }
+}
+
+fn raft_config(snapshot_every: u64) -> openraft::Config {
+    openraft::Config {
+        cluster_name: "spectramesh".into(),
+        election_timeout_min: ELECTION_TIMEOUT_MS.0,
+        election_timeout_max: ELECTION_TIMEOUT_MS.1,
+        heartbeat_interval: HEARTBEAT_MS,
+        max_payload_entries: 4096,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_every),
+        // A replica that was briefly away catches up from the log, and not from a whole snapshot.
+        max_in_snapshot_log_to_keep: snapshot_every / 4,
+        replication_lag_threshold: 2 * snapshot_every,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(false),
+        ..openraft::Config::default()
+    }
+}
+
+/// An incarnation and the Raft instance that goes by its name.
+#[derive(Clone)]
+struct Life {
+    id: Incarnation,
+    raft: openraft::Raft<Types, Driver>,
+}
+
+impl Life {
+    async fn begin(
+        id: Incarnation,
+        config: Arc<openraft::Config>,
+        peers: &Peers,
+        log: &Log,
+        machine: &Arc<Machine>,
+    ) -> Result<Life, ReplicaError> {
+        let driver = machine.driver().await;
+        let raft = openraft::Raft::new(id, config, peers.clone(), log.clone(), driver).await;
+        Ok(Life { id, raft: raft.map_err(|error| ReplicaError::Stopped(error.to_string()))? })
+    }
+}
+
+struct Core {
+    slot: usize,
+    peers: Peers,
+    log: Log,
+    machine: Arc<Machine>,
+    life: Mutex<Life>,
+    /// Held between the end of one life and the start of the next.
+    rebirth: tokio::sync::Mutex<()>,
+    proposed: Arc<Semaphore>,
+    relayed: Semaphore,
+    incoming: Mutex<IncomingSnapshot>,
+    notes: Mutex<Notes>,
+}
+
+impl Core {
+    fn life(&self) -> Life {
+        self.life.lock().expect("cloning does not panic").clone()
+    }
+
+    fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.notes.lock().expect("taking notes does not panic")
+    }
+
+    fn metrics<T>(&self, read: impl FnOnce(&RaftMetrics<Types>) -> T) -> T {
+        read(&self.life().raft.metrics().borrow_watched())
+    }
+
+    async fn begin_next_life(&self) -> Result<Incarnation, ReplicaError> {
+        let (id, config) = (Incarnation::fresh(self.slot), self.life().raft.config().clone());
+        let next = Life::begin(id, config, &self.peers, &self.log, &self.machine).await?;
+        *self.life.lock().expect("cloning does not panic") = next;
+        Ok(id)
+    }
+
+    async fn check_running(&self) -> Result<(), ReplicaError> {
+        let _not_between_lives = self.rebirth.lock().await;
+        let running = self.life().raft.is_initialized().await;
+        running.map(drop).map_err(|fatal| ReplicaError::Stopped(fatal.to_string()))
+    }
+
+    /// Asks any slot, this one included.
+    fn ask<'a>(
+        self: &'a Arc<Core>,
+        slot: usize,
+        lane: Lane,
+        request: &'a PeerRequest,
+        patience: Duration,
+    ) -> BoxFuture<'a, PeerResponse> {
+        match slot == self.slot {
+            true => Box::pin(self.answer_peer(request.clone())),
+            false => Box::pin(self.peers.call(slot, lane, request, patience)),
+        }
+    }
+
+    fn leader(&self) -> Option<Incarnation> {
+        self.metrics(|metrics| metrics.current_leader)
+    }
+
+    /// Whether this replica leads, and how long ago it heard from a majority or from its leader.
+    fn contact(&self) -> (bool, Duration) {
+        self.metrics(|metrics| {
+            let leads = metrics.state == ServerState::Leader;
+            let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
+            (leads, heard.map_or(Duration::MAX, |then| then.elapsed()))
+        })
+    }
+
+    /// True once it has applied the entry that ends its admission, and so all before it.
+    fn is_admitted(&self) -> bool {
+        let id = self.life().id;
+        let applied = self.machine.read();
+        applied.meta.last_membership.get_joint_config().first().is_some_and(|set| set.contains(&id))
+    }
+
+    fn phase(&self) -> Phase {
+        match self.contact() {
+            (true, silence) if silence < IN_TOUCH => Phase::Leading,
+            _ if !self.is_admitted() => Phase::Joining,
+            (false, silence) if silence < IN_TOUCH => Phase::Following,
+            _ => Phase::Leaderless,
+        }
+    }
+
+    /// Turns a caller away at once when another replica would serve it better.
+    fn require_ready(&self) -> Result<(), DirectoryError> {
+        let (leads, silence) = self.contact();
+        if !leads && !self.is_admitted() {
+            return Err(DirectoryError::unavailable("the replica has not caught up yet"));
+        }
+        if silence > HOPEFUL {
+            return Err(DirectoryError::unavailable("the replica is cut off from the majority"));
+        }
+        Ok(())
+    }
+
+    fn status(&self) -> ReplicaStatus {
+        let index = |last: Option<crate::raft::LogId>| last.map_or(0, |last| last.index);
+        let (phase, waiting_for) = (self.phase(), self.notes().waiting_for.clone());
+        let applied = self.machine.read();
+        ReplicaStatus {
+            slot: self.slot,
+            phase,
+            term: self.log.term(),
+            last_log_index: index(self.log.last_log_id()),
+            applied_index: index(applied.meta.last_log_id),
+            revision: applied.state.revision(),
+            waiting_for,
+        }
+    }
+
+    async fn hand_over(&self) {
+        let life = self.life();
+        let heir = self.metrics(|metrics| {
+            let heard = |id: &Incarnation| metrics.heartbeat.as_ref()?.get(id).copied()?;
+            let others = metrics.membership_config.voter_ids().filter(|id| *id != life.id);
+            others.max_by_key(|id| heard(id).map(|then| *then))
+        });
+        if let Some(heir) = heir.filter(|_| self.phase() == Phase::Leading) {
+            let _ = life.raft.trigger().transfer_leader(heir).await;
+            while self.phase() != Phase::Following {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+    }
+}

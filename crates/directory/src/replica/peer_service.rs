@@ -1,0 +1,88 @@
+//! A replica's answers to the other replicas.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::peers::{PeerReply, PeerRequest, PeerResponse, RaftMessage};
+use super::{Core, Life};
+use crate::DirectoryError;
+use crate::raft::{Incarnation, Snapshot};
+
+const MAX_SNAPSHOT: usize = 8 << 30;
+
+/// The snapshot on its way here. A newer transfer displaces it.
+#[derive(Default)]
+pub struct IncomingSnapshot {
+    transfer: u64,
+    bytes: Vec<u8>,
+}
+
+impl IncomingSnapshot {
+    fn add(&mut self, transfer: u64, offset: usize, chunk: &[u8]) -> Result<(), DirectoryError> {
+        if offset == 0 {
+            *self = IncomingSnapshot { transfer, bytes: Vec::new() };
+        }
+        if (transfer, offset) != (self.transfer, self.bytes.len()) || offset > MAX_SNAPSHOT {
+            return Err(DirectoryError::unavailable("a snapshot's chunk is out of place"));
+        }
+        self.bytes.extend_from_slice(chunk);
+        Ok(())
+    }
+
+    fn take(&mut self, transfer: u64) -> Bytes {
+        if transfer == self.transfer { std::mem::take(self).bytes.into() } else { Bytes::new() }
+    }
+}
+
+impl Core {
+    pub async fn answer_peer(self: &Arc<Core>, request: PeerRequest) -> PeerResponse {
+        match request {
+            PeerRequest::Raft(target, message) => self.deliver(target, message).await,
+            PeerRequest::Standing => Ok(PeerReply::Standing(self.standing())),
+            PeerRequest::Pledge(pledge) => self.pledge(pledge).await.map(PeerReply::Pledged),
+            PeerRequest::Admit(newcomer) => self.admit(newcomer).await.map(|()| PeerReply::Done),
+            PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
+            PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
+        }
+    }
+
+    async fn deliver(&self, target: Incarnation, message: RaftMessage) -> PeerResponse {
+        let Life { id, raft } = self.life();
+        if target != id {
+            return Err(DirectoryError::unavailable(format_args!("{target} has ended")));
+        }
+        let incoming = || self.incoming.lock().expect("copying a chunk does not panic");
+        Ok(match message {
+            RaftMessage::Append(request) => {
+                let result = raft.append_entries(request).await.map_err(stopped)?;
+                PeerReply::Appended(result.map_err(|rejection| rejection.into()))
+            }
+            RaftMessage::PreVote(request) => {
+                PeerReply::Voted(raft.pre_vote(request).await.map_err(stopped)?)
+            }
+            RaftMessage::Vote(request) => {
+                PeerReply::Voted(raft.vote(request).await.map_err(stopped)?)
+            }
+            RaftMessage::TransferLeader(request) => {
+                PeerReply::Transferred(raft.handle_transfer_leader(request).await.map_err(stopped)?)
+            }
+            RaftMessage::SnapshotChunk { transfer, offset, bytes } => {
+                incoming().add(transfer, offset, &bytes)?;
+                PeerReply::Done
+            }
+            RaftMessage::InstallSnapshot { transfer, vote, meta } => {
+                let snapshot = incoming().take(transfer);
+                if !crate::storage::is_intact(&snapshot) {
+                    return Err(DirectoryError::unavailable("a snapshot arrived damaged"));
+                }
+                let installed = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
+                PeerReply::Installed(installed.await.map_err(stopped)?.vote)
+            }
+        })
+    }
+}
+
+fn stopped(error: impl std::error::Error) -> DirectoryError {
+    DirectoryError::unavailable(error)
+}

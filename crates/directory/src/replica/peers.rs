@@ -1,0 +1,211 @@
+//! What replicas say to each other, and the links that carry it.
+
+use std::future::Future;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use net::{Endpoint, Service};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize};
+
+use super::recovery::{Pledge, Standing};
+use crate::DirectoryError;
+use crate::raft::{Incarnation, LogId, Snapshot, SnapshotMeta, Types, Vote, weight};
+use crate::state::Command;
+use net::rpc::Client;
+
+pub const MAX_PEER_FRAME: usize = 8 << 20;
+/// Four of the longest round trips, and a sync on a busy disk.
+pub const PEER_PATIENCE: Duration = Duration::from_millis(1500);
+/// A link slower than this is taken for dead.
+const SLOWEST_BYTES_PER_SECOND: f64 = 250e3;
+const SNAPSHOT_CHUNK: usize = 4 << 20;
+const INSTALL_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum PeerRequest {
+    /// Addressed to one incarnation; its successor in the slot must not answer for it.
+    Raft(Incarnation, RaftMessage),
+    Standing,
+    Pledge(Pledge),
+    /// To the leader, from here on.
+    Admit(Incarnation),
+    ReadIndex,
+    Propose(Command),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RaftMessage {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    SnapshotChunk { transfer: u64, offset: usize, bytes: Bytes },
+    InstallSnapshot { transfer: u64, vote: Vote, meta: SnapshotMeta },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum PeerReply {
+    Done,
+    Appended(Result<Option<LogId>, StreamAppendError<Types>>),
+    Voted(VoteResponse<Types>),
+    Transferred(TransferLeaderResponse<Types>),
+    Installed(Vote),
+    Standing(Standing),
+    Pledged(Incarnation),
+    ReadIndex(u64),
+    Number(u32),
+}
+
+pub type PeerResponse = Result<PeerReply, DirectoryError>;
+type PeerLink = Client<PeerRequest, PeerResponse>;
+
+/// Two connections to each slot, so that a heartbeat never waits behind megabytes of bins.
+#[derive(Clone)]
+pub struct Peers(Arc<[[PeerLink; 2]]>);
+
+#[derive(Clone, Copy)]
+pub enum Lane {
+    Control,
+    Bulk,
+}
+
+impl Peers {
+    pub fn new(endpoint: &Endpoint, addresses: &[String]) -> Peers {
+        let link = |to: &String| Client::new(endpoint.clone(), to.clone(), Service::Raft, 1 << 20);
+        Peers(addresses.iter().map(|address| [link(address), link(address)]).collect())
+    }
+
+    pub fn slots(&self) -> usize {
+        self.0.len()
+    }
+
+    pub async fn call(
+        &self,
+        slot: usize,
+        lane: Lane,
+        request: &PeerRequest,
+        patience: Duration,
+    ) -> PeerResponse {
+        let links = self.0.get(slot).ok_or_else(|| DirectoryError::unavailable("no such slot"))?;
+        links[lane as usize].call(request, patience).await?
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, target: Incarnation, _: &EmptyNode) -> Peer {
+        Peer { peers: self.clone(), target }
+    }
+}
+
+pub struct Peer {
+    peers: Peers,
+    target: Incarnation,
+}
+
+impl Peer {
+    async fn send(&self, message: RaftMessage) -> Result<PeerReply, Unreachable<Types>> {
+        let in_bulk = |bytes: usize| {
+            let transfer = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+            (Lane::Bulk, 2 * PEER_PATIENCE + transfer)
+        };
+        let (lane, patience) = match &message {
+            RaftMessage::Append(append) if !append.entries.is_empty() => {
+                in_bulk(append.entries.iter().map(weight).sum())
+            }
+            RaftMessage::SnapshotChunk { bytes, .. } => in_bulk(bytes.len()),
+            RaftMessage::InstallSnapshot { .. } => (Lane::Bulk, INSTALL_PATIENCE),
+            _ => (Lane::Control, PEER_PATIENCE),
+        };
+        let request = PeerRequest::Raft(self.target, message);
+        let response = self.peers.call(self.target.slot(), lane, &request, patience).await;
+        response.map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn ask_vote(&self, message: RaftMessage) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.send(message).await? {
+            PeerReply::Voted(response) => Ok(response),
+            _ => Err(out_of_turn().into()),
+        }
+    }
+
+    async fn send_snapshot(&self, vote: Vote, whole: Snapshot) -> Result<Vote, Unreachable<Types>> {
+        let (transfer, Snapshot { meta, snapshot }) = (rand::random(), whole);
+        for offset in (0..snapshot.len()).step_by(SNAPSHOT_CHUNK) {
+            let bytes = snapshot.slice(offset..snapshot.len().min(offset + SNAPSHOT_CHUNK));
+            self.send(RaftMessage::SnapshotChunk { transfer, offset, bytes }).await?;
+        }
+        match self.send(RaftMessage::InstallSnapshot { transfer, vote, meta }).await? {
+            PeerReply::Installed(vote) => Ok(vote),
+            _ => Err(out_of_turn()),
+        }
+    }
+}
+
+fn out_of_turn() -> Unreachable<Types> {
+    Unreachable::from_string("a replica answered another question")
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        match self.send(RaftMessage::Append(request)).await? {
+            PeerReply::Appended(result) => Ok(result.map_err(|rejection| rejection.into())),
+            _ => Err(out_of_turn().into()),
+        }
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(RaftMessage::PreVote(request)).await
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(RaftMessage::Vote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.send(RaftMessage::TransferLeader(request)).await? {
+            PeerReply::Transferred(response) => Ok(response),
+            _ => Err(out_of_turn().into()),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            closed = cancelled => Err(closed.into()),
+            vote = self.send_snapshot(vote, snapshot) => Ok(SnapshotResponse::new(vote?)),
+        }
+    }
+}

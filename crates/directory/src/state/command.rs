@@ -1,0 +1,99 @@
+//! The changes that go through the log, and the limits on them.
+
+use serde::{Deserialize, Serialize};
+use spectra::LabId;
+
+use crate::{DirectoryError, MAX_DEPOSIT_NAME, NewDeposit, NewLab, NewResearcher};
+
+/// Labs or researchers in one command.
+pub const MAX_MEMBERS_AT_ONCE: usize = 1000;
+/// Lab ids index dense tables elsewhere.
+const MAX_LAB_ID: u32 = (1 << 16) - 1;
+const MAX_MEMBER_NAME: usize = 64;
+const MAX_CONTACT: usize = 255;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    RecordDeposit { lab: LabId, deposit: NewDeposit },
+    AddLabs(Vec<NewLab>),
+    AddResearchers(Vec<NewResearcher>),
+    RetireDeposit { lab: String, number: u32 },
+    RevokeLab(String),
+    RevokeResearcher(String),
+    RevokeCertificate(u64),
+}
+
+/// The deposit's number for `RecordDeposit`, and 0 for the other commands.
+pub type Outcome = Result<u32, DirectoryError>;
+
+impl Command {
+    /// Checks all that can be checked without the state, so that nothing oversized is logged.
+    pub fn validate(&self) -> Result<(), DirectoryError> {
+        match self {
+            Command::RecordDeposit { deposit, .. } => {
+                require(deposit.spectra <= u64::from(u32::MAX), "a deposit has too many spectra")?;
+                check_text("a deposit's name", &deposit.name, MAX_DEPOSIT_NAME)
+            }
+            Command::AddLabs(labs) => {
+                require(labs.len() <= MAX_MEMBERS_AT_ONCE, "too many labs in one call")?;
+                labs.iter().try_for_each(|lab| {
+                    require(lab.id.0 <= MAX_LAB_ID, "a lab's id must be below 65536")?;
+                    check_name(&lab.name)?;
+                    check_text("a lab's contact", &lab.contact, MAX_CONTACT)
+                })
+            }
+            Command::AddResearchers(researchers) => {
+                require(researchers.len() <= MAX_MEMBERS_AT_ONCE, "too many researchers at once")?;
+                researchers.iter().try_for_each(|researcher| check_name(&researcher.name))
+            }
+            Command::RetireDeposit { lab: name, .. }
+            | Command::RevokeLab(name)
+            | Command::RevokeResearcher(name) => check_name(name),
+            Command::RevokeCertificate(_) => Ok(()),
+        }
+    }
+
+    /// Roughly its encoded size, for the limits on bytes in flight.
+    pub fn weight(&self) -> usize {
+        512 + match self {
+            Command::RecordDeposit { deposit, .. } => deposit.bins.serialized_size(),
+            Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
+            Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
+            _ => 0,
+        }
+    }
+}
+
+impl std::fmt::Display for Command {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Command::RecordDeposit { lab, .. } => write!(out, "record a deposit of lab {}", lab.0),
+            Command::AddLabs(labs) => write!(out, "add {} labs", labs.len()),
+            Command::AddResearchers(all) => write!(out, "add {} researchers", all.len()),
+            Command::RetireDeposit { lab, number } => write!(out, "retire {number} of {lab}"),
+            Command::RevokeLab(name) => write!(out, "revoke lab {name}"),
+            Command::RevokeResearcher(name) => write!(out, "revoke researcher {name}"),
+            Command::RevokeCertificate(serial) => write!(out, "revoke certificate {serial}"),
+        }
+    }
+}
+
+pub(super) fn require(holds: bool, otherwise: impl ToString) -> Result<(), DirectoryError> {
+    if holds { Ok(()) } else { Err(DirectoryError::Invalid(otherwise.to_string())) }
+}
+
+fn check_name(name: &str) -> Result<(), DirectoryError> {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte);
+    require(
+        (1..=MAX_MEMBER_NAME).contains(&name.len()) && name.bytes().all(allowed),
+        format_args!("a name has 1 to {MAX_MEMBER_NAME} letters, digits or any of - _ . @"),
+    )
+}
+
+/// Control characters are refused because these texts end up on other people's terminals.
+fn check_text(what: &str, text: &str, limit: usize) -> Result<(), DirectoryError> {
+    require(
+        text.len() <= limit && !text.chars().any(char::is_control),
+        format_args!("{what} has at most {limit} bytes and no control characters"),
+    )
+}

@@ -1,0 +1,66 @@
+//! Pages of changes. A page costs what it holds, however large the state.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use super::{Revocation, State, Subject};
+use crate::{Delta, LabUpdate, ResearcherUpdate};
+
+/// What an update weighs without its bins and retired numbers, roughly.
+const UPDATE_BYTES: usize = 128;
+
+impl State {
+    /// The changes after `revision`, oldest first, until they pass `budget` bytes.
+    pub fn changes_since(&self, revision: u64, budget: usize) -> Delta {
+        let mut delta = Delta { revision: self.revision, complete: true, ..Delta::default() };
+        let mut labs = BTreeMap::<_, LabUpdate>::new();
+        let mut spent = 0;
+        for (&changed_at, subject) in self.changes.range((Excluded(revision), Unbounded)) {
+            if spent > budget {
+                (delta.revision, delta.complete) = (changed_at - 1, false);
+                break;
+            }
+            spent += UPDATE_BYTES;
+            match subject {
+                Subject::Lab(id) => {
+                    let lab = &self.labs[id];
+                    let step = lab.steps.iter().find(|step| step.revision == changed_at);
+                    let mut update = lab.update_at(*id, step.expect("a change names its step"));
+                    spent += update.new_bins.serialized_size() + 4 * update.retired.len();
+                    if let Some(mut earlier) = labs.remove(id) {
+                        earlier.new_bins.union_with(&update.new_bins);
+                        update.new_bins = earlier.new_bins;
+                    }
+                    labs.insert(*id, update);
+                }
+                Subject::Researcher(name) => {
+                    let researcher = &self.researchers[name];
+                    delta.researchers.push(ResearcherUpdate {
+                        name: name.clone(),
+                        token_hash: researcher.token_hash,
+                        revoked: researcher.revoked,
+                    });
+                }
+            }
+        }
+        delta.labs = labs.into_values().collect();
+        self.add_revocations(&mut delta, revision);
+        delta
+    }
+
+    pub fn revocations_since(&self, revision: u64) -> Delta {
+        let mut delta = Delta { revision: self.revision, complete: true, ..Delta::default() };
+        self.add_revocations(&mut delta, revision);
+        delta
+    }
+
+    fn add_revocations(&self, delta: &mut Delta, after: u64) {
+        let revisions = (Excluded(after), Included(delta.revision.max(after)));
+        for (_, revocation) in self.revocations.range(revisions) {
+            match revocation {
+                Revocation::Certificate(serial) => delta.revoked_certificates.push(*serial),
+                Revocation::Lab(id) => delta.revoked_labs.push(*id),
+            }
+        }
+    }
+}

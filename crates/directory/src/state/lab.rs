@@ -1,0 +1,127 @@
+//! One member lab: its deposits, and its bins in the order in which they arrived.
+
+use std::collections::{HashMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use spectra::{Bins, LabId};
+
+use crate::{LabSummary, LabUpdate, Ledger, NewDeposit, RecordedDeposit, extend_running_hash};
+
+/// A follower that misses more changes of a lab than this gets all of the lab's bins again.
+const RECENT_STEPS: usize = 8;
+const DEPOSITS_PER_PAGE: usize = 1024;
+
+/// One change to a lab, or for the oldest step, all changes up to it.
+///
+/// Invariant: a step's bins and those of the steps before it hold every bin of its `deposits`.
+/// Steps share no bin, so together they are hardly larger than one set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    pub revision: u64,
+    deposits: u32,
+    retired: u32,
+    pub bins: Bins,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lab {
+    pub name: String,
+    pub contact: String,
+    pub revoked: bool,
+    pub retired: Vec<u32>,
+    pub steps: VecDeque<Step>,
+    deposits: Vec<RecordedDeposit>,
+    running_hash: [u8; 32],
+    spectra: u64,
+    #[serde(skip)]
+    numbers: HashMap<[u8; 32], u32>,
+}
+
+impl Lab {
+    pub fn named(name: String) -> Lab {
+        Lab { name, ..Lab::default() }
+    }
+
+    pub fn rebuild_lookup(&mut self) {
+        self.numbers = self.deposits.iter().map(|each| (each.digest, each.number)).collect();
+    }
+
+    pub fn count(&self) -> u32 {
+        self.deposits.len() as u32
+    }
+
+    pub fn number_of(&self, digest: &[u8; 32]) -> Option<u32> {
+        self.numbers.get(digest).copied()
+    }
+
+    pub fn unknown_bins(&self, bins: Bins) -> Bins {
+        self.steps.iter().fold(bins, |left, step| left.without(&step.bins))
+    }
+
+    /// Returns the bins that are new to the lab.
+    pub fn record(&mut self, deposit: NewDeposit) -> Bins {
+        let NewDeposit { digest, name, spectra, bins } = deposit;
+        let number = self.count() + 1;
+        self.deposits.push(RecordedDeposit { number, digest, name, spectra });
+        self.numbers.insert(digest, number);
+        self.running_hash = extend_running_hash(&self.running_hash, &digest);
+        self.spectra += spectra;
+        self.unknown_bins(bins)
+    }
+
+    pub fn retire(&mut self, number: u32) {
+        self.retired.push(number);
+        self.spectra -= self.deposits[number as usize - 1].spectra;
+    }
+
+    /// Notes a change, and returns the revision of the step that was folded away for it, if any.
+    ///
+    /// Bins only ever move to a *later* step. Whoever has not yet passed that step will get them
+    /// there, and whoever has was given them before.
+    pub fn add_step(&mut self, revision: u64, bins: Bins) -> Option<u64> {
+        let retired = self.retired.len() as u32;
+        self.steps.push_back(Step { revision, deposits: self.count(), retired, bins });
+        if self.steps.len() <= RECENT_STEPS + 1 {
+            return None;
+        }
+        let mut oldest = self.steps.pop_front()?;
+        oldest.bins.union_with(&self.steps[0].bins);
+        self.steps[0].bins = oldest.bins;
+        Some(oldest.revision)
+    }
+
+    /// The counts are the step's and not the latest, whose bins may belong to a later page.
+    pub fn update_at(&self, id: LabId, step: &Step) -> LabUpdate {
+        LabUpdate {
+            id,
+            name: self.name.clone(),
+            contact: self.contact.clone(),
+            deposits: step.deposits,
+            retired: self.retired[..step.retired as usize].to_vec(),
+            new_bins: step.bins.clone(),
+            revoked: self.revoked,
+        }
+    }
+
+    pub fn ledger_page(&self, after: u32) -> Ledger {
+        let later = self.deposits.get(after as usize..).unwrap_or_default();
+        Ledger {
+            count: self.count(),
+            running_hash: self.running_hash,
+            deposits: later.iter().take(DEPOSITS_PER_PAGE).cloned().collect(),
+            retired: self.retired.clone(),
+        }
+    }
+
+    pub fn summary(&self, id: LabId) -> LabSummary {
+        LabSummary {
+            id,
+            name: self.name.clone(),
+            contact: self.contact.clone(),
+            deposits: self.count(),
+            retired: self.retired.len() as u32,
+            spectra: self.spectra,
+            revoked: self.revoked,
+        }
+    }
+}

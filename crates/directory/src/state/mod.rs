@@ -1,0 +1,224 @@
+//! The replicated state: commands in, records out. No I/O and no clock.
+
+mod command;
+mod delta;
+mod lab;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spectra::{Bins, LabId};
+
+use self::command::require;
+pub use self::command::{Command, MAX_MEMBERS_AT_ONCE, Outcome};
+use self::lab::Lab;
+use crate::{DirectoryError, Ledger, NewDeposit, NewLab, NewResearcher, Roster};
+
+/// Bounds what one member can make every replica store: a deposit a minute for two years.
+const MAX_DEPOSITS_PER_LAB: u32 = 1 << 20;
+
+/// Cloning is cheap, since labs are copied only on write: a snapshot is encoded from a clone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    revision: u64,
+    labs: BTreeMap<LabId, Arc<Lab>>,
+    lab_ids: BTreeMap<String, LabId>,
+    researchers: BTreeMap<String, Researcher>,
+    /// What each revision changed, less the revisions that a later one has absorbed.
+    changes: BTreeMap<u64, Subject>,
+    revocations: BTreeMap<u64, Revocation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Researcher {
+    token_hash: [u8; 32],
+    revoked: bool,
+    revision: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Subject {
+    Lab(LabId),
+    Researcher(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Revocation {
+    Certificate(u64),
+    Lab(LabId),
+}
+
+impl State {
+    /// Every command may be applied twice, for a caller that got no answer asks again.
+    pub fn apply(&mut self, command: Command) -> Outcome {
+        match command {
+            Command::RecordDeposit { lab, deposit } => return self.record_deposit(lab, deposit),
+            Command::AddLabs(labs) => labs.into_iter().try_for_each(|lab| self.add_lab(lab))?,
+            Command::AddResearchers(all) => {
+                all.into_iter().for_each(|one| self.add_researcher(one))
+            }
+            Command::RetireDeposit { lab, number } => self.retire_deposit(&lab, number)?,
+            Command::RevokeLab(name) => self.revoke_lab(&name)?,
+            Command::RevokeResearcher(name) => self.revoke_researcher(name)?,
+            Command::RevokeCertificate(serial) => self.revoke(Revocation::Certificate(serial)),
+        }
+        Ok(0)
+    }
+
+    /// Restores what a snapshot leaves out.
+    pub fn rebuild_lookups(&mut self) {
+        self.labs.values_mut().for_each(|lab| Arc::make_mut(lab).rebuild_lookup());
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Spares the log what the state already holds: returns the deposit's number if it has one,
+    /// and otherwise drops its known bins. Both stay true for ever, so an old state will do.
+    pub fn trim(&self, id: LabId, deposit: &mut NewDeposit) -> Option<u32> {
+        let lab = self.member(id).ok()?;
+        let number = lab.number_of(&deposit.digest);
+        if number.is_none() {
+            deposit.bins = lab.unknown_bins(std::mem::take(&mut deposit.bins));
+        }
+        number
+    }
+
+    pub fn ledger(&self, id: LabId, after: u32) -> Result<Ledger, DirectoryError> {
+        Ok(self.member(id)?.ledger_page(after))
+    }
+
+    pub fn roster(&self) -> Roster {
+        let revoked_researchers = self.researchers.values().filter(|one| one.revoked).count();
+        Roster {
+            revision: self.revision,
+            labs: self.labs.iter().map(|(id, lab)| lab.summary(*id)).collect(),
+            researchers: (self.researchers.len() - revoked_researchers) as u64,
+            revoked_researchers: revoked_researchers as u64,
+            revoked_certificates: self.revocations_since(0).revoked_certificates,
+        }
+    }
+
+    fn member(&self, id: LabId) -> Result<&Lab, DirectoryError> {
+        match self.labs.get(&id) {
+            None => Err(DirectoryError::NotAMember),
+            Some(lab) if lab.revoked => Err(DirectoryError::Revoked),
+            Some(lab) => Ok(lab),
+        }
+    }
+
+    fn id_of(&self, name: &str) -> Result<LabId, DirectoryError> {
+        let unknown = || DirectoryError::Invalid(format!("no lab is named {name}"));
+        self.lab_ids.get(name).copied().ok_or_else(unknown)
+    }
+
+    /// `change` returns the bins that it added.
+    fn change_lab(&mut self, id: LabId, change: impl FnOnce(&mut Lab) -> Bins) {
+        let lab = Arc::make_mut(self.labs.get_mut(&id).expect("the caller has looked the lab up"));
+        let bins = change(lab);
+        self.revision += 1;
+        self.changes.insert(self.revision, Subject::Lab(id));
+        if let Some(absorbed) = lab.add_step(self.revision, bins) {
+            self.changes.remove(&absorbed);
+        }
+    }
+
+    fn record_deposit(&mut self, id: LabId, deposit: NewDeposit) -> Outcome {
+        let lab = self.member(id)?;
+        if let Some(number) = lab.number_of(&deposit.digest) {
+            return Ok(number);
+        }
+        let number = lab.count() + 1;
+        require(
+            number <= MAX_DEPOSITS_PER_LAB,
+            format_args!("a lab may record at most {MAX_DEPOSITS_PER_LAB} deposits"),
+        )?;
+        self.change_lab(id, |lab| lab.record(deposit));
+        Ok(number)
+    }
+
+    /// Adding a lab again changes its contact and nothing else.
+    fn add_lab(&mut self, new: NewLab) -> Result<(), DirectoryError> {
+        let NewLab { id, name, contact } = new;
+        match self.labs.get(&id) {
+            Some(lab) => {
+                require(lab.name == name, format_args!("id {} belongs to {}", id.0, lab.name))?;
+                if lab.contact == contact {
+                    return Ok(());
+                }
+            }
+            None => {
+                require(!self.lab_ids.contains_key(&name), format_args!("{name} is taken"))?;
+                self.lab_ids.insert(name.clone(), id);
+                self.labs.insert(id, Arc::new(Lab::named(name)));
+            }
+        }
+        self.change_lab(id, |lab| {
+            lab.contact = contact;
+            Bins::default()
+        });
+        Ok(())
+    }
+
+    fn retire_deposit(&mut self, name: &str, number: u32) -> Result<(), DirectoryError> {
+        let id = self.id_of(name)?;
+        let lab = &self.labs[&id];
+        require(
+            (1..=lab.count()).contains(&number),
+            format_args!("{name} has {} deposits, and none numbered {number}", lab.count()),
+        )?;
+        if !lab.retired.contains(&number) {
+            self.change_lab(id, |lab| {
+                lab.retire(number);
+                Bins::default()
+            });
+        }
+        Ok(())
+    }
+
+    fn revoke_lab(&mut self, name: &str) -> Result<(), DirectoryError> {
+        let id = self.id_of(name)?;
+        if !self.labs[&id].revoked {
+            self.change_lab(id, |lab| {
+                lab.revoked = true;
+                Bins::default()
+            });
+            self.revoke(Revocation::Lab(id));
+        }
+        Ok(())
+    }
+
+    fn revoke(&mut self, revocation: Revocation) {
+        if !self.revocations.values().any(|known| *known == revocation) {
+            self.revision += 1;
+            self.revocations.insert(self.revision, revocation);
+        }
+    }
+
+    /// A revoked token stays revoked when it is added again, as `up` does whenever it resumes.
+    fn add_researcher(&mut self, new: NewResearcher) {
+        if self.researchers.get(&new.name).is_none_or(|old| old.token_hash != new.token_hash) {
+            self.set_researcher(new.name, new.token_hash, false);
+        }
+    }
+
+    fn revoke_researcher(&mut self, name: String) -> Result<(), DirectoryError> {
+        let unknown = || DirectoryError::Invalid(format!("no researcher is named {name}"));
+        let token_hash = self.researchers.get(&name).ok_or_else(unknown)?.token_hash;
+        self.set_researcher(name, token_hash, true);
+        Ok(())
+    }
+
+    fn set_researcher(&mut self, name: String, token_hash: [u8; 32], revoked: bool) {
+        self.revision += 1;
+        self.changes.insert(self.revision, Subject::Researcher(name.clone()));
+        let researcher = Researcher { token_hash, revoked, revision: self.revision };
+        if let Some(old) = self.researchers.insert(name, researcher) {
+            self.changes.remove(&old.revision);
+        }
+    }
+}

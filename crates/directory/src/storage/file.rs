@@ -1,0 +1,82 @@
+//! The shape of both files: a header with a version, then checksummed records.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const MAGIC: &[u8; 8] = b"SMDIRECT";
+const VERSION: u32 = 1;
+const CHECKSUM_BYTES: usize = 16;
+/// The version has a checksum of its own, so that damage is not mistaken for another release.
+const HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;
+
+fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer than a checksum")
+}
+
+pub fn header() -> Vec<u8> {
+    header_of(VERSION)
+}
+
+pub fn header_of(version: u32) -> Vec<u8> {
+    [MAGIC.as_slice(), &version.to_le_bytes(), &checksum(&version.to_le_bytes())].concat()
+}
+
+/// What follows the header; nothing if the header is damaged.
+pub fn body(bytes: &[u8]) -> io::Result<&[u8]> {
+    let version = bytes.get(MAGIC.len()..).and_then(<[u8]>::first_chunk);
+    match version.map(|version| u32::from_le_bytes(*version)) {
+        Some(version) if !bytes.starts_with(&header_of(version)) => Ok(&[]),
+        None => Ok(&[]),
+        Some(VERSION) => Ok(&bytes[HEADER_BYTES..]),
+        Some(other) => Err(io::Error::other(format!(
+            "the directory's files are in format {other} and this release reads format {VERSION}; \
+             run the release that wrote them, or empty this replica's folder and let it catch up"
+        ))),
+    }
+}
+
+pub fn push_record(out: &mut Vec<u8>, record: &impl Serialize) {
+    let encoded = postcard::to_stdvec(record).expect("records hold only plain data");
+    out.extend_from_slice(&(encoded.len() as u64).to_le_bytes());
+    out.extend_from_slice(&checksum(&encoded));
+    out.extend_from_slice(&encoded);
+}
+
+/// Takes the next record off `bytes`, unless it is cut short or damaged.
+pub fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (expected, rest) = rest.split_first_chunk()?;
+    let (encoded, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+    if checksum(encoded) != *expected {
+        return None;
+    }
+    let record = postcard::from_bytes(encoded).ok()?;
+    *bytes = rest;
+    Some(record)
+}
+
+pub fn read_if_present(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        other => other,
+    }
+}
+
+/// Replaces the file, durably and all at once. The result is positioned for appending.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<File> {
+    let draft = path.with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(&draft, path)?;
+    sync_parent(path)?;
+    Ok(file)
+}
+
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}

@@ -1,0 +1,257 @@
+//! The Raft log: in memory for reading, and in an append-only file for the next boot.
+//!
+//! One thread writes the file and syncs once for all that is waiting. Any prefix of the file is a
+//! state that the replica once had, so damage makes it an old disk and nothing worse.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::RangeBounds;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogState, RaftLogReader};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use super::file;
+use crate::raft::{Entry, LogId, Types, Vote, weight};
+
+/// The most that one replication message carries.
+const REPLICATION_BYTES: usize = 4 << 20;
+const QUEUED_WRITES: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Vote(Vote),
+    Entry(Arc<Entry>),
+    TruncateAfter(Option<LogId>),
+    Purge(LogId),
+}
+
+#[derive(Default)]
+struct Contents {
+    vote: Option<Vote>,
+    purged: Option<LogId>,
+    entries: BTreeMap<u64, Arc<Entry>>,
+}
+
+impl Contents {
+    fn apply(&mut self, record: &Record) {
+        match record {
+            Record::Vote(vote) => self.vote = Some(*vote),
+            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry.clone())),
+            Record::TruncateAfter(last) => {
+                self.entries.split_off(&last.map_or(0, |last| last.index + 1));
+            }
+            Record::Purge(last) => {
+                self.entries = self.entries.split_off(&(last.index + 1));
+                self.purged = Some(*last);
+            }
+        }
+    }
+
+    fn records(&self) -> Vec<Record> {
+        let entries = self.entries.values().cloned().map(Record::Entry);
+        let (vote, purged) = (self.vote.map(Record::Vote), self.purged.map(Record::Purge));
+        vote.into_iter().chain(purged).chain(entries).collect()
+    }
+}
+
+struct Job {
+    records: Vec<Record>,
+    /// The records replace the file's, and do not follow them.
+    rewrite: bool,
+    done: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
+
+#[derive(Clone)]
+pub struct Log {
+    contents: Arc<Mutex<Contents>>,
+    jobs: mpsc::Sender<Job>,
+}
+
+impl Log {
+    /// `snapshot` is where the snapshot beside the log ends. `lock` is held while writes may come.
+    pub fn open(path: &Path, snapshot: Option<LogId>, lock: Arc<File>) -> io::Result<Log> {
+        let bytes = file::read_if_present(path)?;
+        let mut unread = file::body(&bytes)?;
+        let mut contents = Contents::default();
+        while let Some(record) = file::take_record(&mut unread) {
+            contents.apply(&record);
+        }
+        if !unread.is_empty() {
+            tracing::warn!(bytes = unread.len(), "dropping the damaged end of the directory's log");
+        }
+        if contents.purged > snapshot {
+            tracing::warn!("the directory's snapshot is lost, and its log is of no use without it");
+            contents = Contents { vote: contents.vote, ..Contents::default() };
+        }
+        if let Some(end) = snapshot
+            && contents.entries.get(&end.index).is_none_or(|entry| entry.log_id != end)
+            && contents.purged != snapshot
+        {
+            // The snapshot came from a leader, and a crash kept what it overrules in the log.
+            contents = Contents { vote: contents.vote, purged: snapshot, ..Contents::default() };
+        }
+        // A lost vote must not leave the term below the log's.
+        let last = contents.entries.values().last().map(|entry| entry.log_id).or(contents.purged);
+        if let Some(leader_id) = last.map(|last| last.leader_id)
+            && contents.vote.is_none_or(|vote| vote.leader_id < leader_id)
+        {
+            contents.vote = Some(Vote { leader_id, committed: false });
+        }
+
+        let file = file::replace(path, &encode(file::header(), &contents.records()))?;
+        let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
+        let writer = Writer { path: path.to_owned(), file, _lock: lock };
+        std::thread::Builder::new().name("directory-log".into()).spawn(|| writer.run(queue))?;
+        Ok(Log { contents: Arc::new(Mutex::new(contents)), jobs })
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        let contents = self.contents();
+        contents.entries.values().next_back().map(|entry| entry.log_id).or(contents.purged)
+    }
+
+    pub fn term(&self) -> u64 {
+        self.contents().vote.map_or(0, |vote| vote.leader_id.term)
+    }
+
+    /// Whether there is anything here to lose: false while the mesh is only being founded.
+    pub fn holds_commands(&self) -> bool {
+        let contents = self.contents();
+        let is_command = |entry: &Arc<Entry>| matches!(entry.payload, EntryPayload::Normal(_));
+        contents.purged.is_some() || contents.entries.values().any(is_command)
+    }
+
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock().expect("nothing panics while it holds the log")
+    }
+
+    async fn submit(
+        &self,
+        mut records: Vec<Record>,
+        done: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) -> io::Result<()> {
+        let slot = self.jobs.reserve().await.map_err(|_| writer_stopped())?;
+        let mut contents = self.contents();
+        records.iter().for_each(|record| contents.apply(record));
+        let rewrite = matches!(records[..], [Record::Purge(_)]);
+        if rewrite {
+            records = contents.records();
+        }
+        slot.send(Job { records, rewrite, done: Box::new(done) });
+        Ok(())
+    }
+
+    async fn write_durably(&self, record: Record) -> io::Result<()> {
+        let (done, written) = oneshot::channel();
+        self.submit(vec![record], |result| drop(done.send(result))).await?;
+        written.await.map_err(|_| writer_stopped())?
+    }
+}
+
+fn writer_stopped() -> io::Error {
+    io::Error::other("an earlier write to the directory's log failed")
+}
+
+fn encode(mut out: Vec<u8>, records: &[Record]) -> Vec<u8> {
+    records.iter().for_each(|record| file::push_record(&mut out, record));
+    out
+}
+
+struct Writer {
+    path: PathBuf,
+    file: File,
+    _lock: Arc<File>,
+}
+
+impl Writer {
+    /// Stops at the first failure: after a failed sync, nobody knows what the file holds.
+    fn run(mut self, mut queue: mpsc::Receiver<Job>) {
+        let mut jobs = Vec::new();
+        while queue.blocking_recv_many(&mut jobs, QUEUED_WRITES) > 0 {
+            let result = self.write(&jobs);
+            for job in jobs.drain(..) {
+                let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
+                (job.done)(result.as_ref().copied().map_err(copy));
+            }
+            if result.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn write(&mut self, jobs: &[Job]) -> io::Result<()> {
+        for job in jobs {
+            if job.rewrite {
+                self.file = file::replace(&self.path, &encode(file::header(), &job.records))?;
+            } else {
+                self.file.write_all(&encode(Vec::new(), &job.records))?;
+            }
+        }
+        self.file.sync_data()
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        Ok(self.contents().entries.range(range).map(|(_, entry)| Entry::clone(entry)).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for (_, entry) in self.contents().entries.range(start..end) {
+            entries.push(Entry::clone(entry));
+            bytes += weight(entry);
+            if bytes >= REPLICATION_BYTES {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.contents().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Log;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let last_purged_log_id = self.contents().purged;
+        Ok(LogState { last_purged_log_id, last_log_id: self.last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Log {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write_durably(Record::Vote(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let records = entries.into_iter().map(Arc::new).map(Record::Entry).collect();
+        self.submit(records, |result| flushed.io_completed(result)).await
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write_durably(Record::TruncateAfter(last)).await
+    }
+
+    /// Does not wait for the disk: a purge that a crash undoes only leaves the log longer.
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.submit(vec![Record::Purge(last)], drop).await
+    }
+}

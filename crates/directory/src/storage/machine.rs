@@ -1,0 +1,192 @@
+//! The state as openraft sees it. It lives in memory; a boot loads the snapshot and replays the log.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use tokio::sync::{OwnedMutexGuard, watch};
+
+use super::file;
+use crate::raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::state::State;
+
+#[derive(Clone, Default)]
+pub struct Applied {
+    /// How far the log has been applied, and its membership at that point.
+    pub meta: SnapshotMeta,
+    pub state: State,
+}
+
+pub struct Machine {
+    applied: RwLock<Applied>,
+    /// Counts the entries applied.
+    progress: watch::Sender<u64>,
+    /// What the file holds. Locked while the file is replaced, so that it never goes back.
+    saved: Mutex<Option<SnapshotMeta>>,
+    driver: Arc<tokio::sync::Mutex<()>>,
+    path: PathBuf,
+    _lock: Arc<File>,
+}
+
+impl Machine {
+    pub fn open(path: &Path, lock: Arc<File>) -> io::Result<Arc<Machine>> {
+        let bytes = file::read_if_present(path)?;
+        let applied = decode(&bytes)?;
+        if applied.is_none() && !bytes.is_empty() {
+            tracing::warn!("ignoring the directory's damaged snapshot");
+        }
+        let saved = applied.as_ref().map(|applied| applied.meta.clone());
+        let applied = applied.unwrap_or_default();
+        Ok(Arc::new(Machine {
+            progress: watch::Sender::new(entries_through(applied.meta.last_log_id)),
+            applied: RwLock::new(applied),
+            saved: Mutex::new(saved),
+            driver: Arc::default(),
+            path: path.to_owned(),
+            _lock: lock,
+        }))
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, Applied> {
+        self.applied.read().expect("applying an entry does not panic")
+    }
+
+    pub fn progress(&self) -> watch::Receiver<u64> {
+        self.progress.subscribe()
+    }
+
+    /// Waits until the last Raft instance has let go, for two must never apply entries at once.
+    pub async fn driver(self: &Arc<Machine>) -> Driver {
+        Driver { machine: self.clone(), _exclusive: self.driver.clone().lock_owned().await }
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, Applied> {
+        self.applied.write().expect("applying an entry does not panic")
+    }
+
+    fn save(&self, meta: &SnapshotMeta, bytes: &[u8]) -> io::Result<()> {
+        let mut saved = self.saved.lock().expect("saving does not panic");
+        if saved.as_ref().is_none_or(|saved| saved.last_log_id <= meta.last_log_id) {
+            file::replace(&self.path, bytes)?;
+            *saved = Some(meta.clone());
+        }
+        Ok(())
+    }
+
+    fn load(&self) -> io::Result<Option<Snapshot>> {
+        let saved = self.saved.lock().expect("saving does not panic");
+        let Some(meta) = saved.clone() else { return Ok(None) };
+        Ok(Some(Snapshot { meta, snapshot: std::fs::read(&self.path)?.into() }))
+    }
+}
+
+fn entries_through(last: Option<LogId>) -> u64 {
+    last.map_or(0, |last| last.index + 1)
+}
+
+fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
+    let record: Option<(SnapshotMeta, State)> = file::take_record(&mut file::body(bytes)?);
+    Ok(record.map(|(meta, mut state)| {
+        state.rebuild_lookups();
+        Applied { meta, state }
+    }))
+}
+
+/// Whether a snapshot from another replica arrived whole, checked before Raft relies on it.
+pub fn is_intact(bytes: &[u8]) -> bool {
+    file::body(bytes).is_ok_and(|mut body| file::take_record::<()>(&mut body).is_some())
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
+}
+
+/// One Raft instance's hold on the [`Machine`].
+pub struct Driver {
+    machine: Arc<Machine>,
+    _exclusive: OwnedMutexGuard<()>,
+}
+
+impl RaftStateMachine<Types> for Driver {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let meta = self.machine.read().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let log_id = Some(entry.log_id);
+            let mut applied = self.machine.write();
+            applied.meta.last_log_id = log_id;
+            let outcome = match entry.payload {
+                EntryPayload::Normal(command) => applied.state.apply(command),
+                EntryPayload::Membership(membership) => {
+                    applied.meta.last_membership = StoredMembership::new(log_id, membership);
+                    Ok(0)
+                }
+                EntryPayload::Blank => Ok(0),
+            };
+            drop(applied);
+            self.machine.progress.send_replace(entries_through(log_id));
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        SnapshotBuilder { machine: self.machine.clone(), applied: self.machine.read().clone() }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
+        let (machine, meta) = (self.machine.clone(), meta.clone());
+        blocking(move || {
+            let applied = decode(&bytes)?.ok_or_else(|| io::Error::other("damaged snapshot"))?;
+            machine.save(&meta, &bytes)?;
+            let progress = entries_through(meta.last_log_id);
+            *machine.write() = Applied { meta, state: applied.state };
+            machine.progress.send_replace(progress);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let machine = self.machine.clone();
+        blocking(move || machine.load()).await
+    }
+}
+
+pub struct SnapshotBuilder {
+    machine: Arc<Machine>,
+    applied: Applied,
+}
+
+impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (machine, Applied { meta, state }) = (self.machine.clone(), self.applied.clone());
+        blocking(move || {
+            let mut bytes = file::header();
+            file::push_record(&mut bytes, &(&meta, &state));
+            machine.save(&meta, &bytes)?;
+            Ok(Snapshot { meta, snapshot: bytes.into() })
+        })
+        .await
+    }
+}

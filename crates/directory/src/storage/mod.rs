@@ -1,0 +1,29 @@
+//! A replica's disk: `log` and `snapshot`.
+
+mod file;
+mod log;
+mod machine;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use self::log::Log;
+pub use self::machine::{Driver, Machine, is_intact};
+
+/// Opens what the folder holds, dropping what is damaged.
+pub fn open(folder: &Path) -> io::Result<(Log, Arc<Machine>)> {
+    fs::create_dir_all(folder)?;
+    file::sync_parent(folder)?;
+    let lock = Arc::new(File::create(folder.join("lock"))?);
+    lock.try_lock().map_err(|_| {
+        let reason = format!("another replica is using {}", folder.display());
+        io::Error::new(io::ErrorKind::ResourceBusy, reason)
+    })?;
+    let machine = Machine::open(&folder.join("snapshot"), lock.clone())?;
+    let snapshot_end = machine.read().meta.last_log_id;
+    Ok((Log::open(&folder.join("log"), snapshot_end, lock)?, machine))
+}

@@ -1,0 +1,263 @@
+//! Real replicas on real sockets and disks. Each has a runtime of its own, so that it can be killed.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
+
+use net::{Authority, Endpoint, Identity, Role};
+use spectra::{Bins, LabId};
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::raft::Incarnation;
+use crate::*;
+
+/// Only a hang takes this long, however busy the machine.
+const HANG: Duration = Duration::from_secs(120);
+const FILES: [&str; 2] = ["log", "snapshot"];
+
+/// A copy of a replica's folder. The default is an empty disk.
+#[derive(Clone, Default)]
+pub struct Disk(pub BTreeMap<&'static str, Vec<u8>>);
+
+struct Process {
+    runtime: Runtime,
+    status: Box<dyn Fn() -> ReplicaStatus + Send + Sync>,
+    id: Box<dyn Fn() -> Incarnation + Send + Sync>,
+}
+
+pub struct Cluster {
+    folder: TempDir,
+    authority: Authority,
+    addresses: Vec<String>,
+    /// `routes[from][to]` is a relay that `cuts` can break.
+    routes: Vec<Vec<String>>,
+    cuts: watch::Sender<Vec<usize>>,
+    processes: Vec<Option<Process>>,
+    snapshot_every: u64,
+}
+
+impl Cluster {
+    /// Starts with `lab-0` as a member.
+    pub async fn start(slots: usize, snapshot_every: u64) -> Cluster {
+        let addresses = private_addresses(slots);
+        let cuts = watch::Sender::new(Vec::new());
+        let mut routes = vec![Vec::new(); slots];
+        for (from, row) in routes.iter_mut().enumerate() {
+            for (to, address) in addresses.iter().enumerate() {
+                row.push(relay([from, to], address.clone(), cuts.subscribe()).await);
+            }
+        }
+        let mut cluster = Cluster {
+            folder: TempDir::new().unwrap(),
+            authority: Authority::generate().unwrap(),
+            addresses,
+            routes,
+            cuts,
+            processes: (0..slots).map(|_| None).collect(),
+            snapshot_every,
+        };
+        for slot in 0..slots {
+            cluster.boot(slot).await;
+        }
+        cluster.healed().await;
+        let admin = cluster.admin();
+        persist(|| admin.add_labs(vec![new_lab(0)])).await;
+        cluster
+    }
+
+    pub fn data_dir(&self, slot: usize) -> PathBuf {
+        self.folder.path().join(format!("data-{slot}"))
+    }
+
+    pub async fn boot(&mut self, slot: usize) {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let runtime = runtime.unwrap();
+        let config = ReplicaConfig {
+            slot,
+            replicas: self.routes[slot].clone(),
+            listen: self.addresses[slot].clone(),
+            snapshot_every: self.snapshot_every,
+        };
+        let endpoint = self.endpoint(&Identity::node(Role::Directory, format!("directory-{slot}")));
+        let data_dir = self.data_dir(slot);
+        let opened = runtime.spawn(async move { Replica::open(config, endpoint, &data_dir).await });
+        let replica = opened.await.unwrap().unwrap();
+        let (status, id) = (Box::new(replica.status_reader()), Box::new(replica.id_reader()));
+        runtime.spawn(async { replica.run(std::future::pending()).await.unwrap() });
+        self.processes[slot] = Some(Process { runtime, status, id });
+    }
+
+    /// Without warning, and waits until nothing more can reach the disk.
+    pub async fn kill(&mut self, slot: usize) {
+        let Some(process) = self.processes[slot].take() else { return };
+        tokio::task::spawn_blocking(|| drop(process)).await.unwrap();
+        let lock = fs::File::open(self.data_dir(slot).join("lock")).unwrap();
+        eventually("the disk is released", || lock.try_lock().ok()).await;
+    }
+
+    pub fn is_up(&self, slot: usize) -> bool {
+        self.processes[slot].is_some()
+    }
+
+    pub fn copy_disk(&self, slot: usize) -> Disk {
+        let read = |name| Some((name, fs::read(self.data_dir(slot).join(name)).ok()?));
+        Disk(FILES.into_iter().filter_map(read).collect())
+    }
+
+    pub fn swap_disk(&self, slot: usize, disk: &Disk) {
+        fs::remove_dir_all(self.data_dir(slot)).unwrap();
+        fs::create_dir(self.data_dir(slot)).unwrap();
+        for (name, bytes) in &disk.0 {
+            fs::write(self.data_dir(slot).join(name), bytes).unwrap();
+        }
+    }
+
+    /// Cuts each of these slots off from every other replica, and heals the rest.
+    pub fn isolate(&self, slots: &[usize]) {
+        self.cuts.send_replace(slots.to_vec());
+    }
+
+    pub fn status(&self, slot: usize) -> ReplicaStatus {
+        self.processes[slot].as_ref().map_or_else(Default::default, |process| (process.status)())
+    }
+
+    pub fn id(&self, slot: usize) -> Incarnation {
+        (self.processes[slot].as_ref().unwrap().id)()
+    }
+
+    /// Waits until every running replica serves, and returns the leader's slot.
+    pub async fn healed(&self) -> usize {
+        let running = || (0..self.processes.len()).filter(|slot| self.is_up(*slot));
+        eventually("every running replica serves", || {
+            let leader = running().find(|slot| self.status(*slot).phase == Phase::Leading);
+            leader.filter(|_| running().all(|slot| self.status(slot).phase.is_serving()))
+        })
+        .await
+    }
+
+    fn endpoint(&self, identity: &Identity) -> Endpoint {
+        let keys = self.folder.path().join(format!("keys-{}", identity.serial));
+        Endpoint::new(&self.authority.issue(identity, &[]).unwrap().save(&keys).unwrap()).unwrap()
+    }
+
+    pub fn client(&self, identity: &Identity) -> DirectoryClient {
+        DirectoryClient::new(self.endpoint(identity), self.addresses.clone())
+    }
+
+    pub fn admin(&self) -> DirectoryClient {
+        self.client(&Identity::node(Role::Admin, "admin"))
+    }
+
+    pub fn lab(&self, id: u32) -> DirectoryClient {
+        self.client(&lab_identity(id))
+    }
+
+    /// `lab-0`, able to reach only these slots.
+    pub fn lab_through(&self, slots: &[usize]) -> DirectoryClient {
+        let addresses = slots.iter().map(|slot| self.addresses[*slot].clone()).collect();
+        DirectoryClient::new(self.endpoint(&lab_identity(0)), addresses)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.processes
+            .drain(..)
+            .flatten()
+            .for_each(|process| process.runtime.shutdown_background());
+    }
+}
+
+/// Ports below the ephemeral range, which nothing takes by chance while a replica is down.
+fn private_addresses(count: usize) -> Vec<String> {
+    static CLUSTERS: AtomicU8 = AtomicU8::new(0);
+    let block = std::process::id() % 40 * 400 + u32::from(CLUSTERS.fetch_add(1, Relaxed)) * 16;
+    let addresses = (12_000 + block..).map(|port| format!("127.0.0.1:{port}"));
+    addresses.filter(|address| std::net::TcpListener::bind(address).is_ok()).take(count).collect()
+}
+
+async fn relay(ends: [usize; 2], target: String, cuts: watch::Receiver<Vec<usize>>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, target) = (listener.local_addr().unwrap().to_string(), Arc::new(target));
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let (target, mut cuts) = (target.clone(), cuts.clone());
+            tokio::spawn(async move {
+                let carry = async {
+                    let mut far = TcpStream::connect(target.as_str()).await?;
+                    near.set_nodelay(true).and(far.set_nodelay(true))?;
+                    tokio::io::copy_bidirectional(&mut near, &mut far).await
+                };
+                tokio::select! {
+                    biased;
+                    _ = cuts.wait_for(|cut| ends.iter().any(|end| cut.contains(end))) => {}
+                    _ = carry => {}
+                }
+            });
+        }
+    });
+    address
+}
+
+pub async fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let found = async {
+        loop {
+            match look() {
+                Some(found) => return found,
+                None => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    timeout(HANG, found).await.unwrap_or_else(|_| panic!("waited in vain until {what}"))
+}
+
+/// Calls until the directory is available; any other error fails the test.
+pub async fn persist<T, F: Future<Output = Result<T, DirectoryError>>>(call: impl Fn() -> F) -> T {
+    timeout(HANG, settled(call)).await.expect("the directory stayed unavailable").unwrap()
+}
+
+pub async fn settled<T, F: Future<Output = Result<T, DirectoryError>>>(
+    call: impl Fn() -> F,
+) -> Result<T, DirectoryError> {
+    loop {
+        match call().await {
+            Err(error) if error.is_transient() => {}
+            settled => return settled,
+        }
+    }
+}
+
+pub fn lab_identity(id: u32) -> Identity {
+    Identity::lab(format!("lab-{id}"), LabId(id), format!("lab-{id}"))
+}
+
+pub fn new_lab(id: u32) -> NewLab {
+    NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() }
+}
+
+/// A deposit with a digest and one bin of its own.
+pub fn deposit(seed: u32) -> NewDeposit {
+    let mut bins = Bins::default();
+    bins.insert(seed * 2000, 2);
+    let digest = *blake3::hash(&seed.to_le_bytes()).as_bytes();
+    NewDeposit { digest, name: format!("run-{seed}.mgf"), spectra: 10, bins }
+}
+
+pub async fn record(lab: &DirectoryClient, seed: u32) -> u32 {
+    persist(|| lab.record_deposit(deposit(seed))).await
+}
+
+/// Asserts that the lab's ledger is exactly these deposits, in this order.
+pub async fn assert_ledger(lab: &DirectoryClient, seeds: impl IntoIterator<Item = u32>) {
+    let ledger = persist(|| lab.ledger(0)).await;
+    let names: Vec<_> = ledger.deposits.into_iter().map(|each| each.name).collect();
+    assert_eq!(names, seeds.into_iter().map(|seed| deposit(seed).name).collect::<Vec<_>>());
+}

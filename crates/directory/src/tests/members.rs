@@ -1,0 +1,74 @@
+//! What each kind of member may do.
+
+use net::{Identity, Role};
+use spectra::LabId;
+
+use super::cluster::*;
+use crate::*;
+
+#[tokio::test]
+async fn deposits_are_numbered_once_each_and_reach_a_gateway() {
+    let cluster = Cluster::start(3, 1000).await;
+    let lab = cluster.lab(0);
+    assert_eq!([record(&lab, 7).await, record(&lab, 8).await, record(&lab, 7).await], [1, 2, 1]);
+
+    let ledger = persist(|| lab.ledger(1)).await;
+    let chained = [7, 8]
+        .iter()
+        .fold([0; 32], |so_far, seed| extend_running_hash(&so_far, &deposit(*seed).digest));
+    assert_eq!((ledger.count, ledger.deposits.len(), ledger.running_hash), (2, 1, chained));
+
+    let gateway = cluster.client(&Identity::node(Role::Gateway, "gateway"));
+    let delta = persist(|| gateway.changes_since(0, Detail::Full)).await;
+    assert!(delta.complete);
+    assert_eq!((delta.labs[0].deposits, delta.labs[0].new_bins.len()), (2, 2));
+    assert_eq!(persist(|| gateway.changes_since(delta.revision, Detail::Full)).await.labs, []);
+    let ahead = settled(|| gateway.changes_since(delta.revision + 1, Detail::Full)).await;
+    assert!(matches!(ahead, Err(DirectoryError::Rewound { .. })));
+}
+
+#[tokio::test]
+async fn a_long_ledger_arrives_whole() {
+    let cluster = Cluster::start(1, 1000).await;
+    let lab = cluster.lab(0);
+    for round in 0..70 {
+        futures::future::join_all((0..16).map(|each| record(&lab, round * 16 + each))).await;
+    }
+    let numbers = persist(|| lab.ledger(3)).await.deposits.into_iter().map(|each| each.number);
+    assert!(numbers.eq(4..=1120));
+}
+
+#[tokio::test]
+async fn each_role_does_only_its_own_part() {
+    let cluster = Cluster::start(3, 1000).await;
+    let (lab, admin) = (cluster.lab(0), cluster.admin());
+    let gateway = cluster.client(&Identity::node(Role::Gateway, "gateway"));
+    let aggregator = cluster.client(&Identity::node(Role::Aggregator, "leaf"));
+    let refusals = [
+        settled(|| lab.add_labs(vec![new_lab(1)])).await.err(),
+        settled(|| lab.changes_since(0, Detail::Full)).await.err(),
+        settled(|| lab.force_recovery(vec![0])).await.err(),
+        settled(|| aggregator.changes_since(0, Detail::Full)).await.err(),
+        settled(|| gateway.record_deposit(deposit(1))).await.err(),
+        settled(|| gateway.revoke_lab("lab-0")).await.err(),
+        settled(|| gateway.roster()).await.err(),
+        settled(|| admin.record_deposit(deposit(1))).await.err(),
+    ];
+    for refusal in refusals {
+        assert!(matches!(refusal, Some(DirectoryError::Forbidden(_))), "{refusal:?}");
+    }
+
+    let stranger = cluster.lab(1);
+    let refusal = settled(|| stranger.record_deposit(deposit(1))).await;
+    assert_eq!(refusal, Err(DirectoryError::NotAMember));
+    for name in ["x".repeat(MAX_DEPOSIT_NAME + 1), "\u{1b}[2J".into()] {
+        let hostile = NewDeposit { name, ..deposit(1) };
+        let refusal = settled(|| lab.record_deposit(hostile.clone())).await;
+        assert!(matches!(refusal, Err(DirectoryError::Invalid(_))));
+    }
+
+    persist(|| admin.revoke_lab("lab-0")).await;
+    assert!(lab.record_deposit(deposit(1)).await.is_err());
+    let delta = persist(|| aggregator.changes_since(0, Detail::Revocations)).await;
+    assert_eq!((delta.revoked_labs, delta.labs), (vec![LabId(0)], vec![]));
+}

@@ -1,0 +1,8 @@
+//! Whole directories under faults. They live in the crate so that `trusting` can plant a bug that
+//! no other build contains.
+
+mod cluster;
+mod members;
+mod old_disks;
+mod random_faults;
+pub mod trusting;
