@@ -20,6 +20,9 @@ pub struct DepositReceipt {
     /// What was wrong with the skipped entries. A very long list is cut short.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<String>,
+    /// Oddities of entries that were deposited all the same.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// A lab's recorded deposits, by rising number.
@@ -40,4 +43,7 @@ pub struct DepositRecord {
     /// A retired deposit keeps its number and is no longer searched.
     #[serde(default)]
     pub retired: bool,
+    /// Present if the node has lost this deposit, and says how. Depositing the file again mends it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<String>,
 }

@@ -8,6 +8,7 @@ mod openapi;
 mod problem;
 mod request;
 mod scanner;
+mod search_log;
 
 pub use answer::{Coverage, Hit, SearchAnswer, SpectrumResult, Status};
 pub use deposit::{DepositList, DepositReceipt, DepositRecord};
@@ -18,3 +19,4 @@ pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
     MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest, parse_search,
 };
+pub use search_log::{SearchLog, Searcher};

@@ -7,7 +7,7 @@
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use crate::{DepositList, DepositReceipt, Problem, SearchAnswer, SearchRequest};
+use crate::{DepositList, DepositReceipt, Problem, SearchAnswer, SearchLog, SearchRequest};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -15,7 +15,7 @@ use crate::{DepositList, DepositReceipt, Problem, SearchAnswer, SearchRequest};
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, deposit, list_deposits),
+    paths(search, deposit, list_deposits, list_searches),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -58,6 +58,7 @@ fn search() {}
         (status = 200, description = "These bytes were saved before.", body = DepositReceipt),
         (status = 400, description = "The file is faulty; nothing was deposited.", body = Problem, content_type = "application/problem+json"),
         (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 409, description = "These bytes are a deposit that was retired.", body = Problem, content_type = "application/problem+json"),
         (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -69,3 +70,13 @@ fn deposit() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn list_deposits() {}
+
+/// List who searched the lab.
+#[utoipa::path(get, path = "/v1/searches", tag = "lab",
+    params(("days" = Option<u32>, Query, description = "How many days to list, 7 by default.")),
+    responses(
+        (status = 200, description = "A row for each researcher and day.", body = SearchLog),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn list_searches() {}

@@ -137,8 +137,9 @@ impl Library {
 
     /// Does the slow part of [`confirm`](Self::confirm), if it has one.
     pub fn prepare(&self, digest: &Digest, number: u32) -> Result<(), Error> {
-        let is_indexed = self.indexed.lock().unwrap().contains_key(&number);
-        if !is_indexed && !self.staged.lock().unwrap().contains_key(digest) {
+        let indexed = self.indexed.lock().unwrap();
+        if !indexed.contains_key(&number) && !self.staged.lock().unwrap().contains_key(digest) {
+            drop(indexed);
             let segment = self.rebuild(digest)?;
             self.staged.lock().unwrap().insert(*digest, segment);
         }

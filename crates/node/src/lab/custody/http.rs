@@ -1,0 +1,178 @@
+//! What a lab's curators see: deposits, their list, who searched, and the node's health.
+
+use std::sync::Arc;
+
+use api::{DepositList, DepositReceipt, DepositRecord, Problem, SearchLog};
+use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::routing::get;
+use axum::{Json, Router};
+use directory::{MAX_DEPOSIT_NAME, RecordedDeposit};
+use serde::Deserialize;
+
+use super::deposit::Saved;
+use super::intake::Submission;
+use super::refusal::Refusal;
+use super::{Custody, upload};
+
+/// How many deposits a health report names.
+const MAX_NAMED: usize = 20;
+
+pub fn router(custody: Arc<Custody>, other_routes: Router) -> Router {
+    Router::new()
+        .route("/v1/deposits", get(list_deposits).post(deposit))
+        .route("/v1/searches", get(list_searches))
+        .route("/healthz", get(health))
+        .with_state(custody)
+        .merge(other_routes)
+        .method_not_allowed_fallback(async || {
+            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use GET here, or POST for a deposit")
+        })
+        .fallback(async || {
+            Problem::not_found("a lab serves /v1/deposits, /v1/searches, /healthz and /metrics")
+        })
+}
+
+fn authorize(custody: &Custody, headers: &HeaderMap) -> Result<(), Problem> {
+    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let token = credentials
+        .and_then(|credentials| credentials.split_once(' '))
+        .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("bearer").then_some(token.trim()))
+        .ok_or_else(|| {
+            Problem::unauthorized("send a curator's token: Authorization: Bearer TOKEN")
+        })?;
+    // Comparing hashes of the token takes a time that tells nothing about the token.
+    if custody.curators.contains(&directory::token_hash(token).into()) {
+        return Ok(());
+    }
+    let detail = format!("this is not a curator's token for {}; ask its operator", custody.lab);
+    Err(Problem::unauthorized(detail))
+}
+
+fn parameters<T>(query: Result<Query<T>, QueryRejection>) -> Result<T, Problem> {
+    query.map(|query| query.0).map_err(|rejection| Problem::bad_request(rejection.body_text()))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DepositParameters {
+    name: Option<String>,
+    #[serde(default)]
+    skip_invalid: bool,
+}
+
+async fn deposit(
+    State(custody): State<Arc<Custody>>,
+    query: Result<Query<DepositParameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(StatusCode, Json<DepositReceipt>), Problem> {
+    upload::check_length(body.size_hint().lower())?;
+    let mut body = body.into_data_stream();
+    let saving = async {
+        authorize(&custody, &headers)?;
+        save(custody, parameters(query)?, &mut body).await
+    };
+    match saving.await {
+        Ok(Saved { receipt, is_new: true }) => Ok((StatusCode::CREATED, Json(receipt))),
+        Ok(Saved { receipt, is_new: false }) => Ok((StatusCode::OK, Json(receipt))),
+        Err(problem) => {
+            upload::discard(body).await;
+            Err(problem)
+        }
+    }
+}
+
+async fn save(
+    custody: Arc<Custody>,
+    DepositParameters { name, skip_invalid }: DepositParameters,
+    body: &mut BodyDataStream,
+) -> Result<Saved, Problem> {
+    let name = name.unwrap_or_else(|| "unnamed".to_owned());
+    if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {
+        let detail = format!("a name has 1 to {MAX_DEPOSIT_NAME} bytes and no control character");
+        return Err(Problem::bad_request(detail));
+    }
+    let place = custody
+        .uploads
+        .clone()
+        .try_acquire_owned()
+        .map_err(|_| Problem::unavailable("the lab is busy with other deposits; try again"))?;
+    custody.admit().await?;
+    let upload = upload::receive(&custody, body).await?;
+    // A task of its own, so that a client which hangs up cannot stop a deposit between two steps.
+    let saving = tokio::spawn(async move {
+        let saved = custody.deposit(Submission { name, skip_invalid, upload }).await;
+        drop(place);
+        saved.inspect_err(|refusal| tracing::warn!(%refusal, "refused a deposit"))
+    });
+    Ok(saving.await.map_err(|_| Problem::unavailable("the lab is stopping; try again"))??)
+}
+
+async fn list_deposits(
+    State(custody): State<Arc<Custody>>,
+    headers: HeaderMap,
+) -> Result<Json<DepositList>, Problem> {
+    authorize(&custody, &headers)?;
+    // So that the next list shows a retirement, even at a lab that nobody searches.
+    custody.nudge();
+    let state = custody.state();
+    let ledger = &state.ledger;
+    if !ledger.is_reconciled() {
+        return Err(Refusal::NotReconciled.into());
+    }
+    let describe = |RecordedDeposit { number, digest, name, spectra }: &RecordedDeposit| {
+        let is_lost = ledger.lost().contains(number);
+        DepositRecord {
+            deposit: *number,
+            name: name.clone(),
+            spectra: *spectra,
+            digest: library::hex(digest),
+            retired: ledger.is_retired(*number),
+            restore: is_lost.then(|| custody.damage_of(digest).to_string()),
+        }
+    };
+    let deposits = ledger.records_after(0).map(describe).collect();
+    Ok(Json(DepositList { lab: custody.lab.clone(), deposits }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SearchLogParameters {
+    days: Option<u32>,
+}
+
+async fn list_searches(
+    State(custody): State<Arc<Custody>>,
+    query: Result<Query<SearchLogParameters>, QueryRejection>,
+    headers: HeaderMap,
+) -> Result<Json<SearchLog>, Problem> {
+    authorize(&custody, &headers)?;
+    let days = parameters(query)?.days.unwrap_or(7);
+    let reader = custody.clone();
+    let searchers = custody.on_disk(move |_| reader.searches.read(days)).await;
+    Ok(Json(SearchLog { lab: custody.lab.clone(), searchers }))
+}
+
+/// Needs no token, so it gives the numbers of lost deposits and not their names.
+async fn health(State(custody): State<Arc<Custody>>) -> Result<&'static str, Problem> {
+    let state = custody.state();
+    let lost = state.ledger.lost();
+    if !lost.is_empty() {
+        let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();
+        return Err(Problem::unavailable(format!(
+            "the lab is damaged: {} of its deposits must be restored ({}{}); `spectramesh deposits` \
+             names their files, to be deposited again in any order",
+            lost.len(),
+            named.join(", "),
+            if lost.len() > MAX_NAMED { ", ..." } else { "" },
+        )));
+    }
+    match (*custody.is_open.borrow(), state.has_caught_up) {
+        (true, true) => Ok("ok\n"),
+        (true, false) => Err(Problem::unavailable("the lab is refilling or rebuilding its index")),
+        (false, _) => Err(Refusal::NotReconciled.into()),
+    }
+}

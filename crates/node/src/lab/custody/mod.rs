@@ -1,0 +1,300 @@
+//! The whole life of a lab's deposits: taking them in, having them recorded, copying them to the
+//! lab's other nodes, noticing their loss and restoring them.
+//!
+//! A request's way is `http`, `upload`, `intake`, `deposit`. Whatever a crash, a time-out or a bad
+//! disk leaves undone, `upkeep` finishes. The rest of the lab sees only the [`Holdings`].
+
+mod deposit;
+mod http;
+mod indexing;
+mod intake;
+mod ledger;
+mod peers;
+mod refusal;
+mod scrub;
+mod search_log;
+mod upkeep;
+mod upload;
+mod vouching;
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::{Context, ensure};
+use directory::{DirectoryClient, RecordedDeposit};
+use index::Snapshot;
+use ledger::{Contradiction, Ledger};
+use library::{Digest, Library};
+use net::Endpoint;
+use net::http::HttpListener;
+use peers::Peer;
+use search_log::SearchLog;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::Instant;
+use vouching::{Moment, Witnesses};
+
+use crate::config::LabConfig;
+
+const MAX_UPLOADS: usize = 32;
+/// Each takes a thread, and memory for a run of the index.
+const MAX_PARSERS: usize = 2;
+
+/// What this node can search.
+#[derive(Clone)]
+pub struct Holdings {
+    /// It may also hold deposits beyond `through`, which are not to be searched.
+    pub snapshot: Arc<Snapshot>,
+    /// The snapshot holds every deposit from 1 to this that is not retired. It falls when damage
+    /// is found.
+    pub through: u32,
+    /// In order of retirement.
+    pub retired: Arc<[u32]>,
+    /// A recorded deposit is lost, and waits for the operator to restore it.
+    pub damaged: bool,
+}
+
+pub struct Custody {
+    lab: String,
+    curators: Vec<blake3::Hash>,
+    library: Library,
+    searches: Arc<SearchLog>,
+    endpoint: Endpoint,
+    directory: DirectoryClient,
+    peers: Vec<Arc<Peer>>,
+    state: Mutex<State>,
+    holdings: watch::Sender<Holdings>,
+    /// The directory has been read since boot, and has recorded all that earlier boots left.
+    is_open: watch::Sender<bool>,
+    has_upkeep: Notify,
+    has_merges: Notify,
+    uploads: Arc<Semaphore>,
+    parsing: Semaphore,
+    /// Apart from `parsing`, so that a peer's small deposit does not wait for a large one here.
+    adopting: Semaphore,
+    /// Held from a change to the index until the ledger knows of it.
+    installing: tokio::sync::Mutex<()>,
+}
+
+struct State {
+    ledger: Ledger,
+    /// Holds every deposit that the ledger calls searchable.
+    snapshot: Arc<Snapshot>,
+    /// How often the ledger was thrown away. An answer that was asked for before that is void.
+    resets: u64,
+    /// Deposits that are durable here and have no known record, and when to go and make one.
+    unsettled: HashMap<Digest, Instant>,
+    witnesses: Witnesses,
+    is_nudged: bool,
+    /// The ledger has been current since the last boot or rebuild.
+    has_caught_up: bool,
+}
+
+impl State {
+    /// Where to ask for records from, and the ledger that they are for.
+    fn position(&self) -> (u32, u64) {
+        (self.ledger.listed(), self.resets)
+    }
+}
+
+impl Custody {
+    /// Opens the lab's disk, and serves its curators (with `other_routes` too) and its other nodes.
+    /// The holdings stay empty until the directory has been read.
+    pub async fn start(
+        config: &LabConfig,
+        endpoint: Endpoint,
+        directory: DirectoryClient,
+        data_dir: &Path,
+        other_routes: axum::Router,
+    ) -> anyhow::Result<Arc<Custody>> {
+        ensure!(
+            config.peers.is_empty() || config.peer_listen.is_some(),
+            "a lab's node with `peers` needs `peer_listen` too"
+        );
+        // Before the disk is touched: a second copy of a running node must stop here.
+        let curators = HttpListener::bind(&config.http_listen, &endpoint).await?;
+        let custody = Arc::new(Custody::open(config, endpoint, directory, data_dir).await?);
+        if let Some(address) = &config.peer_listen {
+            tokio::spawn(peers::serve(custody.clone(), custody.endpoint.listen(address).await?));
+        }
+        for peer in &custody.peers {
+            tokio::spawn(peers::compare_forever(custody.clone(), peer.clone()));
+        }
+        tokio::spawn(upkeep::run(custody.clone()));
+        tokio::spawn(indexing::merge_forever(custody.clone()));
+        tokio::spawn(scrub::run(custody.clone()));
+        tokio::spawn(custody.searches.clone().save_forever());
+        tokio::spawn(curators.serve(http::router(custody.clone(), other_routes)));
+        Ok(custody)
+    }
+
+    async fn open(
+        config: &LabConfig,
+        endpoint: Endpoint,
+        directory: DirectoryClient,
+        data_dir: &Path,
+    ) -> anyhow::Result<Custody> {
+        let (_, lab) = endpoint.identity().lab.clone().context("the certificate is not a lab's")?;
+        let curators = (config.curator_token_hashes.iter().map(blake3::Hash::from_hex))
+            .collect::<Result<_, _>>()
+            .context("each of `curator_token_hashes` must be 64 hexadecimal digits")?;
+        let (folder, owner) = (data_dir.to_owned(), lab.clone());
+        let library = spawn_blocking(move || open_library(&folder, &owner))
+            .await?
+            .with_context(|| format!("cannot open the lab's data in {}", data_dir.display()))?;
+        let snapshot = library.index().snapshot();
+        let holdings = Holdings { snapshot, through: 0, retired: Arc::default(), damaged: false };
+        let state = State {
+            ledger: Ledger::default(),
+            snapshot: holdings.snapshot.clone(),
+            resets: 0,
+            unsettled: HashMap::new(),
+            witnesses: Witnesses::among(config.peers.len()),
+            is_nudged: false,
+            has_caught_up: false,
+        };
+        Ok(Custody {
+            lab,
+            curators,
+            library,
+            searches: Arc::new(SearchLog::in_folder(data_dir.join("searches"))),
+            endpoint,
+            directory,
+            peers: config.peers.iter().map(|address| Peer::at(address)).collect(),
+            state: Mutex::new(state),
+            holdings: watch::Sender::new(holdings),
+            is_open: watch::Sender::new(false),
+            has_upkeep: Notify::new(),
+            has_merges: Notify::new(),
+            uploads: Arc::new(Semaphore::new(MAX_UPLOADS)),
+            parsing: Semaphore::new(MAX_PARSERS),
+            adopting: Semaphore::new(MAX_PARSERS),
+            installing: tokio::sync::Mutex::new(()),
+        })
+    }
+
+    pub fn holdings(&self) -> watch::Receiver<Holdings> {
+        self.holdings.subscribe()
+    }
+
+    /// Someone expects more than the holdings: the directory will be read soon. Cheap to repeat.
+    pub fn nudge(&self) {
+        if !std::mem::replace(&mut self.state().is_nudged, true) {
+            self.has_upkeep.notify_one();
+        }
+    }
+
+    /// `Some(n)`: deposits 1 to `n` are recorded and in the holdings, and no other was acknowledged
+    /// more than 4 s ago. It needs no directory; `vouching` has the argument.
+    pub fn vouches_for(&self) -> Option<u32> {
+        let state = self.state();
+        let highest = state.ledger.highest();
+        let holds_all = state.ledger.is_reconciled() && self.holdings.borrow().through == highest;
+        (holds_all && state.witnesses.suffice(Moment::now())).then_some(highest)
+    }
+
+    /// Adds a batch to the log of who searched.
+    pub fn note_search(&self, researcher: &str, spectra: u32) {
+        self.searches.note(researcher, spectra);
+    }
+
+    /// In Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        let state = self.state();
+        let gauges = [
+            ("deposits_recorded", u64::from(state.ledger.highest())),
+            ("deposits_searchable_through", state.ledger.through().into()),
+            ("deposits_to_restore", state.ledger.lost().len() as u64),
+            ("deposits_unsettled", state.unsettled.len() as u64),
+            ("spectra_indexed", state.snapshot.spectra()),
+        ];
+        let line = |(name, value)| {
+            format!("# TYPE spectramesh_{name} gauge\nspectramesh_{name} {value}\n")
+        };
+        gauges.map(line).concat()
+    }
+
+    /// Saves the last minute of the search log. Deposits need no such care.
+    pub async fn close(&self) {
+        let searches = self.searches.clone();
+        let _ = spawn_blocking(move || searches.save()).await;
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    /// Runs work that blocks, away from the lab's one async thread.
+    async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Library) -> T + Send + 'static,
+    ) -> T {
+        let custody = self.clone();
+        match spawn_blocking(move || work(&custody.library)).await {
+            Ok(outcome) => outcome,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Takes in records of the directory's. If they contradict the ledger, nothing in it can be
+    /// trusted: the node starts over as after a boot, and this returns false.
+    fn learn(&self, records: impl IntoIterator<Item = RecordedDeposit>) -> bool {
+        let mut state = self.state();
+        for record in records {
+            state.unsettled.remove(&record.digest);
+            match state.ledger.learn(record) {
+                Ok(true) => self.has_upkeep.notify_one(),
+                Ok(false) => {}
+                Err(Contradiction(deposit)) => {
+                    tracing::error!(deposit, "two records disagree; was the directory reset?");
+                    (state.ledger, state.resets) = (Ledger::default(), state.resets + 1);
+                    drop(state);
+                    self.publish();
+                    self.has_upkeep.notify_one();
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    /// Shows the rest of the lab what the ledger and the index now say.
+    fn publish(&self) {
+        let mut state = self.state();
+        state.has_caught_up |= state.ledger.is_current();
+        let ledger = &state.ledger;
+        let next = Holdings {
+            snapshot: state.snapshot.clone(),
+            through: if ledger.is_reconciled() { ledger.through() } else { 0 },
+            retired: ledger.retired().clone(),
+            damaged: !ledger.lost().is_empty(),
+        };
+        self.holdings.send_if_modified(|holdings| {
+            let is_same = Arc::ptr_eq(&holdings.snapshot, &next.snapshot)
+                && (holdings.through, holdings.damaged) == (next.through, next.damaged)
+                && holdings.retired == next.retired;
+            *holdings = next;
+            !is_same
+        });
+    }
+}
+
+/// Refuses another lab's disk, whose deposits would otherwise be recorded as this lab's own. The
+/// owner is a file's name and not its content, which corruption could turn into a false alarm.
+fn open_library(folder: &Path, lab: &str) -> anyhow::Result<Library> {
+    const MARK: &str = "belongs-to-";
+    fs::create_dir_all(folder)?;
+    for file in fs::read_dir(folder)? {
+        if let Some(owner) = file?.file_name().to_string_lossy().strip_prefix(MARK) {
+            ensure!(owner == lab, "it belongs to {owner}, not {lab}; correct `data_dir`");
+        }
+    }
+    if let Err(error) = fs::write(folder.join(format!("{MARK}{lab}")), []) {
+        tracing::warn!(%error, "cannot mark the disk as this lab's");
+    }
+    Ok(Library::open(folder)?)
+}

@@ -1,0 +1,211 @@
+//! The other nodes of the same lab. They need no leader: the directory orders the deposits, so all
+//! that is left to do is to copy immutable files and pass records on.
+//!
+//! In a lab of one node, everything here succeeds at once.
+
+mod answering;
+mod link;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+pub use answering::serve;
+use directory::RecordedDeposit;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use library::{Digest, Draft};
+use link::{Link, LinkError, Message, PATIENCE};
+use net::Service;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::Custody;
+use super::refusal::Refusal;
+use super::vouching::Moment;
+
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
+const MAX_IDLE_LINKS: usize = 4;
+/// Bounds the work that piles up for a peer that is slow, while another acknowledges.
+const MAX_ERRANDS: usize = 48;
+
+pub struct Peer {
+    address: String,
+    idle: Mutex<Vec<Link>>,
+    errands: Arc<Semaphore>,
+}
+
+impl Peer {
+    pub fn at(address: &str) -> Arc<Peer> {
+        let errands = Arc::new(Semaphore::new(MAX_ERRANDS));
+        Arc::new(Peer { address: address.to_owned(), idle: Mutex::default(), errands })
+    }
+
+    /// Asks on an idle link, or on a new one if the peer has closed those.
+    async fn ask(
+        &self,
+        custody: &Custody,
+        question: Message,
+    ) -> Result<(Link, Message), LinkError> {
+        let idle = self.idle.lock().unwrap().pop();
+        if let Some(mut link) = idle {
+            match link.ask(question.clone()).await {
+                Ok(answer) => return Ok((link, answer)),
+                Err(error) => {
+                    self.idle.lock().unwrap().clear();
+                    if !matches!(error, LinkError::Connection(_)) {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+        let connection = custody.endpoint.dial(&self.address, Service::Replication).await;
+        let mut link =
+            Link::new(connection.map_err(LinkError::connection)?, custody.endpoint.identity())?;
+        let answer = link.ask(question).await?;
+        Ok((link, answer))
+    }
+
+    /// Only for a link whose last exchange was finished.
+    fn put_back(&self, link: Link) {
+        let mut idle = self.idle.lock().unwrap();
+        if idle.len() < MAX_IDLE_LINKS {
+            idle.push(link);
+        }
+    }
+
+    /// Gives the peer `news`, and takes in the records that it has and this node lacks.
+    async fn compare(
+        &self,
+        custody: &Custody,
+        news: Option<RecordedDeposit>,
+    ) -> Result<(), LinkError> {
+        let asked_at = Moment::now();
+        let (listed, resets) = custody.state().position();
+        let (link, answer) = self.ask(custody, Message::Compare { listed, news }).await?;
+        let Message::Records { reconciled, records } = answer else {
+            return Err(LinkError::Unexpected);
+        };
+        custody.learn(records);
+        let mut state = custody.state();
+        if reconciled && state.resets == resets {
+            state.witnesses.note(link.peer.clone(), asked_at);
+        }
+        self.put_back(link);
+        Ok(())
+    }
+
+    async fn offer(&self, custody: &Arc<Custody>, digest: Digest) -> Result<(), LinkError> {
+        let (mut link, mut answer) = self.ask(custody, Message::Offer(digest)).await?;
+        if answer == Message::Lacking {
+            link.send_file(custody, digest).await?;
+            answer = link.receive(PATIENCE).await?;
+        }
+        (answer == Message::Kept).then(|| self.put_back(link)).ok_or(LinkError::Unexpected)
+    }
+
+    /// Says whether the peer had the deposit.
+    async fn fetch(&self, custody: &Arc<Custody>, digest: Digest) -> Result<bool, LinkError> {
+        let (mut link, answer) = self.ask(custody, Message::Fetch(digest)).await?;
+        let has_it = answer != Message::Lacking;
+        if has_it {
+            custody.adopt(digest, link.receive_file(custody, answer).await?).await?;
+        }
+        self.put_back(link);
+        Ok(has_it)
+    }
+}
+
+impl Custody {
+    async fn adopt(self: &Arc<Self>, digest: Digest, copy: Draft) -> Result<(), library::Error> {
+        let _turn = self.adopting.acquire().await;
+        self.on_disk(move |library| library.adopt(digest, copy)).await?;
+        self.take_note_of(digest);
+        Ok(())
+    }
+}
+
+/// Returns once a second node has answered.
+pub async fn find_one(custody: &Arc<Custody>) -> Result<(), Refusal> {
+    first_of(custody, |custody, peer| async move { peer.compare(&custody, None).await }).await
+}
+
+/// Returns once the deposit is durable on a second disk.
+pub async fn copy_to_one(custody: &Arc<Custody>, digest: Digest) -> Result<(), Refusal> {
+    first_of(custody, |custody, peer| async move { peer.offer(&custody, digest).await }).await
+}
+
+/// Returns once a second node knows the record, which `vouching` relies on.
+pub async fn tell_one(custody: &Arc<Custody>, record: &RecordedDeposit) -> Result<(), Refusal> {
+    let tell = |custody: Arc<Custody>, peer: Arc<Peer>| {
+        let news = Some(record.clone());
+        async move { peer.compare(&custody, news).await }
+    };
+    first_of(custody, tell).await
+}
+
+/// Runs an errand for every peer, and returns at the first success. The others run on.
+async fn first_of<Errand>(
+    custody: &Arc<Custody>,
+    errand: impl Fn(Arc<Custody>, Arc<Peer>) -> Errand,
+) -> Result<(), Refusal>
+where
+    Errand: Future<Output = Result<(), LinkError>> + Send + 'static,
+{
+    let mut running = FuturesUnordered::new();
+    for peer in &custody.peers {
+        let Ok(place) = peer.errands.clone().try_acquire_owned() else { continue };
+        let errand = errand(custody.clone(), peer.clone());
+        running.push(tokio::spawn(async move { (errand.await, place).0 }));
+    }
+    while let Some(Ok(outcome)) = running.next().await {
+        match outcome {
+            Ok(()) => return Ok(()),
+            Err(error) => tracing::debug!(%error, "a peer did not help"),
+        }
+    }
+    if custody.peers.is_empty() { Ok(()) } else { Err(Refusal::NoPeer) }
+}
+
+/// Catches up on records that this node was not told, and keeps its witnesses fresh.
+pub async fn compare_forever(custody: Arc<Custody>, peer: Arc<Peer>) {
+    let mut was_up = true;
+    loop {
+        let outcome = peer.compare(&custody, None).await;
+        match (&outcome, was_up) {
+            (Err(error), true) => tracing::warn!(peer = peer.address, %error, "lost a peer"),
+            (Ok(()), false) => tracing::info!(peer = peer.address, "reached a peer"),
+            _ => {}
+        }
+        was_up = outcome.is_ok();
+        sleep(COMPARE_EVERY).await;
+    }
+}
+
+/// The peers that a refill can still ask. One that fails is not waited for again.
+pub struct Sources {
+    custody: Arc<Custody>,
+    peers: Vec<Arc<Peer>>,
+}
+
+impl Sources {
+    pub fn all(custody: &Arc<Custody>) -> Sources {
+        Sources { custody: custody.clone(), peers: custody.peers.clone() }
+    }
+
+    /// Says whether the log now has the deposit.
+    pub async fn fetch(&mut self, digest: Digest) -> bool {
+        // A peer with an idle link has answered lately.
+        self.peers.sort_by_cached_key(|peer| peer.idle.lock().unwrap().is_empty());
+        for peer in self.peers.clone() {
+            match peer.fetch(&self.custody, digest).await {
+                Ok(true) => return true,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(peer = peer.address, %error, "cannot refill from a peer");
+                    self.peers.retain(|other| !Arc::ptr_eq(other, &peer));
+                }
+            }
+        }
+        false
+    }
+}

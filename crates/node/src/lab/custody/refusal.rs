@@ -1,0 +1,54 @@
+//! Why a deposit got no receipt.
+
+use api::Problem;
+use axum::http::StatusCode;
+use directory::DirectoryError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Unreadable(String),
+    #[error(
+        "{0}. Nothing was deposited: mend the file, or leave such entries out with --skip-invalid (skip_invalid=true)"
+    )]
+    FaultyEntry(String),
+    #[error(
+        "{name} has no spectrum to deposit ({decoys} decoys and {skipped} faulty entries were left out){first}"
+    )]
+    Empty { name: String, decoys: u64, skipped: u64, first: String },
+    #[error(
+        "these bytes are deposit {0}, which was retired for good; to deposit the spectra anew, change the file, for instance by compressing it"
+    )]
+    Retired(u32),
+    #[error(
+        "these bytes are deposit {number} of {recorded} spectra, but this release reads {found} in them; restore it with the release that took it, or have it retired"
+    )]
+    ReadDifferently { number: u32, recorded: u64, found: u64 },
+    #[error("the lab has not yet caught up with the directory; try again")]
+    NotReconciled,
+    #[error("too many of the lab's deposits are waiting for the directory; try again")]
+    Backlog,
+    #[error(
+        "a deposit needs two of the lab's nodes, and no other answers; try again, or start one"
+    )]
+    NoPeer,
+    #[error("the deposit is not confirmed, but may still appear: {0}")]
+    Directory(#[from] DirectoryError),
+    #[error(transparent)]
+    Library(#[from] library::Error),
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Problem {
+        let status = match &refusal {
+            Refusal::Unreadable(_)
+            | Refusal::FaultyEntry(_)
+            | Refusal::Empty { .. }
+            | Refusal::Library(library::Error::Inadmissible(_)) => StatusCode::BAD_REQUEST,
+            Refusal::Retired(_) | Refusal::ReadDifferently { .. } => StatusCode::CONFLICT,
+            Refusal::Directory(error) if !error.is_transient() => StatusCode::FORBIDDEN,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Problem::new(status, refusal.to_string())
+    }
+}

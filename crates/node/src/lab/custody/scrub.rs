@@ -1,0 +1,45 @@
+//! Reads the log through, since searches use only the index and would never notice its decay.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use library::Condition;
+
+use super::Custody;
+
+/// A log that takes longer than this is checked on while the lab answers. That risks no answer,
+/// for the index has checksums of its own.
+const BOOT_BUDGET: Duration = Duration::from_secs(2);
+const INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+/// After each file the scrub rests this many times as long as it worked.
+const REST: u32 = 9;
+
+pub async fn check_at_boot(custody: &Arc<Custody>) {
+    let checking = custody.on_disk(|library| {
+        let began = Instant::now();
+        for digest in library.digests().iter().take_while(|_| began.elapsed() < BOOT_BUDGET) {
+            // The library remembers what it finds.
+            let _ = library.verify(digest);
+        }
+    });
+    checking.await;
+}
+
+pub async fn run(custody: Arc<Custody>) {
+    let _ = custody.is_open.subscribe().wait_for(|is_open| *is_open).await;
+    let mut digests = custody.library.digests();
+    digests.retain(|digest| custody.library.condition(digest) == Some(Condition::Unchecked));
+    loop {
+        for digest in digests {
+            let began = Instant::now();
+            if let Err(error) = custody.on_disk(move |library| library.verify(&digest)).await {
+                tracing::warn!(digest = library::hex(&digest), %error, "a file failed its check");
+                custody.take_note_of(digest);
+            }
+            // Capped, for the process may have been paused.
+            tokio::time::sleep((began.elapsed() * REST).min(Duration::from_secs(60))).await;
+        }
+        tokio::time::sleep(INTERVAL).await;
+        digests = custody.library.digests();
+    }
+}

@@ -1,0 +1,190 @@
+//! Who searched this node: one row for each researcher and day, in one small file for each day.
+//!
+//! A lab sees every batch of the mesh, hundreds a second, so a line for each would cover minutes
+//! before it reached any sensible bound. A batch only adds to its row in memory. The rows are
+//! saved once a minute and never synced: a crash costs the last minute.
+
+use std::collections::HashMap;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use api::Searcher;
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+const VERSION: u8 = 1;
+const DAYS_KEPT: u32 = 90;
+const MAX_ROWS: usize = 10_000;
+const MAX_NAME_BYTES: usize = 128;
+/// Stands for all researchers of a day beyond [`MAX_ROWS`].
+const OTHERS: &str = "(others)";
+const SAVE_AFTER: Duration = Duration::from_secs(60);
+const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
+
+/// Times are seconds since 1970.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Row {
+    first: u64,
+    last: u64,
+    batches: u64,
+    spectra: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Rows(HashMap<CompactString, Row>);
+
+impl Rows {
+    fn add(&mut self, researcher: &str, more: Row) {
+        let researcher = &researcher[..researcher.floor_char_boundary(MAX_NAME_BYTES)];
+        let has_room = self.0.len() < MAX_ROWS || researcher == OTHERS;
+        match self.0.get_mut(researcher) {
+            Some(row) => {
+                (row.first, row.last) = (row.first.min(more.first), row.last.max(more.last));
+                row.batches = row.batches.saturating_add(more.batches);
+                row.spectra = row.spectra.saturating_add(more.spectra);
+            }
+            None if has_room => drop(self.0.insert(researcher.into(), more)),
+            None => self.add(OTHERS, more),
+        }
+    }
+}
+
+pub struct SearchLog {
+    folder: PathBuf,
+    /// By day. It holds more than one only around midnight, or when the clock jumps.
+    unsaved: Mutex<Vec<(u64, Rows)>>,
+    has_unsaved: Notify,
+    saving: Mutex<()>,
+}
+
+impl SearchLog {
+    pub fn in_folder(folder: PathBuf) -> SearchLog {
+        let (unsaved, has_unsaved, saving) = Default::default();
+        SearchLog { folder, unsaved, has_unsaved, saving }
+    }
+
+    pub fn note(&self, researcher: &str, spectra: u32) {
+        self.note_at(now(), researcher, spectra);
+    }
+
+    fn note_at(&self, time: u64, researcher: &str, spectra: u32) {
+        let today = time / SECONDS_PER_DAY;
+        let mut unsaved = self.unsaved.lock().unwrap();
+        let place = unsaved.iter().position(|(day, _)| *day == today).unwrap_or_else(|| {
+            self.has_unsaved.notify_one();
+            unsaved.push((today, Rows::default()));
+            unsaved.len() - 1
+        });
+        let row = Row { first: time, last: time, batches: 1, spectra: spectra.into() };
+        unsaved[place].1.add(researcher, row);
+    }
+
+    pub async fn save_forever(self: Arc<Self>) {
+        loop {
+            self.has_unsaved.notified().await;
+            tokio::time::sleep(SAVE_AFTER).await;
+            let log = self.clone();
+            let _ = tokio::task::spawn_blocking(move || log.save()).await;
+        }
+    }
+
+    /// Blocks.
+    pub fn save(&self) {
+        let _saving = self.saving.lock().unwrap();
+        let unsaved = std::mem::take(&mut *self.unsaved.lock().unwrap());
+        for (day, rows) in unsaved {
+            if let Err(error) = self.add_to_file(day, rows) {
+                tracing::warn!(%error, "the last minute of the search log is lost");
+            }
+        }
+    }
+
+    fn add_to_file(&self, day: u64, more: Rows) -> io::Result<()> {
+        let path = self.folder.join(format!("day-{day:06}"));
+        let mut rows = read_rows(&path);
+        more.0.iter().for_each(|(researcher, row)| rows.add(researcher, *row));
+        let draft = self.folder.join("draft");
+        fs::create_dir_all(&self.folder)?;
+        fs::write(&draft, postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?)?;
+        fs::rename(draft, path)?;
+        // By count and not by date, so that a jump of the clock erases nothing.
+        self.latest_first().iter().skip(DAYS_KEPT as usize).try_for_each(fs::remove_file)
+    }
+
+    /// The rows of the last `days` days on which there were searches, latest first. Blocks.
+    pub fn read(&self, days: u32) -> Vec<Searcher> {
+        self.save();
+        let files = self.latest_first().into_iter().take(days as usize);
+        let mut searchers: Vec<_> = (files.flat_map(|path| read_rows(&path).0))
+            .map(|(researcher, Row { first, last, batches, spectra })| Searcher {
+                researcher: researcher.into(),
+                first,
+                last,
+                batches,
+                spectra,
+            })
+            .collect();
+        searchers.sort_by(|a, b| (b.last, &a.researcher).cmp(&(a.last, &b.researcher)));
+        searchers
+    }
+
+    fn latest_first(&self) -> Vec<PathBuf> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let days = files.filter(|file| file.file_name().to_string_lossy().starts_with("day-"));
+        let mut paths: Vec<_> = days.map(|file| file.path()).collect();
+        paths.sort_by(|a, b| b.cmp(a));
+        paths
+    }
+}
+
+fn read_rows(path: &Path) -> Rows {
+    let Ok(bytes) = fs::read(path) else { return Rows::default() };
+    match postcard::from_bytes(&bytes) {
+        Ok((VERSION, rows)) => rows,
+        _ => {
+            tracing::warn!(?path, "a day of the search log is corrupt or not of format {VERSION}");
+            Rows::default()
+        }
+    }
+}
+
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_days_batches_add_up_across_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = SearchLog::in_folder(folder.path().into());
+        log.note_at(100, "ada", 200);
+        log.note_at(SECONDS_PER_DAY, "ada", 1);
+        log.save();
+        let log = SearchLog::in_folder(folder.path().into());
+        log.note_at(160, "ada", 5);
+        let rows: Vec<_> =
+            log.read(7).iter().map(|row| (row.first, row.last, row.batches, row.spectra)).collect();
+        assert_eq!(rows, [(SECONDS_PER_DAY, SECONDS_PER_DAY, 1, 1), (100, 160, 2, 205)]);
+    }
+
+    #[test]
+    fn rows_and_days_are_bounded_and_no_batch_of_a_kept_day_goes_uncounted() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = SearchLog::in_folder(folder.path().into());
+        (0..MAX_ROWS + 50).for_each(|n| log.note_at(0, &format!("researcher-{n}"), 1));
+        let rows = log.read(1);
+        assert!(rows.len() <= MAX_ROWS + 1);
+        assert_eq!(rows.iter().map(|row| row.batches).sum::<u64>(), MAX_ROWS as u64 + 50);
+
+        (1..=100).for_each(|day| log.note_at(day * SECONDS_PER_DAY, "ada", 1));
+        let rows = log.read(u32::MAX);
+        assert_eq!((rows.len(), rows[0].last), (DAYS_KEPT as usize, 100 * SECONDS_PER_DAY));
+    }
+}

@@ -1,0 +1,92 @@
+//! When a node may speak for its lab's deposit count with no directory to ask.
+//!
+//! The claim, for `n`: deposits 1 to `n` are recorded, and none beyond `n` was acknowledged more
+//! than a [`LEASE`] ago. The first half holds because a ledger has only the directory's records.
+//! For the second, take a lab of R nodes and a deposit `d` acknowledged before the lease began.
+//!
+//! 1. Before `d` was acknowledged, its record was in the ledgers of min(R, 2) nodes.
+//! 2. Each of those has it still, or has restarted since. One that restarted counts only after a
+//!    linearizable read of the directory, begun after `d` was recorded, so it has `d` again. What
+//!    became of its disk does not matter.
+//! 3. The vouching node has taken in the highest record of R - 2 reconciled peers, and asked each
+//!    within the lease, so after `d` was acknowledged. With itself that makes R - 1 nodes, or one
+//!    for R = 1, and any R - 1 nodes include one of any two. So it knows of `d` or a later deposit.
+//! 4. It vouches only for the highest deposit that it knows of. So `n >= d`.
+//!
+//! Hence a lone node, and either node of two, needs nobody; of three, a node needs one peer.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant, SystemTime};
+
+const LEASE: Duration = Duration::from_secs(4);
+
+/// A time by both clocks. The monotonic one stands still while a machine is suspended, and the
+/// other can be set back, so a lease ends when either says so.
+#[derive(Clone, Copy)]
+pub struct Moment(Instant, SystemTime);
+
+impl Moment {
+    pub fn now() -> Moment {
+        Moment(Instant::now(), SystemTime::now())
+    }
+
+    fn is_within(self, span: Duration, now: Moment) -> bool {
+        now.0.duration_since(self.0) < span
+            && now.1.duration_since(self.1).unwrap_or_default() < span
+    }
+}
+
+/// The peers whose ledgers this node has taken in.
+pub struct Witnesses {
+    needed: usize,
+    /// By the name on the certificate, so that two addresses of one node count once.
+    asked_at: HashMap<String, Moment>,
+}
+
+impl Witnesses {
+    pub fn among(peers: usize) -> Witnesses {
+        Witnesses { needed: peers.saturating_sub(1), asked_at: HashMap::new() }
+    }
+
+    /// `asked_at` is from before the question was sent: a pause can only make an answer look older.
+    pub fn note(&mut self, peer: String, asked_at: Moment) {
+        self.asked_at.retain(|_, earlier| earlier.is_within(LEASE, asked_at));
+        self.asked_at.insert(peer, asked_at);
+    }
+
+    pub fn suffice(&self, now: Moment) -> bool {
+        self.asked_at.values().filter(|asked| asked.is_within(LEASE, now)).count() >= self.needed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_or_two_nodes_need_no_witness() {
+        assert!(Witnesses::among(0).suffice(Moment::now()));
+        assert!(Witnesses::among(1).suffice(Moment::now()));
+    }
+
+    #[test]
+    fn one_of_three_needs_a_peer_heard_lately_by_both_clocks() {
+        let (mut witnesses, asked) = (Witnesses::among(2), Moment::now());
+        assert!(!witnesses.suffice(asked));
+        witnesses.note("b".into(), asked);
+        assert!(witnesses.suffice(Moment(asked.0 + LEASE / 2, asked.1 + LEASE / 2)));
+        let suspended = Moment(asked.0, asked.1 + LEASE);
+        let set_back = Moment(asked.0 + LEASE, asked.1 - LEASE);
+        assert!(!witnesses.suffice(suspended) && !witnesses.suffice(set_back));
+    }
+
+    #[test]
+    fn a_peer_counts_once() {
+        let (mut witnesses, asked) = (Witnesses::among(3), Moment::now());
+        witnesses.note("b".into(), asked);
+        witnesses.note("b".into(), asked);
+        assert!(!witnesses.suffice(asked));
+        witnesses.note("c".into(), asked);
+        assert!(witnesses.suffice(asked));
+    }
+}
