@@ -1,5 +1,6 @@
 //! Everything that puts a mesh to the test: a launcher, load, faults, an oracle and a checker.
 //! No node depends on it.
 
+pub mod bench_lab;
 pub mod checker;
 pub mod oracle;

@@ -1,5 +1,7 @@
 //! One file per command. Each has its `Arguments` and a `run`.
 
+mod bench;
+mod bench_lab;
 mod inspect;
 mod openapi;
 
@@ -16,6 +18,8 @@ pub enum Command {
     // For whoever runs the mesh.
 
     // For developers.
+    /// Measure one lab, or a whole mesh.
+    Bench(bench::Arguments),
     /// Print the OpenAPI description of the HTTP API.
     Openapi(openapi::Arguments),
 }
@@ -23,6 +27,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Bench(arguments) => bench::run(arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
             Self::Openapi(arguments) => openapi::run(arguments),
         }

@@ -1,0 +1,101 @@
+//! `spectramesh bench lab`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use spectra::{Distinct, FragmentTolerance, PrecursorTolerance, SearchOptions};
+use testbed::bench_lab::{self, Options};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Generated spectra in the lab.
+    #[arg(long)]
+    spectra: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Keep the lab here, and use it again in the next run. [default: a temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Labs that take turns on the core, so that each finds the caches cold.
+    #[arg(long, default_value_t = 1)]
+    labs: u32,
+    /// Timed queries of each kind. [default: 300 to 60,000, by their cost]
+    #[arg(long)]
+    queries: Option<usize>,
+    /// Queries that arrive together.
+    #[arg(long, default_value_t = 250)]
+    frame: usize,
+    /// Other labs of the same size, whose k-th score is the threshold.
+    #[arg(long, default_value_t = 16)]
+    first_wave: u32,
+    /// Log every generated peak, and not only those that preparation keeps.
+    #[arg(long)]
+    raw_peaks: bool,
+    /// Spectra in each deposit that fills the lab.
+    #[arg(long, default_value_t = 250_000)]
+    deposit_size: u32,
+    /// Leave the segments as background merging would, and not as one.
+    #[arg(long)]
+    unmerged: bool,
+
+    /// The lowest score of a hit.
+    #[arg(long, default_value_t = 0.0, help_heading = "Other jobs")]
+    min_score: f64,
+    /// Rank spectra, and not distinct peptides.
+    #[arg(long, help_heading = "Other jobs")]
+    distinct_spectra: bool,
+    /// Precursors within 3 Da, fragments within 0.5 Da, and the top 100.
+    #[arg(long, help_heading = "Other jobs")]
+    low_resolution: bool,
+
+    /// Time this many threads against one.
+    #[arg(long, help_heading = "Further figures")]
+    threads: Option<usize>,
+    /// Time deposits, from file to searchable.
+    #[arg(long, help_heading = "Further figures")]
+    deposit_rate: bool,
+    /// Time queries for this long while 50,000 spectra arrive every 10 s. This uses up a kept lab.
+    #[arg(long, value_name = "SECONDS", help_heading = "Further figures")]
+    arrivals: Option<u64>,
+
+    /// Print the figures as one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let floor = SearchOptions::floor_of(arguments.min_score);
+    let mut search = SearchOptions { floor, ..SearchOptions::default() };
+    if arguments.distinct_spectra {
+        search.distinct = Distinct::Spectrum;
+    }
+    if arguments.low_resolution {
+        search.precursor = PrecursorTolerance::Da(3.0);
+        search.fragment = FragmentTolerance::Da(0.5);
+        search.k = 100;
+    }
+    let options = Options {
+        spectra: arguments.spectra,
+        seed: arguments.seed,
+        search,
+        labs: arguments.labs,
+        queries: arguments.queries,
+        frame: arguments.frame,
+        first_wave: arguments.first_wave,
+        dir: arguments.dir,
+        raw_peaks: arguments.raw_peaks,
+        deposit_size: arguments.deposit_size,
+        unmerged: arguments.unmerged,
+        threads: arguments.threads,
+        deposit_rate: arguments.deposit_rate,
+        arrivals: arguments.arrivals.map(Duration::from_secs),
+    };
+    let report = bench_lab::run(&options, |stage| eprintln!("{stage}..."))?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(if report.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

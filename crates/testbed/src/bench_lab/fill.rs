@@ -1,0 +1,79 @@
+//! Fills labs through the real storage, or finds them filled by an earlier run.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use generator::{LabProfile, LabSource};
+use library::{Digest, Library};
+use rayon::prelude::*;
+
+use super::Options;
+
+/// Present only in a lab that holds exactly what its folder's name says.
+const FILLED: &str = "filled";
+/// Deposits that are generated side by side, between two merges of an unmerged lab.
+const DEPOSITS_AT_ONCE: usize = 32;
+
+pub(super) fn labs(options: &Options, dir: &Path) -> Result<Vec<PathBuf>> {
+    let Options { seed, spectra, deposit_size, .. } = *options;
+    let peaks = if options.raw_peaks { "raw" } else { "prepared" };
+    let shape = if options.unmerged { "unmerged" } else { "merged" };
+    let fill_one = |lab| {
+        let folder = dir.join(format!("lab-{seed}-{lab}-{spectra}-{deposit_size}-{peaks}-{shape}"));
+        fill(options, lab, &folder).with_context(|| format!("cannot fill {}", folder.display()))?;
+        Ok(folder)
+    };
+    (0..options.labs).into_par_iter().map(fill_one).collect()
+}
+
+fn fill(options: &Options, lab: u32, folder: &Path) -> Result<()> {
+    if folder.exists() && !folder.join(FILLED).exists() {
+        fs::remove_dir_all(folder)?;
+    }
+    let library = Library::open(folder)?;
+    if library.index().snapshot().spectra() == options.spectra {
+        return Ok(());
+    }
+    let source = source(options, lab);
+    for deposits in deposit_sizes(options).chunks(DEPOSITS_AT_ONCE) {
+        deposits.par_iter().with_max_len(1).try_for_each(|&(number, spectra)| {
+            // A new version of the index needs building again, but the log has not changed.
+            if library.holds(&digest(number)) {
+                return library.confirm(&digest(number), number);
+            }
+            let entries = (0..spectra).map(|index| source.entry(number, index));
+            library.prefill(number, "generated", digest(number), entries).map(drop)
+        })?;
+        if options.unmerged {
+            library.merge()?;
+        }
+    }
+    if !options.unmerged {
+        library.index().merge_all()?;
+    }
+    Ok(fs::write(folder.join(FILLED), "")?)
+}
+
+/// Marks a lab that is about to change, so that the next run fills it afresh.
+pub(super) fn disown(folder: &Path) -> Result<()> {
+    Ok(fs::remove_file(folder.join(FILLED))?)
+}
+
+pub(super) fn source(options: &Options, lab: u32) -> LabSource {
+    options.world().lab(lab, LabProfile { specialist: false, prepared_only: !options.raw_peaks })
+}
+
+/// The number and the size of each of a lab's deposits.
+pub(super) fn deposit_sizes(options: &Options) -> Vec<(u32, u32)> {
+    let full = u64::from(options.deposit_size);
+    let starts = (0..options.spectra).step_by(full as usize);
+    (1..).zip(starts.map(|start| (options.spectra - start).min(full) as u32)).collect()
+}
+
+/// A generated deposit was never a file, so its number stands in for a hash.
+pub(super) fn digest(number: u32) -> Digest {
+    let mut digest = Digest::default();
+    digest[..4].copy_from_slice(&number.to_le_bytes());
+    digest
+}

@@ -1,0 +1,163 @@
+//! `bench lab`: what one query costs one lab, on one core, with every answer checked.
+
+mod deposits;
+mod fill;
+mod first_wave;
+mod process;
+mod report;
+mod timing;
+mod workload;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use generator::World;
+use index::{Searcher, Snapshot};
+use library::Library;
+use spectra::SearchOptions;
+
+pub use report::{Arrivals, Report, Scaling};
+use timing::{Pass, Stand};
+use workload::{Stream, Workload};
+
+/// Passes with and without a threshold take turns, so that a noisy moment is shared between them.
+const ROUNDS: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub spectra: u64,
+    pub seed: u64,
+    pub search: SearchOptions,
+    /// Labs that take turns on the core, as thin labs do when they share a machine.
+    pub labs: u32,
+    /// Timed queries of each kind. By default, fewer the more each costs.
+    pub queries: Option<usize>,
+    pub frame: usize,
+    /// Other labs of the same size, whose k-th score is the threshold.
+    pub first_wave: u32,
+    /// Keeps the labs and the thresholds here for the next run.
+    pub dir: Option<PathBuf>,
+    pub raw_peaks: bool,
+    pub deposit_size: u32,
+    /// Leaves the segments as background merging would, and not as one.
+    pub unmerged: bool,
+    pub threads: Option<usize>,
+    pub deposit_rate: bool,
+    pub arrivals: Option<Duration>,
+}
+
+impl Options {
+    /// The main job.
+    pub fn new(spectra: u64) -> Options {
+        Options {
+            spectra,
+            seed: 1,
+            search: SearchOptions::default(),
+            labs: 1,
+            queries: None,
+            frame: 250,
+            first_wave: 16,
+            dir: None,
+            raw_peaks: false,
+            deposit_size: 250_000,
+            unmerged: false,
+            threads: None,
+            deposit_rate: false,
+            arrivals: None,
+        }
+    }
+
+    fn world(&self) -> World {
+        World::new(self.seed)
+    }
+}
+
+/// Runs the benchmark, telling `progress` of each stage.
+pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
+    let counts = [options.spectra, options.labs.into(), options.deposit_size.into()];
+    ensure!(!counts.contains(&0), "spectra, labs and the deposit size must be at least 1");
+    ensure!(
+        options.frame > 0 && options.threads != Some(0),
+        "frame and threads must be at least 1"
+    );
+    let scratch = tempfile::tempdir()?;
+    let dir = options.dir.as_deref().unwrap_or(scratch.path());
+
+    progress("filling the lab");
+    let started = Instant::now();
+    let folders = fill::labs(options, dir)?;
+    let fill_s = started.elapsed().as_secs_f64();
+
+    let (resident_before, started) = (process::resident_bytes(), Instant::now());
+    let libraries = folders.iter().map(|f| Library::open(f)).collect::<Result<Vec<_>, _>>()?;
+    let labs: Vec<Arc<Snapshot>> = libraries.iter().map(|lab| lab.index().snapshot()).collect();
+    let restart_s = started.elapsed().as_secs_f64();
+    let mapped: u64 = labs.iter().map(|lab| lab.bytes()).sum();
+    let resident = mapped.max(process::resident_bytes().saturating_sub(resident_before));
+    let is_whole = labs.iter().all(|lab| lab.spectra() == options.spectra);
+    ensure!(is_whole, "the lab in {} is incomplete; remove that folder", dir.display());
+
+    let stand = Stand { labs: &labs, search: &options.search, frame: options.frame };
+    let warm_up = Workload::new(options, Stream::WarmUp, 0..200);
+    let queries = options.queries.unwrap_or_else(|| stand.affordable_queries(&warm_up)).max(ROUNDS);
+    let open = Workload::new(options, Stream::Open, 0..queries);
+    let mut bounded = Workload::new(options, Stream::Bounded, 0..queries);
+    progress("asking a first wave of other labs for thresholds");
+    bounded.thresholds = first_wave::thresholds(options, dir, &bounded)?;
+
+    progress("timing");
+    let mut searcher = Searcher::default();
+    stand.time(&mut searcher, &warm_up.probes()[..options.frame.min(queries / 10).min(200)]);
+    let (open_probes, bounded_probes) = (open.probes(), bounded.probes());
+    let (mut open_passes, mut bounded_passes) = (Vec::new(), Vec::new());
+    let round = queries.div_ceil(ROUNDS);
+    for (open, bounded) in open_probes.chunks(round).zip(bounded_probes.chunks(round)) {
+        open_passes.push(stand.time(&mut searcher, open));
+        bounded_passes.push(stand.time(&mut searcher, bounded));
+    }
+    let scan = stand.time(&mut Searcher::plain(), &open_probes[..round]);
+
+    progress("checking every answer against a plain scan");
+    let passes = || open_passes.iter().chain(&bounded_passes);
+    let mut report = Report {
+        spectra: options.spectra,
+        labs: options.labs,
+        segments: labs[0].segment_rows(),
+        prepared_only: !options.raw_peaks,
+        frame: options.frame,
+        candidates_per_query: stand.candidates_per_query(&open_probes),
+        scan_us_per_query: scan.us_per_query(),
+        us_per_query: Pass::mean(&open_passes, Pass::us_per_query),
+        us_per_query_with_threshold: Pass::mean(&bounded_passes, Pass::us_per_query),
+        rounds_us: open_passes.iter().map(Pass::us_per_query).collect(),
+        rounds_us_with_threshold: bounded_passes.iter().map(Pass::us_per_query).collect(),
+        hits_per_query: Pass::mean(&open_passes, Pass::hits_per_query),
+        hits_per_query_with_threshold: Pass::mean(&bounded_passes, Pass::hits_per_query),
+        median_threshold: bounded.median_threshold(),
+        resident_bytes_per_spectrum: resident as f64 / (options.spectra * labs.len() as u64) as f64,
+        fill_s,
+        restart_s,
+        checked: passes().map(Pass::answers).sum(),
+        wrong: passes().map(|pass| stand.wrong_answers(pass)).sum(),
+        ..Report::default()
+    };
+
+    if let Some(threads) = options.threads {
+        progress("timing many threads");
+        timing::scaling(options, &stand, threads, queries, &mut report);
+    }
+    if options.deposit_rate {
+        progress("timing deposits");
+        report.deposited_spectra_per_s_per_core = Some(deposits::rate(options, scratch.path())?);
+    }
+    if let Some(duration) = options.arrivals {
+        progress("timing while deposits arrive");
+        // Old snapshots would keep merged segments on the disk.
+        drop(labs);
+        fill::disown(&folders[0])?;
+        deposits::arrivals(options, &libraries[0], duration, &mut report)?;
+    }
+    Ok(report)
+}

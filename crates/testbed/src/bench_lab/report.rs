@@ -1,0 +1,85 @@
+//! The figures of one run. Times are per query and lab.
+
+use std::fmt;
+
+use serde::Serialize;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub spectra: u64,
+    pub labs: u32,
+    /// The spectra in each segment.
+    pub segments: Vec<u64>,
+    /// The log holds only the peaks that preparation keeps. The index is the same either way.
+    pub prepared_only: bool,
+    pub frame: usize,
+    pub candidates_per_query: f64,
+    pub scan_us_per_query: f64,
+    pub us_per_query: f64,
+    pub us_per_query_with_threshold: f64,
+    pub rounds_us: Vec<f64>,
+    pub rounds_us_with_threshold: Vec<f64>,
+    pub hits_per_query: f64,
+    pub hits_per_query_with_threshold: f64,
+    pub median_threshold: f64,
+    pub resident_bytes_per_spectrum: f64,
+    pub fill_s: f64,
+    /// From opening the lab's folder to being able to answer, with its files in the page cache.
+    pub restart_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scaling: Option<Scaling>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deposited_spectra_per_s_per_core: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub arrivals: Option<Arrivals>,
+    pub checked: usize,
+    pub wrong: usize,
+}
+
+/// Many threads on one lab, with no threshold.
+#[derive(Clone, Debug, Serialize)]
+pub struct Scaling {
+    pub threads: usize,
+    pub us_per_query: f64,
+    /// Their throughput over one thread's.
+    pub speedup: f64,
+}
+
+/// Queries with no threshold, while a deposit of 50,000 spectra arrives every 10 s.
+#[derive(Clone, Debug, Serialize)]
+pub struct Arrivals {
+    pub us_per_query: f64,
+    pub us_per_query_when_quiet: f64,
+    pub ratio: f64,
+    pub most_segments: usize,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut line = |name: &str, value: String| writeln!(f, "{name:<28}{value}");
+        let peaks = if self.prepared_only { "prepared peaks only" } else { "raw peaks" };
+        line("spectra", format!("{} in each of {} ({peaks})", self.spectra, self.labs))?;
+        line("candidates per query", format!("{:.1}", self.candidates_per_query))?;
+        line("plain scan", format!("{:.2} us", self.scan_us_per_query))?;
+        let cost = |us: f64, hits: f64| {
+            format!("{us:.2} us, {:.1} times as fast, {hits:.1} hits", self.scan_us_per_query / us)
+        };
+        line("no threshold", cost(self.us_per_query, self.hits_per_query))?;
+        line(
+            &format!("threshold (median {:.2})", self.median_threshold),
+            cost(self.us_per_query_with_threshold, self.hits_per_query_with_threshold),
+        )?;
+        line("resident per spectrum", format!("{:.0} bytes", self.resident_bytes_per_spectrum))?;
+        line("fill, restart", format!("{:.1} s, {:.2} s", self.fill_s, self.restart_s))?;
+        if let Some(Scaling { threads, speedup, .. }) = self.scaling {
+            line(&format!("{threads} threads"), format!("{speedup:.1} times one"))?;
+        }
+        if let Some(rate) = self.deposited_spectra_per_s_per_core {
+            line("deposits", format!("{rate:.0} spectra a second per core"))?;
+        }
+        if let Some(Arrivals { us_per_query, ratio, .. }) = self.arrivals {
+            line("while deposits arrive", format!("{us_per_query:.2} us, {ratio:.2} times quiet"))?;
+        }
+        line("wrong answers", format!("{} of {}", self.wrong, self.checked))
+    }
+}

@@ -1,0 +1,142 @@
+//! Timed passes over frames of queries, and their check against a plain scan.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, Barrier};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use index::{Probe, Scope, Searcher, Snapshot};
+use rayon::prelude::*;
+use spectra::{Hit, SearchOptions};
+
+use super::workload::{Stream, Workload};
+use super::{Options, Report, Scaling};
+
+/// The labs under test, and how they are asked.
+pub(super) struct Stand<'a> {
+    pub labs: &'a [Arc<Snapshot>],
+    pub search: &'a SearchOptions,
+    pub frame: usize,
+}
+
+pub(super) struct Pass<'a> {
+    probes: &'a [Probe<'a>],
+    pub elapsed: Duration,
+    hits: usize,
+    /// A hash of each answer, by lab and then by probe.
+    fingerprints: Vec<Vec<u64>>,
+}
+
+impl Stand<'_> {
+    /// Gives each frame to each lab in turn, on this thread.
+    pub fn time<'a>(&self, searcher: &mut Searcher, probes: &'a [Probe<'a>]) -> Pass<'a> {
+        let fingerprints = vec![Vec::with_capacity(probes.len()); self.labs.len()];
+        let mut pass = Pass { probes, elapsed: Duration::ZERO, hits: 0, fingerprints };
+        let mut hits = Vec::new();
+        for frame in probes.chunks(self.frame) {
+            for (lab, fingerprints) in self.labs.iter().zip(&mut pass.fingerprints) {
+                let started = Instant::now();
+                hits.clear();
+                // A lab reads its clock whenever the search asks whether to go on.
+                let mut keep_going = || started.elapsed() < Duration::MAX;
+                let emit = |probe, hit| hits.push((probe, hit));
+                searcher
+                    .search(lab, Scope::EVERYTHING, self.search, frame, &mut keep_going, emit)
+                    .expect("never told to stop");
+                pass.elapsed += started.elapsed();
+                pass.hits += hits.len();
+                let first = fingerprints.len();
+                fingerprints.resize(first + frame.len(), 0);
+                hits.iter().for_each(|(probe, hit)| absorb(&mut fingerprints[first + probe], hit));
+            }
+        }
+        pass
+    }
+
+    /// The answers of a pass that differ from a plain scan's in any field of any hit.
+    pub fn wrong_answers(&self, pass: &Pass<'_>) -> usize {
+        const AT_ONCE: usize = 16;
+        let check = |(chunk, probes)| {
+            let scan = self.time(&mut Searcher::plain(), probes);
+            let labs = scan.fingerprints.iter().zip(&pass.fingerprints);
+            let pairs = labs.flat_map(|(right, given)| right.iter().zip(&given[chunk * AT_ONCE..]));
+            pairs.filter(|(right, given)| right != given).count()
+        };
+        pass.probes.par_chunks(AT_ONCE).enumerate().map(check).sum()
+    }
+
+    pub fn candidates_per_query(&self, probes: &[Probe<'_>]) -> f64 {
+        let queries = probes.iter().map(|probe| probe.query);
+        let counts = queries.map(|q| self.labs[0].candidates(self.search, q.key(), q.charge()));
+        counts.sum::<u64>() as f64 / probes.len() as f64
+    }
+
+    /// Queries enough for about ten million candidates, in round figures.
+    pub fn affordable_queries(&self, sample: &Workload) -> usize {
+        match self.candidates_per_query(&sample.probes()) * self.labs.len() as f64 {
+            ..200.0 => 60_000,
+            ..1_000.0 => 15_000,
+            ..20_000.0 => 6_000,
+            _ => 300,
+        }
+    }
+}
+
+impl Pass<'_> {
+    pub fn answers(&self) -> usize {
+        self.probes.len() * self.fingerprints.len()
+    }
+
+    pub fn us_per_query(&self) -> f64 {
+        self.elapsed.as_secs_f64() * 1e6 / self.answers() as f64
+    }
+
+    pub fn hits_per_query(&self) -> f64 {
+        self.hits as f64 / self.answers() as f64
+    }
+
+    pub fn mean(passes: &[Self], figure: fn(&Self) -> f64) -> f64 {
+        let total: f64 = passes.iter().map(|pass| figure(pass) * pass.answers() as f64).sum();
+        total / passes.iter().map(Pass::answers).sum::<usize>() as f64
+    }
+}
+
+fn absorb(fingerprint: &mut u64, hit: &Hit) {
+    let Hit { score, lab, deposit, index, peptide, charge, precursor_mz, matched_peaks, usi } = hit;
+    let mut hasher = DefaultHasher::new();
+    (*fingerprint, score, lab, deposit, index, peptide).hash(&mut hasher);
+    (charge, precursor_mz.to_bits(), matched_peaks, usi).hash(&mut hasher);
+    *fingerprint = hasher.finish();
+}
+
+/// Times one thread, and then `threads` at once on the same labs, each with queries of its own.
+pub(super) fn scaling(
+    options: &Options,
+    stand: &Stand<'_>,
+    threads: usize,
+    queries: usize,
+    report: &mut Report,
+) {
+    let workload = Workload::new(options, Stream::Threads, 0..queries * (threads + 1));
+    let probes = workload.probes();
+    let (alone, shared) = probes.split_at(queries);
+    let alone = stand.time(&mut Searcher::default(), alone);
+    let start = &Barrier::new(threads);
+    let together: Vec<Pass<'_>> = thread::scope(|scope| {
+        let spawn = |probes| {
+            scope.spawn(move || {
+                start.wait();
+                stand.time(&mut Searcher::default(), probes)
+            })
+        };
+        let running: Vec<_> = shared.chunks(queries).map(spawn).collect();
+        running.into_iter().map(|thread| thread.join().expect("a search panicked")).collect()
+    });
+    let us_per_query = Pass::mean(&together, Pass::us_per_query);
+    let speedup = threads as f64 * alone.us_per_query() / us_per_query;
+    report.scaling = Some(Scaling { threads, us_per_query, speedup });
+    for pass in together.iter().chain([&alone]) {
+        report.checked += pass.answers();
+        report.wrong += stand.wrong_answers(pass);
+    }
+}

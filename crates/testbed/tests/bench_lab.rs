@@ -1,0 +1,18 @@
+use spectramesh_testbed::bench_lab::{Options, run};
+
+#[test]
+fn a_kept_lab_gives_the_same_right_answers_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options {
+        dir: Some(dir.path().into()),
+        queries: Some(600),
+        deposit_size: 3_000,
+        threads: Some(2),
+        ..Options::new(10_000)
+    };
+    let [first, again] = [(); 2].map(|()| run(&options, |_| ()).unwrap());
+    assert_eq!((first.wrong, first.checked), (0, 5 * 600));
+    assert!(first.median_threshold > 0.0 && first.hits_per_query_with_threshold > 0.0);
+    assert!(first.hits_per_query_with_threshold < first.hits_per_query);
+    assert_eq!(first.hits_per_query_with_threshold, again.hits_per_query_with_threshold);
+}
