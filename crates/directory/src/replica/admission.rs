@@ -53,6 +53,9 @@ impl Core {
             return Err(DirectoryError::Invalid(format!("slot {slot} cannot be filled from here")));
         }
         let admitted = async {
+            // A leader that has just lost its majority would fill an empty disk with a log that
+            // may be stale, and so hide from recovery how many disks were lost.
+            self.read_index().await?;
             while self.phase() == Phase::Leading {
                 match self.take_step(newcomer).await {
                     Step::Done => return Ok(()),
