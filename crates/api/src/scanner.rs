@@ -153,6 +153,47 @@ impl<'a> Scanner<'a> {
 /// The JSON number at the start of `text`, correctly rounded, and its length.
 #[inline]
 fn unsigned_number(text: &[u8]) -> Option<(f64, usize)> {
+    short_decimal(text).or_else(|| any_unsigned_number(text))
+}
+
+/// Reads a number like `1234.5678`, with under eight digits on each side, without a loop. Its
+/// digits and its power of ten are both exact doubles, so their quotient is correctly rounded.
+#[inline]
+fn short_decimal(text: &[u8]) -> Option<(f64, usize)> {
+    const POWERS_OF_TEN: [u64; 8] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000];
+    let text = text.first_chunk::<16>()?;
+    let (whole, whole_digits) = leading_digits(text)?;
+    if text[whole_digits] != b'.' || (text[0] == b'0' && whole_digits > 1) {
+        return None;
+    }
+    let (fraction, decimals) = leading_digits(&text[whole_digits + 1..])?;
+    let length = whole_digits + 1 + decimals;
+    let scale = POWERS_OF_TEN[decimals];
+    let has_exponent = matches!(text[length], b'e' | b'E');
+    (!has_exponent)
+        .then(|| ((whole * scale + fraction) as i64 as f64 / scale as i64 as f64, length))
+}
+
+/// The value and the count of the one to seven digits that `text` starts with.
+#[inline]
+fn leading_digits(text: &[u8]) -> Option<(u64, usize)> {
+    const EACH: u64 = 0x0101_0101_0101_0101;
+    let digits = u64::from_le_bytes(*text.first_chunk()?) ^ (EACH * u64::from(b'0'));
+    // A byte above 9 gets its top bit set. A carry spoils only bytes after the first such.
+    let others = (digits.wrapping_add(EACH * 0x76) | digits) & (EACH * 0x80);
+    let count = others.trailing_zeros() as usize / 8;
+    if !(1..8).contains(&count) {
+        return None;
+    }
+    // Pad with leading zeros, then add neighbours up: to pairs, to fours, to all eight.
+    let ones = digits << (64 - 8 * count);
+    let pairs = (ones * 10 + (ones >> 8)) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+    Some(((fours & 0xffff) * 10_000 + (fours >> 32), count))
+}
+
+#[inline]
+fn any_unsigned_number(text: &[u8]) -> Option<(f64, usize)> {
     // `fast_float2` also takes `+1`, `01`, `.5`, `1.` and `inf`, which are not JSON.
     let whole_digits = text.iter().position(|byte| !byte.is_ascii_digit())?;
     let has_bare_point =
@@ -212,7 +253,7 @@ mod tests {
 
         #[test]
         fn numbers_and_near_numbers_are_read_as_serde_reads_them(
-            number in r"[0-9]{1,22}(\.[0-9]{1,25})?([eE][-+]?[0-9]{1,3})?|[-+0-9.eE ,]{1,8}",
+            number in r"[0-9]{1,22}(\.[0-9]{1,25})?([eE][-+]?[0-9]{1,3})?|[0-9]{1,8}\.[0-9]{1,8}|[-+0-9.eE ,]{1,8}",
         ) {
             let body = format!(r#"{{"spectra":[{{"precursor_mz":1,"mz":[{number}],"intensity":[]}}]}}"#);
             assert_agrees_with_serde(body.as_bytes());
