@@ -1,1 +1,28 @@
-//! The `client` crate of SpectraMesh.
+//! The Rust client: searches through gateways and deposits at labs, failing over and retrying.
+//!
+//! ```no_run
+//! # async fn example(request: api::SearchRequest) -> Result<(), spectramesh_client::Error> {
+//! use spectramesh_client::{Access, Gateways};
+//!
+//! let gateways = Gateways::new(Access::new(vec!["http://127.0.0.1:7400".into()], "TOKEN"))?;
+//! let answer = gateways.search(&request).await?;
+//! println!("{} labs are missing", answer.coverage.missing.len());
+//! # Ok(()) }
+//! ```
+
+mod access;
+mod error;
+mod failover;
+mod gateways;
+mod lab;
+pub mod report;
+mod run;
+mod summary;
+mod union;
+
+pub use access::{Access, RetryListener};
+pub use error::Error;
+pub use gateways::Gateways;
+pub use lab::{Lab, Upload};
+pub use run::{AnsweredBatch, Batch, RunPlan};
+pub use summary::RunSummary;

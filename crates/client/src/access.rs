@@ -1,0 +1,110 @@
+//! Where a client connects, as whom, and whom it trusts.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqwest::Url;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::Error;
+
+/// Told about each failed attempt that will be made again.
+pub type RetryListener = Arc<dyn Fn(&str) + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Access {
+    /// Nodes that can stand in for each other, in the order to try them.
+    pub urls: Vec<String>,
+    pub token: String,
+    /// A PEM file with the mesh's certificate authority. Without it, the system's are trusted.
+    pub authority: Option<PathBuf>,
+    /// How long to keep trying while nothing succeeds.
+    pub patience: Duration,
+    pub on_retry: RetryListener,
+}
+
+impl Access {
+    pub fn new(urls: Vec<String>, token: impl Into<String>) -> Self {
+        Self {
+            urls,
+            token: token.into(),
+            authority: None,
+            patience: Duration::from_secs(60),
+            on_retry: Arc::new(|_| {}),
+        }
+    }
+
+    pub(crate) fn http_client(&self) -> Result<reqwest::Client, Error> {
+        if self.urls.is_empty() {
+            return Err(Error::NoAddress);
+        }
+        let mut needs_tls = false;
+        for url in &self.urls {
+            needs_tls |= uses_tls(url)?;
+        }
+        let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token.trim()))
+            .map_err(|_| Error::BadToken)?;
+        bearer.set_sensitive(true);
+
+        let mut builder = reqwest::Client::builder()
+            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
+            .user_agent(concat!("spectramesh/", env!("CARGO_PKG_VERSION")))
+            .connect_timeout(Duration::from_secs(10))
+            .redirect(reqwest::redirect::Policy::none())
+            .tls_backend_preconfigured(self.tls_config(needs_tls)?);
+        if !needs_tls {
+            // A proxy named in the environment would see the token.
+            builder = builder.no_proxy();
+        }
+        builder.build().map_err(|error| Error::Tls(error.to_string()))
+    }
+
+    fn tls_config(&self, needs_tls: bool) -> Result<rustls::ClientConfig, Error> {
+        let certificates = match &self.authority {
+            _ if !needs_tls => Vec::new(),
+            Some(path) => CertificateDer::pem_file_iter(path)
+                .and_then(Iterator::collect)
+                .map_err(|error| Error::Tls(format!("{}: {error}", path.display())))?,
+            None => rustls_native_certs::load_native_certs().certs,
+        };
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(certificates);
+        #[allow(deprecated, reason = "the post-quantum provider needs cmake to build")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let versions = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .map_err(|error| Error::Tls(error.to_string()))?;
+        Ok(versions.with_root_certificates(roots).with_no_client_auth())
+    }
+}
+
+fn uses_tls(address: &str) -> Result<bool, Error> {
+    let url = Url::parse(address).map_err(|_| Error::BadAddress(address.to_owned()))?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    match url.scheme() {
+        "https" => Ok(true),
+        "http" if is_loopback => Ok(false),
+        "http" => Err(Error::Unencrypted(address.to_owned())),
+        _ => Err(Error::BadAddress(address.to_owned())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_goes_in_the_clear_only_to_this_machine() {
+        for local in ["http://127.0.0.9:1", "http://localhost:7400/", "http://[::1]:80"] {
+            assert!(matches!(uses_tls(local), Ok(false)), "{local}");
+        }
+        assert!(matches!(uses_tls("https://mesh.example.org"), Ok(true)));
+        assert!(matches!(uses_tls("http://mesh.example.org"), Err(Error::Unencrypted(_))));
+        assert!(matches!(uses_tls("localhost:7400"), Err(Error::BadAddress(_))));
+    }
+}

@@ -1,0 +1,93 @@
+//! Depositing at any of a lab's nodes.
+
+use std::path::Path;
+use std::time::Duration;
+
+use api::{DepositList, DepositReceipt};
+use futures::TryStreamExt;
+use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use tokio::sync::watch;
+use tokio_util::io::ReaderStream;
+
+use crate::failover::{Attempt, Failover, Setback, exchange};
+use crate::{Access, Error};
+
+/// A node that takes no byte and gives no answer for this long is left for the next. The time
+/// doubles with each such attempt.
+const SILENCE: Duration = Duration::from_secs(15);
+/// After the last byte, a lab may still have all of the file to read, index and copy to its peers.
+const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
+
+/// A curator's connection to their lab.
+pub struct Lab {
+    failover: Failover,
+}
+
+/// A spectral library on this machine, to be deposited.
+#[derive(Clone, Copy)]
+pub struct Upload<'a> {
+    pub path: &'a Path,
+    /// What the lab will call it.
+    pub name: &'a str,
+    /// Leave faulty entries out instead of refusing the file.
+    pub skip_invalid: bool,
+}
+
+impl Lab {
+    pub fn new(access: Access) -> Result<Self, Error> {
+        Ok(Self { failover: Failover::new(access)? })
+    }
+
+    /// Returns once the deposit is saved. After an error it may still appear, whole; depositing
+    /// the same file again settles that.
+    pub async fn deposit(&self, upload: Upload<'_>) -> Result<DepositReceipt, Error> {
+        self.failover.call(|attempt| self.send(upload, attempt)).await
+    }
+
+    pub async fn deposits(&self) -> Result<DepositList, Error> {
+        let attempt = self.failover.call(|Attempt { url, .. }| async move {
+            let get = self.failover.http.get(format!("{url}/v1/deposits")).timeout(SILENCE);
+            exchange(&url, get).await
+        });
+        attempt.await
+    }
+
+    async fn send(&self, upload: Upload<'_>, attempt: Attempt) -> Result<DepositReceipt, Setback> {
+        let unreadable = |error| Setback::Final(Error::File(upload.path.to_owned(), error));
+        let file = tokio::fs::File::open(upload.path).await.map_err(unreadable)?;
+        let metadata = file.metadata().await.map_err(unreadable)?;
+        if !metadata.is_file() {
+            let reason = "it is not a regular file, so it could not be sent a second time";
+            return Err(unreadable(std::io::Error::other(reason)));
+        }
+
+        let (progress, sent) = watch::channel(0);
+        let chunks = ReaderStream::with_capacity(file, 256 << 10)
+            .inspect_ok(move |chunk| progress.send_modify(|sent| *sent += chunk.len() as u64));
+        let mut post = (self.failover.http.post(format!("{}/v1/deposits", attempt.url)))
+            .query(&[("name", upload.name)])
+            .header(CONTENT_TYPE, "application/octet-stream")
+            .header(CONTENT_LENGTH, metadata.len())
+            .body(reqwest::Body::wrap_stream(chunks));
+        if upload.skip_invalid {
+            post = post.query(&[("skip_invalid", true)]);
+        }
+        tokio::select! {
+            receipt = exchange(&attempt.url, post) => receipt,
+            () = silence(sent, SILENCE * (1 << attempt.timeouts.min(6))) => Err(Setback::TimedOut),
+        }
+    }
+}
+
+/// Ends when the upload has stalled, or is over and the answer is overdue.
+async fn silence(mut sent: watch::Receiver<u64>, limit: Duration) {
+    loop {
+        match tokio::time::timeout(limit, sent.changed()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(_upload_is_over)) => break,
+            Err(_stalled) => return,
+        }
+    }
+    let work = Duration::from_secs(*sent.borrow() / SLOWEST_BYTES_PER_SECOND);
+    tokio::time::sleep(limit + work).await;
+}

@@ -1,0 +1,55 @@
+//! One JSON object on one line, shaped like the answer of `POST /v1/search`.
+
+use std::io::{self, Write};
+
+use api::Hit;
+use serde::Serialize;
+use serde_json::json;
+
+use super::{Layout, Run, Spool};
+use crate::AnsweredBatch;
+
+pub struct Json {
+    pub(super) batches: Spool,
+}
+
+#[derive(Serialize)]
+struct Result<'a> {
+    id: &'a str,
+    precursor_mz: f64,
+    charge: Option<i64>,
+    /// A place in `batches`, which has this spectrum's file and exact coverage.
+    batch: usize,
+    hits: &'a [Hit],
+}
+
+impl Layout for Json {
+    fn head(&self, run: &Run, out: &mut dyn Write) -> io::Result<()> {
+        let summary = serde_json::to_string(&run.summary)?;
+        let unclosed = &summary[..summary.len() - 1];
+        write!(out, r#"{unclosed},"options":{},"results":["#, json!(run.given_options()))
+    }
+
+    fn batch(&mut self, run: &Run, batch: &AnsweredBatch, out: &mut dyn Write) -> io::Result<()> {
+        for (count, (_, query, result)) in (run.summary.spectra..).zip(batch.results()) {
+            let (precursor_mz, charge, hits) = (query.precursor_mz, query.charge, &result.hits[..]);
+            write!(out, "{}", comma_after(count))?;
+            let result = Result { id: &result.id, precursor_mz, charge, batch: run.batches, hits };
+            serde_json::to_writer(&mut *out, &result)?;
+        }
+        let file = run.file_name(batch.batch.file);
+        let described =
+            json!({"file": file, "status": batch.answer.status, "coverage": batch.answer.coverage});
+        write!(self.batches.0, "{}{described}", comma_after(run.batches))
+    }
+
+    fn tail(&mut self, _: &Run, out: &mut dyn Write) -> io::Result<()> {
+        write!(out, r#"],"batches":["#)?;
+        self.batches.copy_to(out)?;
+        writeln!(out, "]}}")
+    }
+}
+
+fn comma_after(elements: usize) -> &'static str {
+    if elements == 0 { "" } else { "," }
+}

@@ -1,0 +1,135 @@
+//! mzTab 1.0, in summary mode, with a PSM row for each hit.
+//!
+//! The metadata holds the coverage of the whole run, and a comment before each batch's rows holds
+//! that batch's. The format has no row for a spectrum without hits.
+
+use std::io::{self, Write};
+
+use api::Hit;
+use formats::{Composition, PlacedModification};
+use reqwest::Url;
+
+use super::{Layout, Run, missing_labs, printable};
+use crate::AnsweredBatch;
+
+const SOFTWARE: &str = concat!("[,, SpectraMesh, ", env!("CARGO_PKG_VERSION"), "]");
+#[rustfmt::skip]
+const COLUMNS: [&str; 30] = [
+    "sequence", "PSM_ID", "accession", "unique", "database", "database_version", "search_engine",
+    "search_engine_score[1]", "modifications", "retention_time", "charge", "exp_mass_to_charge",
+    "calc_mass_to_charge", "spectra_ref", "pre", "post", "start", "end",
+    "opt_global_query_id", "opt_global_rank", "opt_global_proforma", "opt_global_library_precursor_mz",
+    "opt_global_matched_peaks", "opt_global_lab", "opt_global_deposit", "opt_global_index",
+    "opt_global_usi", "opt_global_contact", "opt_global_status", "opt_global_labs_missing",
+];
+
+#[derive(Default)]
+pub struct MzTab {
+    rows: usize,
+}
+
+impl Layout for MzTab {
+    fn head(&self, run: &Run, out: &mut dyn Write) -> io::Result<()> {
+        let mut line = |key: &str, value: &str| writeln!(out, "MTD\t{key}\t{}", printable(value));
+        let summary = &run.summary;
+        line("mzTab-version", "1.0.0")?;
+        line("mzTab-mode", "Summary")?;
+        line("mzTab-type", "Identification")?;
+        let caveat = "Spectral library matches; scores are similarities, with no error rate";
+        line("description", &format!("{caveat}. {}", summary.to_string().trim()))?;
+        line("software[1]", SOFTWARE)?;
+        for ((option, value), number) in run.given_options().iter().zip(1..) {
+            line(&format!("software[1]-setting[{number}]"), &format!("{option} = {value}"))?;
+        }
+        line("psm_search_engine_score[1]", "[,, SpectraMesh cosine, ]")?;
+        line("fixed_mod[1]", "[MS, MS:1002453, No fixed modifications searched, ]")?;
+        line("variable_mod[1]", "[MS, MS:1002454, No variable modifications searched, ]")?;
+        for (file, number) in run.files.iter().zip(1..) {
+            let location = Url::from_file_path(std::path::absolute(file)?);
+            line(
+                &format!("ms_run[{number}]-location"),
+                location.as_ref().map_or("null", Url::as_str),
+            )?;
+        }
+
+        let coverage = &summary.coverage;
+        let covered = coverage.covered.iter().map(|(lab, deposits)| format!("{lab}={deposits}"));
+        let missing = coverage.missing.iter().map(|(lab, reason)| format!("{lab}={reason}"));
+        let customs = [
+            ("status", summary.status.as_str().to_owned()),
+            ("covered labs and their deposits", Vec::from_iter(covered).join(";")),
+            ("missing labs and why", Vec::from_iter(missing).join(";")),
+        ];
+        for ((name, value), number) in customs.iter().zip(1..) {
+            // Commas and brackets would end the parameter.
+            let value = value.replace([',', '[', ']'], " ");
+            line(&format!("custom[{number}]"), &format!("[,, {name}, {value}]"))?;
+        }
+        writeln!(out, "\nPSH\t{}", COLUMNS.join("\t"))
+    }
+
+    fn batch(&mut self, run: &Run, batch: &AnsweredBatch, out: &mut dyn Write) -> io::Result<()> {
+        let answer = &batch.answer;
+        let coverage = serde_json::to_string(&answer.coverage)?;
+        writeln!(out, "COM\tThe coverage of the rows up to the next comment: {coverage}")?;
+        let (status, missing) = (answer.status.as_str(), or_null(&missing_labs(batch)));
+        let has_native_ids = run.file_name(batch.batch.file).to_lowercase().contains(".mzml");
+        let ms_run = batch.batch.file + 1;
+
+        for (place, query, result) in batch.results() {
+            let (id, query_mz) = (or_null(&query.id), query.precursor_mz);
+            let reference = if has_native_ids { id.clone() } else { format!("index={place}") };
+            for (hit, rank) in result.hits.iter().zip(1..) {
+                self.rows += 1;
+                let Hit { score, charge, precursor_mz, matched_peaks, deposit, index, .. } = hit;
+                let (sequence, modifications) = take_apart(&hit.peptide);
+                let (peptide, lab) = (or_null(&hit.peptide), or_null(&hit.lab));
+                let usi = or_null(hit.usi.as_deref().unwrap_or_default());
+                let contact = or_null(answer.contacts.get(&hit.lab).map_or("", String::as_str));
+                writeln!(
+                    out,
+                    "PSM\t{sequence}\t{}\tnull\tnull\t{lab}\t{deposit}\t{SOFTWARE}\t{score:.6}\t\
+                     {modifications}\tnull\t{charge}\t{query_mz}\tnull\tms_run[{ms_run}]:{reference}\t\
+                     null\tnull\tnull\tnull\t{id}\t{rank}\t{peptide}\t{precursor_mz}\t{matched_peaks}\t\
+                     {lab}\t{deposit}\t{index}\t{usi}\t{contact}\t{status}\t{missing}",
+                    self.rows
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn or_null(text: &str) -> String {
+    if text.trim().is_empty() { "null".to_owned() } else { printable(text).into_owned() }
+}
+
+/// The `sequence` and `modifications` cells.
+fn take_apart(peptide: &str) -> (String, String) {
+    let Ok(Composition { sequence, modifications }) = Composition::of(peptide) else {
+        return (or_null(peptide), or_null(""));
+    };
+    let describe = |modification: &PlacedModification| {
+        let position = modification.position.map_or("null".to_owned(), |at| at.to_string());
+        match (modification.unimod, modification.mass) {
+            (Some(accession), _) => format!("{position}-UNIMOD:{accession}"),
+            (None, Some(mass)) => format!("{position}-CHEMMOD:{mass:+}"),
+            // PSI-MOD's root term, "protein modification". The ProForma column has the name.
+            (None, None) => format!("{position}-MOD:00000"),
+        }
+    };
+    (sequence, or_null(&Vec::from_iter(modifications.iter().map(describe)).join(",")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_modification_is_lost() {
+        let (sequence, modifications) = take_apart("[Acetyl]-PEM[Oxidation]K[+1234.5678]R[Novel]");
+        assert_eq!(sequence, "PEMKR");
+        assert_eq!(modifications, "0-UNIMOD:1,3-UNIMOD:35,4-CHEMMOD:+1234.5678,5-MOD:00000");
+        assert_eq!(take_apart("PEPK").1, "null");
+    }
+}

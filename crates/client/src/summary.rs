@@ -1,0 +1,135 @@
+//! What holds for a whole run, whose batches may each have covered other labs.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use api::{Coverage, SearchAnswer, Status};
+use serde::Serialize;
+
+use crate::report::printable;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RunSummary {
+    /// Complete only if every batch was.
+    pub status: Status,
+    /// A lab is missing if any batch missed it, and otherwise covered with the fewest deposits
+    /// that any batch covered.
+    pub coverage: Coverage,
+    /// For each missing lab, how many spectra were searched without it.
+    pub missed_spectra: BTreeMap<String, usize>,
+    pub contacts: BTreeMap<String, String>,
+    pub spectra: usize,
+    pub spectra_with_hits: usize,
+    /// Faulty entries that were left out of the search on request.
+    pub skipped: usize,
+}
+
+impl Default for RunSummary {
+    fn default() -> Self {
+        Self {
+            status: Status::Complete,
+            coverage: Coverage::default(),
+            missed_spectra: BTreeMap::new(),
+            contacts: BTreeMap::new(),
+            spectra: 0,
+            spectra_with_hits: 0,
+            skipped: 0,
+        }
+    }
+}
+
+impl RunSummary {
+    pub fn add(&mut self, answer: &SearchAnswer) {
+        let (run, batch) = (&mut self.coverage, &answer.coverage);
+        // A lab that joined or left meanwhile gave no deposits to the batches that do not name it.
+        for (lab, deposits) in &mut run.covered {
+            *deposits = batch.covered.get(lab).map_or(0, |covered| *covered.min(deposits));
+        }
+        for (lab, &deposits) in &batch.covered {
+            if !run.covered.contains_key(lab) && !run.missing.contains_key(lab) {
+                run.covered.insert(lab.clone(), if self.spectra == 0 { deposits } else { 0 });
+            }
+        }
+        for (lab, reason) in &batch.missing {
+            run.covered.remove(lab);
+            run.missing.insert(lab.clone(), reason.clone());
+            *self.missed_spectra.entry(lab.clone()).or_default() += answer.results.len();
+        }
+        for (lab, deposits) in &batch.retired {
+            let retired = run.retired.entry(lab.clone()).or_default();
+            retired.extend(deposits);
+            retired.sort_unstable();
+            retired.dedup();
+        }
+        run.stale_members |= batch.stale_members;
+        if answer.status == Status::Partial {
+            self.status = Status::Partial;
+        }
+        self.contacts.extend(answer.contacts.clone());
+        self.spectra += answer.results.len();
+        self.spectra_with_hits +=
+            answer.results.iter().filter(|result| !result.hits.is_empty()).count();
+    }
+}
+
+/// The coverage in words, naming every lab that is missing.
+impl fmt::Display for RunSummary {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Coverage { covered, missing, retired, stale_members } = &self.coverage;
+        let verdict = if self.status == Status::Complete { "Complete" } else { "PARTIAL" };
+        writeln!(
+            out,
+            "{verdict}: {} of {} labs covered.",
+            covered.len(),
+            covered.len() + missing.len()
+        )?;
+        for (lab, reason) in missing {
+            let (missed, reason) = (self.missed_spectra[lab], printable(reason));
+            writeln!(out, "  {lab} is missing for {missed} of {} spectra: {reason}", self.spectra)?;
+        }
+        for (lab, deposits) in retired {
+            writeln!(
+                out,
+                "  {lab} has retired its deposits {deposits:?}, which were not searched"
+            )?;
+        }
+        if *stale_members {
+            writeln!(
+                out,
+                "  The directory was out of reach, so a lab that just joined may be unlisted."
+            )?;
+        }
+        if self.skipped > 0 {
+            writeln!(out, "  {} faulty entries were left out of the search.", self.skipped)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn answer(status: &str, covered: Value, missing: Value) -> SearchAnswer {
+        let coverage = json!({"covered": covered, "missing": missing});
+        let answer =
+            json!({"status": status, "coverage": coverage, "results": [{"id": "", "hits": []}]});
+        serde_json::from_value(answer).unwrap()
+    }
+
+    #[test]
+    fn a_run_claims_only_what_every_batch_covered() {
+        let mut summary = RunSummary::default();
+        summary.add(&answer("complete", json!({"a": 2, "b": 1, "left": 4}), json!({})));
+        summary.add(&answer("partial", json!({"a": 3, "joined": 1}), json!({"b": "stalled"})));
+        summary.add(&answer("complete", json!({"a": 3, "b": 1, "joined": 1}), json!({})));
+        assert_eq!(summary.status, Status::Partial);
+        assert_eq!(
+            json!(summary.coverage),
+            json!({"covered": {"a": 2, "joined": 0, "left": 0}, "missing": {"b": "stalled"}})
+        );
+        assert!(summary.to_string().contains("b is missing for 1 of 3 spectra: stalled"));
+    }
+}

@@ -1,0 +1,165 @@
+//! The client against scripted nodes that refuse, hang, vanish and answer in part.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use api::{Problem, QuerySpectrum, SearchRequest, Status};
+use axum::Json;
+use axum::body::Bytes;
+use axum::response::IntoResponse;
+use futures::{StreamExt, TryStreamExt};
+use serde_json::{Value, json};
+use spectramesh_client::{Access, AnsweredBatch, Batch, Error, Gateways, Lab, RunPlan, Upload};
+
+#[derive(Clone)]
+enum Step {
+    Reply(Value),
+    Refuse(Problem),
+    Hang,
+}
+
+struct Node {
+    url: String,
+    bodies: Arc<Mutex<Vec<Bytes>>>,
+}
+
+impl Node {
+    /// Takes one step for each request, and then repeats the last.
+    async fn following(script: Vec<Step>) -> Self {
+        let bodies = Arc::new(Mutex::new(Vec::new()));
+        let seen = bodies.clone();
+        let handler = move |body: Bytes| async move {
+            let step = {
+                let mut seen = seen.lock().unwrap();
+                seen.push(body);
+                script[seen.len().min(script.len()) - 1].clone()
+            };
+            match step {
+                Step::Reply(json) => Json(json).into_response(),
+                Step::Refuse(problem) => problem.into_response(),
+                Step::Hang => std::future::pending().await,
+            }
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handler)).into_future());
+        Self { url, bodies }
+    }
+
+    fn requests(&self) -> usize {
+        self.bodies.lock().unwrap().len()
+    }
+}
+
+/// Nothing listens on port 1.
+const GONE: &str = "http://127.0.0.1:1";
+
+fn access(urls: &[&str]) -> Access {
+    Access::new(urls.iter().map(|url| url.to_string()).collect(), "token")
+}
+
+fn request() -> SearchRequest {
+    SearchRequest { spectra: vec![QuerySpectrum::default()], ..Default::default() }
+}
+
+/// An answer from a mesh of two labs, each of which has one hit.
+fn covering(labs: &[&str]) -> Step {
+    let (mut covered, mut missing, mut hits) = (json!({}), json!({}), Vec::new());
+    for (lab, score) in [("a", 0.9), ("b", 0.8)] {
+        if !labs.contains(&lab) {
+            missing[lab] = json!("stalled");
+            continue;
+        }
+        covered[lab] = json!(1);
+        hits.push(json!({"score": score, "peptide": lab, "charge": 2, "precursor_mz": 500.0,
+            "matched_peaks": 9, "lab": lab, "deposit": 1, "index": 0}));
+    }
+    Step::Reply(json!({
+        "status": if labs.len() == 2 { "complete" } else { "partial" },
+        "coverage": {"covered": covered, "missing": missing},
+        "results": [{"id": "", "hits": hits}],
+    }))
+}
+
+async fn run(node: &Node, batches: usize, complete_within: Duration) -> Vec<AnsweredBatch> {
+    let plan = RunPlan {
+        options: SearchRequest::default(),
+        parallel: 1,
+        complete_within: Some(complete_within),
+    };
+    let batch = Batch { places: vec![0], spectra: request().spectra, ..Default::default() };
+    let gateways = Gateways::new(access(&[&node.url])).unwrap();
+    let batches = futures::stream::repeat(batch).take(batches);
+    gateways.search_run(batches, &plan).try_collect().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_search_passes_dead_paused_and_refusing_gateways_and_stays_with_the_one_that_works() {
+    let paused = Node::following(vec![Step::Hang]).await;
+    let refusing = Node::following(vec![Step::Refuse(Problem::unavailable("no view"))]).await;
+    let working = Node::following(vec![covering(&["a", "b"])]).await;
+    let gateways =
+        Gateways::new(access(&[GONE, &paused.url, &refusing.url, &working.url])).unwrap();
+    for _ in 0..3 {
+        assert_eq!(gateways.search(&request()).await.unwrap().status, Status::Complete);
+    }
+    assert_eq!((paused.requests(), refusing.requests(), working.requests()), (1, 1, 3));
+}
+
+#[tokio::test]
+async fn a_researcher_over_their_share_waits_instead_of_going_elsewhere() {
+    let refusal = Step::Refuse(Problem::too_many_requests("slow down"));
+    let limiting = Node::following(vec![refusal, covering(&["a"])]).await;
+    let other = Node::following(vec![covering(&["a"])]).await;
+    let gateways = Gateways::new(access(&[&limiting.url, &other.url])).unwrap();
+    gateways.search(&request()).await.unwrap();
+    assert_eq!((limiting.requests(), other.requests()), (2, 0));
+}
+
+#[tokio::test]
+async fn a_wrong_request_is_not_repeated() {
+    let node = Node::following(vec![Step::Refuse(Problem::bad_request("k is too large"))]).await;
+    let error = Gateways::new(access(&[&node.url])).unwrap().search(&request()).await.unwrap_err();
+    assert!(matches!(&error, Error::Rejected(problem) if problem.detail == "k is too large"));
+    assert_eq!(node.requests(), 1);
+}
+
+#[tokio::test]
+async fn patience_runs_out() {
+    let access = Access { patience: Duration::from_millis(200), ..access(&[GONE]) };
+    let error = Gateways::new(access).unwrap().search(&request()).await.unwrap_err();
+    assert!(matches!(&error, Error::GaveUp { last, .. } if last.contains(GONE)), "{error}");
+}
+
+#[tokio::test]
+async fn a_run_becomes_complete_although_no_single_answer_is() {
+    let node = Node::following(vec![covering(&["b"]), covering(&["b"]), covering(&["a"])]).await;
+    let answer = run(&node, 1, Duration::from_secs(60)).await.remove(0).answer;
+    let labs: Vec<_> = answer.results[0].hits.iter().map(|hit| hit.lab.as_str()).collect();
+    assert_eq!((answer.status, labs, node.requests()), (Status::Complete, vec!["a", "b"], 3));
+}
+
+#[tokio::test]
+async fn only_one_batch_waits_out_the_time_limit_for_a_dead_lab() {
+    let node = Node::following(vec![covering(&["a"])]).await;
+    let batches = run(&node, 5, Duration::ZERO).await;
+    assert!(batches.iter().all(|batch| batch.answer.coverage.missing.contains_key("b")));
+    assert_eq!(node.requests(), 5 + 1);
+}
+
+#[tokio::test]
+async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let bytes: Vec<u8> = (0..1_000_000u32).map(|n| (n % 251) as u8).collect();
+    std::fs::write(&file, &bytes).unwrap();
+    let refusing = Node::following(vec![Step::Refuse(Problem::unavailable("no majority"))]).await;
+    let receipt = json!({"lab": "a", "deposit": 3, "spectra": 5});
+    let working = Node::following(vec![Step::Reply(receipt)]).await;
+
+    let lab = Lab::new(access(&[GONE, &refusing.url, &working.url])).unwrap();
+    let upload = Upload { path: file.path(), name: "run 7.mgf", skip_invalid: false };
+    assert_eq!(lab.deposit(upload).await.unwrap().deposit, 3);
+    for node in [refusing, working] {
+        assert!(*node.bodies.lock().unwrap() == [bytes.clone()]);
+    }
+}
