@@ -4,6 +4,8 @@
 //! command starts only the threads that it needs.
 
 mod commands;
+mod connection;
+mod depositor;
 
 use std::process::ExitCode;
 

@@ -2,16 +2,25 @@
 
 mod bench;
 mod bench_lab;
+mod deposit;
+mod deposits;
 mod inspect;
 mod openapi;
+mod search;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     // For researchers.
+    /// Search MS/MS spectra across every lab of a mesh.
+    Search(search::Arguments),
 
     // For a lab's operator.
+    /// Add files to a lab's library.
+    Deposit(deposit::Arguments),
+    /// List a lab's deposits.
+    Deposits(deposits::Arguments),
     /// Count a file's spectra and list what is wrong with it.
     Inspect(inspect::Arguments),
 
@@ -28,6 +37,9 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Bench(arguments) => bench::run(arguments),
+            Self::Search(arguments) => search::run(arguments),
+            Self::Deposit(arguments) => deposit::run(arguments),
+            Self::Deposits(arguments) => deposits::run(arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
             Self::Openapi(arguments) => openapi::run(arguments),
         }

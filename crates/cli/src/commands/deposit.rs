@@ -1,0 +1,62 @@
+//! `spectramesh deposit`: add files to a lab's library.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use serde_json::json;
+
+use crate::depositor::{LabChoice, Selection, announce, blames_the_file};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// MGF with SEQ, MSP, sptxt or mzSpecLib text, gzipped or not. Each is one deposit, saved whole
+    /// or not at all. Depositing a file again adds nothing.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    selection: Selection,
+    /// End with one JSON object.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    lab: LabChoice,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (runtime, lab) = arguments.lab.connect()?;
+    let (mut saved, mut failed) = (Vec::new(), Vec::new());
+    let mut files = arguments.files.iter();
+    for file in files.by_ref() {
+        let name = file.to_string_lossy();
+        match runtime.block_on(arguments.selection.deposit(&lab, file)) {
+            Ok(receipt) => {
+                announce(file, &receipt);
+                let mut described = json!(receipt);
+                described["file"] = json!(name);
+                saved.push(described);
+            }
+            Err(error) => {
+                eprintln!("error: {error:#}");
+                failed.push(json!({"file": name, "error": format!("{error:#}")}));
+                if !blames_the_file(&error) {
+                    eprintln!("{name} is not confirmed. It is safe to run this command again.");
+                    break;
+                }
+                eprintln!("Nothing of {name} was deposited.");
+            }
+        }
+    }
+    failed.extend(files.map(|file| json!({"file": file.to_string_lossy(), "error": "not tried"})));
+
+    if arguments.json {
+        // With a single file, the object is also that file's receipt.
+        let mut outcome = match &saved[..] {
+            [only] if failed.is_empty() => only.clone(),
+            _ => json!({}),
+        };
+        outcome["deposits"] = json!(saved);
+        outcome["failed"] = json!(failed);
+        println!("{outcome}");
+    }
+    Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,39 @@
+//! `spectramesh deposits`: what a lab has deposited.
+
+use std::process::ExitCode;
+
+use api::DepositRecord;
+use client::report::printable;
+
+use crate::depositor::LabChoice;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    lab: LabChoice,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (runtime, lab) = arguments.lab.connect()?;
+    let list = runtime.block_on(lab.deposits())?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&list)?);
+        return Ok(ExitCode::SUCCESS);
+    }
+    println!("deposit     spectra  digest        name");
+    for DepositRecord { deposit, name, spectra, digest, retired, restore } in &list.deposits {
+        let remark = match restore {
+            _ if *retired => "  (retired)".to_owned(),
+            Some(reason) => format!("  (DEPOSIT THIS FILE AGAIN: {})", printable(reason)),
+            None => String::new(),
+        };
+        println!("{deposit:7}  {spectra:10}  {digest:12.12}  {}{remark}", printable(name));
+    }
+    let live = list.deposits.iter().filter(|record| !record.retired);
+    let spectra: u64 = live.clone().map(|record| record.spectra).sum();
+    println!("{} has {spectra} spectra in {} deposits.", list.lab, live.count());
+    Ok(ExitCode::SUCCESS)
+}

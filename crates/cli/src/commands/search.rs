@@ -1,0 +1,276 @@
+//! `spectramesh search`: search whole runs, and report the hits and the coverage.
+
+use std::fs::File;
+use std::io::{ErrorKind, stdout};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use api::{Distinct, MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest, Status};
+use client::report::{Format, Report};
+use client::{Batch, Gateways, RunPlan, RunSummary};
+use futures::TryStreamExt;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio::sync::mpsc;
+
+use crate::connection::Connection;
+
+/// The exit status when --require-complete was not met. The results are written all the same.
+const INCOMPLETE: u8 = 3;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// MGF or mzML, gzipped or not.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// Write to a .tsv, .json, .mztab or .txt file instead of showing a table.
+    #[arg(short, long, value_name = "OUT")]
+    output: Option<PathBuf>,
+    /// Print one JSON object: the results, or with -o their summary.
+    #[arg(long)]
+    json: bool,
+    /// Leave faulty spectra out, and list them, instead of stopping.
+    #[arg(long)]
+    skip_invalid: bool,
+    /// Ask again until every lab is covered, and exit with 3 if --time-limit passes first.
+    #[arg(long)]
+    require_complete: bool,
+    /// For how long --require-complete waits for a missing lab.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "require_complete")]
+    time_limit: u32,
+    /// How many batches are in flight at once.
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
+    parallel: u16,
+    /// How many spectra go in one batch.
+    #[arg(long, value_name = "N", default_value_t = MAX_BATCH_SPECTRA as u16, value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_SPECTRA as i64))]
+    batch_size: u16,
+    #[command(flatten)]
+    options: Options,
+    #[command(flatten)]
+    connection: Connection,
+    /// With --mesh: as which of its researchers [default: the first].
+    #[arg(long, value_name = "NAME")]
+    researcher: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Matching")]
+struct Options {
+    /// How many hits for each spectrum [default: 10].
+    #[arg(short, long)]
+    k: Option<i64>,
+    /// Keep only each peptide's best hit, or every spectrum's [default: peptide].
+    #[arg(long, value_parser = ["peptide", "spectrum"])]
+    distinct: Option<String>,
+    /// The precursor tolerance, plus or minus [default: 20].
+    #[arg(long, value_name = "PPM", conflicts_with = "precursor_da")]
+    precursor_ppm: Option<f64>,
+    /// The precursor tolerance in m/z, in place of ppm.
+    #[arg(long, value_name = "DA")]
+    precursor_da: Option<f64>,
+    /// By how many isotope peaks a precursor may be off, as in 0,1 [default: 0].
+    #[arg(long, value_name = "LIST", value_delimiter = ',', allow_hyphen_values = true)]
+    isotope_errors: Option<Vec<i64>>,
+    /// The fragment tolerance in m/z, plus or minus [default: 0.02].
+    #[arg(long, value_name = "DA", conflicts_with = "fragment_ppm")]
+    fragment_da: Option<f64>,
+    /// The fragment tolerance in ppm, in place of m/z.
+    #[arg(long, value_name = "PPM")]
+    fragment_ppm: Option<f64>,
+    /// Leave out hits that score less, from 0 to 1 [default: 0].
+    #[arg(long, value_name = "SCORE")]
+    min_score: Option<f64>,
+    /// How long each batch waits for slow labs [default: 1000].
+    #[arg(long, value_name = "MS")]
+    deadline_ms: Option<i64>,
+}
+
+impl Options {
+    fn request(&self) -> anyhow::Result<SearchRequest> {
+        let request = SearchRequest {
+            spectra: Vec::new(),
+            k: self.k,
+            distinct: self.distinct.as_deref().map(|distinct| match distinct {
+                "spectrum" => Distinct::Spectrum,
+                _ => Distinct::Peptide,
+            }),
+            precursor_ppm: self.precursor_ppm,
+            precursor_da: self.precursor_da,
+            isotope_errors: self.isotope_errors.clone(),
+            fragment_da: self.fragment_da,
+            fragment_ppm: self.fragment_ppm,
+            min_score: self.min_score,
+            deadline_ms: self.deadline_ms,
+        };
+        request.options().map_err(|problem| anyhow::anyhow!(problem.detail))?;
+        Ok(request)
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let started = Instant::now();
+    let format = match &arguments.output {
+        Some(path) => Format::of_path(path)
+            .with_context(|| format!("{} must end in {}", path.display(), Format::ENDINGS))?,
+        None if arguments.json => Format::Json,
+        None => Format::Table,
+    };
+    // Made first, so that a folder that cannot be written to does not waste a search.
+    let draft = arguments.output.as_deref().map(draft_beside).transpose()?;
+    let report = search(&arguments, format)?;
+    let summary = report.run.summary.clone();
+
+    match draft.zip(arguments.output.as_ref()) {
+        Some((draft, path)) => {
+            report.write(&draft).with_context(|| format!("cannot write {}", path.display()))?;
+            draft.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
+            if arguments.json {
+                println!("{}", serde_json::to_string(&summary)?);
+            }
+        }
+        None => match report.write(stdout().lock()) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => {}
+            written => written?,
+        },
+    }
+    sum_up(&arguments, &summary, started.elapsed());
+    let falls_short = arguments.require_complete && summary.status != Status::Complete;
+    Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
+}
+
+fn draft_beside(path: &Path) -> anyhow::Result<tempfile::NamedTempFile> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+    // An ordinary file, since `tempfile`'s own would be readable by nobody else.
+    let draft =
+        tempfile::Builder::new().make_in(folder.unwrap_or(".".as_ref()), |at| File::create_new(at));
+    draft.with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
+    let plan = RunPlan {
+        options: arguments.options.request()?,
+        parallel: arguments.parallel.into(),
+        complete_within: (arguments.require_complete)
+            .then_some(Duration::from_secs(arguments.time_limit.into())),
+    };
+    let mut access = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
+    let progress = progress_bar(&arguments.files)?;
+    let notices = progress.clone();
+    access.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
+    let gateways = Gateways::new(access)?;
+    let mut report = Report::new(format, arguments.files.clone(), plan.options.clone())?;
+
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    std::thread::scope(|threads| {
+        let (sender, mut batches) = mpsc::channel(2);
+        let reader = threads.spawn(|| read_batches(arguments, sender, &progress));
+        runtime.block_on(async {
+            let batches = futures::stream::poll_fn(move |context| batches.poll_recv(context));
+            let mut answers = std::pin::pin!(gateways.search_run(batches, &plan));
+            while let Some(answered) = answers.try_next().await? {
+                report.add(&answered).context("cannot keep the results in a temporary file")?;
+                let summary = &report.run.summary;
+                progress.set_position(answered.batch.bytes_read);
+                progress.set_prefix(summary.spectra.to_string());
+                progress.set_message(format!("{} labs missed", summary.coverage.missing.len()));
+            }
+            anyhow::Ok(())
+        })?;
+        report.run.summary.skipped = reader.join().expect("reading does not panic")?;
+        anyhow::Ok(())
+    })?;
+    progress.finish_and_clear();
+    ensure!(report.run.summary.spectra > 0, "there is no MS2 spectrum to search");
+    Ok(report)
+}
+
+/// Measured in bytes, since the number of spectra is known only at the end.
+fn progress_bar(files: &[PathBuf]) -> anyhow::Result<ProgressBar> {
+    let mut bytes = 0;
+    for file in files {
+        bytes += file.metadata().with_context(|| format!("cannot read {}", file.display()))?.len();
+    }
+    let style = ProgressStyle::with_template(
+        "{bar:30} {percent:>3}%  {prefix} spectra, {eta} left  {wide_msg}",
+    )?;
+    let bar = ProgressBar::new(bytes)
+        .with_style(style)
+        .with_prefix("0")
+        .with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(200));
+    Ok(bar)
+}
+
+/// Returns how many faulty entries were skipped. Stops early once nobody takes the batches.
+fn read_batches(
+    arguments: &Arguments,
+    batches: mpsc::Sender<Batch>,
+    progress: &ProgressBar,
+) -> anyhow::Result<usize> {
+    let bytes_read = ProgressBar::hidden();
+    let mut skipped = 0;
+    for (file, path) in arguments.files.iter().enumerate() {
+        let source = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut entries =
+            formats::read_queries(bytes_read.wrap_read(source), &path.to_string_lossy())?;
+        loop {
+            let mut batch = Batch { file, ..Batch::default() };
+            while !batch.is_full(arguments.batch_size.into()) {
+                match entries.next() {
+                    Some(Ok(named)) => {
+                        batch.places.push(named.index);
+                        let id = &named.id[..named.id.floor_char_boundary(api::MAX_ID_BYTES)];
+                        batch.spectra.push(QuerySpectrum::new(id, named.spectrum));
+                    }
+                    Some(Err(problem)) if problem.fatal => bail!(problem),
+                    Some(Err(problem)) => {
+                        ensure!(
+                            arguments.skip_invalid,
+                            "{problem}\n--skip-invalid goes on without it."
+                        );
+                        progress.suspend(|| eprintln!("left out: {problem}"));
+                        skipped += 1;
+                    }
+                    None => break,
+                }
+            }
+            batch.bytes_read = bytes_read.position();
+            if batch.spectra.is_empty() {
+                break;
+            }
+            if batches.blocking_send(batch).is_err() {
+                return Ok(skipped);
+            }
+        }
+        for warning in entries.warnings() {
+            progress.suspend(|| eprintln!("warning: {warning}"));
+        }
+    }
+    Ok(skipped)
+}
+
+fn sum_up(arguments: &Arguments, summary: &RunSummary, took: Duration) {
+    let RunSummary { spectra, spectra_with_hits, .. } = summary;
+    let just_shown = arguments.output.is_none()
+        && !arguments.json
+        && std::io::IsTerminal::is_terminal(&stdout());
+    if !just_shown {
+        eprint!("{summary}");
+    }
+    eprintln!(
+        "Searched {spectra} spectra in {:.1} s; {spectra_with_hits} have hits.",
+        took.as_secs_f64()
+    );
+    match (summary.status, arguments.require_complete) {
+        (Status::Complete, _) => {}
+        (Status::Partial, false) => {
+            eprintln!("--require-complete would wait for the missing labs.")
+        }
+        (Status::Partial, true) => {
+            eprintln!("error: still partial after {} s of asking again", arguments.time_limit)
+        }
+    }
+}
