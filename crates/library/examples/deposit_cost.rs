@@ -72,42 +72,5 @@ fn measure(name: &str, file: &[u8]) -> Result<(), Box<dyn Error>> {
          and {index:.1} to index; {replay:.1} to replay",
         1e6 / whole
     );
-
-    // The alternatives: a general compressor, on the text or on blocks of doubles.
-    let mut text = Vec::new();
-    entries.iter().try_for_each(|entry| formats::mgf::write_entry(&mut text, entry))?;
-    let doubles: Vec<Vec<u8>> = entries.chunks(256).map(|block| doubles(block, false)).collect();
-    let planes: Vec<Vec<u8>> =
-        entries.chunks(256).map(|block| self::doubles(block, true)).collect();
-    for (label, blocks) in [("MGF text", vec![text]), ("doubles", doubles), ("byte planes", planes)]
-    {
-        for level in [1, 9] {
-            let began = Instant::now();
-            let mut bytes = 0;
-            for block in &blocks {
-                bytes += zstd::bulk::compress(block, level)?.len();
-            }
-            println!(
-                "  zstd {level} on {label}: {:.0} bytes, {:.1} us",
-                each(bytes as f64),
-                micros_each(began)
-            );
-        }
-    }
     Ok(())
-}
-
-fn doubles(block: &[Entry], in_planes: bool) -> Vec<u8> {
-    let spectra = block.iter().map(|entry| &entry.spectrum);
-    let values: Vec<[u8; 8]> = (spectra.clone().map(|spectrum| &spectrum.precursor_mz))
-        .chain(spectra.clone().flat_map(|spectrum| &spectrum.mz))
-        .chain(spectra.flat_map(|spectrum| &spectrum.intensity))
-        .map(|value| value.to_le_bytes())
-        .collect();
-    let mut bytes: Vec<u8> = match in_planes {
-        true => (0..8).flat_map(|plane| values.iter().map(move |value| value[plane])).collect(),
-        false => values.concat(),
-    };
-    bytes.extend(block.iter().flat_map(|entry| entry.peptide.bytes()));
-    bytes
 }
