@@ -2,5 +2,8 @@
 //! No node depends on it.
 
 pub mod bench_lab;
+pub mod bench_mesh;
 pub mod checker;
+pub mod http;
+pub mod mesh;
 pub mod oracle;

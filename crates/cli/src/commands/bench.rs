@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use super::bench_lab;
+use super::{bench_lab, bench_mesh};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -14,10 +14,16 @@ pub struct Arguments {
 enum Benchmark {
     /// Time queries at one lab on one core, and check every answer against a plain scan.
     Lab(bench_lab::Arguments),
+    /// Run the main job against a whole mesh, with deposits and stalled labs, and check the answers.
+    Mesh(Box<bench_mesh::Arguments>),
+    /// Join the shares of a `bench mesh` on several machines into one report.
+    Merge(bench_mesh::MergeArguments),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.benchmark {
         Benchmark::Lab(arguments) => bench_lab::run(arguments),
+        Benchmark::Mesh(arguments) => bench_mesh::run(*arguments),
+        Benchmark::Merge(arguments) => bench_mesh::merge(arguments),
     }
 }

@@ -2,11 +2,16 @@
 
 mod bench;
 mod bench_lab;
+mod bench_mesh;
+mod demo;
 mod deposit;
 mod deposits;
 mod inspect;
+mod inspect;
+mod openapi;
 mod openapi;
 mod search;
+mod up;
 
 use std::process::ExitCode;
 
@@ -25,6 +30,10 @@ pub enum Command {
     Inspect(inspect::Arguments),
 
     // For whoever runs the mesh.
+    /// Start a small mesh, search it, and show the ranked matches.
+    Demo(demo::Arguments),
+    /// Start a whole mesh on this machine, one process for each node.
+    Up(Box<up::Arguments>),
 
     // For developers.
     /// Measure one lab, or a whole mesh.
@@ -40,6 +49,8 @@ impl Command {
             Self::Search(arguments) => search::run(arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),
+            Self::Demo(arguments) => demo::run(arguments),
+            Self::Up(arguments) => up::run(*arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
             Self::Openapi(arguments) => openapi::run(arguments),
         }

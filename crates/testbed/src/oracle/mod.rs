@@ -50,6 +50,15 @@ impl Deposit {
         (0..self.spectra()).map(|place| self.entry(place))
     }
 
+    /// The file that a curator would send.
+    pub fn to_mgf(&self) -> Vec<u8> {
+        let mut file = Vec::new();
+        for entry in self.entries() {
+            formats::mgf::write_entry(&mut file, &entry).expect("writing to memory cannot fail");
+        }
+        file
+    }
+
     fn precursor(&self, place: u32) -> (f64, u8) {
         match self {
             Deposit::Explicit(entries) => {

@@ -1,0 +1,145 @@
+//! Request bodies, made cheaply and ahead of time, because the load shares its cores with the mesh.
+
+use api::{MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
+use bytes::Bytes;
+use futures::StreamExt;
+use generator::QuerySource;
+use tokio::sync::mpsc;
+
+use super::workload::Batch;
+
+/// As many decimals as an instrument's MGF export has.
+const MZ_DECIMALS: usize = 5;
+const INTENSITY_DECIMALS: usize = 2;
+const BYTES_PER_SPECTRUM: usize = 3000;
+
+/// A request with the main job's settings, which are the defaults.
+pub fn body(queries: &QuerySource, batch: &Batch) -> Bytes {
+    let mut json = Vec::with_capacity(batch.spectra * BYTES_PER_SPECTRUM);
+    json.extend(b"{\"spectra\":[");
+    for place in 0..batch.spectra {
+        if place > 0 {
+            json.push(b',');
+        }
+        write_spectrum(&mut json, queries, batch, place);
+    }
+    json.extend(b"]}");
+    json.into()
+}
+
+/// One spectrum of a batch, as read from the text that was sent.
+pub fn spectrum(queries: &QuerySource, batch: &Batch, place: usize) -> QuerySpectrum {
+    let mut json = Vec::new();
+    write_spectrum(&mut json, queries, batch, place);
+    serde_json::from_slice(&json).expect("a generated spectrum is valid JSON")
+}
+
+/// The options that every [`body`] has.
+pub fn options() -> SearchRequest {
+    SearchRequest::default()
+}
+
+fn write_spectrum(json: &mut Vec<u8>, queries: &QuerySource, batch: &Batch, place: usize) {
+    let spectrum = queries.spectrum(batch.number * MAX_BATCH_SPECTRA as u64 + place as u64);
+    let mut digits = itoa::Buffer::new();
+    json.extend(b"{\"id\":\"");
+    json.extend(digits.format(place).as_bytes());
+    json.extend(b"\",\"charge\":");
+    json.extend(digits.format(spectrum.charge.unwrap_or(0)).as_bytes());
+    json.extend(b",\"precursor_mz\":");
+    write_decimal::<MZ_DECIMALS>(json, spectrum.precursor_mz);
+    json.extend(b",\"mz\":");
+    write_array::<MZ_DECIMALS>(json, &spectrum.mz);
+    json.extend(b",\"intensity\":");
+    write_array::<INTENSITY_DECIMALS>(json, &spectrum.intensity);
+    json.push(b'}');
+}
+
+fn write_array<const DECIMALS: usize>(json: &mut Vec<u8>, numbers: &[f64]) {
+    json.push(b'[');
+    for &number in numbers {
+        write_decimal::<DECIMALS>(json, number);
+        json.push(b',');
+    }
+    json.pop_if(|last| *last == b',');
+    json.push(b']');
+}
+
+fn write_decimal<const DECIMALS: usize>(json: &mut Vec<u8>, number: f64) {
+    let unit = 10u64.pow(DECIMALS as u32);
+    let scaled = (number * unit as f64 + 0.5) as u64;
+    json.extend_from_slice(itoa::Buffer::new().format(scaled / unit).as_bytes());
+    let (mut fraction, mut rest) = ([b'0'; DECIMALS], (scaled % unit) as u32);
+    for digit in fraction.iter_mut().rev() {
+        *digit += (rest % 10) as u8;
+        rest /= 10;
+    }
+    json.push(b'.');
+    json.extend_from_slice(&fraction);
+}
+
+/// The bodies of a run's batches, in order. As many as fit in memory are made before it starts.
+pub struct Supply {
+    ready: mpsc::Receiver<(Batch, Bytes)>,
+}
+
+impl Supply {
+    pub fn start(
+        queries: QuerySource,
+        batches: Vec<Batch>,
+        memory: usize,
+        threads: usize,
+    ) -> Supply {
+        let bytes: usize = batches.iter().map(|batch| batch.spectra * BYTES_PER_SPECTRUM).sum();
+        let room = (batches.len() as f64 * memory as f64 / bytes.max(1) as f64) as usize;
+        let (sender, ready) = mpsc::channel(room.min(batches.len()).max(1));
+        tokio::spawn(async move {
+            let make = |batch| {
+                let queries = queries.clone();
+                tokio::task::spawn_blocking(move || (batch, body(&queries, &batch)))
+            };
+            let mut bodies = futures::stream::iter(batches).map(make).buffered(threads);
+            while let Some(Ok(body)) = bodies.next().await {
+                if sender.send(body).await.is_err() {
+                    return;
+                }
+            }
+        });
+        Supply { ready }
+    }
+
+    pub fn is_stocked(&self) -> bool {
+        self.ready.capacity() == 0 || self.ready.is_closed()
+    }
+
+    pub async fn next(&mut self) -> Option<(Batch, Bytes)> {
+        self.ready.recv().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use generator::{QueryMix, World};
+
+    use super::*;
+
+    #[test]
+    fn a_body_holds_the_generated_spectra() {
+        let queries = World::new(1).queries(QueryMix::default());
+        let batch = Batch {
+            number: 2,
+            scheduled: Default::default(),
+            researcher: 0,
+            spectra: 3,
+            greedy: false,
+        };
+        let mut request = api::parse_search(&body(&queries, &batch)).unwrap();
+        let (sent, generated) = (request.spectra.remove(2), queries.spectrum(402));
+        assert_eq!(sent, spectrum(&queries, &batch, 2));
+        assert_eq!(sent.mz.len(), generated.mz.len());
+        let close = |a: &[f64], b: &[f64], by| a.iter().zip(b).all(|(a, b)| (a - b).abs() < by);
+        assert!(close(&sent.mz, &generated.mz, 1e-5));
+        assert!(close(&sent.intensity, &generated.intensity, 1e-2));
+        assert_eq!(SearchRequest { spectra: Vec::new(), ..request }, options());
+    }
+}

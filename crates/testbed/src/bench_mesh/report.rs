@@ -1,0 +1,302 @@
+//! The figures of a run, joined from the shares of its machines. `docs/benchmarks.md` defines them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use net::Lateness;
+use serde::Serialize;
+
+use super::tally::{BatchTally, add_all};
+use super::usage::{Counters, DutyUsage, LOAD};
+use super::{Share, Workload};
+use crate::checker::{Members, Shortfall, Violation};
+use crate::mesh::{MeshOptions, Plan};
+
+const GOOD_SHARE_NEEDED: f64 = 0.99;
+/// A mesh may not buy good batches by turning deposits away.
+const DEPOSIT_SHARE_NEEDED: f64 = 0.9;
+/// How far the clocks of different machines are taken to differ at most.
+const CLOCK_SKEW: Duration = Duration::from_millis(500);
+/// A simulator that hands on over 1% of frames later than this has lagged.
+const TOLERATED_LATENESS_MS: u64 = 100;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub mesh: MeshOptions,
+    pub workload: Workload,
+    pub counters_per_s: Counters,
+    pub good_share_by_second: Vec<f64>,
+    pub machine_busy: Vec<f64>,
+    pub usage: BTreeMap<String, DutyUsage>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub killed: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub greedy: Option<Batches>,
+    /// The first few.
+    pub violations: Vec<Violation>,
+    /// Each rate that `--find-max` tried: batches a second, seconds, and the share that was good.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub steps: Vec<(f64, u64, f64)>,
+
+    pub labs: u32,
+    pub spectra_per_lab: u64,
+    /// In all labs when the run began.
+    pub spectra: u64,
+    pub prepared_peaks_only: bool,
+    pub candidates_per_query: f64,
+    pub deposits_due: u64,
+    pub deposits_acknowledged: u64,
+    pub deposit_p50_ms: u32,
+    pub simulator_lateness_mean_ms: f64,
+    /// The bound of the bucket that it falls in; absent beyond the last.
+    pub simulator_lateness_p99_ms: Option<u64>,
+    pub simulator_lagged: bool,
+    pub messages_per_s: f64,
+    pub messages_to_labs_per_s: f64,
+    pub wan_bytes_per_s: f64,
+    pub bytes_per_query_per_lab: f64,
+    pub cores: usize,
+    pub cpu_cores_used: f64,
+    #[serde(flatten)]
+    pub batches: Batches,
+    pub checked: u64,
+    pub wrong: u64,
+    pub passed: bool,
+    pub spectra_per_s_per_core: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Batches {
+    pub not_good: BTreeMap<Shortfall, u64>,
+    pub reasons: BTreeMap<String, u64>,
+    pub send_delay_p99_ms: u32,
+    pub refusal_p99_ms: u32,
+    pub p50_ms: u32,
+    pub p99_ms: u32,
+    pub offered_batches: u64,
+    pub batches_per_s: f64,
+    pub good_batches_per_s: f64,
+    /// In good batches.
+    pub spectra_per_s: f64,
+    pub good_share: f64,
+}
+
+fn ratio(part: f64, whole: f64) -> f64 {
+    if whole > 0.0 { part / whole } else { 0.0 }
+}
+
+fn rounded(figure: f64) -> f64 {
+    (figure * 1000.0).round() / 1000.0
+}
+
+impl Batches {
+    fn new(tally: BatchTally, rate: f64, seconds: f64) -> Batches {
+        let offered_batches: u64 = tally.offered.values().sum();
+        let good = (offered_batches - tally.not_good()) as f64;
+        Batches {
+            send_delay_p99_ms: tally.send_delays.quantile(0.99),
+            refusal_p99_ms: tally.refusals.quantile(0.99),
+            p50_ms: tally.answers.quantile(0.5),
+            p99_ms: tally.answers.quantile(0.99),
+            offered_batches,
+            batches_per_s: rate,
+            good_batches_per_s: rounded(ratio(good, seconds)),
+            spectra_per_s: ratio(tally.good_spectra as f64, seconds).round(),
+            good_share: ratio(good, offered_batches as f64),
+            not_good: tally.shortfalls,
+            reasons: tally.reasons,
+        }
+    }
+}
+
+impl Share {
+    fn absorb(&mut self, other: Share) {
+        self.cores += other.cores;
+        self.batches.absorb(other.batches);
+        self.greedy.absorb(other.greedy);
+        self.deposits.spectra_before += other.deposits.spectra_before;
+        self.deposits.due += other.deposits.due;
+        self.deposits.acknowledged.absorb(other.deposits.acknowledged);
+        self.freshness.absorb(other.freshness);
+        self.checked += other.checked;
+        self.candidates += other.candidates;
+        self.violations.extend(other.violations);
+        self.killed.extend(other.killed);
+        add_all(&mut self.usage, other.usage);
+        for (duty, counters) in other.counters {
+            add_all(self.counters.entry(duty).or_default(), counters);
+        }
+    }
+
+    fn counted(&self, duty: Option<&str>, series: &str) -> f64 {
+        let duties = self.counters.iter().filter(|(name, _)| duty.is_none_or(|duty| duty == *name));
+        duties.filter_map(|(_, counters)| counters.get(series)).fold(0.0, |sum, count| sum + count)
+    }
+}
+
+impl Report {
+    /// Takes one share from each machine of the mesh.
+    pub fn new(mut shares: Vec<Share>) -> anyhow::Result<Report> {
+        shares.sort_by_key(|share| share.options.machine);
+        let machine_busy = shares.iter().map(|share| rounded(share.machine_busy)).collect();
+        let first = shares.first().context("there is no machine's share")?;
+        let plan = Plan::new(&first.options)?;
+        let machines = shares.iter().map(|share| share.options.machine);
+        ensure!(machines.eq(0..plan.machines()), "give one share for each machine of the mesh");
+        let run = |share: &Share| (share.workload.clone(), share.query_stream);
+        ensure!(
+            shares.iter().all(|share| run(share) == run(first)),
+            "the shares are of different runs"
+        );
+        let mut all = shares.remove(0);
+        shares.into_iter().for_each(|share| all.absorb(share));
+
+        let skew = if plan.machines() > 1 { CLOCK_SKEW } else { Duration::ZERO };
+        let stale = all.freshness.violations(&Members::new(plan.lab_names()), skew);
+        all.violations.extend(stale);
+        let wrong = all.violations.len() as u64;
+
+        let (workload, seconds) = (&all.workload, all.seconds - all.workload.warm_up as f64);
+        let batches = Batches::new(all.batches.clone(), workload.batches_per_s, seconds);
+        let greedy = Batches::new(all.greedy.clone(), workload.greedy_batches_per_s, seconds);
+        let by_second = all.batches.offered.iter().map(|(second, &offered)| {
+            rounded(all.batches.good.get(second).copied().unwrap_or(0) as f64 / offered as f64)
+        });
+        let rate = |duty, series| ratio(all.counted(duty, series), all.seconds).round();
+        let (simulator_lateness_mean_ms, simulator_lateness_p99_ms) = lateness(&all);
+        let acknowledged = all.deposits.acknowledged.count();
+        let answered_spectra_per_s = batches.spectra_per_s + greedy.spectra_per_s;
+        let nodes = all.usage.iter().filter(|(duty, _)| *duty != LOAD);
+        Ok(Report {
+            counters_per_s: counters_per_s(&all),
+            good_share_by_second: by_second.collect(),
+            machine_busy,
+            greedy: (greedy.offered_batches > 0).then_some(greedy),
+            violations: all.violations.iter().take(5).cloned().collect(),
+            steps: Vec::new(),
+            labs: all.options.labs,
+            spectra_per_lab: all.options.spectra_per_lab,
+            spectra: all.deposits.spectra_before,
+            prepared_peaks_only: all.options.prepared_only(),
+            candidates_per_query: rounded(ratio(all.candidates as f64, all.checked as f64)),
+            deposits_due: all.deposits.due,
+            deposits_acknowledged: acknowledged,
+            deposit_p50_ms: all.deposits.acknowledged.quantile(0.5),
+            simulator_lateness_mean_ms,
+            simulator_lateness_p99_ms,
+            simulator_lagged: simulator_lateness_p99_ms.is_none_or(|ms| ms > TOLERATED_LATENESS_MS),
+            messages_per_s: rate(None, "frames_sent_total"),
+            messages_to_labs_per_s: rate(None, "lab_frames_total"),
+            wan_bytes_per_s: rate(None, "wire_bytes_sent_total"),
+            bytes_per_query_per_lab: rounded(ratio(
+                rate(Some("lab"), "wire_bytes_received_total"),
+                answered_spectra_per_s * f64::from(all.options.labs),
+            )),
+            cores: all.cores,
+            cpu_cores_used: rounded(nodes.map(|(_, usage)| usage.cores).sum()),
+            checked: all.checked,
+            wrong,
+            passed: wrong == 0
+                && batches.good_share >= GOOD_SHARE_NEEDED
+                && all.seconds >= workload.measured().end.as_secs_f64()
+                && acknowledged as f64 >= DEPOSIT_SHARE_NEEDED * all.deposits.due as f64,
+            spectra_per_s_per_core: rounded(batches.spectra_per_s / all.cores as f64),
+            batches,
+            usage: all.usage,
+            killed: all.killed,
+            workload: all.workload,
+            mesh: all.options,
+        })
+    }
+}
+
+fn counters_per_s(all: &Share) -> Counters {
+    let mut rates = all.counters.clone();
+    for counters in rates.values_mut() {
+        counters.retain(|series, _| !series.contains("_bucket"));
+        counters.values_mut().for_each(|count| *count = rounded(*count / all.seconds));
+    }
+    rates
+}
+
+/// The simulator's mean lateness and its 99th percentile, in milliseconds.
+fn lateness(all: &Share) -> (f64, Option<u64>) {
+    let counted = |ending: &str| all.counted(None, &format!("wan_lateness_seconds_{ending}"));
+    let p99 = Lateness::BOUNDS_MS.into_iter().find(|&ms| {
+        counted(&format!("bucket{{le=\"{}\"}}", ms as f64 / 1e3)) >= 0.99 * counted("count")
+    });
+    (rounded(1e3 * ratio(counted("sum"), counted("count"))), p99)
+}
+
+impl fmt::Display for Batches {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Batches { batches_per_s, spectra_per_s, p50_ms, p99_ms, .. } = self;
+        write!(
+            f,
+            "{batches_per_s} batches/s: {:.2}% good, {spectra_per_s} spectra/s, \
+             wait p50 {p50_ms} ms, p99 {p99_ms} ms",
+            100.0 * self.good_share
+        )?;
+        self.reasons.iter().try_for_each(|(reason, count)| write!(f, "\n  {count:>7} x {reason}"))
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Report { labs, spectra, candidates_per_query, cores, cpu_cores_used, .. } = self;
+        let peaks = if self.prepared_peaks_only { "prepared peaks only" } else { "all peaks" };
+        writeln!(
+            f,
+            "{labs} labs, {spectra} spectra ({peaks}), {candidates_per_query:.0} candidates per query"
+        )?;
+        writeln!(f, "{}", self.batches)?;
+        if let Some(greedy) = &self.greedy {
+            writeln!(f, "the greedy researcher, {greedy}")?;
+        }
+        if !self.killed.is_empty() {
+            let lossy = self.good_share_by_second.iter().enumerate();
+            let lossy: Vec<_> = lossy.filter(|(_, share)| **share < GOOD_SHARE_NEEDED).collect();
+            writeln!(f, "killed {:?}; seconds under 99% good: {lossy:?}", self.killed)?;
+        }
+        let (done, due) = (self.deposits_acknowledged, self.deposits_due);
+        writeln!(f, "deposits: {done} of {due} acknowledged, p50 {} ms", self.deposit_p50_ms)?;
+        writeln!(
+            f,
+            "network: {} messages/s ({} to labs), {:.1} MB/s, {:.0} bytes per query per lab",
+            self.messages_per_s,
+            self.messages_to_labs_per_s,
+            self.wan_bytes_per_s / 1e6,
+            self.bytes_per_query_per_lab
+        )?;
+        writeln!(
+            f,
+            "lateness: simulator {:.1} ms on average{}, load p99 {} ms",
+            self.simulator_lateness_mean_ms,
+            if self.simulator_lagged { " (LAGGED: slower than its profile)" } else { "" },
+            self.batches.send_delay_p99_ms
+        )?;
+        let busiest = 100.0 * self.machine_busy.iter().copied().fold(0.0, f64::max);
+        writeln!(
+            f,
+            "CPU: nodes used {cpu_cores_used:.1} of {cores} cores; the busiest machine was {busiest:.0}% busy"
+        )?;
+        for (duty, DutyUsage { nodes, cores, busiest_cores, resident_bytes }) in &self.usage {
+            let megabytes = resident_bytes / nodes / 1_000_000;
+            writeln!(
+                f,
+                "  {nodes:>7} x {duty:<9} {cores:>7.2} cores, busiest {busiest_cores:.2}; {megabytes} MB each"
+            )?;
+        }
+        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION {violation}"))?;
+        write!(
+            f,
+            "{}: {:.1} spectra/s/core; {} spectra checked, {} wrong",
+            if self.passed { "passed" } else { "FAILED" },
+            self.spectra_per_s_per_core,
+            self.checked,
+            self.wrong
+        )
+    }
+}

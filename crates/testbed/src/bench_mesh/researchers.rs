@@ -1,0 +1,159 @@
+//! Sends each batch at its time, whatever became of earlier ones, and judges what comes back.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::task::JoinSet;
+
+use super::bodies::Supply;
+use super::sample::Sample;
+use super::tally::BatchTally;
+use super::workload::{Batch, Schedule, Workload};
+use super::{Clock, skim};
+use crate::checker::{Freshness, GOOD_WAIT, LabFaults, Members, Promise, Shortfall, Violation};
+use crate::http::{Http, NoReply, Reply};
+use crate::mesh::LocalMesh;
+
+/// A researcher gives up this long after a batch's time. It bounds the batches under way.
+const PATIENCE: Duration = Duration::from_secs(2);
+const MAX_VIOLATIONS_KEPT: usize = 10_000;
+
+pub struct Observations {
+    pub batches: BatchTally,
+    pub greedy: BatchTally,
+    pub freshness: Freshness,
+    pub sample: Sample,
+    pub violations: Vec<Violation>,
+}
+
+struct Researcher {
+    token: String,
+    /// Those on this machine, in the order to try them.
+    search_urls: Vec<String>,
+    /// To the gateway and back. It is added to each wait, not slept.
+    round_trip: Duration,
+}
+
+pub struct Researchers {
+    researchers: Vec<Researcher>,
+    workload: Workload,
+    members: Members,
+    faults: LabFaults,
+    http: Http,
+    observations: Mutex<Observations>,
+}
+
+impl Researchers {
+    pub fn new(mesh: &LocalMesh, workload: &Workload, schedule: &Schedule, sample: usize) -> Self {
+        let researchers = (0..).zip(&mesh.file.researchers).map(|(number, listed)| Researcher {
+            token: listed.token.clone(),
+            search_urls: listed.gateways.iter().map(|url| format!("{url}/v1/search")).collect(),
+            round_trip: mesh.researcher_round_trip(number),
+        });
+        let mut faults = LabFaults::default();
+        schedule.stalls.iter().for_each(|stall| faults.insert(stall.lab, stall.during.clone()));
+        Researchers {
+            researchers: researchers.collect(),
+            workload: workload.clone(),
+            members: Members::new(mesh.plan.lab_names()),
+            faults,
+            http: Http::default(),
+            observations: Mutex::new(Observations {
+                batches: BatchTally::default(),
+                greedy: BatchTally::default(),
+                freshness: Freshness::new(mesh.plan.labs.len()),
+                sample: Sample::new(sample),
+                violations: Vec::new(),
+            }),
+        }
+    }
+
+    /// Stops early once more than `give_up_after` batches were not good.
+    pub async fn run(self, mut supply: Supply, clock: Clock, give_up_after: u64) -> Observations {
+        let shared = Arc::new(self);
+        let mut under_way = JoinSet::new();
+        let mut hopeless = false;
+        while !hopeless && let Some((batch, body)) = supply.next().await {
+            clock.sleep_until(batch.scheduled).await;
+            let researchers = shared.clone();
+            under_way.spawn(async move { researchers.ask(batch, body, clock).await });
+            while let Some(finished) = under_way.try_join_next() {
+                hopeless |= finished.expect("judging a batch does not panic") > give_up_after;
+            }
+        }
+        if !hopeless {
+            // A machine without a gateway sends nothing, and still takes part to the end.
+            clock.sleep_until(shared.workload.measured().end).await;
+        }
+        under_way.join_all().await;
+        let researchers = Arc::into_inner(shared).expect("every batch has finished");
+        researchers.observations.into_inner().expect("judging a batch does not panic")
+    }
+
+    /// Returns how many batches were not good so far.
+    async fn ask(&self, batch: Batch, body: Bytes, clock: Clock) -> u64 {
+        let researcher = &self.researchers[batch.researcher as usize];
+        let sent = clock.now();
+        let mut reply = Err(NoReply::TimedOut);
+        for url in &researcher.search_urls {
+            let Some(limit) = (batch.scheduled + PATIENCE).checked_sub(clock.now()) else { break };
+            reply = self.http.post(url, &researcher.token, body.clone(), limit).await;
+            if !matches!(reply, Err(NoReply::Broken(_))) {
+                break;
+            }
+        }
+        let during = sent..clock.now();
+        let wait = during.end.saturating_sub(batch.scheduled) + researcher.round_trip;
+        let listing = match &reply {
+            Ok(Reply { status: 200, body, .. }) => Some(skim::listing(body, &self.members)),
+            _ => None,
+        };
+
+        let mut seen = self.observations.lock().expect("judging a batch does not panic");
+        let shortfall = match (&reply, &listing) {
+            (Err(error), _) => Some((Shortfall::NoAnswer, error.to_string())),
+            (Ok(Reply { status: 429 | 503, retry_after: true, body }), _) => {
+                let problem = serde_json::from_slice::<api::Problem>(body);
+                Some((
+                    Shortfall::Refused,
+                    problem.map(|problem| problem.detail).unwrap_or_default(),
+                ))
+            }
+            (Ok(reply), None) => {
+                let body = String::from_utf8_lossy(&reply.body);
+                Some((Shortfall::Wrong, format!("status {} is no refusal: {body}", reply.status)))
+            }
+            (Ok(_), Some(Err(detail))) => Some((Shortfall::Wrong, detail.clone())),
+            (Ok(reply), Some(Ok(listing))) => {
+                seen.freshness.answered(listing, during.clone());
+                seen.sample.offer(&batch, &reply.body);
+                if wait > GOOD_WAIT {
+                    Some((Shortfall::Late, "answered late".to_owned()))
+                } else {
+                    listing.healthy_but_missing(&self.faults, during).next().map(|lab| {
+                        let reason = skim::reason(&reply.body, &self.members.names()[lab]);
+                        (Shortfall::HealthyLabMissing, format!("a healthy lab was {reason}"))
+                    })
+                }
+            }
+        };
+        if let Some((Shortfall::Wrong, detail)) = &shortfall
+            && seen.violations.len() < MAX_VIOLATIONS_KEPT
+        {
+            seen.violations
+                .push(Promise::Exact.broken(format!("batch {}: {detail}", batch.number)));
+        }
+        if let Some(since_warm_up) = batch.scheduled.checked_sub(self.workload.measured().start) {
+            let tally = if batch.greedy { &mut seen.greedy } else { &mut seen.batches };
+            tally.count(since_warm_up.as_secs(), batch.spectra as u64, shortfall);
+            tally.send_delays.record(sent.saturating_sub(batch.scheduled));
+            match reply {
+                Ok(Reply { status: 200, .. }) => tally.answers.record(wait),
+                Ok(_) => tally.refusals.record(wait),
+                Err(_) => {}
+            }
+        }
+        seen.batches.not_good()
+    }
+}

@@ -1,0 +1,99 @@
+//! Counts that add up across machines.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::checker::Shortfall;
+
+/// How many durations fell in each millisecond.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Waits(BTreeMap<u32, u64>);
+
+impl Waits {
+    pub fn record(&mut self, wait: Duration) {
+        *self.0.entry(wait.as_micros().div_ceil(1000) as u32).or_default() += 1;
+    }
+
+    pub fn absorb(&mut self, other: Waits) {
+        add_all(&mut self.0, other.0);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.values().sum()
+    }
+
+    /// In milliseconds, rounded up; 0 if nothing was recorded.
+    pub fn quantile(&self, quantile: f64) -> u32 {
+        let mut left = (self.count() as f64 * quantile).ceil() as u64;
+        let reached = self.0.iter().find(|&(_, &count)| {
+            left = left.saturating_sub(count);
+            left == 0
+        });
+        reached.map_or(0, |(&ms, _)| ms)
+    }
+}
+
+pub fn add_all<K: Ord, V: Default + AddAssign>(
+    sums: &mut BTreeMap<K, V>,
+    more: impl IntoIterator<Item = (K, V)>,
+) {
+    for (key, value) in more {
+        *sums.entry(key).or_default() += value;
+    }
+}
+
+/// What became of the batches that were scheduled in the measured time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BatchTally {
+    pub offered_spectra: u64,
+    pub good_spectra: u64,
+    /// By the second for which they were scheduled.
+    pub offered: BTreeMap<u64, u64>,
+    pub good: BTreeMap<u64, u64>,
+    pub shortfalls: BTreeMap<Shortfall, u64>,
+    /// What the mesh said, or the connection did, for a batch that was not good.
+    pub reasons: BTreeMap<String, u64>,
+    pub answers: Waits,
+    pub refusals: Waits,
+    /// How long after its time a batch was sent: the load's own fault, but part of the wait.
+    pub send_delays: Waits,
+}
+
+impl BatchTally {
+    const MAX_REASONS: usize = 32;
+
+    pub fn count(&mut self, second: u64, spectra: u64, shortfall: Option<(Shortfall, String)>) {
+        self.offered_spectra += spectra;
+        *self.offered.entry(second).or_default() += 1;
+        let Some((shortfall, reason)) = shortfall else {
+            self.good_spectra += spectra;
+            *self.good.entry(second).or_default() += 1;
+            return;
+        };
+        *self.shortfalls.entry(shortfall).or_default() += 1;
+        // Without their numbers, messages of one kind fall together.
+        let reason: String = reason.chars().filter(|c| !c.is_ascii_digit()).take(120).collect();
+        if self.reasons.len() < Self::MAX_REASONS || self.reasons.contains_key(&reason) {
+            *self.reasons.entry(reason).or_default() += 1;
+        }
+    }
+
+    pub fn not_good(&self) -> u64 {
+        self.shortfalls.values().sum()
+    }
+
+    pub fn absorb(&mut self, other: BatchTally) {
+        self.offered_spectra += other.offered_spectra;
+        self.good_spectra += other.good_spectra;
+        add_all(&mut self.offered, other.offered);
+        add_all(&mut self.good, other.good);
+        add_all(&mut self.shortfalls, other.shortfalls);
+        add_all(&mut self.reasons, other.reasons);
+        self.answers.absorb(other.answers);
+        self.refusals.absorb(other.refusals);
+        self.send_delays.absorb(other.send_delays);
+    }
+}

@@ -1,0 +1,127 @@
+//! What a run cost: CPU and memory as the kernel saw them, and the nodes' own counters.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+
+use super::tally::add_all;
+use crate::mesh::LocalMesh;
+
+/// The duty under which the benchmark's own process is listed.
+pub const LOAD: &str = "load";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DutyUsage {
+    pub nodes: u64,
+    pub cores: f64,
+    /// The cores that the busiest single node used.
+    pub busiest_cores: f64,
+    pub resident_bytes: u64,
+}
+
+impl std::ops::AddAssign for DutyUsage {
+    fn add_assign(&mut self, other: DutyUsage) {
+        self.nodes += other.nodes;
+        self.cores += other.cores;
+        self.busiest_cores = self.busiest_cores.max(other.busiest_cores);
+        self.resident_bytes += other.resident_bytes;
+    }
+}
+
+/// The CPU time used so far.
+pub struct CpuReading {
+    taken: Instant,
+    /// By process id: its duty, its clock ticks and its resident pages.
+    processes: BTreeMap<u32, (&'static str, u64, u64)>,
+    /// The ticks of the whole machine: busy, and in all.
+    machine: (u64, u64),
+}
+
+impl CpuReading {
+    pub fn take(mesh: &LocalMesh) -> CpuReading {
+        let nodes = mesh.nodes().map(|(planned, listed)| (listed.pid, planned.duty.name()));
+        let processes = nodes.chain([(std::process::id(), LOAD)]).filter_map(|(pid, duty)| {
+            let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+            // proc(5) numbers the fields from 1, and the third is the first after the name.
+            let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
+            let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+            Some((pid, (duty, field(14)? + field(15)?, field(24)?)))
+        });
+        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let ticks: Vec<u64> =
+            stat.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
+        let (all, idle) = (ticks.iter().sum::<u64>(), ticks.iter().skip(3).take(2).sum::<u64>());
+        CpuReading {
+            taken: Instant::now(),
+            processes: processes.collect(),
+            machine: (all - idle, all),
+        }
+    }
+
+    /// The use by each duty, and the share of the machine that was busy with anything.
+    pub fn since(&self, earlier: &CpuReading) -> (BTreeMap<String, DutyUsage>, f64) {
+        let ticks_per_core = (self.taken - earlier.taken).as_secs_f64()
+            * rustix::param::clock_ticks_per_second() as f64;
+        let mut by_duty = BTreeMap::new();
+        let used = self.processes.iter().filter_map(|(pid, &(duty, ticks, pages))| {
+            let cores = ticks.checked_sub(earlier.processes.get(pid)?.1)? as f64 / ticks_per_core;
+            let resident_bytes = pages * rustix::param::page_size() as u64;
+            Some((
+                duty.to_owned(),
+                DutyUsage { nodes: 1, cores, busiest_cores: cores, resident_bytes },
+            ))
+        });
+        add_all(&mut by_duty, used);
+        let busy = self.machine.0.saturating_sub(earlier.machine.0);
+        (by_duty, busy as f64 / self.machine.1.saturating_sub(earlier.machine.1).max(1) as f64)
+    }
+}
+
+pub fn available_memory() -> usize {
+    let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let kilobytes = info.split_whitespace().skip_while(|&word| word != "MemAvailable:").nth(1);
+    kilobytes.and_then(|kilobytes| kilobytes.parse::<usize>().ok()).map_or(1 << 30, |kb| kb << 10)
+}
+
+/// By duty, then by metric without its `spectramesh_` prefix.
+pub type Counters = BTreeMap<String, BTreeMap<String, f64>>;
+
+/// The counters of every node that answers, by its name.
+pub struct CounterReading(BTreeMap<String, (&'static str, BTreeMap<String, f64>)>);
+
+impl CounterReading {
+    pub async fn take(mesh: &LocalMesh) -> CounterReading {
+        let mut pages = futures::stream::iter(mesh.plan.local_nodes())
+            .map(|node| async move { (node, mesh.metrics(&node.name).await) })
+            .buffer_unordered(64);
+        let mut reading = BTreeMap::new();
+        while let Some((node, page)) = pages.next().await {
+            let Some(mut samples) = page else { continue };
+            samples.retain(|series, _| only_rises(series));
+            reading.insert(node.name.clone(), (node.duty.name(), samples));
+        }
+        CounterReading(reading)
+    }
+
+    pub fn since(&self, earlier: &CounterReading) -> Counters {
+        let mut by_duty = Counters::new();
+        for (node, (duty, counters)) in &self.0 {
+            let Some((_, before)) = earlier.0.get(node) else { continue };
+            let gains = counters.iter().map(|(name, count)| {
+                (name.clone(), count - before.get(name).copied().unwrap_or_default())
+            });
+            add_all(
+                by_duty.entry((*duty).to_owned()).or_default(),
+                gains.filter(|gain| gain.1 > 0.0),
+            );
+        }
+        by_duty
+    }
+}
+
+fn only_rises(series: &str) -> bool {
+    let name = series.split_once('{').map_or(series, |(name, _)| name);
+    ["_total", "_sum", "_count", "_bucket"].iter().any(|ending| name.ends_with(ending))
+}

@@ -1,0 +1,85 @@
+//! Plain HTTP to the nodes on this machine. Unlike a researcher's client it never retries or backs
+//! off, so that what is measured is the mesh.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Request, header};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+
+#[derive(Clone, Debug)]
+pub struct Http(Client<HttpConnector, Full<Bytes>>);
+
+#[derive(Clone, Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub retry_after: bool,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NoReply {
+    #[error("no reply in time")]
+    TimedOut,
+    #[error("the connection failed: {0}")]
+    Broken(String),
+}
+
+impl Default for Http {
+    fn default() -> Http {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let mut client = Client::builder(TokioExecutor::new());
+        // Sooner than a node would hang up, which could cross with a request.
+        client.pool_idle_timeout(Duration::from_secs(4)).pool_timer(TokioTimer::new());
+        Http(client.build(connector))
+    }
+}
+
+impl Http {
+    pub async fn get(&self, url: &str, token: &str, limit: Duration) -> Result<Reply, NoReply> {
+        self.send(Method::GET, url, token, Bytes::new(), limit).await
+    }
+
+    pub async fn post(
+        &self,
+        url: &str,
+        token: &str,
+        body: Bytes,
+        limit: Duration,
+    ) -> Result<Reply, NoReply> {
+        self.send(Method::POST, url, token, body, limit).await
+    }
+
+    async fn send(
+        &self,
+        method: Method,
+        url: &str,
+        token: &str,
+        body: Bytes,
+        limit: Duration,
+    ) -> Result<Reply, NoReply> {
+        let kind = if body.starts_with(b"{") { "json" } else { "octet-stream" };
+        let request = Request::builder()
+            .method(method)
+            .uri(url)
+            .header(header::AUTHORIZATION, format!("Bearer {token}"))
+            .header(header::CONTENT_TYPE, format!("application/{kind}"))
+            .body(Full::new(body));
+        let exchange = async {
+            let (head, body) = self.0.request(request?).await?.into_parts();
+            anyhow::Ok(Reply {
+                status: head.status.as_u16(),
+                retry_after: head.headers.contains_key(header::RETRY_AFTER),
+                body: body.collect().await?.to_bytes(),
+            })
+        };
+        match tokio::time::timeout(limit, exchange).await {
+            Ok(reply) => reply.map_err(|error| NoReply::Broken(format!("{error:#}"))),
+            Err(_) => Err(NoReply::TimedOut),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The generated spectra of a mesh's labs: those they start with, and those they go on to deposit.
+
+use std::sync::Arc;
+
+use generator::{LabProfile, LabSource, QueryMix, World, lab_sizes};
+
+use super::MeshOptions;
+use crate::oracle::Deposit;
+
+/// A large lab starts with several deposits, so that many cores can fill it.
+const MAX_PREFILLED_DEPOSIT: u64 = 250_000;
+/// The size of every deposit after the prefilled ones.
+pub const LIVE_DEPOSIT_SPECTRA: u32 = 1000;
+
+#[derive(Clone, Debug)]
+pub struct Collection {
+    source: Arc<LabSource>,
+    /// How many spectra the lab starts with.
+    pub prefilled_spectra: u64,
+}
+
+impl Collection {
+    /// One for each lab.
+    pub fn all(options: &MeshOptions) -> Vec<Collection> {
+        let world = World::new(options.seed);
+        let sizes = lab_sizes(options.seed, options.labs as usize, options.spectra_per_lab);
+        let specialists = (options.specialists * f64::from(options.labs)).round() as u32;
+        let collections = (0..).zip(sizes).map(|(lab, prefilled_spectra)| {
+            let profile = LabProfile {
+                specialist: lab < specialists,
+                prepared_only: options.prepared_only(),
+            };
+            Collection { source: Arc::new(world.lab(lab, profile)), prefilled_spectra }
+        });
+        collections.collect()
+    }
+
+    pub fn prefilled_deposits(&self) -> u32 {
+        self.prefilled_spectra.div_ceil(MAX_PREFILLED_DEPOSIT) as u32
+    }
+
+    /// The deposit with this number, from 1. There is no last one.
+    pub fn deposit(&self, number: u32) -> Deposit {
+        let before = u64::from(number - 1) * MAX_PREFILLED_DEPOSIT;
+        let spectra = match self.prefilled_spectra.saturating_sub(before) {
+            0 => LIVE_DEPOSIT_SPECTRA,
+            left => left.min(MAX_PREFILLED_DEPOSIT) as u32,
+        };
+        Deposit::Generated { source: self.source.clone(), deposit: number, spectra }
+    }
+}
+
+/// The labs that have the most candidates for crowded queries, estimated from samples.
+pub(super) fn hottest(options: &MeshOptions, collections: &[Collection]) -> Vec<usize> {
+    if options.hot_labs == 0 {
+        return Vec::new();
+    }
+    let band = |precursor_mz: f64| ((precursor_mz / 10.0) as usize).min(199);
+    let queries =
+        World::new(options.seed).queries(QueryMix { crowded: true, ..Default::default() });
+    let mut queries_in_band = [0u64; 200];
+    (0..10_000).for_each(|n| queries_in_band[band(queries.precursor(n).0)] += 1);
+
+    let mut labs: Vec<usize> = (0..collections.len()).collect();
+    labs.sort_by_cached_key(|&lab| {
+        let Collection { source, prefilled_spectra } = &collections[lab];
+        let demand: u64 = (0..500).map(|n| queries_in_band[band(source.precursor(1, n).0)]).sum();
+        std::cmp::Reverse(demand * prefilled_spectra)
+    });
+    labs.truncate(options.hot_labs as usize);
+    labs
+}

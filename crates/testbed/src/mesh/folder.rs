@@ -1,0 +1,103 @@
+//! A mesh's folder:
+//!
+//! ```text
+//! mesh.json        addresses, tokens and processes; there only while the mesh can answer
+//! options.json     what the mesh was started with
+//! authority/       the certificate authority
+//! admin/           an administrator's certificate
+//! nodes/NAME/      a node's configuration, keys and log
+//! data/NAME/       its state
+//! ```
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::{LaunchError, MeshOptions};
+
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+/// The contents of `options.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Launch {
+    pub options: MeshOptions,
+    pub base_port: u16,
+}
+
+impl Folder {
+    pub fn new(path: &Path) -> Result<Folder, LaunchError> {
+        std::path::absolute(path).map(Folder).map_err(LaunchError::at(path))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn authority(&self) -> PathBuf {
+        self.0.join("authority")
+    }
+
+    pub fn admin(&self) -> PathBuf {
+        self.0.join("admin")
+    }
+
+    pub fn faults(&self) -> PathBuf {
+        self.0.join("faults.toml")
+    }
+
+    pub fn node(&self, name: &str) -> PathBuf {
+        self.0.join("nodes").join(name)
+    }
+
+    pub fn config(&self, name: &str) -> PathBuf {
+        self.node(name).join("node.toml")
+    }
+
+    pub fn log(&self, name: &str) -> PathBuf {
+        self.node(name).join("node.log")
+    }
+
+    pub fn data(&self, name: &str) -> PathBuf {
+        self.0.join("data").join(name)
+    }
+
+    /// Makes the folder, and keeps other launchers out of it for as long as the file is open.
+    pub(super) fn lock(&self) -> Result<File, LaunchError> {
+        fs::create_dir_all(&self.0).map_err(LaunchError::at(&self.0))?;
+        let path = self.0.join("lock");
+        let file = File::create(&path).map_err(LaunchError::at(&path))?;
+        file.try_lock().map_err(|_| LaunchError::AlreadyUp(self.0.clone()))?;
+        Ok(file)
+    }
+
+    pub fn last_launch(&self) -> Result<Option<Launch>, LaunchError> {
+        let path = self.0.join("options.json");
+        let launch = match fs::read(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        launch.map(Some).map_err(LaunchError::at(&path))
+    }
+
+    pub(super) fn note_launch(&self, launch: &Launch) -> Result<(), LaunchError> {
+        self.replace("options.json", launch)
+    }
+
+    /// By a rename, so that a reader never sees half a file; and private, as it may hold tokens.
+    pub(super) fn replace(&self, name: &str, value: &impl Serialize) -> Result<(), LaunchError> {
+        let (path, draft) = (self.0.join(name), self.0.join(format!("{name}.new")));
+        let write = || {
+            let mut options = File::options();
+            let mut file =
+                options.write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            file.write_all(&serde_json::to_vec_pretty(value)?)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)
+        };
+        write().map_err(LaunchError::at(&path))
+    }
+}

@@ -1,0 +1,136 @@
+//! What kind of mesh to build. These are the flags that `up` and `bench mesh` share.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use super::LaunchError;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
+pub struct MeshOptions {
+    /// How many labs.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub labs: u32,
+    /// Fill the labs with this many generated spectra on average. Their sizes differ tenfold.
+    #[arg(long, default_value_t = 0)]
+    pub spectra_per_lab: u64,
+    /// How many researchers get a token.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    pub researchers: u32,
+    /// The simulated network: `lan`, `global`, or a profile's file.
+    #[arg(long, default_value = "lan")]
+    pub wan: String,
+    /// Decides every generated spectrum.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Nodes watch `faults.toml` in the mesh's folder for simulated partitions.
+    #[arg(long)]
+    pub network_faults: bool,
+
+    /// Which peaks of generated library spectra to store.
+    #[arg(long, value_enum, default_value_t = StoredPeaks::Auto, help_heading = "Labs")]
+    pub peaks: StoredPeaks,
+    /// The share of labs that hold only a narrow band of masses.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE", help_heading = "Labs")]
+    pub specialists: f64,
+    /// Labs publish no summary, so that no score ceiling can rule them out.
+    #[arg(long, help_heading = "Labs")]
+    pub withhold_summaries: bool,
+    /// Nodes for each lab.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=16), help_heading = "Labs")]
+    pub lab_replicas: u32,
+    /// This many labs, those with the most candidates for crowded queries, get --hot-lab-replicas.
+    #[arg(long, default_value_t = 0, help_heading = "Labs")]
+    pub hot_labs: u32,
+    /// Nodes for each of the --hot-labs.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=16), help_heading = "Labs")]
+    pub hot_lab_replicas: u32,
+
+    /// 3 or 5.
+    #[arg(long, default_value_t = 3, help_heading = "Tiers")]
+    pub directory_replicas: u32,
+    /// The most labs that have one leaf aggregator as their first choice.
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Tiers")]
+    pub fan_out: u32,
+    /// Gateways in each region. A mesh has at least two in all.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=64), help_heading = "Tiers")]
+    pub gateways_per_region: u32,
+    /// Regional aggregators in each region that has labs.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=64), help_heading = "Tiers")]
+    pub regionals_per_region: u32,
+    /// Overrides a setting of the nodes, as in `gateway.threads=4` or `all.hold_ms=50`. WHO is
+    /// `all`, `directory`, `gateway`, `regional`, `leaf`, `lab`, or a node's name.
+    #[arg(long, value_name = "WHO.KEY=VALUE", help_heading = "Tiers")]
+    pub set: Vec<String>,
+
+    /// Spreads the mesh over these machines. Run the same command on each, with its own --machine.
+    #[arg(long, value_delimiter = ',', requires = "authority", help_heading = "Several machines")]
+    pub hosts: Vec<String>,
+    /// This machine's place in --hosts, from 0.
+    #[arg(long, default_value_t = 0, help_heading = "Several machines")]
+    pub machine: usize,
+    /// Use the certificate authority in this folder. All machines need the same one.
+    #[arg(long, value_name = "DIR", help_heading = "Several machines")]
+    pub authority: Option<PathBuf>,
+    /// Nodes listen on the ports from this one up. [default: any free ones; 7400 with --hosts]
+    #[arg(long, help_heading = "Several machines")]
+    pub base_port: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum StoredPeaks {
+    /// `all` up to a million spectra in the mesh, and `prepared` beyond.
+    Auto,
+    /// Every peak, as an instrument would give them.
+    All,
+    /// Only the peaks that preparation keeps, at its precision, which saves disk.
+    Prepared,
+}
+
+impl Default for MeshOptions {
+    fn default() -> MeshOptions {
+        use clap::{Args, FromArgMatches};
+        let flags = MeshOptions::augment_args(clap::Command::new("mesh"));
+        MeshOptions::from_arg_matches(&flags.get_matches_from(["mesh"]))
+            .expect("every flag has a default")
+    }
+}
+
+impl MeshOptions {
+    pub fn prepared_only(&self) -> bool {
+        match self.peaks {
+            StoredPeaks::Auto => u64::from(self.labs) * self.spectra_per_lab > 1_000_000,
+            peaks => peaks == StoredPeaks::Prepared,
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<(), LaunchError> {
+        let problem = if ![3, 5].contains(&self.directory_replicas) {
+            "--directory-replicas must be 3 or 5"
+        } else if !(0.0..=1.0).contains(&self.specialists) {
+            "--specialists must be between 0 and 1"
+        } else if self.machine >= self.hosts.len().max(1) {
+            "--machine must be a place in --hosts, from 0"
+        } else {
+            return Ok(());
+        };
+        Err(LaunchError::Options(problem.to_owned()))
+    }
+
+    /// The first flag that would give the nodes other data than `earlier` did.
+    pub(super) fn conflict_with(&self, earlier: &MeshOptions) -> Option<String> {
+        let [ours, theirs] = [self, earlier].map(|options| {
+            [
+                format!("--labs {}", options.labs),
+                format!("--spectra-per-lab {}", options.spectra_per_lab),
+                format!("--seed {}", options.seed),
+                format!("--peaks {}", if options.prepared_only() { "prepared" } else { "all" }),
+                format!("--specialists {}", options.specialists),
+                format!("--directory-replicas {}", options.directory_replicas),
+                format!("--machine {}", options.machine),
+            ]
+        });
+        theirs.into_iter().zip(ours).find(|(theirs, ours)| theirs != ours).map(|pair| pair.0)
+    }
+}

@@ -1,0 +1,245 @@
+//! Which nodes a mesh has, where they run, and who dials whom. Every machine of a mesh works out
+//! the same plan from the same options.
+
+use std::ops::Range;
+
+use api::NodeRole;
+use net::wan::Profile;
+
+use super::collection::{Collection, hottest};
+use super::{LaunchError, MeshOptions};
+
+/// A node's place in [`Plan::nodes`].
+pub type NodeId = usize;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub options: MeshOptions,
+    pub wan: Profile,
+    pub regions: u32,
+    pub nodes: Vec<PlannedNode>,
+    pub labs: Vec<PlannedLab>,
+    /// For each machine, how many ports its nodes take.
+    ports_taken: Vec<u16>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedNode {
+    pub name: String,
+    pub duty: Duty,
+    pub region: u32,
+    pub machine: usize,
+    /// Where the node serves HTTP, counted from its machine's base port.
+    pub http_port: u16,
+    /// Where it listens for other nodes, if it does; counted likewise.
+    pub mesh_port: Option<u16>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Duty {
+    Directory { slot: u32 },
+    Gateway,
+    Regional,
+    Leaf,
+    Lab { lab: usize },
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedLab {
+    pub name: String,
+    pub nodes: Range<NodeId>,
+    /// The first choice, then the second.
+    pub leaves: [NodeId; 2],
+    pub collection: Collection,
+}
+
+impl Duty {
+    pub fn role(&self) -> NodeRole {
+        match self {
+            Duty::Directory { .. } => NodeRole::Directory,
+            Duty::Gateway => NodeRole::Gateway,
+            Duty::Regional | Duty::Leaf => NodeRole::Aggregator,
+            Duty::Lab { .. } => NodeRole::Lab,
+        }
+    }
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Duty::Directory { .. } => "directory",
+            Duty::Gateway => "gateway",
+            Duty::Regional => "regional",
+            Duty::Leaf => "leaf",
+            Duty::Lab { .. } => "lab",
+        }
+    }
+}
+
+pub fn researcher_name(researcher: u32) -> String {
+    format!("researcher-{researcher:04}")
+}
+
+impl Plan {
+    /// Lab `i` lies in region `i % regions`. With a multiple of `regions` machines, machine `m`
+    /// holds only nodes of region `m % regions`.
+    pub fn new(options: &MeshOptions) -> Result<Plan, LaunchError> {
+        options.validate()?;
+        let wan = Profile::named(&options.wan)?;
+        let regions = wan.regions() as u32;
+        let mut plan = Plan {
+            options: options.clone(),
+            wan,
+            regions,
+            nodes: Vec::new(),
+            labs: Vec::new(),
+            ports_taken: vec![0; options.hosts.len().max(1)],
+        };
+        // Gateways and regionals take a region's machines from opposite ends.
+        let last_shelf = (plan.machines() as u32 / regions).max(1) - 1;
+        let from_the_end = |shelf: u32| last_shelf - shelf % (last_shelf + 1);
+        for slot in 0..options.directory_replicas {
+            let region = slot * regions / options.directory_replicas;
+            let shelf = last_shelf / 2 + slot;
+            plan.add(format!("directory-{slot}"), Duty::Directory { slot }, region, shelf);
+        }
+        for region in 0..regions {
+            for n in 0..options.gateways_per_region.max(2u32.div_ceil(regions)) {
+                // Plain HTTP stays on its machine, so a gateway's stand-in shares that machine.
+                plan.add(format!("gateway-{region}-{n}"), Duty::Gateway, region, n / 2);
+            }
+        }
+        let mut leaves_of_region = Vec::new();
+        for region in 0..regions.min(options.labs) {
+            for n in 0..options.regionals_per_region {
+                plan.add(format!("regional-{region}-{n}"), Duty::Regional, region, from_the_end(n));
+            }
+            let labs = (options.labs - region).div_ceil(regions);
+            let leaves = (0..labs.div_ceil(options.fan_out).max(2))
+                .map(|n| plan.add(format!("leaf-{region}-{n}"), Duty::Leaf, region, n));
+            leaves_of_region.push(leaves.collect::<Vec<_>>());
+        }
+
+        let collections = Collection::all(options);
+        let hot = hottest(options, &collections);
+        for (lab, collection) in collections.into_iter().enumerate() {
+            let name = format!("lab-{lab:04}");
+            let region = lab as u32 % regions;
+            let leaves = &leaves_of_region[region as usize];
+            let first_leaf = lab / regions as usize % leaves.len();
+            let replicas =
+                if hot.contains(&lab) { options.hot_lab_replicas } else { options.lab_replicas };
+            let first_node = plan.nodes.len();
+            for replica in 0..replicas {
+                let node = if replica == 0 { name.clone() } else { format!("{name}-{replica}") };
+                let id = plan.add(node, Duty::Lab { lab }, region, first_leaf as u32 + replica);
+                if replicas > 1 {
+                    plan.nodes[id].mesh_port = Some(plan.take_port(plan.nodes[id].machine));
+                }
+            }
+            plan.labs.push(PlannedLab {
+                name,
+                nodes: first_node..plan.nodes.len(),
+                leaves: [leaves[first_leaf], leaves[(first_leaf + 1) % leaves.len()]],
+                collection,
+            });
+        }
+        Ok(plan)
+    }
+
+    /// `shelf` counts through the machines of the region, and wraps around.
+    fn add(&mut self, name: String, duty: Duty, region: u32, shelf: u32) -> NodeId {
+        let machine = (shelf * self.regions + region) as usize % self.machines();
+        let http_port = self.take_port(machine);
+        let listens = !matches!(duty, Duty::Gateway | Duty::Lab { .. });
+        let mesh_port = listens.then(|| self.take_port(machine));
+        self.nodes.push(PlannedNode { name, duty, region, machine, http_port, mesh_port });
+        self.nodes.len() - 1
+    }
+
+    fn take_port(&mut self, machine: usize) -> u16 {
+        self.ports_taken[machine] = self.ports_taken[machine].saturating_add(1);
+        self.ports_taken[machine] - 1
+    }
+
+    pub fn machines(&self) -> usize {
+        self.ports_taken.len()
+    }
+
+    pub fn local_ports(&self) -> u16 {
+        self.ports_taken[self.options.machine]
+    }
+
+    pub fn is_local(&self, node: &PlannedNode) -> bool {
+        node.machine == self.options.machine
+    }
+
+    pub fn local_nodes(&self) -> impl Iterator<Item = &PlannedNode> {
+        self.nodes.iter().filter(|node| self.is_local(node))
+    }
+
+    pub fn nodes_of(&self, lab: usize) -> &[PlannedNode] {
+        &self.nodes[self.labs[lab].nodes.clone()]
+    }
+
+    /// Where other nodes dial this one, if they do.
+    pub fn address(&self, node: &PlannedNode, base_port: u16) -> Option<String> {
+        let host = self.options.hosts.get(node.machine).map_or("127.0.0.1", String::as_str);
+        Some(format!("{host}:{}", base_port + node.mesh_port?))
+    }
+
+    /// The replicas are the plan's first nodes, in order of slot.
+    pub fn directory_addresses(&self, base_port: u16) -> Vec<String> {
+        let replicas = &self.nodes[..self.options.directory_replicas as usize];
+        replicas.iter().filter_map(|replica| self.address(replica, base_port)).collect()
+    }
+
+    pub fn lab_names(&self) -> Vec<String> {
+        self.labs.iter().map(|lab| lab.name.clone()).collect()
+    }
+
+    /// The gateways in the order in which a researcher tries them: their own first, then the
+    /// others of their region.
+    pub fn gateways_of(&self, researcher: u32) -> Vec<&PlannedNode> {
+        let region = researcher % self.regions;
+        let tiers = self.nodes.iter().take_while(|node| node.duty != Duty::Regional);
+        let mut gateways: Vec<_> =
+            tiers.filter(|node| node.duty == Duty::Gateway && node.region == region).collect();
+        let own = (researcher / self.regions) as usize % gateways.len();
+        gateways.rotate_left(own);
+        gateways
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn a_large_mesh_spreads_evenly_and_keeps_labs_beside_their_leaves() {
+        let hosts = (0..64).map(|machine| format!("host{machine}")).collect();
+        let options = MeshOptions { labs: 2000, hosts, wan: "global".into(), ..Default::default() };
+        let plan = Plan::new(&options).unwrap();
+
+        let ports = plan.nodes.iter().flat_map(|node| {
+            [Some(node.http_port), node.mesh_port].into_iter().flatten().map(|p| (node.machine, p))
+        });
+        assert_eq!(ports.clone().count(), ports.collect::<HashSet<_>>().len());
+        assert!(plan.nodes.iter().all(|node| node.machine % 8 == node.region as usize));
+        let mut labs_on_machine = [0; 64];
+        for lab in &plan.labs {
+            let machine = plan.nodes[lab.nodes.start].machine;
+            assert_eq!(plan.nodes[lab.leaves[0]].machine, machine);
+            assert_ne!(plan.nodes[lab.leaves[1]].machine, machine);
+            labs_on_machine[machine] += 1;
+        }
+        assert!(labs_on_machine.iter().all(|labs| (31..=32).contains(labs)));
+    }
+
+    #[test]
+    fn the_smallest_mesh_still_has_a_spare_in_every_tier() {
+        let plan = Plan::new(&MeshOptions { labs: 1, ..Default::default() }).unwrap();
+        let count = |duty| plan.nodes.iter().filter(|node| node.duty.name() == duty).count();
+        assert_eq!(["directory", "gateway", "regional", "leaf", "lab"].map(count), [3, 2, 2, 2, 1]);
+    }
+}

@@ -1,0 +1,61 @@
+//! Ports for a mesh, safe from other meshes on the machine and from outgoing connections.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+use super::LaunchError;
+
+/// Below the ports that Linux gives to outgoing connections, one of which could otherwise take a
+/// node's port while the node is down.
+const FREE_RANGE: Range<u16> = 10_240..32_768;
+const BLOCK: u16 = 32;
+
+/// A run of TCP ports. A mesh claims each block of them by binding the UDP port of its first
+/// number: that excludes other meshes even while nodes are down, and ends with the process.
+#[derive(Debug)]
+pub struct Ports {
+    pub base: u16,
+    _claims: Vec<UdpSocket>,
+}
+
+impl Ports {
+    pub fn exactly(base: u16, count: u16) -> Result<Ports, LaunchError> {
+        Ports::claim(base, count).ok_or(LaunchError::PortBusy(base))?.vacant(count)
+    }
+
+    /// Takes the ports that the mesh had before, unless another mesh has them now.
+    pub fn find(before: Option<u16>, count: u16) -> Result<Ports, LaunchError> {
+        if let Some(ports) = before.and_then(|base| Ports::claim(base, count)) {
+            // A listener here is most likely a node of this mesh that was started by hand. Moving
+            // to other ports would put a second node on its disk.
+            return ports.vacant(count);
+        }
+        let bases: Vec<u16> = (FREE_RANGE.start..FREE_RANGE.end.saturating_sub(count))
+            .step_by(BLOCK.into())
+            .collect();
+        let (earlier, later) = bases.split_at(rand::random_range(0..=bases.len()));
+        // Small meshes keep to the top, so that a large one still finds an unbroken run.
+        let order: Vec<&u16> = match count {
+            ..=256 => later.iter().chain(earlier).filter(|&&base| base >= 24_576).collect(),
+            _ => bases.iter().collect(),
+        };
+        let mut found = order.into_iter().chain(&bases);
+        found
+            .find_map(|&base| Ports::claim(base, count)?.vacant(count).ok())
+            .ok_or(LaunchError::NoPorts(count))
+    }
+
+    fn claim(base: u16, count: u16) -> Option<Ports> {
+        let blocks = (base - base % BLOCK..base.checked_add(count)?).step_by(BLOCK.into());
+        let claims = blocks.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok());
+        Some(Ports { base, _claims: claims.collect::<Option<_>>()? })
+    }
+
+    fn vacant(self, count: u16) -> Result<Ports, LaunchError> {
+        let mut ports = self.base..self.base + count;
+        match ports.find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err()) {
+            Some(port) => Err(LaunchError::PortBusy(port)),
+            None => Ok(self),
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! A node's process, which must not outlive its launcher.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{LazyLock, mpsc};
+
+use rustix::process::{Pid, Resource, Rlimit, Signal};
+
+/// Holds the launcher's process id. It is not in a node's `argv`, so a node that someone starts
+/// again by hand is theirs.
+const LAUNCHER: &str = "SPECTRAMESH_LAUNCHER";
+
+/// Called by every node as it starts: if a launcher started it, it dies when that launcher does.
+pub fn follow_launcher() {
+    let Some(launcher) = std::env::var(LAUNCHER).ok().and_then(|pid| pid.parse().ok()) else {
+        return;
+    };
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+    if rustix::process::getppid() != Pid::from_raw(launcher) {
+        std::process::exit(1);
+    }
+}
+
+pub(super) fn spawn(argv: &[String], log: &Path) -> io::Result<Child> {
+    // The kernel signals a child when the *thread* that started it ends, so one that never ends
+    // starts them all.
+    type Order = (Command, mpsc::SyncSender<io::Result<Child>>);
+    static PARENT: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {
+        let (orders, queue) = mpsc::sync_channel::<Order>(0);
+        std::thread::spawn(move || {
+            for (mut command, reply) in queue {
+                let _ = reply.send(command.spawn());
+            }
+        });
+        orders
+    });
+
+    let log = File::options().create(true).append(true).open(log)?;
+    let mut command = Command::new(&argv[0]);
+    command.args(&argv[1..]).env(LAUNCHER, std::process::id().to_string());
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    let (reply, child) = mpsc::sync_channel(1);
+    PARENT.send((command, reply)).expect("the thread never ends");
+    child.recv().expect("the thread never ends")
+}
+
+/// Whether there was such a process.
+pub(super) fn signal(pid: u32, signal: Signal) -> bool {
+    Pid::from_raw(pid as i32).is_some_and(|pid| rustix::process::kill_process(pid, signal).is_ok())
+}
+
+/// A directory replica has a connection from every lab. Nodes inherit the limit.
+pub(super) fn allow_many_files() {
+    let most = rustix::process::getrlimit(Resource::Nofile).maximum;
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+}

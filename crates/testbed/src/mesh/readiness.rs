@@ -1,0 +1,107 @@
+//! Finds out what a mesh still lacks before it can answer for all its labs.
+
+use std::time::Duration;
+
+use api::{QuerySpectrum, SearchAnswer, SearchRequest, Status};
+use bytes::Bytes;
+use futures::StreamExt;
+use generator::{QueryMix, World};
+
+use super::LocalMesh;
+use crate::http::Http;
+
+const TIME_LIMIT: Duration = Duration::from_secs(5);
+
+pub struct Readiness<'a> {
+    mesh: &'a LocalMesh,
+    http: Http,
+    /// The nodes that have not said yet that they are healthy.
+    unheard: Vec<&'a api::MeshNode>,
+    probe: Bytes,
+}
+
+#[derive(Debug)]
+pub struct Lack {
+    /// Falls as the mesh comes up.
+    pub amount: u64,
+    pub description: String,
+    /// Whether every gateway gives an answer of some kind.
+    pub answering: bool,
+}
+
+impl<'a> Readiness<'a> {
+    pub fn new(mesh: &'a LocalMesh) -> Readiness<'a> {
+        let options = &mesh.plan.options;
+        let queries = World::new(options.seed).queries(QueryMix::default());
+        let spectra = (0..16).map(|n| QuerySpectrum::new(n.to_string(), queries.spectrum(n)));
+        // A lab that routing spares proves nothing, so the probe is wide where labs are small.
+        let precursor_da = (options.spectra_per_lab < 5000).then_some(20.0);
+        let probe =
+            SearchRequest { spectra: spectra.collect(), precursor_da, ..Default::default() };
+        let probe = serde_json::to_vec(&probe).expect("a request is valid JSON").into();
+        Readiness { mesh, http: Http::default(), unheard: mesh.file.nodes.iter().collect(), probe }
+    }
+
+    /// `None` once every local node is healthy, and every local gateway gives a complete answer
+    /// that covers all prefilled deposits.
+    pub async fn lack(&mut self) -> Option<Lack> {
+        let mut health_checks = Vec::new();
+        for node in std::mem::take(&mut self.unheard) {
+            let (http, url) =
+                (&self.http, node.status_url.clone().unwrap_or_default() + "/healthz");
+            health_checks.push(async move { (node, http.get(&url, "", TIME_LIMIT).await) });
+        }
+        let mut replies = futures::stream::iter(health_checks).buffer_unordered(64);
+        while let Some((node, reply)) = replies.next().await {
+            self.unheard.extend(Some(node).filter(|_| !reply.is_ok_and(|r| r.status == 200)));
+        }
+
+        let probes = self.mesh.file.gateways.iter().map(|gateway| self.probe_gateway(gateway));
+        let lacks = futures::future::join_all(probes).await.into_iter().flatten();
+        let unhealthy = self.unheard.first().map(|node| Lack {
+            amount: self.unheard.len() as u64,
+            description: format!("{} nodes are not healthy, as {}", self.unheard.len(), node.name),
+            answering: true,
+        });
+        lacks.chain(unhealthy).reduce(|first, other| Lack {
+            amount: first.amount + other.amount,
+            answering: first.answering && other.answering,
+            ..first
+        })
+    }
+
+    async fn probe_gateway(&self, gateway: &str) -> Option<Lack> {
+        let (url, token) = (format!("{gateway}/v1/search"), &self.mesh.file.researchers[0].token);
+        let reply = self.http.post(&url, token, self.probe.clone(), TIME_LIMIT).await;
+        let answer = reply.map_err(|error| error.to_string()).and_then(|reply| {
+            serde_json::from_slice::<SearchAnswer>(&reply.body)
+                .map_err(|_| String::from_utf8_lossy(&reply.body).into_owned())
+        });
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(reply) => {
+                let description = format!("{gateway} does not answer: {reply}");
+                return Some(Lack { amount: u32::MAX.into(), description, answering: false });
+            }
+        };
+        let mut lacks = self.mesh.plan.labs.iter().filter_map(|lab| {
+            let wanted = lab.collection.prefilled_deposits();
+            let (amount, state) = match answer.coverage.covered.get(&lab.name) {
+                Some(&count) if count >= wanted => return None,
+                Some(&count) => (wanted - count, "still recording its deposits"),
+                None => (1, answer.coverage.missing.get(&lab.name).map_or("unknown", |why| why)),
+            };
+            Some((u64::from(amount), &lab.name, state))
+        });
+        let (amount, description) = match lacks.clone().next() {
+            Some((_, lab, state)) => {
+                let labs = lacks.clone().count();
+                let amount = lacks.by_ref().map(|lack| lack.0).sum();
+                (amount, format!("{labs} labs are not covered, as {lab}: {state}"))
+            }
+            None if answer.status == Status::Complete => return None,
+            None => (1, format!("{gateway} gives partial answers")),
+        };
+        Some(Lack { amount, description, answering: true })
+    }
+}

@@ -1,0 +1,203 @@
+//! Turns a plan into keys, tokens, configuration files and `mesh.json`.
+
+use std::fs;
+use std::path::Path;
+
+use api::{MeshFile, MeshLab, MeshNode, MeshResearcher};
+use net::{Authority, Identity, NetConfig, Role, WanConfig};
+use node::config::{
+    AggregatorConfig, DirectoryConfig, GatewayConfig, LabConfig, NodeConfig, RoleConfig,
+};
+use rayon::prelude::*;
+use spectra::LabId;
+
+use super::plan::researcher_name;
+use super::{Duty, Folder, LaunchError, Plan, PlannedNode, overrides};
+
+pub(super) struct Setup<'a> {
+    plan: &'a Plan,
+    folder: &'a Folder,
+    base_port: u16,
+    authority: Authority,
+    /// Tokens derive from the authority's key, so all machines of a mesh make the same ones.
+    token_key: [u8; 32],
+}
+
+impl<'a> Setup<'a> {
+    pub fn new(plan: &'a Plan, folder: &'a Folder, base_port: u16) -> Result<Self, LaunchError> {
+        let home = plan.options.authority.clone().unwrap_or_else(|| folder.authority());
+        if plan.options.authority.is_none() && !home.join(Authority::CERTIFICATE_FILE).exists() {
+            Authority::generate()?.save(&home)?;
+        }
+        let authority = Authority::load(&home)?;
+        let key_file = home.join(Authority::KEY_FILE);
+        let key = fs::read(&key_file).map_err(LaunchError::at(&key_file))?;
+        let token_key = blake3::derive_key("spectramesh launcher tokens 1", &key);
+        Ok(Setup { plan, folder, base_port, authority, token_key })
+    }
+
+    pub fn write_files(&self) -> Result<(), LaunchError> {
+        overrides::check_targets(self.plan)?;
+        self.certify(&self.folder.admin(), Identity::node(Role::Admin, "admin"))?;
+        self.plan.local_nodes().par_bridge().try_for_each(|node| {
+            let text = overrides::apply(&self.plan.options.set, node, &self.config(node)?)?;
+            let (path, data) = (self.folder.config(&node.name), self.folder.data(&node.name));
+            fs::create_dir_all(&data).map_err(LaunchError::at(&data))?;
+            fs::write(&path, text).map_err(LaunchError::at(&path))
+        })
+    }
+
+    /// A certificate that is there stays, since it may have been revoked or renewed.
+    fn certify(&self, home: &Path, identity: Identity) -> Result<NetConfig, LaunchError> {
+        let config = NetConfig::in_dir(home);
+        if config.certificate.exists() {
+            return Ok(config);
+        }
+        Ok(self.authority.issue(&identity, &[])?.save(home)?)
+    }
+
+    fn token(&self, name: &str) -> String {
+        blake3::keyed_hash(&self.token_key, name.as_bytes()).to_hex()[..40].to_owned()
+    }
+
+    fn http_address(&self, node: &PlannedNode) -> String {
+        format!("127.0.0.1:{}", self.base_port + node.http_port)
+    }
+
+    fn url(&self, node: &PlannedNode) -> String {
+        format!("http://{}", self.http_address(node))
+    }
+
+    fn listen_address(&self, node: &PlannedNode) -> Option<String> {
+        let host = if self.plan.options.hosts.is_empty() { "127.0.0.1" } else { "0.0.0.0" };
+        Some(format!("{host}:{}", self.base_port + node.mesh_port?))
+    }
+
+    fn addresses<'n>(&self, nodes: impl IntoIterator<Item = &'n PlannedNode>) -> Vec<String> {
+        nodes.into_iter().filter_map(|node| self.plan.address(node, self.base_port)).collect()
+    }
+
+    fn config(&self, node: &PlannedNode) -> Result<NodeConfig, LaunchError> {
+        let (plan, options) = (self.plan, &self.plan.options);
+        let listen = self.listen_address(node).unwrap_or_default();
+        let (http_listen, status_listen) = (self.http_address(node), Some(self.http_address(node)));
+        let regionals = plan.nodes.iter().filter(|other| other.duty == Duty::Regional);
+        let (identity, role) = match node.duty {
+            Duty::Directory { slot } => (
+                Identity::node(Role::Directory, &node.name),
+                RoleConfig::Directory(DirectoryConfig {
+                    slot: slot as usize,
+                    listen,
+                    status_listen,
+                }),
+            ),
+            Duty::Gateway => (
+                Identity::node(Role::Gateway, &node.name),
+                RoleConfig::Gateway(GatewayConfig {
+                    http_listen,
+                    aggregators: self.addresses(regionals),
+                    ..Default::default()
+                }),
+            ),
+            Duty::Regional | Duty::Leaf => {
+                let is_parent = |regional: &&PlannedNode| {
+                    node.duty == Duty::Leaf && regional.region == node.region
+                };
+                let parents = self.addresses(regionals.filter(is_parent));
+                (
+                    Identity::node(Role::Aggregator, &node.name),
+                    RoleConfig::Aggregator(AggregatorConfig { listen, parents, status_listen }),
+                )
+            }
+            Duty::Lab { lab } => {
+                let name = &plan.labs[lab].name;
+                let token_hash = blake3::Hash::from(directory::token_hash(&self.token(name)));
+                let peers = plan.nodes_of(lab).iter().filter(|peer| peer.name != node.name);
+                let config = LabConfig {
+                    http_listen,
+                    leaves: self.addresses(plan.labs[lab].leaves.map(|leaf| &plan.nodes[leaf])),
+                    curator_token_hashes: vec![token_hash.to_string()],
+                    peer_listen: self.listen_address(node),
+                    peers: self.addresses(peers),
+                    withhold_summary: options.withhold_summaries,
+                    ..Default::default()
+                };
+                (Identity::lab(&node.name, LabId(lab as u32), name), RoleConfig::Lab(config))
+            }
+        };
+        Ok(NodeConfig {
+            data_dir: self.folder.data(&node.name),
+            directory: plan.directory_addresses(self.base_port),
+            net: NetConfig {
+                wan: self.wan(node)?,
+                ..self.certify(&self.folder.node(&node.name), identity)?
+            },
+            role,
+            tuning: Default::default(),
+        })
+    }
+
+    fn wan(&self, node: &PlannedNode) -> Result<Option<WanConfig>, LaunchError> {
+        let (options, wan) = (&self.plan.options, &self.plan.wan);
+        let profile = match options.wan.as_str() {
+            "lan" if !options.network_faults => return Ok(None),
+            "lan" | "global" => options.wan.clone(),
+            file => {
+                let path = fs::canonicalize(file).map_err(LaunchError::at(Path::new(file)))?;
+                path.display().to_string()
+            }
+        };
+        let (site, mbit_per_s) = match node.duty {
+            Duty::Lab { lab } => (self.plan.labs[lab].name.clone(), wan.lab_mbit_per_s),
+            _ => (node.name.clone(), wan.node_mbit_per_s),
+        };
+        let faults = options.network_faults.then(|| self.folder.faults());
+        Ok(Some(WanConfig { profile, region: node.region, site, mbit_per_s, faults }))
+    }
+
+    /// What this machine holds of the mesh. The process ids are still 0.
+    pub fn mesh_file(&self, binary: &Path) -> MeshFile {
+        let plan = self.plan;
+        let local_urls = |nodes: &mut dyn Iterator<Item = &PlannedNode>| -> Vec<String> {
+            nodes.filter(|node| plan.is_local(node)).map(|node| self.url(node)).collect()
+        };
+        let researchers = (0..plan.options.researchers).map(|number| {
+            let name = researcher_name(number);
+            let gateways = local_urls(&mut plan.gateways_of(number).into_iter());
+            MeshResearcher { token: self.token(&name), name, gateways }
+        });
+        let labs = plan.labs.iter().enumerate().filter_map(|(number, lab)| {
+            let urls = local_urls(&mut plan.nodes_of(number).iter());
+            Some(MeshLab {
+                name: lab.name.clone(),
+                deposit_url: urls.first()?.clone(),
+                deposit_urls: if urls.len() > 1 { urls } else { Vec::new() },
+                token: self.token(&lab.name),
+            })
+        });
+        let nodes = plan.local_nodes().map(|node| {
+            let config = self.folder.config(&node.name);
+            let argv = [binary, "node".as_ref(), "--config".as_ref(), &config];
+            MeshNode {
+                name: node.name.clone(),
+                role: node.duty.role(),
+                lab: match node.duty {
+                    Duty::Lab { lab } => Some(plan.labs[lab].name.clone()),
+                    _ => None,
+                },
+                pid: 0,
+                data_dir: self.folder.data(&node.name),
+                argv: argv.map(|word| word.display().to_string()).to_vec(),
+                status_url: Some(self.url(node)),
+                region: Some(node.region),
+            }
+        });
+        MeshFile {
+            gateways: local_urls(&mut plan.nodes.iter().filter(|node| node.duty == Duty::Gateway)),
+            researchers: researchers.collect(),
+            labs: labs.collect(),
+            nodes: nodes.collect(),
+            ..Default::default()
+        }
+    }
+}
