@@ -7,8 +7,6 @@ mod demo;
 mod deposit;
 mod deposits;
 mod inspect;
-mod inspect;
-mod openapi;
 mod openapi;
 mod search;
 mod up;
