@@ -1,3 +1,67 @@
 //! The nodes of a mesh: thin shells that give the state machines sockets, disks and a clock.
 
+mod aggregator;
 pub mod config;
+mod dialer;
+mod gateway;
+mod lab;
+mod replica;
+mod revocations;
+mod status;
+mod switchboard;
+
+use anyhow::Context;
+use net::{Endpoint, Role};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::config::{NodeConfig, RoleConfig};
+
+/// Runs a node until SIGINT or SIGTERM.
+pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
+    // Labs and aggregators come in thousands, so they scale by number and keep to one thread.
+    let (role, threads) = match &config.role {
+        RoleConfig::Directory(_) => (Role::Directory, cores().min(4)),
+        RoleConfig::Gateway(gateway) => (Role::Gateway, gateway.threads.unwrap_or(cores().min(4))),
+        RoleConfig::Aggregator(_) => (Role::Aggregator, 0),
+        RoleConfig::Lab(_) => (Role::Lab, 0),
+    };
+    let runtime = match threads {
+        0 => Builder::new_current_thread().enable_all().build(),
+        _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
+    };
+    let runtime = runtime.context("cannot start the node's threads")?;
+    let outcome = runtime.block_on(serve(config, role));
+    // Whatever is still under way is as safe to abandon as it is in a crash.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(config: &NodeConfig, role: Role) -> anyhow::Result<()> {
+    let endpoint = Endpoint::new(&config.net)?;
+    let identity = endpoint.identity().clone();
+    anyhow::ensure!(identity.role == role, "a {role} cannot run on the certificate of {identity}");
+    std::fs::create_dir_all(&config.data_dir)
+        .with_context(|| format!("cannot create {}", config.data_dir.display()))?;
+
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let shutdown = async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+    };
+    tracing::info!(node = identity.name, %role, "starting");
+    match &config.role {
+        RoleConfig::Directory(own) => replica::run(config, own, endpoint, shutdown).await,
+        RoleConfig::Gateway(own) => gateway::run(config, own, endpoint, shutdown).await,
+        RoleConfig::Aggregator(own) => aggregator::run(config, own, endpoint, shutdown).await,
+        RoleConfig::Lab(own) => lab::run(config, own, endpoint, shutdown).await,
+    }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

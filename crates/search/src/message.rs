@@ -100,6 +100,14 @@ pub struct Reply {
     pub ceilings: Vec<(u16, Vec<u32>)>,
 }
 
+impl Reply {
+    /// Says that all of an ask's labs are missing.
+    pub fn refusing(ask: &Ask, reason: Reason) -> Reply {
+        let outcomes = ask.targets.iter().map(|target| (target.rank, Outcome::Missing(reason)));
+        Reply { id: ask.id, outcomes: outcomes.collect(), ..Reply::default() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Covered,

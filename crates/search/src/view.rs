@@ -25,6 +25,9 @@ pub type Roster = Arc<Vec<Member>>;
 #[derive(Default)]
 pub struct View {
     roster: Roster,
+    /// The roster, with counts that labs have vouched for since the directory fell silent. The
+    /// atlases may lack those deposits' bins, so this serves only batches that ask every lab.
+    vouched: Option<Roster>,
     seats: FxHashMap<LabId, usize>,
     atlases: Vec<Atlas>,
 }
@@ -57,6 +60,18 @@ impl View {
         Arc::make_mut(&mut self.roster).retain(|member| member.id != lab);
     }
 
+    pub fn note_vouched(&mut self, lab: LabId, deposits: u32) {
+        let roster = Arc::make_mut(self.vouched.get_or_insert_with(|| self.roster.clone()));
+        if let Some(member) = roster.iter_mut().find(|member| member.id == lab) {
+            member.deposits = member.deposits.max(deposits);
+        }
+    }
+
+    /// The directory has spoken again.
+    pub fn forget_vouched(&mut self) {
+        self.vouched = None;
+    }
+
     /// Pins a batch to this view, and finds the labs that it concerns.
     pub fn route(&self, terms: Terms, pack: Pack) -> Batch {
         let concerned: Vec<u64> = (self.atlases.iter().enumerate())
@@ -76,13 +91,14 @@ impl View {
             let seat = self.seats[&member.id];
             member.deposits > 0 && concerned[seat / Atlas::LABS] >> (seat % Atlas::LABS) & 1 == 1
         };
-        let targets = (self.roster.iter().zip(0..=u16::MAX))
+        let roster = self.vouched.as_ref().filter(|_| terms.vouch).unwrap_or(&self.roster).clone();
+        let targets = (roster.iter().zip(0..=u16::MAX))
             .filter(|(member, _)| terms.vouch || is_concerned(member))
             .map(|(member, rank)| {
                 let pin = Pin { deposits: member.deposits, retired: member.retired.len() as u32 };
                 Target { lab: member.id, rank, pin }
             })
             .collect();
-        Batch { terms: Arc::new(terms), pack: Arc::new(pack), roster: self.roster.clone(), targets }
+        Batch { terms: Arc::new(terms), pack: Arc::new(pack), roster, targets }
     }
 }

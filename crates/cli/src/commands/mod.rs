@@ -7,6 +7,9 @@ mod demo;
 mod deposit;
 mod deposits;
 mod inspect;
+mod inspect;
+mod node;
+mod openapi;
 mod openapi;
 mod search;
 mod up;
@@ -32,6 +35,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Start a whole mesh on this machine, one process for each node.
     Up(Box<up::Arguments>),
+    /// Run one node from its configuration file.
+    Node(node::Arguments),
 
     // For developers.
     /// Measure one lab, or a whole mesh.
@@ -50,6 +55,7 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Up(arguments) => up::run(*arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
+            Self::Node(arguments) => node::run(arguments),
             Self::Openapi(arguments) => openapi::run(arguments),
         }
     }

@@ -120,9 +120,7 @@ impl Relay {
         match message {
             Down::Ping => parent.outbox.push(Up::Pong),
             Down::Ask(ask) if self.gatherings.len() >= MAX_GATHERINGS => {
-                let refusal = Outcome::Missing(Reason::Overloaded);
-                let outcomes = ask.targets.iter().map(|target| (target.rank, refusal)).collect();
-                parent.outbox.push(Up::Reply(Reply { id: ask.id, outcomes, ..Reply::default() }));
+                parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Overloaded)));
             }
             Down::Ask(ask) => {
                 parent.gatherings += 1;

@@ -20,19 +20,23 @@ use super::{Custody, upload};
 /// How many deposits a health report names.
 const MAX_NAMED: usize = 20;
 
-pub fn router(custody: Arc<Custody>, other_routes: Router) -> Router {
+pub fn router(custody: Arc<Custody>) -> Router {
     Router::new()
         .route("/v1/deposits", get(list_deposits).post(deposit))
         .route("/v1/searches", get(list_searches))
         .route("/healthz", get(health))
+        .route("/metrics", get(metrics))
         .with_state(custody)
-        .merge(other_routes)
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use GET here, or POST for a deposit")
         })
         .fallback(async || {
             Problem::not_found("a lab serves /v1/deposits, /v1/searches, /healthz and /metrics")
         })
+}
+
+async fn metrics(State(custody): State<Arc<Custody>>) -> String {
+    custody.endpoint.traffic().to_prometheus() + &custody.metrics()
 }
 
 fn authorize(custody: &Custody, headers: &HeaderMap) -> Result<(), Problem> {

@@ -100,14 +100,13 @@ impl State {
 }
 
 impl Custody {
-    /// Opens the lab's disk, and serves its curators (with `other_routes` too) and its other nodes.
+    /// Opens the lab's disk, and serves its curators and its other nodes.
     /// The holdings stay empty until the directory has been read.
     pub async fn start(
         config: &LabConfig,
         endpoint: Endpoint,
         directory: DirectoryClient,
         data_dir: &Path,
-        other_routes: axum::Router,
     ) -> anyhow::Result<Arc<Custody>> {
         ensure!(
             config.peers.is_empty() || config.peer_listen.is_some(),
@@ -126,7 +125,7 @@ impl Custody {
         tokio::spawn(indexing::merge_forever(custody.clone()));
         tokio::spawn(scrub::run(custody.clone()));
         tokio::spawn(custody.searches.clone().save_forever());
-        tokio::spawn(curators.serve(http::router(custody.clone(), other_routes)));
+        tokio::spawn(curators.serve(http::router(custody.clone())));
         Ok(custody)
     }
 

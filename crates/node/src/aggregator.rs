@@ -1,0 +1,65 @@
+//! An aggregator of any tier: a relay between whoever dials it and the parents that it dials.
+//! It keeps nothing on disk, and learns all it needs from its children.
+
+use net::{Endpoint, Role};
+use search::{Relay, Route};
+
+use crate::config::{AggregatorConfig, NodeConfig};
+use crate::dialer::keep_dialling;
+use crate::status::{self, Metrics, Status};
+use crate::switchboard::Switchboard;
+
+pub async fn run(
+    node: &NodeConfig,
+    config: &AggregatorConfig,
+    endpoint: Endpoint,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let mut listener = endpoint.listen(&config.listen).await?;
+    let switchboard = Switchboard::start(Relay::new(node.tuning.clone()));
+    status::serve_apart(config.status_listen.as_deref(), &endpoint, switchboard.clone()).await?;
+    tokio::spawn(crate::revocations::follow(endpoint.clone(), node.directory.clone()));
+    for parent in &config.parents {
+        let switchboard = switchboard.clone();
+        tokio::spawn(keep_dialling(endpoint.clone(), parent.clone(), 1, move |mut lanes| {
+            switchboard.clone().serve_parent(lanes.remove(0))
+        }));
+    }
+
+    tokio::spawn(async move {
+        loop {
+            let (connection, switchboard) = (listener.accept().await, switchboard.clone());
+            tokio::spawn(async move {
+                let peer = connection.peer().clone();
+                let outcome = match peer.role {
+                    Role::Gateway => switchboard.serve_parent(connection).await,
+                    _ => switchboard.serve_child(vec![connection]).await,
+                };
+                let error = outcome.err().map(|error| format!("{error:#}"));
+                tracing::info!(%peer, error, "a link ended");
+            });
+        }
+    });
+    shutdown.await;
+    Ok(())
+}
+
+impl Status for Switchboard<Relay> {
+    fn trouble(&self) -> Option<String> {
+        None
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        let (pairs, reach) = self.tell(|relay, _| (relay.pairs(), relay.reach()));
+        let (up, traffic) =
+            (reach.iter().filter(|route| route.cost < Route::DOWN).count(), self.lab_traffic());
+        metrics.gauge("labs_up", "Labs that answer through this node.", up as u64);
+        metrics.gauge("labs_down", "Labs that are stalled or gone.", (reach.len() - up) as u64);
+        metrics.counter("lab_frames", "Frames sent to labs.", traffic.frames);
+        metrics.counter("lab_bytes", "Bytes sent to labs, before TLS.", traffic.bytes);
+        metrics.counter("pairs_offered", "(Spectrum, lab) pairs that came here.", pairs.offered);
+        metrics.counter("pairs_routed", "Pairs whose lab has a bin in the window.", pairs.routed);
+        metrics.counter("pairs_settled", "Routed pairs that a ceiling ruled out.", pairs.settled);
+        metrics.counter("pairs_sent", "Pairs left for labs.", pairs.routed - pairs.settled);
+    }
+}

@@ -1,0 +1,95 @@
+//! A gateway: authenticates, prepares, admits or refuses, owns the deadline, and merges last.
+
+mod answer;
+mod desk;
+mod follower;
+mod search_endpoint;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use api::Problem;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use net::Endpoint;
+use net::http::HttpListener;
+use parking_lot::RwLock;
+use search::Route;
+use tokio::sync::Semaphore;
+
+use self::desk::Desk;
+use self::follower::Knowledge;
+use crate::config::{GatewayConfig, NodeConfig};
+use crate::dialer::keep_dialling;
+use crate::status::{self, Metrics, Status};
+use crate::switchboard::{Machine, Switchboard};
+
+/// The most request bytes held at once.
+const BODY_BUDGET: usize = 512 << 20;
+
+struct Gateway {
+    knowledge: RwLock<Knowledge>,
+    switchboard: Arc<Switchboard<Desk>>,
+    body_budget: Semaphore,
+    answered: AtomicU64,
+    refused: AtomicU64,
+}
+
+pub async fn run(
+    node: &NodeConfig,
+    config: &GatewayConfig,
+    endpoint: Endpoint,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
+    let gateway = Arc::new(Gateway {
+        knowledge: RwLock::default(),
+        switchboard: Switchboard::start(Desk::new(&node.tuning)),
+        body_budget: Semaphore::new(BODY_BUDGET),
+        answered: AtomicU64::new(0),
+        refused: AtomicU64::new(0),
+    });
+    tokio::spawn(follower::follow(gateway.clone(), endpoint.clone(), node.directory.clone()));
+    for aggregator in &config.aggregators {
+        let switchboard = gateway.switchboard.clone();
+        tokio::spawn(keep_dialling(endpoint.clone(), aggregator.clone(), 1, move |lanes| {
+            switchboard.clone().serve_child(lanes)
+        }));
+    }
+
+    let router = Router::new()
+        .route("/v1/search", post(search_endpoint::search))
+        .route("/openapi.json", get(async || Json(api::openapi())))
+        .with_state(gateway.clone())
+        .merge(status::router(endpoint, gateway))
+        .fallback(async || Problem::not_found("there is no such path; see /openapi.json"));
+    listener.serve_until(router, shutdown).await;
+    Ok(())
+}
+
+impl Gateway {
+    fn labs_up(&self) -> usize {
+        let reach = self.switchboard.tell(|desk, _| desk.relay().reach());
+        reach.iter().filter(|route| route.cost < Route::DOWN).count()
+    }
+}
+
+impl Status for Gateway {
+    fn trouble(&self) -> Option<String> {
+        let knowledge = self.knowledge.read();
+        if !knowledge.is_fresh() {
+            return Some("the directory is not answering".to_owned());
+        }
+        let has_members = !knowledge.view.roster().is_empty();
+        drop(knowledge);
+        (has_members && self.labs_up() == 0).then(|| "no lab can be reached".to_owned())
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        let members = self.knowledge.read().view.roster().len();
+        metrics.gauge("members", "Member labs.", members as u64);
+        metrics.gauge("labs_up", "Labs that answer through this node.", self.labs_up() as u64);
+        metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
+        metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
+    }
+}

@@ -1,0 +1,155 @@
+//! `POST /v1/search`, from the first byte to the last.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use api::{MAX_SEARCH_BODY_BYTES, Problem};
+use axum::body::{Body, HttpBody};
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use search::{Answer, Pack, Reason, Terms};
+use tokio::time::timeout;
+
+use super::{Gateway, answer};
+
+/// No deadline is longer, so a body that takes longer could never be answered.
+const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
+/// Reading a larger body would hold up the other batches on its thread.
+const LARGE_BODY_BYTES: usize = 2 << 20;
+
+/// A request, with its spectra prepared and packed.
+struct Search {
+    ids: Vec<String>,
+    pack: Pack,
+    options: spectra::SearchOptions,
+    deadline: Duration,
+}
+
+pub(super) async fn search(
+    State(gateway): State<Arc<Gateway>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    match answer(&gateway, &headers, body).await {
+        Ok(json) => {
+            gateway.answered.fetch_add(1, Relaxed);
+            ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+        }
+        Err(problem) => {
+            gateway.refused.fetch_add(problem.is_transient().into(), Relaxed);
+            problem.into_response()
+        }
+    }
+}
+
+async fn answer(gateway: &Gateway, headers: &HeaderMap, body: Body) -> Result<Vec<u8>, Problem> {
+    let arrival = Instant::now();
+    let researcher = authenticate(gateway, headers)?;
+    let Search { ids, pack, options, deadline } = read(gateway, body).await?;
+    let cut_off = arrival + deadline - margin(deadline);
+
+    let batch = {
+        let knowledge = gateway.knowledge.read();
+        let vouch = !knowledge.is_fresh();
+        knowledge.view.route(Terms { options, researcher: (*researcher).into(), vouch }, pack)
+    };
+    let is_stale = batch.terms.vouch;
+    let answer = gateway.switchboard.tell(|desk, now| desk.submit(batch, cut_off, now))?;
+    let answer = answer.await.map_err(|_| Problem::unavailable("the gateway is stopping"))?;
+    if is_stale {
+        note_vouched(gateway, &answer);
+    }
+
+    let json = answer::to_json(&answer, &ids, is_stale);
+    if arrival.elapsed() + margin(deadline) / 4 >= deadline {
+        return Err(Problem::unavailable(
+            "the deadline passed before the answer was ready; try again, or raise deadline_ms",
+        ));
+    }
+    Ok(json)
+}
+
+/// The end of the deadline, kept for writing the answer and for its way to the researcher.
+fn margin(deadline: Duration) -> Duration {
+    let usual = (deadline * 7 / 100).clamp(Duration::from_millis(20), Duration::from_millis(300));
+    usual.min(deadline / 2)
+}
+
+fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
+    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let token = match credentials.and_then(|credentials| credentials.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token.trim(),
+        _ => return Err(Problem::unauthorized("send the header `Authorization: Bearer TOKEN`")),
+    };
+    let knowledge = gateway.knowledge.read();
+    if !knowledge.is_ready() {
+        return Err(Problem::unavailable(
+            "this gateway has not yet heard from the directory; try again, or use another gateway",
+        ));
+    }
+    knowledge.researcher(token).ok_or_else(|| {
+        Problem::unauthorized("this is not a researcher's token; ask the mesh's administrator")
+    })
+}
+
+async fn read(gateway: &Gateway, body: Body) -> Result<Search, Problem> {
+    let too_large = || {
+        Problem::too_large(format!(
+            "a request may take {MAX_SEARCH_BODY_BYTES} bytes; send fewer spectra in each batch"
+        ))
+    };
+    let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+    if announced > MAX_SEARCH_BODY_BYTES {
+        return Err(too_large());
+    }
+    // Memory is claimed as bytes come, so a client cannot hold much by promising much.
+    let mut bytes = Vec::with_capacity(announced.min(LARGE_BODY_BYTES));
+    let mut claims = Vec::new();
+    let receive = async {
+        let mut chunks = body.into_data_stream();
+        while let Some(chunk) = chunks.next().await {
+            let chunk =
+                chunk.map_err(|_| Problem::bad_request("the body was cut off; resend it"))?;
+            if bytes.len() + chunk.len() > MAX_SEARCH_BODY_BYTES {
+                return Err(too_large());
+            }
+            let claim = (gateway.body_budget.try_acquire_many(chunk.len() as u32))
+                .map_err(|_| Problem::unavailable("too many requests are arriving; try again"))?;
+            match claims.first_mut() {
+                None => claims.push(claim),
+                Some(first) => first.merge(claim),
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(())
+    };
+    timeout(BODY_TIMEOUT, receive)
+        .await
+        .map_err(|_| Problem::unavailable("the request took too long to arrive; resend it"))??;
+    if bytes.len() > LARGE_BODY_BYTES {
+        tokio::task::block_in_place(|| prepare(&bytes))
+    } else {
+        prepare(&bytes)
+    }
+}
+
+fn prepare(body: &[u8]) -> Result<Search, Problem> {
+    let request = api::parse_search(body)?;
+    let (options, pack) = (request.options()?, Pack::new(&request.queries()?));
+    let deadline = request.deadline();
+    let ids = request.spectra.into_iter().map(|spectrum| spectrum.id).collect();
+    Ok(Search { ids, pack, options, deadline })
+}
+
+/// Without a directory, later batches can cover a lab at the count that it has just vouched for.
+fn note_vouched(gateway: &Gateway, answer: &Answer) {
+    for (&rank, &reason) in &answer.missing {
+        if let Reason::Ahead(deposits) = reason {
+            let lab = answer.roster[usize::from(rank)].id;
+            gateway.knowledge.write().view.note_vouched(lab, deposits);
+        }
+    }
+}

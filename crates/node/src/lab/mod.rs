@@ -1,0 +1,48 @@
+//! A lab's node: it keeps the lab's deposits (`custody`), and searches them for its leaves.
+
+mod crew;
+mod custody;
+mod round;
+mod uplink;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use directory::DirectoryClient;
+use net::Endpoint;
+use search::Route;
+use spectra::LabId;
+
+use self::crew::Crew;
+use self::custody::Custody;
+use crate::config::{LabConfig, NodeConfig};
+use crate::dialer::keep_dialling;
+
+struct Lab {
+    id: LabId,
+    custody: Arc<Custody>,
+    crew: Crew,
+    publishes_summary: bool,
+}
+
+pub async fn run(
+    node: &NodeConfig,
+    config: &LabConfig,
+    endpoint: Endpoint,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let id = endpoint.identity().lab_id().context("the certificate names no lab")?;
+    let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
+    let custody = Custody::start(config, endpoint.clone(), directory, &node.data_dir).await?;
+    let crew = Crew::new(config.search_threads.unwrap_or(crate::cores().min(16)));
+    let lab = Arc::new(Lab { id, custody, crew, publishes_summary: !config.withhold_summary });
+    for (leaf, cost) in config.leaves.iter().zip(0..Route::DOWN / 2) {
+        let lab = lab.clone();
+        tokio::spawn(keep_dialling(endpoint.clone(), leaf.clone(), 1, move |mut lanes| {
+            uplink::serve(lab.clone(), lanes.remove(0), cost)
+        }));
+    }
+    shutdown.await;
+    lab.custody.close().await;
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! The asks of one frame, searched together and answered in one frame.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use index::{Probe, Scope, Searcher, Stopped};
+use parking_lot::Mutex;
+use search::{Ask, Outcome, Reason, Reply, Up, wire};
+use spectra::{Hit, PrecursorTolerance, SearchOptions};
+
+use super::custody::Holdings;
+use super::uplink::Replies;
+use crate::switchboard::send_or_close;
+
+/// Invariant: all asks have one target, the same pin and the same options.
+pub struct Round {
+    asks: Vec<Ask>,
+    /// Each probe, as the place of its ask and its place in that ask.
+    probes: Vec<(u32, u8)>,
+    holdings: Holdings,
+    pub arrival: Instant,
+    progress: Mutex<Progress>,
+    replies: Replies,
+}
+
+struct Progress {
+    probes_left: usize,
+    /// For each ask: its hits so far, or why it will not be finished.
+    results: Vec<Result<Vec<(u8, Hit)>, Reason>>,
+}
+
+impl Round {
+    pub fn new(asks: Vec<Ask>, holdings: Holdings, replies: Replies) -> Round {
+        let probes: Vec<_> = (asks.iter().zip(0..))
+            .flat_map(|(ask, number)| (0..ask.probes.len()).map(move |place| (number, place as u8)))
+            .collect();
+        let results = vec![Ok(Vec::new()); asks.len()];
+        let progress = Mutex::new(Progress { probes_left: probes.len(), results });
+        Round { asks, probes, holdings, arrival: Instant::now(), progress, replies }
+    }
+
+    pub fn probe_count(&self) -> usize {
+        self.probes.len()
+    }
+
+    fn options(&self) -> &SearchOptions {
+        &self.asks[0].terms.options
+    }
+
+    /// A rough guess, from the width of the windows and the size of the lab.
+    pub fn cost_per_probe(&self) -> Duration {
+        const TYPICAL_MZ: f64 = 600.0;
+        /// The band in which a window's share of the spectra is about its share of the width.
+        const CROWDED_BAND: f64 = 300.0;
+        let options = self.options();
+        let reach = match options.precursor {
+            PrecursorTolerance::Ppm(ppm) => TYPICAL_MZ * ppm / 1e6,
+            PrecursorTolerance::Da(da) => da,
+        };
+        let share = (2.0 * reach * options.isotope_errors.len() as f64 / CROWDED_BAND).min(1.0);
+        let candidates = share * self.holdings.snapshot.spectra() as f64;
+        Duration::from_nanos((500.0 + 300.0 * candidates) as u64)
+    }
+
+    /// Searches some of the probes, and sends the replies if they were the last. If `patience`
+    /// runs out first, it is as if nothing had been done.
+    pub fn search(
+        &self,
+        searcher: &mut Searcher,
+        part: Range<usize>,
+        patience: Option<Duration>,
+    ) -> Result<(), Stopped> {
+        let started = Instant::now();
+        let expiry = |ask: &Ask| self.arrival + Duration::from_millis(ask.budget_ms.into());
+        let (mut owners, mut probes) =
+            (Vec::with_capacity(part.len()), Vec::with_capacity(part.len()));
+        let mut last_expiry = started;
+        for &(owner, place) in &self.probes[part.clone()] {
+            let ask = &self.asks[owner as usize];
+            if started < expiry(ask) {
+                let probe = ask.probes.pack().probe(place.into());
+                last_expiry = last_expiry.max(expiry(ask));
+                owners.push((owner as usize, probe.number));
+                probes.push(Probe { query: probe.query, threshold: probe.threshold });
+            }
+        }
+
+        let stop_at = patience.map_or(last_expiry, |patience| last_expiry.min(started + patience));
+        let pin = self.asks[0].targets[0].pin;
+        let scope = Scope { through: pin.deposits, without: &self.holdings.retired };
+        let mut hits = Vec::new();
+        let outcome = searcher.search(
+            &self.holdings.snapshot,
+            scope,
+            self.options(),
+            &probes,
+            &mut || Instant::now() < stop_at,
+            |probe, hit| hits.push((owners[probe], hit)),
+        );
+        if outcome.is_err() && stop_at < last_expiry {
+            return outcome;
+        }
+
+        let mut progress = self.progress.lock();
+        for &(owner, _) in &self.probes[part.clone()] {
+            if outcome.is_err() || expiry(&self.asks[owner as usize]) <= started {
+                progress.results[owner as usize] = Err(Reason::Deadline);
+            }
+        }
+        for ((owner, number), hit) in hits {
+            if let Ok(hits) = &mut progress.results[owner] {
+                hits.push((number, Hit { lab: self.asks[owner].targets[0].rank, ..hit }));
+            }
+        }
+        progress.probes_left -= part.len();
+        if progress.probes_left == 0 {
+            self.reply(std::mem::take(&mut progress.results));
+        }
+        Ok(())
+    }
+
+    pub fn refuse(&self, reason: Reason) {
+        self.reply(vec![Err(reason); self.asks.len()]);
+    }
+
+    fn reply(&self, results: Vec<Result<Vec<(u8, Hit)>, Reason>>) {
+        let replies = self.asks.iter().zip(results).map(|(ask, result)| match result {
+            Ok(hits) => {
+                let outcomes = vec![(ask.targets[0].rank, Outcome::Covered)];
+                Reply { id: ask.id, outcomes, hits, ceilings: Vec::new() }
+            }
+            Err(reason) => Reply::refusing(ask, reason),
+        });
+        send_or_close(&self.replies, wire::encode_up(&replies.map(Up::Reply).collect::<Vec<_>>()));
+    }
+}

@@ -1,0 +1,42 @@
+//! A directory replica as a node.
+
+use std::sync::Arc;
+
+use directory::{Phase, Replica, ReplicaConfig, ReplicaStatus};
+use net::Endpoint;
+
+use crate::config::{DirectoryConfig, NodeConfig};
+use crate::status::{self, Metrics, Status};
+
+pub async fn run(
+    node: &NodeConfig,
+    config: &DirectoryConfig,
+    endpoint: Endpoint,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let replica = ReplicaConfig {
+        listen: config.listen.clone(),
+        ..ReplicaConfig::new(config.slot, node.directory.clone())
+    };
+    let replica = Replica::open(replica, endpoint.clone(), &node.data_dir).await?;
+    let reader = Arc::new(StatusReader(replica.status_reader()));
+    status::serve_apart(config.status_listen.as_deref(), &endpoint, reader).await?;
+    Ok(replica.run(shutdown).await?)
+}
+
+struct StatusReader<Read>(Read);
+
+impl<Read: Fn() -> ReplicaStatus + Send + Sync + 'static> Status for StatusReader<Read> {
+    fn trouble(&self) -> Option<String> {
+        let status = self.0();
+        (!status.phase.is_serving()).then_some(status.waiting_for)
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        let status = self.0();
+        let is_leading = status.phase == Phase::Leading;
+        metrics.gauge("directory_leading", "1 at the leader.", is_leading.into());
+        metrics.gauge("directory_term", "The Raft term.", status.term);
+        metrics.gauge("directory_applied", "The last log entry applied.", status.applied_index);
+    }
+}
