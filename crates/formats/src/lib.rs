@@ -18,6 +18,7 @@
 
 mod fields;
 mod format;
+mod identifications;
 mod input;
 mod inspection;
 mod lines;
@@ -32,6 +33,7 @@ mod reader;
 mod record;
 
 pub use format::Format;
+pub use identifications::{AnnotatedRun, Identifications};
 pub use inspection::{Inspection, inspect};
 pub use peptide::{Composition, Peptide, PeptideError, PlacedModification};
 pub use problem::{FileError, Problem};

@@ -28,6 +28,8 @@ pub(crate) struct Lines<'a> {
 pub(crate) struct Line<'a> {
     /// Trimmed, and never empty.
     pub text: &'a [u8],
+    /// In a table, a leading tab is an empty cell.
+    pub untrimmed: &'a [u8],
     pub number: u64,
     /// False for a last line without a line break, which may have been cut.
     pub terminated: bool,
@@ -77,8 +79,13 @@ impl<'a> Lines<'a> {
             self.start = stop + usize::from(terminated);
             if !trim(&self.buffer[start..stop]).is_empty() {
                 self.last_start = start;
-                let text = trim(&self.buffer[start..stop]);
-                return Ok(Some(Line { text, number: self.number, terminated }));
+                let untrimmed = &self.buffer[start..stop];
+                return Ok(Some(Line {
+                    text: trim(untrimmed),
+                    untrimmed,
+                    number: self.number,
+                    terminated,
+                }));
             }
         }
     }

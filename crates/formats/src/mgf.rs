@@ -65,7 +65,7 @@ impl<'a> Mgf<'a> {
 
     /// Finds the next `BEGIN IONS`, and gives its line.
     fn seek_entry(&mut self) -> Result<Option<u64>, Finding> {
-        while let Some(Line { text, number, terminated }) = self.lines.next()? {
+        while let Some(Line { text, number, terminated, .. }) = self.lines.next()? {
             if is_marker(text, BEGIN) {
                 self.stray_reported = false;
                 return Ok(Some(number));

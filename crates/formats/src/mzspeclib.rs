@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use crate::fields::{self, Charge, is, split_at, starts_with};
 use crate::lines::{Line, Lines};
+use crate::peak_list::is_peak;
 use crate::peptide::{PROTON, Peptide};
 use crate::problem::{Fault, Finding, excerpt};
 use crate::record::{Parser, Record};
@@ -122,7 +123,7 @@ impl<'a> MzSpecLib<'a> {
     fn seek_entry(&mut self) -> Result<Option<u64>, Finding> {
         let mut set = None;
         let mut stray = None;
-        while let Some(Line { text, number, terminated }) = self.lines.next()? {
+        while let Some(Line { text, number, terminated, .. }) = self.lines.next()? {
             let here = |fault| Finding::between_entries(fault, Some(number));
             if is_spectrum_heading(text) {
                 let Some(stray) = stray else { return Ok(Some(number)) };
@@ -162,14 +163,17 @@ impl Parser for MzSpecLib<'_> {
             let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
                 break true;
             };
-            if line.text.starts_with(b"<") {
-                let kind = section_heading(line.text);
-                let peaks_are_done = open.kind == Section::Peaks;
-                if peaks_are_done || is_spectrum_heading(line.text) {
-                    self.lines.put_back();
-                    break false;
-                }
-                let next = OpenSection { kind, ..OpenSection::default() };
+            let is_heading = line.text.starts_with(b"<");
+            let follows_peaks = open.kind == Section::Peaks
+                && !is_peak(line.text)
+                && (is_heading || attribute(line.text).is_some());
+            if follows_peaks || is_spectrum_heading(line.text) {
+                self.lines.put_back();
+                break false;
+            }
+            if is_heading {
+                let next =
+                    OpenSection { kind: section_heading(line.text), ..OpenSection::default() };
                 self.sets.close(std::mem::replace(&mut open, next), &mut entry, &mut record);
             } else if !line.text.starts_with(b"#") {
                 let outcome = self.sets.read(&mut open, &line, &mut record);

@@ -92,6 +92,10 @@ pub(crate) enum Fault {
     Stray(String),
     #[error("a peak array cannot be decoded: {0}")]
     Array(String),
+    #[error(
+        "{run} has no spectrum \"{spectrum}\" of this charge and m/z; is the table from another run?"
+    )]
+    Orphan { spectrum: String, run: String },
     #[error(transparent)]
     Spectrum(#[from] spectra::InvalidSpectrum),
 

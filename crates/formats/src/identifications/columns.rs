@@ -1,0 +1,116 @@
+//! Finding the columns of mzTab and of each search engine's table, by name.
+
+use super::reference::Numbers;
+
+/// Names are folded, and come in order of preference.
+const SPECTRUM: [(&str, Numbers); 12] = [
+    ("spectraref", Numbers::Titles),
+    ("title", Numbers::Titles),
+    ("spectrumtitle", Numbers::Titles),
+    ("spectrum", Numbers::Either),
+    ("spectrumid", Numbers::Either),
+    ("scan", Numbers::Scans),
+    ("scannr", Numbers::Scans),
+    ("scannum", Numbers::Scans),
+    ("scannumber", Numbers::Scans),
+    ("id", Numbers::Titles),
+    ("specid", Numbers::Titles),
+    ("psmid", Numbers::Titles),
+];
+const MODIFIED_PEPTIDE: [&str; 6] = [
+    "optglobalcvms1003169proformapeptidoformsequence",
+    "proforma",
+    "peptidoform",
+    "fullsequence",
+    "modifiedsequence",
+    "modifiedpeptide",
+];
+const PEPTIDE: [&str; 3] = ["peptide", "sequence", "seq"];
+const CHARGE: [&str; 3] = ["charge", "precursorcharge", "z"];
+const PRECURSOR: [&str; 6] =
+    ["expmasstocharge", "precursormz", "observedmz", "spectrumprecursormz", "precursor", "mz"];
+const Q_VALUE: [&str; 4] = ["qvalue", "spectrumq", "q", "fdr"];
+const DECOY: [&str; 6] = [
+    "optglobalcvms1002217decoypeptide",
+    "isdecoy",
+    "decoy",
+    "reverse",
+    "targetdecoy",
+    "decoycontaminanttarget",
+];
+const PROTEINS: [&str; 5] = ["proteins", "protein", "proteinids", "proteinid", "accession"];
+const RUN: [&str; 6] = ["run", "filename", "specfile", "spectrumfile", "rawfile", "file"];
+
+#[derive(Clone, Copy)]
+pub(super) enum Sites {
+    Inline,
+    MzTab(usize),
+    FragPipe(usize),
+}
+
+pub(super) struct Columns {
+    pub count: usize,
+    pub spectrum: (usize, Numbers),
+    /// MS-GF+ has -1 for the scan of an MGF spectrum, and its index here.
+    pub spare_spectrum: Option<usize>,
+    pub peptide: usize,
+    pub sites: Sites,
+    pub charge: Option<usize>,
+    pub precursor_mz: Option<usize>,
+    pub q_value: Option<usize>,
+    pub rank: Option<usize>,
+    pub decoy: Option<usize>,
+    /// Percolator's: 1 for a target, -1 for a decoy.
+    pub label: Option<usize>,
+    pub proteins: Option<usize>,
+    pub run: Option<usize>,
+}
+
+/// `Q-Value`, `q_value` and `QValue` are one name.
+pub(super) fn fold(name: &str) -> String {
+    name.chars()
+        .filter(char::is_ascii_alphanumeric)
+        .map(|letter| letter.to_ascii_lowercase())
+        .collect()
+}
+
+/// The q-value of a match, as against that of its peptide or protein.
+pub(super) fn is_match_q_value(folded: &str) -> bool {
+    folded.contains("qvalue")
+        && !["peptide", "protein", "pepq"].iter().any(|level| folded.contains(level))
+}
+
+impl Columns {
+    /// `q_value_score` is the column that an mzTab's metadata declares to be a q-value.
+    pub fn find(header: &[&str], q_value_score: Option<&str>) -> Result<Self, &'static str> {
+        let names: Vec<String> = header.iter().map(|name| fold(name)).collect();
+        let one = |wanted: &str| names.iter().position(|name| name == wanted);
+        let any = |wanted: &[&str]| wanted.iter().find_map(|name| one(name));
+        let spectrum = SPECTRUM.iter().find_map(|&(name, numbers)| Some((one(name)?, numbers)));
+        // FragPipe's "Modified Peptide" leaves out the fixed modifications.
+        let (peptide, sites) = match (one("assignedmodifications"), any(&MODIFIED_PEPTIDE)) {
+            (Some(list), _) => (any(&PEPTIDE), Sites::FragPipe(list)),
+            (None, Some(modified)) => (Some(modified), Sites::Inline),
+            (None, None) => {
+                let list = one("modifications").filter(|_| one("spectraref").is_some());
+                (any(&PEPTIDE), list.map_or(Sites::Inline, Sites::MzTab))
+            }
+        };
+        let q_value = any(&Q_VALUE).or(q_value_score.and_then(one));
+        Ok(Self {
+            count: names.len(),
+            spectrum: spectrum.ok_or("no column names the spectrum; call it scan or title")?,
+            spare_spectrum: one("specid"),
+            peptide: peptide.ok_or("no column has the peptide; call it peptide")?,
+            sites,
+            charge: any(&CHARGE),
+            precursor_mz: any(&PRECURSOR),
+            q_value: q_value.or_else(|| names.iter().position(|name| is_match_q_value(name))),
+            rank: any(&["rank", "optglobalrank"]),
+            decoy: any(&DECOY),
+            label: one("label"),
+            proteins: any(&PROTEINS),
+            run: any(&RUN),
+        })
+    }
+}

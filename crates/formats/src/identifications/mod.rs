@@ -1,0 +1,165 @@
+//! A run as it leaves a search engine: spectra in one file, and their peptides in a table.
+
+mod columns;
+mod reference;
+mod table;
+
+use std::collections::HashMap;
+use std::io::Read;
+
+use self::reference::{Reference, scan_in};
+use self::table::{Match, Table};
+use crate::fields::Charge;
+use crate::problem::{Fault, FileError, Finding, Problem, excerpt};
+use crate::reader::Records;
+use crate::record::{LibraryItem, Record};
+
+/// Leaves room for an engine's correction by three isotopes.
+const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
+
+/// The rows of an mzTab or TSV file that pass the q-value cut.
+///
+/// ```
+/// let table = "scan\tpeptide\tcharge\tq-value\n7\tPEPK\t2\t0.001\n8\tPEPR\t2\t0.2\n";
+/// let run = "BEGIN IONS\nSCANS=7\nPEPMASS=235.6\n244.17 80\nEND IONS\n";
+/// let passing = spectramesh_formats::Identifications::read(table.as_bytes(), "psms.tsv", Some(0.01))?;
+/// assert_eq!(passing.annotate(run.as_bytes(), "run.mgf")?.flatten().count(), 1);
+/// # Ok::<(), spectramesh_formats::FileError>(())
+/// ```
+#[derive(Clone)]
+pub struct Identifications {
+    file: String,
+    table: Table,
+}
+
+impl Identifications {
+    /// Keeps first-ranked rows with a q-value of at most `max_q`. `None` is for a table that was filtered already.
+    pub fn read(
+        source: impl Read + Send,
+        file_name: &str,
+        max_q: Option<f64>,
+    ) -> Result<Self, FileError> {
+        Ok(Self { file: file_name.to_owned(), table: Table::read(source, file_name, max_q)? })
+    }
+
+    /// Streams the run's identified spectra. Where the table covers several runs, `run_name` picks one.
+    pub fn annotate<'a>(
+        self,
+        run: impl Read + Send + 'a,
+        run_name: &str,
+    ) -> Result<AnnotatedRun<'a>, FileError> {
+        let matches = self.table.into_run(run_name);
+        let matches = matches
+            .map_err(|reason| FileError::Identifications { file: self.file.clone(), reason })?;
+        let mut places: HashMap<Reference, Vec<usize>> = HashMap::new();
+        for (place, row) in matches.iter().enumerate() {
+            for reference in &row.references {
+                places.entry(reference.clone()).or_default().push(place);
+            }
+        }
+        Ok(AnnotatedRun {
+            records: Records::open(run, run_name)?,
+            table_file: self.file,
+            unclaimed: matches.into_iter().map(Some).collect(),
+            places,
+            unidentified: 0,
+        })
+    }
+}
+
+/// The identified spectra in the run's order, and then a problem for each row that found no spectrum.
+pub struct AnnotatedRun<'a> {
+    records: Records<'a>,
+    table_file: String,
+    unclaimed: Vec<Option<Match>>,
+    /// Places in `unclaimed`.
+    places: HashMap<Reference, Vec<usize>>,
+    unidentified: u64,
+}
+
+impl AnnotatedRun<'_> {
+    /// How many spectra so far had no passing row, and were left out.
+    pub fn unidentified(&self) -> u64 {
+        self.unidentified
+    }
+
+    /// Takes the rows that speak of this spectrum, by the surest reference that any of them has.
+    fn claim(&mut self, record: &Record) -> Vec<Match> {
+        let title = record.title.as_deref();
+        let references = [
+            title.map(|title| Reference::Title(title.to_owned())),
+            record.scan.or(title.and_then(scan_in)).map(Reference::Scan),
+            Some(Reference::Position(record.position.unwrap_or(record.index.into()))),
+        ];
+        for reference in references.into_iter().flatten() {
+            let places = self.places.get(&reference).into_iter().flatten();
+            let fits = |row: &mut Match| agrees(row, record, &reference);
+            let rows: Vec<Match> =
+                places.filter_map(|&place| self.unclaimed[place].take_if(fits)).collect();
+            if !rows.is_empty() {
+                return rows;
+            }
+        }
+        Vec::new()
+    }
+
+    fn next_orphan(&mut self) -> Option<Problem> {
+        let row = std::iter::from_fn(|| self.unclaimed.pop()).flatten().next()?;
+        let fault =
+            Fault::Orphan { spectrum: excerpt(&row.spectrum), run: self.records.file.clone() };
+        Some(Finding::between_entries(fault, Some(row.line)).in_file(&self.table_file))
+    }
+}
+
+impl Iterator for AnnotatedRun<'_> {
+    type Item = Result<LibraryItem, Problem>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let item = loop {
+            match self.records.next() {
+                None => return self.next_orphan().map(Err),
+                Some(Ok(mut record)) => {
+                    let rows = self.claim(&record);
+                    if !rows.is_empty() {
+                        identify(&mut record, rows);
+                        break record.into_library_item(self.records.format);
+                    }
+                    self.unidentified += 1;
+                }
+                Some(Err(finding)) => {
+                    // The spectra that were not reached explain the rows that are left.
+                    if finding.fault.ends_reading() {
+                        self.unclaimed.clear();
+                    }
+                    break Err(finding);
+                }
+            }
+        };
+        Some(item.map_err(|finding| finding.in_file(&self.records.file)))
+    }
+}
+
+/// Every run has a scan 17. A table from another run must not put its peptides on this one's spectra.
+fn agrees(row: &Match, record: &Record, reference: &Reference) -> bool {
+    let precursors = row.precursor_mz.zip(record.precursor_mz);
+    let charges_differ = row.charge.known().is_some()
+        && record.charge.known().is_some()
+        && row.charge.and(record.charge) == Charge::Several;
+    precursors
+        .is_none_or(|(listed, measured)| (listed - measured).abs() <= MAX_PRECURSOR_DISAGREEMENT)
+        && (!charges_differ || matches!(reference, Reference::Title(_)))
+}
+
+/// The rows with the lowest q-value decide. mzTab repeats a match for each of its proteins.
+fn identify(record: &mut Record, rows: Vec<Match>) {
+    let best = rows.iter().map(|row| row.q_value).fold(f64::INFINITY, f64::min);
+    let mut charge = Charge::Unstated;
+    record.peptide = None;
+    record.decoy = true;
+    for row in rows.into_iter().filter(|row| row.q_value == best) {
+        record.add_peptide(&row.notation, row.peptide);
+        record.decoy &= row.decoy;
+        charge = charge.and(row.charge);
+    }
+    record.charge = charge.or(record.charge);
+}

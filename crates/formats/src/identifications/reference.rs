@@ -1,0 +1,54 @@
+//! How a row names its spectrum.
+
+use crate::fields::leading_integer;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Reference {
+    /// An MGF title or an mzML id, exactly.
+    Title(String),
+    Scan(u64),
+    /// The place in the file, from 0.
+    Position(u64),
+}
+
+/// What a bare number in a column stands for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Numbers {
+    Scans,
+    Titles,
+    Either,
+}
+
+pub(super) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
+    let title = Reference::Title(text.to_owned());
+    match (text.parse(), numbers) {
+        (Ok(scan), Numbers::Scans) => vec![Reference::Scan(scan)],
+        (Ok(scan), Numbers::Either) => vec![title, Reference::Scan(scan)],
+        (Ok(_), Numbers::Titles) => vec![title],
+        (Err(_), _) => {
+            let position =
+                text.strip_prefix("index=").and_then(leading_integer).map(Reference::Position);
+            let scan = scan_in(text).map(Reference::Scan);
+            [title].into_iter().chain(scan).chain(position).collect()
+        }
+    }
+}
+
+/// The scan number in a native id, a USI, `run.17.17.2`, or Percolator's `run_17_2_1`.
+pub(super) fn scan_in(title: &str) -> Option<u64> {
+    let labelled = ["scan=", "scanId=", ":scan:"].iter().find_map(|label| title.split_once(label));
+    if let Some((_, rest)) = labelled {
+        return leading_integer(rest);
+    }
+    let name = title.split(' ').next()?;
+    let numbers =
+        |separator| name.split(separator).skip(1).map(|part: &str| part.parse::<u64>().ok());
+    let dotted: Vec<Option<u64>> = numbers('.').collect();
+    let first_and_last =
+        dotted.windows(2).rev().find(|pair| pair[0].is_some() && pair[0] == pair[1]);
+    match (first_and_last, &numbers('_').collect::<Vec<_>>()[..]) {
+        (Some(pair), _) => pair[0],
+        (None, &[.., scan, Some(1..=9), Some(1)]) => scan,
+        _ => None,
+    }
+}
