@@ -1,0 +1,113 @@
+//! Files that are cut, corrupt or hostile. No reader may end early in silence.
+
+use std::io::{self, Read};
+
+use spectramesh_formats::{FileError, Inspection, read_queries};
+
+use crate::samples::{self, MGF, MSP, MZSPECLIB, gzip};
+use crate::{assert_problem, queries, spectra};
+
+/// Whether a reader says anything at all about this file.
+fn is_noticed(file: &[u8]) -> bool {
+    Inspection::of(file, "file").map_or(true, |found| !found.whole || !found.warnings.is_empty())
+}
+
+#[test]
+fn a_cut_anywhere_in_xml_or_gzip_is_noticed() {
+    for file in
+        samples::all().map(|file| gzip(file.as_bytes())).into_iter().chain([samples::mzml().into()])
+    {
+        assert!(!is_noticed(&file));
+        for length in 0..file.len() {
+            assert!(is_noticed(&file[..length]), "cut at {length} of {}", file.len());
+            if let Ok(found) = Inspection::of(&file[..length], "file") {
+                assert!(found.problems.last().unwrap().cut_off, "{:?}", found.problems);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cut_inside_a_text_entry_is_noticed_unless_it_loses_no_number() {
+    for (file, second_entry) in
+        [(MGF, "BEGIN IONS\nTITLE=mz"), (MSP, "Name: n"), (MZSPECLIB, "<Spectrum=2>")]
+    {
+        for length in file.find(second_entry).unwrap() + 1..file.len() {
+            let cut = &file[..length];
+            assert!(is_noticed(cut.as_bytes()) || spectra(cut) == spectra(file), "{cut}");
+        }
+    }
+}
+
+#[test]
+fn an_entry_that_is_cut_off_is_named_but_not_counted() {
+    let found = Inspection::of(&MGF.as_bytes()[..MGF.len() - 12], "file").unwrap();
+    let [problem] = &found.problems[..] else { panic!() };
+    assert_eq!((found.spectra, found.whole, problem.entry), (1, false, Some(1)));
+    assert!(problem.cut_off && !problem.fatal);
+}
+
+#[test]
+fn every_member_of_a_gzip_file_is_read() {
+    let (front, back) = MGF.as_bytes().split_at(50);
+    assert_eq!(spectra([gzip(front), gzip(b""), gzip(back)].concat()), spectra(MGF));
+}
+
+#[test]
+fn a_wrong_gzip_checksum_is_fatal() {
+    let mut file = gzip(MGF.repeat(2000).as_bytes());
+    let checksum = file.len() - 6;
+    file[checksum] ^= 1;
+    assert!(queries(file).last().unwrap().as_ref().unwrap_err().fatal);
+}
+
+/// Gives its bytes a few at a time, and then fails as a dropped connection does.
+struct BrokenUpload<'a>(&'a [u8]);
+
+impl Read for BrokenUpload<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = buffer.len().min(7);
+        match self.0.read(&mut buffer[..length])? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            count => Ok(count),
+        }
+    }
+}
+
+#[test]
+fn a_broken_upload_is_fatal_even_between_entries() {
+    for file in samples::all() {
+        for bytes in [gzip(file.as_bytes()), file.into()] {
+            let last = read_queries(BrokenUpload(&bytes), "file").unwrap().last().unwrap();
+            assert!(last.unwrap_err().fatal);
+        }
+    }
+}
+
+#[test]
+fn endless_input_is_refused_in_bounded_memory() {
+    let last = |start: &str, filler| {
+        read_queries(start.as_bytes().chain(io::repeat(filler)), "file").unwrap().last().unwrap()
+    };
+    assert_problem(&last("BEGIN IONS\nTITLE=", b'a'), "a line of over");
+    assert_problem(&last("<mzML><binary>", b'A'), "an XML element of over");
+    let crowded = format!("BEGIN IONS\nPEPMASS=500\n{}END IONS\n", "1 1\n".repeat(1_000_001));
+    assert_problem(&queries(crowded)[0], "over 1000000 peaks");
+}
+
+#[test]
+fn a_gzip_bomb_is_refused() {
+    let blank_lines = gzip((" ".repeat(1 << 20) + "\n").repeat(4).as_bytes());
+    let items = queries([gzip(MGF.as_bytes()), blank_lines.repeat(1000)].concat());
+    assert_problem(items.last().unwrap(), "ratio of over 500");
+}
+
+#[test]
+fn what_is_no_spectrum_file_is_refused() {
+    assert!(matches!(read_queries(&b""[..], "file"), Err(FileError::Empty { .. })));
+    for file in
+        [&b"hello\n"[..], b"<mzXML>", b"\xff\xfeB\0E\0", b"PK\x03\x04\0\nBEGIN IONS\n", b"# remark"]
+    {
+        assert!(matches!(read_queries(file, "file"), Err(FileError::UnknownFormat { .. })));
+    }
+}

@@ -1,0 +1,120 @@
+use spectramesh_formats::{FileError, Identifications, LibraryItem, Problem};
+
+use crate::samples::{MGF, MZTAB, TSV, mzml};
+use crate::{as_entry, assert_problem};
+
+fn annotate(
+    table: &str,
+    run: &str,
+    run_name: &str,
+) -> Result<Vec<Result<LibraryItem, Problem>>, FileError> {
+    let passing = Identifications::read(table.as_bytes(), "table", Some(0.01))?;
+    Ok(passing.annotate(run.as_bytes(), run_name)?.collect())
+}
+
+/// The index, peptide and charge of each entry.
+fn summary(table: &str, run: &str, run_name: &str) -> Vec<String> {
+    let entries = annotate(table, run, run_name).unwrap().into_iter().map(as_entry);
+    entries
+        .map(|entry| {
+            format!("{} {}/{}", entry.index, entry.peptide, entry.spectrum.charge.unwrap())
+        })
+        .collect()
+}
+
+#[test]
+fn mztab_rows_of_this_run_that_pass_the_cut_become_entries() {
+    assert_eq!(summary(MZTAB, MGF, "dir/Run.mgf.gz"), ["0 [Acetyl]-PEM[Oxidation]PK/2"]);
+    assert_eq!(summary(MZTAB, MGF, "other.mgf"), ["1 ELSEK/3"]);
+    assert!(annotate(MZTAB, MGF, "third.mgf").unwrap_err().to_string().contains("other, run"));
+}
+
+#[test]
+fn an_mzml_index_counts_the_survey_scans_too() {
+    let table = "title\tpeptide\tq\nindex=1\tPEPK\t0\n";
+    assert_eq!(summary(table, &mzml(), "run.mzML"), ["0 PEPK/2"]);
+}
+
+#[test]
+fn each_engines_table_is_understood() {
+    for (engine, table) in [
+        (
+            "Sage",
+            "psm_id,peptide,filename,scannr,rank,label,charge,spectrum_q,peptide_q\n\
+                  1,PEM[+15.9949]K,run.mzML,scan=8,1,1,2,0.001,0.5\n2,AAK,run.mzML,scan=8,2,1,2,0.001,0",
+        ),
+        (
+            "Percolator",
+            "PSMId,score,q-value,peptide,proteinIds\nrun_8_2_1,3,0.001,K.PEM[15.9949]K.A,P1,P2",
+        ),
+        (
+            "MS-GF+",
+            "#SpecFile,SpecID,ScanNum,Charge,Peptide,QValue,PepQValue\nrun.mzML,index=2,-1,2,PEM+15.995K,0,1",
+        ),
+        (
+            "FragPipe",
+            "Spectrum,Peptide,Modified Peptide,Charge,Assigned Modifications,Qvalue\n\
+                      run.00008.00008.2,PEMK,PEM[147]K,2,3M(15.9949),0.001",
+        ),
+        (
+            "MetaMorpheus",
+            "File Name,Scan Number,Precursor Charge,Full Sequence,Decoy/Contaminant/Target,QValue\n\
+                          run,8,2.00000,PEM[Common Variable:Oxidation on M]K,T,0.000000",
+        ),
+        (
+            "Crux",
+            "file,scan,charge,percolator q-value,sequence\n,8,2,0.01,PEM[15.99]K\n,7,2,0.011,AAK",
+        ),
+        (
+            "psm_utils",
+            "peptidoform,spectrum_id,run,is_decoy,qvalue\nPEM[Oxidation]K/2,8,run,False,0.001",
+        ),
+    ] {
+        assert_eq!(
+            summary(&table.replace(',', "\t"), &mzml(), "run.mzML"),
+            ["1 PEM[Oxidation]K/2"],
+            "{engine}"
+        );
+    }
+}
+
+#[test]
+fn decoys_are_set_apart_and_unidentified_spectra_counted() {
+    assert_eq!(annotate(TSV, MGF, "run.mgf").unwrap()[1], Ok(LibraryItem::Decoy { index: 1 }));
+    let strict = Identifications::read(TSV.as_bytes(), "table", Some(0.001)).unwrap();
+    let mut run = strict.annotate(MGF.as_bytes(), "run.mgf").unwrap();
+    assert_eq!((run.by_ref().count(), run.unidentified()), (1, 1));
+}
+
+#[test]
+fn the_better_of_two_rows_wins_and_a_tie_is_a_problem() {
+    let table = "scan\tpeptide\tq\n7\tAAK\t0.005\n7\tPEPK\t0.001\n8\tPEIK\t0\n8\tPELK\t0\n";
+    let mut items = annotate(table, &mzml(), "run.mzML").unwrap();
+    assert_problem(&items[1], "several peptides");
+    assert_eq!(as_entry(items.remove(0)).peptide, "PEPK");
+}
+
+#[test]
+fn a_table_from_another_run_annotates_nothing() {
+    let table = "scan\tpeptide\tcharge\tprecursor_mz\tq\n7\tAAK\t2\t700\t0\n8\tAAK\t3\t310.65\t0\n9\tAAK\t2\t310.65\t0\n";
+    let items = annotate(table, &mzml(), "run.mzML").unwrap();
+    assert_eq!(items.len(), 3);
+    for (item, line) in items.iter().zip(2..) {
+        assert_problem(item, &format!("table, line {line}: run.mzML has no spectrum"));
+    }
+}
+
+#[test]
+fn a_cut_is_never_skipped_for_want_of_q_values() {
+    for (table, reason) in [
+        ("scan\tpeptide\n7\tPEPK\n", "no column has q-values"),
+        ("scan\tpeptide\tq\n7\tPEPK\tlow\n", "line 2: the q-value must be"),
+        ("scan\tq\tpeptide\tcharge\n7\t0\tPEP", "truncated"),
+        ("peptide\tq\nPEPK\t0\n", "no column names the spectrum"),
+        ("", "no table"),
+    ] {
+        let error = annotate(table, MGF, "run.mgf").unwrap_err().to_string();
+        assert!(error.contains(reason), "{error}");
+    }
+    assert!(Identifications::read(&b"scan\tpeptide\n7\tPEPK\n"[..], "table", None).is_ok());
+}

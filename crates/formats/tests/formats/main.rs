@@ -1,0 +1,44 @@
+//! The readers, through their public interface.
+
+mod damage;
+mod identifications;
+mod invariants;
+mod libraries;
+mod mgf;
+mod mutations;
+mod mzml;
+mod peptides;
+mod real_files;
+mod samples;
+
+use spectra::{Entry, Spectrum};
+use spectramesh_formats::{LibraryItem, NamedSpectrum, Problem, read_library, read_queries};
+
+fn library(file: impl AsRef<[u8]>) -> Vec<Result<LibraryItem, Problem>> {
+    read_library(file.as_ref(), "file").unwrap().collect()
+}
+
+fn queries(file: impl AsRef<[u8]>) -> Vec<Result<NamedSpectrum, Problem>> {
+    read_queries(file.as_ref(), "file").unwrap().collect()
+}
+
+fn as_entry(item: Result<LibraryItem, Problem>) -> Entry {
+    match item {
+        Ok(LibraryItem::Entry(entry)) => entry,
+        other => panic!("not an entry: {other:?}"),
+    }
+}
+
+fn entries(file: impl AsRef<[u8]>) -> Vec<Entry> {
+    library(file).into_iter().map(as_entry).collect()
+}
+
+fn spectra(file: impl AsRef<[u8]>) -> Vec<Spectrum> {
+    queries(file).into_iter().map(|query| query.unwrap().spectrum).collect()
+}
+
+#[track_caller]
+fn assert_problem<T: std::fmt::Debug>(item: &Result<T, Problem>, words: &str) {
+    let problem = item.as_ref().unwrap_err().to_string();
+    assert!(problem.contains(words), "\"{problem}\" lacks \"{words}\"");
+}

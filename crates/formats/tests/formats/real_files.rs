@@ -1,0 +1,116 @@
+//! Files that real tools wrote, from the folder that `SPECTRAMESH_DATA` names.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+
+use spectramesh_formats::{Composition, Identifications, LibraryItem, inspect};
+
+use crate::{as_entry, entries, library, spectra};
+
+fn data_folder() -> Option<PathBuf> {
+    let folder = std::env::var_os("SPECTRAMESH_DATA").map(PathBuf::from);
+    if folder.is_none() {
+        // Straight to the stream, since the test harness hides `eprintln!`.
+        let _ = writeln!(
+            std::io::stderr(),
+            "WARNING: SPECTRAMESH_DATA is not set; a real-file check did NOT run"
+        );
+    }
+    folder
+}
+
+fn read(name: &str) -> Option<Vec<u8>> {
+    Some(fs::read(data_folder()?.join(name)).unwrap())
+}
+
+#[test]
+fn every_file_gives_its_count_and_only_its_known_problems() {
+    let Some(folder) = data_folder() else { return };
+    let counts: serde_json::Value =
+        serde_json::from_slice(&fs::read(folder.join("counts.json")).unwrap()).unwrap();
+    for (name, expected) in counts.as_object().unwrap() {
+        let found = inspect(&folder.join(name)).unwrap();
+        assert_eq!(found.format.to_string(), expected["format"], "{name}");
+        assert_eq!(found.spectra, expected["ms2_spectra"], "{name}");
+        assert_eq!(found.annotated, expected["annotated"], "{name}");
+        assert_eq!(found.whole, expected.get("truncated_entries").is_none(), "{name}");
+        let problems_and_decoys = match name.as_str() {
+            "libraries/nist_cho_hcd.msp.gz" | "libraries/metamorpheus.msp" => (1, 0),
+            "libraries/pride_export_seq.mgf.gz" => (161, 4),
+            "libraries/spectrast_fetal_brain_consensus_decoy.mzSpecLib.txt" => (0, 5),
+            "queries/hct116_missing_pepmass.mgf.gz" => (3, 0),
+            _ => (0, 0),
+        };
+        assert_eq!((found.problem_count, found.decoys), problems_and_decoys, "{name}");
+    }
+}
+
+#[test]
+fn every_modification_in_the_libraries_has_a_unimod_name() {
+    let Some(folder) = data_folder() else { return };
+    let mut names = BTreeSet::new();
+    for file in fs::read_dir(folder.join("libraries")).unwrap() {
+        for item in library(fs::read(file.unwrap().path()).unwrap()) {
+            let Ok(LibraryItem::Entry(entry)) = item else { continue };
+            names.extend(
+                Composition::of(&entry.peptide)
+                    .unwrap()
+                    .modifications
+                    .into_iter()
+                    .map(|found| found.name),
+            );
+        }
+    }
+    let expected = [
+        "Acetyl",
+        "Carbamidomethyl",
+        "Deamidated",
+        "Glu->pyro-Glu",
+        "ICAT-C:13C(9)",
+        "Oxidation",
+        "Phospho",
+    ];
+    assert_eq!(Vec::from_iter(names), expected);
+}
+
+#[test]
+fn one_library_reads_alike_from_msp_and_mzspeclib() {
+    let Some(msp) = read("libraries/nist_cho_hcd_head.msp") else { return };
+    let mzspeclib = read("libraries/nist_cho_hcd_head.mzspeclib.txt").unwrap();
+    let essence = |file| {
+        let essence = |entry: spectra::Entry| {
+            (entry.peptide, entry.spectrum.charge, entry.spectrum.mz, entry.spectrum.intensity)
+        };
+        entries(file).into_iter().map(essence).collect::<Vec<_>>()
+    };
+    assert_eq!(essence(msp), essence(mzspeclib));
+}
+
+#[test]
+fn one_run_reads_alike_from_plain_and_numpress_mzml() {
+    let Some(plain) = read("queries/ltqft_small.mzML.gz") else { return };
+    let packed = read("queries/ltqft_small_numpress.mzML").unwrap();
+    let close = |a: &[f64], b: &[f64], tolerance| {
+        a.len() == b.len() && a.iter().zip(b).all(|(a, b)| (a - b).abs() <= tolerance)
+    };
+    for (plain, packed) in spectra(plain).iter().zip(spectra(packed)) {
+        assert!(
+            close(&plain.mz, &packed.mz, 1e-4) && close(&plain.intensity, &packed.intensity, 0.5)
+        );
+    }
+}
+
+#[test]
+fn a_run_and_its_table_become_a_library() {
+    let Some(table) = read("pairs/hek293_hcd/truth.tsv") else { return };
+    let run = read("pairs/hek293_hcd/queries.mgf.gz").unwrap();
+    let identifications = Identifications::read(&table[..], "truth.tsv", None).unwrap();
+    let entries: Vec<_> =
+        identifications.annotate(&run[..], "queries.mgf.gz").unwrap().map(as_entry).collect();
+    assert_eq!(
+        (entries.len(), entries[0].peptide.as_str()),
+        (132, "C[Carbamidomethyl]VFEMPNENDKLNDMEPSK")
+    );
+}
