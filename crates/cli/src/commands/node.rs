@@ -18,6 +18,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     use tracing_subscriber::prelude::*;
+    testbed::mesh::follow_launcher();
     let is_logged = tracing_subscriber::filter::Targets::new()
         .with_target("spectramesh", arguments.log)
         .with_default(Level::WARN);
