@@ -1,0 +1,159 @@
+//! A model lab, with spectra so alike that ties and shared peptides are the rule.
+
+use rand::prelude::*;
+use spectra::*;
+use spectramesh_search::{Ask, Outcome, Reply};
+
+pub struct Stored {
+    pub deposit: u32,
+    pub index: u32,
+    pub peptide: String,
+    pub spectrum: Query,
+}
+
+pub struct Lab {
+    pub id: LabId,
+    pub name: String,
+    pub deposits: u32,
+    pub spectra: Vec<Stored>,
+    pub has_summary: bool,
+}
+
+/// `band` moves the precursor, so that some labs and queries never meet.
+pub fn spectrum(random: &mut StdRng, band: u32) -> Query {
+    let mut peaks: Vec<(u32, u8)> = (0..random.random_range(0..5))
+        .map(|_| {
+            let position =
+                200_000 + 7000 * random.random_range(0..8) + 15 * random.random_range(0..3);
+            (position, *[60, 255].choose(random).unwrap())
+        })
+        .collect();
+    peaks.sort_unstable();
+    let key = 50_000_000 + 50_168 * band + 700 * random.random_range(0..4);
+    Query { key, charge: random.random_range(2..4), peaks: peaks.into_iter().collect() }
+}
+
+pub fn options(random: &mut StdRng) -> SearchOptions {
+    let precursors =
+        [PrecursorTolerance::Ppm(20.0), PrecursorTolerance::Da(0.6), PrecursorTolerance::Da(50.0)];
+    let fragments =
+        [FragmentTolerance::Da(0.02), FragmentTolerance::Ppm(70.0), FragmentTolerance::Da(0.5)];
+    SearchOptions {
+        k: *[1, 2, 3, 10].choose(random).unwrap(),
+        distinct: *[Distinct::Peptide, Distinct::Spectrum].choose(random).unwrap(),
+        precursor: *precursors.choose(random).unwrap(),
+        isotope_errors: [&[0][..], &[0, 1], &[-1, 2]].choose(random).unwrap().to_vec(),
+        fragment: *fragments.choose(random).unwrap(),
+        floor: *[1, 1, 500_000, 707_107].choose(random).unwrap(),
+    }
+}
+
+impl Lab {
+    pub fn new(random: &mut StdRng, number: u32) -> Lab {
+        // Names do not sort as ids do.
+        let name = format!("lab-{}-{number}", random.random_range(0..10));
+        let has_summary = random.random_bool(0.8);
+        let mut lab =
+            Lab { id: LabId(number), name, deposits: 0, spectra: Vec::new(), has_summary };
+        (0..random.random_range(0..3)).for_each(|_| lab.deposit(random));
+        lab
+    }
+
+    pub fn deposit(&mut self, random: &mut StdRng) {
+        self.deposits += 1;
+        let band = random.random_range(0..3);
+        for index in 0..random.random_range(1..8) {
+            let peptide = format!("PEPTIDE{}", random.random_range(0..9));
+            let spectrum = spectrum(random, band);
+            self.spectra.push(Stored { deposit: self.deposits, index, peptide, spectrum });
+        }
+    }
+
+    pub fn outline(&self, after: u32) -> Outline {
+        let mut outline = Outline::new(self.has_summary);
+        for Stored { spectrum, .. } in self.spectra.iter().filter(|stored| stored.deposit > after) {
+            outline.add(spectrum.key, spectrum.charge, || spectrum.peaks.clone());
+        }
+        outline
+    }
+
+    /// Every hit in deposits 1 to `through`, in no order.
+    pub fn hits(
+        &self,
+        query: &Query,
+        options: &SearchOptions,
+        through: u32,
+        rank: u16,
+    ) -> Vec<Hit> {
+        let is_candidate = |stored: &&Stored| {
+            let Query { key, charge, .. } = stored.spectrum;
+            stored.deposit <= through
+                && [0, charge].contains(&query.charge)
+                && options.windows(query.key, charge).any(|window| window.contains(&key))
+        };
+        let hits = self.spectra.iter().filter(is_candidate).map(|stored| {
+            let found = score::cosine(&query.peaks, &stored.spectrum.peaks, options.fragment);
+            Hit {
+                score: found.millionths,
+                lab: rank,
+                deposit: stored.deposit,
+                index: stored.index,
+                peptide: stored.peptide.as_str().into(),
+                charge: stored.spectrum.charge,
+                precursor_mz: f64::from(stored.spectrum.key) / 1e5,
+                matched_peaks: found.matched_peaks,
+                usi: None,
+            }
+        });
+        hits.filter(|hit| hit.score >= options.floor).collect()
+    }
+
+    pub fn answer(&self, ask: &Ask) -> Reply {
+        let (target, options) = (ask.targets[0], &ask.terms.options);
+        assert_eq!(target.lab, self.id);
+        let outcomes = vec![(target.rank, Outcome::Covered)];
+        let mut reply = Reply { id: ask.id, outcomes, ..Reply::default() };
+        for probe in ask.probes.pack().iter() {
+            let mut hits =
+                self.hits(&probe.query.unpack(), options, target.pin.deposits, target.rank);
+            hits.retain(|hit| hit.score >= probe.threshold);
+            reply.hits.extend(best(hits, options).into_iter().map(|hit| (probe.number, hit)));
+        }
+        reply
+    }
+}
+
+/// The ranking rule, by sorting: it shares no code with the merging under test.
+pub fn best(mut hits: Vec<Hit>, options: &SearchOptions) -> Vec<Hit> {
+    hits.sort_by_key(|hit| (u32::MAX - hit.score, hit.lab, hit.deposit, hit.index));
+    let mut seen = std::collections::HashSet::new();
+    hits.retain(|hit| options.distinct == Distinct::Spectrum || seen.insert(hit.peptide.clone()));
+    hits.truncate(options.k.into());
+    hits
+}
+
+/// Makes a reply into one that no honest lab could have sent.
+pub fn corrupt(reply: &mut Reply, random: &mut StdRng) {
+    let rank = reply.outcomes[0].0;
+    let mut hit = Hit {
+        score: score::PERFECT,
+        lab: rank,
+        deposit: 1,
+        index: 999,
+        peptide: "LIE".into(),
+        charge: 2,
+        precursor_mz: 500.0,
+        matched_peaks: 1,
+        usi: None,
+    };
+    let mut number = 0;
+    match random.random_range(0..6) {
+        0 => hit.score += 1,
+        1 => hit.lab = rank ^ 1,
+        2 => hit.deposit = 1000,
+        3 => number = 255,
+        4 => reply.outcomes.push((rank ^ 1, Outcome::Covered)),
+        _ => reply.ceilings.push((rank ^ 1, vec![0])),
+    }
+    reply.hits.push((number, hit));
+}

@@ -1,0 +1,338 @@
+//! A gateway, tiers of relays and model labs, joined by links in virtual time. Messages cross each
+//! link as bytes and in order, with random delays.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::prelude::*;
+use spectramesh_search::*;
+
+use crate::lab::{self, Lab};
+
+pub type NodeId = usize;
+pub const GATEWAY: NodeId = 0;
+
+pub enum Brain {
+    Gateway(Box<Coordinator>),
+    Aggregator(Box<Relay>),
+    /// One node of the lab at this place in `Mesh::labs`.
+    Lab(usize),
+}
+
+pub struct Node {
+    pub brain: Brain,
+    /// First choice first.
+    pub parents: Vec<NodeId>,
+    pub is_dead: bool,
+    pub is_hostile: bool,
+    pub paused_until: Instant,
+    alarm: Option<Instant>,
+}
+
+struct Link {
+    parent: NodeId,
+    child: NodeId,
+    child_id: ChildId,
+    parent_id: Option<ParentId>,
+    latency: Duration,
+    /// When the last frame arrives, downward and upward.
+    busy_until: [Instant; 2],
+    is_open: bool,
+}
+
+enum Event {
+    Frame { link: usize, upward: bool, frame: Bytes },
+    Closed { link: usize, upward: bool },
+    Alarm,
+}
+
+pub struct Mesh {
+    pub random: StdRng,
+    pub now: Instant,
+    pub tuning: Tuning,
+    pub labs: Vec<Lab>,
+    pub nodes: Vec<Node>,
+    pub answers: HashMap<BatchId, (Instant, Answer)>,
+    /// The share of frames that a lost packet holds up.
+    pub loss: f64,
+    /// How many probes each lab has been sent.
+    pub probes_seen: HashMap<usize, usize>,
+    links: Vec<Link>,
+    events: BTreeMap<(Instant, u64), (NodeId, Event)>,
+    sequence: u64,
+}
+
+pub fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+impl Mesh {
+    pub fn new(random: StdRng, tuning: Tuning) -> Mesh {
+        let now = Instant::now();
+        let (labs, nodes, answers, probes_seen, links, events) = Default::default();
+        let mut mesh = Mesh {
+            random,
+            now,
+            tuning,
+            labs,
+            nodes,
+            answers,
+            loss: 0.0,
+            probes_seen,
+            links,
+            events,
+            sequence: 0,
+        };
+        mesh.add(Brain::Gateway(Box::new(Coordinator::new(mesh.tuning.clone(), now))), Vec::new());
+        mesh
+    }
+
+    pub fn add_aggregator(&mut self, parents: Vec<NodeId>) -> NodeId {
+        self.add(Brain::Aggregator(Box::new(Relay::new(self.tuning.clone()))), parents)
+    }
+
+    pub fn add(&mut self, brain: Brain, parents: Vec<NodeId>) -> NodeId {
+        let (is_dead, is_hostile, paused_until) = (false, false, self.now);
+        self.nodes.push(Node { brain, parents, is_dead, is_hostile, paused_until, alarm: None });
+        self.connect_all();
+        self.nodes.len() - 1
+    }
+
+    /// Dials every link that should exist and does not.
+    pub fn connect_all(&mut self) {
+        for child in 0..self.nodes.len() {
+            for (cost, parent) in self.nodes[child].parents.clone().into_iter().enumerate() {
+                let exists =
+                    |link: &Link| link.is_open && (link.parent, link.child) == (parent, child);
+                let is_awake = |node: &Node| !node.is_dead && node.paused_until <= self.now;
+                if is_awake(&self.nodes[parent])
+                    && is_awake(&self.nodes[child])
+                    && !self.links.iter().any(exists)
+                {
+                    self.connect(parent, child, cost as u8);
+                }
+            }
+        }
+    }
+
+    fn connect(&mut self, parent: NodeId, child: NodeId, cost: u8) {
+        let now = self.now;
+        let (kind, parent_id, greeting) = match &mut self.nodes[child].brain {
+            Brain::Lab(lab) => {
+                let lab = &self.labs[*lab];
+                let outline =
+                    Up::Outline { after: 0, through: lab.deposits, outline: lab.outline(0).into() };
+                let reach = Up::Reach { version: 0, routes: vec![Route { lab: lab.id, cost }] };
+                (ChildKind::Lab(lab.id), None, vec![outline, reach])
+            }
+            Brain::Aggregator(relay) => {
+                (ChildKind::Aggregator, Some(relay.add_parent(now)), vec![])
+            }
+            Brain::Gateway(_) => unreachable!("a gateway has no parent"),
+        };
+        let child_id = self.relay(parent).add_child(kind, now);
+        let latency = ms(self.random.random_range(2..if parent == GATEWAY { 125 } else { 20 }));
+        let busy_until = [now; 2];
+        self.links.push(Link {
+            parent,
+            child,
+            child_id,
+            parent_id,
+            latency,
+            busy_until,
+            is_open: true,
+        });
+        self.send(self.links.len() - 1, true, wire::encode_up(&greeting));
+        self.poll(parent);
+        self.poll(child);
+    }
+
+    pub fn deposit(&mut self, lab: usize) {
+        self.labs[lab].deposit(&mut self.random);
+        let through = self.labs[lab].deposits;
+        let outline = self.labs[lab].outline(through - 1).into();
+        let frame = wire::encode_up(&[Up::Outline { after: through - 1, through, outline }]);
+        for link in 0..self.links.len() {
+            if matches!(self.nodes[self.links[link].child].brain, Brain::Lab(own) if own == lab) {
+                self.send(link, true, frame.clone());
+            }
+        }
+    }
+
+    pub fn submit(&mut self, batch: Batch, cut_off: Instant) -> BatchId {
+        let Brain::Gateway(coordinator) = &mut self.nodes[GATEWAY].brain else { unreachable!() };
+        let id = coordinator.submit(batch, cut_off, self.now);
+        self.poll(GATEWAY);
+        id
+    }
+
+    pub fn kill(&mut self, node: NodeId) {
+        self.links_of(node).into_iter().for_each(|link| self.close(link));
+        self.events.retain(|_, (to, _)| *to != node);
+        let node = &mut self.nodes[node];
+        (node.is_dead, node.alarm) = (true, None);
+        if let Brain::Aggregator(relay) = &mut node.brain {
+            **relay = Relay::new(self.tuning.clone());
+        }
+    }
+
+    /// Holds up one direction of one of the node's links.
+    pub fn cut(&mut self, node: NodeId, duration: Duration) {
+        if let Some(&link) = self.links_of(node).choose(&mut self.random) {
+            let busy_until = &mut self.links[link].busy_until[self.random.random_range(0..2)];
+            *busy_until = (*busy_until).max(self.now + duration);
+        }
+    }
+
+    pub fn reset(&mut self, node: NodeId) {
+        if let Some(&link) = self.links_of(node).choose(&mut self.random) {
+            self.close(link);
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end) {
+            let ((due, sequence), (node, event)) = entry.remove_entry();
+            self.now = due;
+            if self.nodes[node].paused_until > due {
+                // Its old sequence number keeps it ahead of whatever its link carries later.
+                self.events.insert((self.nodes[node].paused_until, sequence), (node, event));
+            } else {
+                self.handle(node, event);
+                self.poll(node);
+            }
+        }
+        self.now = end;
+    }
+
+    fn handle(&mut self, node: NodeId, event: Event) {
+        let now = self.now;
+        match event {
+            Event::Alarm => self.nodes[node].alarm = None,
+            Event::Frame { link, upward: true, frame } => {
+                let child = self.links[link].child_id;
+                for message in wire::decode_up(&frame) {
+                    self.relay(node).hear_child(child, message.unwrap(), now);
+                }
+            }
+            Event::Frame { link, upward: false, frame } => {
+                for message in wire::decode_down(&frame).unwrap() {
+                    match self.links[link].parent_id {
+                        Some(parent) => self.relay(node).hear_parent(parent, message, now),
+                        None => self.answer_as_lab(node, link, message),
+                    }
+                }
+            }
+            Event::Closed { link, upward: true } => {
+                let child = self.links[link].child_id;
+                self.relay(node).remove_child(child, now);
+            }
+            Event::Closed { link, upward: false } => {
+                if let Some(parent) = self.links[link].parent_id {
+                    self.relay(node).remove_parent(parent);
+                }
+            }
+        }
+    }
+
+    fn answer_as_lab(&mut self, node: NodeId, link: usize, message: Down) {
+        let Brain::Lab(lab) = self.nodes[node].brain else { unreachable!() };
+        let reply = match message {
+            Down::Ask(ask) => {
+                *self.probes_seen.entry(lab).or_default() += ask.probes.len();
+                let mut reply = self.labs[lab].answer(&ask);
+                if self.nodes[node].is_hostile {
+                    lab::corrupt(&mut reply, &mut self.random);
+                }
+                Up::Reply(reply)
+            }
+            _ => Up::Pong,
+        };
+        self.send(link, true, wire::encode_up(&[reply]));
+    }
+
+    fn poll(&mut self, node: NodeId) {
+        let (commands, wake_at) = match &mut self.nodes[node].brain {
+            Brain::Gateway(coordinator) => {
+                let commands = coordinator.poll(self.now);
+                for (id, answer) in coordinator.take_answers() {
+                    assert!(
+                        self.answers.insert(id, (self.now, answer)).is_none(),
+                        "answered twice"
+                    );
+                }
+                (commands, coordinator.wake_at())
+            }
+            Brain::Aggregator(relay) => (relay.poll(self.now), relay.wake_at()),
+            Brain::Lab(_) => return,
+        };
+        for command in commands {
+            let is_meant = |link: &Link| match &command {
+                Command::SendDown(id, _) | Command::Disconnect(id) => {
+                    (link.parent, link.child_id) == (node, *id)
+                }
+                Command::SendUp(id, _) => (link.child, link.parent_id) == (node, Some(*id)),
+            };
+            let Some(link) = self.links.iter().position(|link| link.is_open && is_meant(link))
+            else {
+                continue;
+            };
+            match command {
+                Command::SendDown(_, messages) => {
+                    self.send(link, false, wire::encode_down(&messages))
+                }
+                Command::SendUp(_, messages) => self.send(link, true, wire::encode_up(&messages)),
+                Command::Disconnect(_) => self.close(link),
+            }
+        }
+        if let Some(due) =
+            wake_at.filter(|&due| self.nodes[node].alarm.is_none_or(|alarm| due < alarm))
+        {
+            self.nodes[node].alarm = Some(due);
+            self.schedule(due.max(self.now), node, Event::Alarm);
+        }
+    }
+
+    fn send(&mut self, link: usize, upward: bool, frame: Bytes) {
+        if self.links[link].is_open {
+            self.carry(link, upward, Event::Frame { link, upward, frame });
+        }
+    }
+
+    fn close(&mut self, link: usize) {
+        for upward in [false, true] {
+            self.carry(link, upward, Event::Closed { link, upward });
+        }
+        self.links[link].is_open = false;
+    }
+
+    fn carry(&mut self, link: usize, upward: bool, event: Event) {
+        let link = &mut self.links[link];
+        let resends = u32::from(self.random.random_bool(self.loss));
+        let delay = link.latency * (1 + 4 * resends) + ms(self.random.random_range(0..3));
+        let arrival = &mut link.busy_until[usize::from(upward)];
+        *arrival = (*arrival).max(self.now + delay);
+        let (arrival, to) = (*arrival, if upward { link.parent } else { link.child });
+        self.schedule(arrival, to, event);
+    }
+
+    fn schedule(&mut self, due: Instant, node: NodeId, event: Event) {
+        self.sequence += 1;
+        self.events.insert((due, self.sequence), (node, event));
+    }
+
+    fn links_of(&self, node: NodeId) -> Vec<usize> {
+        let touches = |link: &Link| link.is_open && [link.parent, link.child].contains(&node);
+        (0..self.links.len()).filter(|&link| touches(&self.links[link])).collect()
+    }
+
+    fn relay(&mut self, node: NodeId) -> &mut Relay {
+        match &mut self.nodes[node].brain {
+            Brain::Gateway(coordinator) => coordinator.relay(),
+            Brain::Aggregator(relay) => relay,
+            Brain::Lab(_) => unreachable!("a lab has no children"),
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Whatever bytes a peer sends, decoding them and acting on them neither panics nor lies.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use proptest::prelude::*;
+use spectra::{Hit, LabId, Outline, Query, SearchOptions};
+use spectramesh_search::*;
+
+fn query(key: u32) -> Query {
+    Query { key, charge: 2, peaks: [(200_000, 255), (900_000, 40)].into_iter().collect() }
+}
+
+fn ask() -> Down {
+    let terms = Terms { options: SearchOptions::default(), researcher: "r".into(), vouch: false };
+    let target = Target { lab: LabId(7), rank: 3, pin: Pin { deposits: 1, retired: 0 } };
+    let probes = Probes::all(Arc::new(Pack::new(&[query(50_000_000), query(60_000_000)])));
+    Down::Ask(Ask { id: 1, budget_ms: 900, terms: terms.into(), targets: [target].into(), probes })
+}
+
+fn greeting() -> Vec<Up> {
+    let mut outline = Box::new(Outline::new(true));
+    outline.add(50_000_000, 2, || query(0).peaks);
+    let routes = vec![Route { lab: LabId(7), cost: 0 }];
+    vec![Up::Outline { after: 0, through: 1, outline }, Up::Reach { version: 0, routes }]
+}
+
+fn reply(id: u64) -> Up {
+    let hit = Hit {
+        score: 5,
+        lab: 3,
+        deposit: 1,
+        index: 0,
+        peptide: "PEPK".into(),
+        charge: 2,
+        precursor_mz: 500.0,
+        matched_peaks: 1,
+        usi: None,
+    };
+    Up::Reply(Reply {
+        id,
+        outcomes: vec![(3, Outcome::Covered)],
+        hits: vec![(0, hit)],
+        ceilings: vec![],
+    })
+}
+
+fn damaged(frame: &[u8], changes: &[(usize, u8)]) -> bytes::Bytes {
+    let mut bytes = frame.to_vec();
+    changes.iter().for_each(|&(at, byte)| bytes[at % frame.len()] = byte);
+    bytes.into()
+}
+
+/// Runs one ask through a leaf, with damage to the lab's greeting, the ask and the reply.
+fn replies_of_a_leaf(changes: [&[(usize, u8)]; 3]) -> Vec<Reply> {
+    let (now, mut leaf) =
+        (Instant::now(), Relay::new(Tuning { ceilings_from: 0, ..Tuning::default() }));
+    let (parent, lab) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(LabId(7)), now));
+    let hear = |leaf: &mut Relay, frame: &[u8]| {
+        wire::decode_up(frame).flatten().for_each(|message| leaf.hear_child(lab, message, now));
+    };
+    hear(&mut leaf, &damaged(&wire::encode_up(&greeting()), changes[0]));
+    let asks = wire::decode_down(&damaged(&wire::encode_down(&[ask()]), changes[1]));
+    asks.into_iter().flatten().for_each(|message| leaf.hear_parent(parent, message, now));
+
+    let (mut commands, mut replies) = (leaf.poll(now), Vec::new());
+    while let Some(command) = commands.pop() {
+        match command {
+            Command::SendDown(_, messages) => {
+                for message in messages {
+                    let Down::Ask(ask) = message else { continue };
+                    hear(&mut leaf, &damaged(&wire::encode_up(&[reply(ask.id)]), changes[2]));
+                }
+            }
+            Command::SendUp(_, messages) => replies.extend(messages),
+            Command::Disconnect(_) => {}
+        }
+        commands.extend(leaf.poll(now));
+    }
+    replies
+        .into_iter()
+        .filter_map(|up| if let Up::Reply(reply) = up { Some(reply) } else { None })
+        .collect()
+}
+
+#[test]
+fn an_undamaged_ask_is_answered() {
+    assert_eq!(replies_of_a_leaf([&[]; 3])[0].hits.len(), 1);
+}
+
+#[test]
+fn another_version_is_named() {
+    let error = wire::decode_down(&vec![99].into()).unwrap_err();
+    assert!(error.to_string().contains("protocol 99"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn damaged_frames_do_no_harm(stage in 0usize..3, changes in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
+        let mut all: [&[(usize, u8)]; 3] = [&[]; 3];
+        all[stage] = &changes;
+        for (_, hit) in replies_of_a_leaf(all).into_iter().flat_map(|reply| reply.hits) {
+            prop_assert!(hit.lab == 3 && hit.score <= 1_000_000);
+        }
+    }
+}
