@@ -3,9 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use api::{DepositList, DepositReceipt};
+use api::{DepositList, DepositReceipt, SearchLog};
 use futures::TryStreamExt;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio_util::io::ReaderStream;
 
@@ -45,8 +46,17 @@ impl Lab {
     }
 
     pub async fn deposits(&self) -> Result<DepositList, Error> {
+        self.get("/v1/deposits").await
+    }
+
+    /// Who searched the node that answers, on the last `days` days on which anyone did.
+    pub async fn searches(&self, days: u32) -> Result<SearchLog, Error> {
+        self.get(&format!("/v1/searches?days={days}")).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         let attempt = self.failover.call(|Attempt { url, .. }| async move {
-            let get = self.failover.http.get(format!("{url}/v1/deposits")).timeout(SILENCE);
+            let get = self.failover.http.get(format!("{url}{path}")).timeout(SILENCE);
             exchange(&url, get).await
         });
         attempt.await

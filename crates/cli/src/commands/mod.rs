@@ -10,6 +10,7 @@ mod inspect;
 mod node;
 mod openapi;
 mod search;
+mod searches;
 mod up;
 
 use std::process::ExitCode;
@@ -25,6 +26,8 @@ pub enum Command {
     Deposit(deposit::Arguments),
     /// List a lab's deposits.
     Deposits(deposits::Arguments),
+    /// List who searched a lab.
+    Searches(searches::Arguments),
     /// Count a file's spectra and list what is wrong with it.
     Inspect(inspect::Arguments),
 
@@ -50,6 +53,7 @@ impl Command {
             Self::Search(arguments) => search::run(arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),
+            Self::Searches(arguments) => searches::run(arguments),
             Self::Demo(arguments) => demo::run(arguments),
             Self::Up(arguments) => up::run(*arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
