@@ -1,0 +1,112 @@
+//! A lab of one node whose disk is old, empty, corrupt or full.
+
+use std::fs;
+use std::process::Stdio;
+
+use crate::lab::*;
+
+#[tokio::test]
+async fn an_empty_disk_is_noticed_reuses_no_number_and_is_mended_in_any_order() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    curator.save("name=2.mgf&skip_invalid=true", faulty_file(2)).await;
+    curator.deposit(3).await;
+    lab.await_covered(&[1, 2, 3]).await;
+
+    lab.reboot(LAB, wipe);
+    lab.await_missing(&[1, 2, 3], "damaged").await;
+    curator.await_to_restore(&[1, 2, 3]).await;
+    let health = curator.get("/healthz").await.unwrap();
+    assert!(health.status == 503 && problem(&health).contains("1, 2, 3"));
+
+    assert_eq!(curator.deposit(4).await, 4);
+    assert_eq!(curator.deposit(3).await, 3);
+    assert_eq!(curator.deposit(1).await, 1);
+    curator.await_to_restore(&[2]).await;
+    lab.await_missing(&[1, 2, 3, 4], "damaged").await;
+    assert_eq!(curator.save("name=renamed.mgf", faulty_file(2)).await.deposit, 2);
+    lab.await_covered(&[1, 2, 3, 4]).await;
+    assert_eq!(curator.get("/healthz").await.unwrap().status, 200);
+}
+
+#[tokio::test]
+async fn a_deposit_that_an_old_disk_lacks_can_be_retired_and_answers_say_so() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    let restore = lab.back_up(LAB);
+    curator.deposit(2).await;
+    lab.await_covered(&[1, 2]).await;
+
+    lab.reboot(LAB, restore);
+    curator.await_to_restore(&[2]).await;
+    assert_eq!(curator.deposit(3).await, 3);
+    lab.await_missing(&[1, 2, 3], "damaged").await;
+
+    lab.mesh.directory().unwrap().retire_deposit(LAB, 2).await.unwrap();
+    let answer = lab.await_answer(&[1, 2, 3], |coverage| coverage.covered.get(LAB) == Some(&3));
+    assert_eq!(answer.await.coverage.retired[LAB], [2]);
+    assert!(curator.list().await.deposits[1].retired);
+    assert_eq!(curator.post("name=2.mgf", file(2)).await.unwrap().status, 409);
+}
+
+#[tokio::test]
+async fn a_corrupt_index_mends_itself_and_a_corrupt_log_names_its_deposit() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    curator.deposit(2).await;
+    lab.await_covered(&[1, 2]).await;
+
+    lab.reboot(LAB, |data| {
+        let mut segments = files_in(&data.join("index"));
+        segments.retain(|path| fs::metadata(path).unwrap().len() > 0);
+        assert!(!segments.is_empty());
+        segments.iter().for_each(|path| flip_a_bit(path));
+    });
+    lab.await_covered(&[1, 2]).await;
+
+    lab.reboot(LAB, |data| flip_a_bit(&log_file(data, &file(1))));
+    lab.await_missing(&[1, 2], "damaged").await;
+    assert!(curator.list().await.deposits[0].restore.as_ref().unwrap().contains("corrupt"));
+    assert_eq!(curator.deposit(1).await, 1);
+    lab.await_covered(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_full_disk_refuses_deposits_and_keeps_the_lab_searchable() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+
+    // With a file size limit of zero, every write fails as on a full disk.
+    lab.mesh.kill(LAB);
+    let mut node = tokio::process::Command::new("sh")
+        .args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh"])
+        .args(&lab.mesh.node(LAB).unwrap().argv)
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    curator.await_holding(1).await;
+    assert!(curator.is_refused(2).await.contains("disk"));
+    lab.await_covered(&[1]).await;
+
+    node.kill().await.unwrap();
+    lab.mesh.restart(LAB).unwrap();
+    assert_eq!(curator.deposit(3).await, 2);
+    lab.await_covered(&[1, 3]).await;
+}
+
+#[tokio::test]
+async fn another_labs_disk_is_not_taken_over() {
+    let mut lab = Lab::of_nodes(1).await;
+    lab.reboot(LAB, |data| {
+        fs::rename(data.join("belongs-to-lab-0000"), data.join("belongs-to-lab-0007")).unwrap();
+    });
+    let (_, status) = eventually(async || lab.mesh.reap().pop().ok_or("it runs".into())).await;
+    assert!(!status.success());
+    assert!(fs::read_to_string(lab.mesh.folder.log(LAB)).unwrap().contains("lab-0007"));
+}

@@ -1,0 +1,250 @@
+//! A mesh of one lab, and the files to deposit at it. A file is named by its seed.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use api::{DepositList, DepositReceipt, Problem, QuerySpectrum, SearchAnswer, SearchRequest};
+use generator::{LabProfile, World};
+use spectra::Entry;
+use tempfile::TempDir;
+use testbed::http::{Http, NoReply, Reply};
+use testbed::mesh::{Mesh, MeshOptions};
+use testbed::oracle::{Deposit, Oracle};
+
+pub const LAB: &str = "lab-0000";
+/// The lab's nodes.
+pub const NODES: [&str; 3] = [LAB, "lab-0000-1", "lab-0000-2"];
+pub const DIRECTORY: [&str; 3] = ["directory-0", "directory-1", "directory-2"];
+pub const SPECTRA: u32 = 60;
+/// Only keeps a broken mesh from hanging the tests.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub fn entries(seed: u32) -> Vec<Entry> {
+    thread_local!(static WORLD: World = World::new(5));
+    let profile = LabProfile { specialist: false, prepared_only: false };
+    let source = WORLD.with(|world| world.lab(0, profile));
+    (0..SPECTRA).map(|index| source.entry(seed, index)).collect()
+}
+
+pub fn file(seed: u32) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    entries(seed).iter().for_each(|entry| formats::mgf::write_entry(&mut bytes, entry).unwrap());
+    bytes
+}
+
+/// `file(seed)`, and after it an entry without a peptide.
+pub fn faulty_file(seed: u32) -> Vec<u8> {
+    let entry = b"BEGIN IONS\nTITLE=nameless\nPEPMASS=500.25\nCHARGE=2+\n200.1 10\nEND IONS\n";
+    [&file(seed)[..], entry].concat()
+}
+
+pub fn problem(reply: &Reply) -> String {
+    serde_json::from_slice::<Problem>(&reply.body).unwrap().detail
+}
+
+/// Tries until `attempt` succeeds. Its error says what is still wrong.
+pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) -> T {
+    let began = Instant::now();
+    loop {
+        match attempt().await {
+            Ok(outcome) => return outcome,
+            Err(reason) => assert!(began.elapsed() < PATIENCE, "{reason}"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Talks to one node of the lab.
+#[derive(Clone)]
+pub struct Curator {
+    pub url: String,
+    pub token: String,
+}
+
+impl Curator {
+    pub async fn post(&self, query: &str, bytes: Vec<u8>) -> Result<Reply, NoReply> {
+        let url = format!("{}/v1/deposits?{query}", self.url);
+        Http::default().post(&url, &self.token, bytes.into(), PATIENCE).await
+    }
+
+    pub async fn get(&self, path: &str) -> Result<Reply, NoReply> {
+        Http::default().get(&format!("{}{path}", self.url), &self.token, PATIENCE).await
+    }
+
+    /// Retries as the contract says.
+    pub async fn save(&self, query: &str, bytes: Vec<u8>) -> DepositReceipt {
+        eventually(async || match self.post(query, bytes.clone()).await {
+            Ok(Reply { status: 200 | 201, body, .. }) => Ok(serde_json::from_slice(&body).unwrap()),
+            outcome @ (Ok(Reply { status: 503, .. }) | Err(_)) => Err(format!("{outcome:?}")),
+            Ok(reply) => panic!("{reply:?}"),
+        })
+        .await
+    }
+
+    pub async fn deposit(&self, seed: u32) -> u32 {
+        self.save(&format!("name={seed}.mgf"), file(seed)).await.deposit
+    }
+
+    /// Tries once, and expects a refusal that invites a retry.
+    pub async fn is_refused(&self, seed: u32) -> String {
+        let reply = self.post(&format!("name={seed}.mgf"), file(seed)).await.unwrap();
+        assert!(reply.status == 503 && reply.retry_after, "{reply:?}");
+        problem(&reply)
+    }
+
+    pub async fn list(&self) -> DepositList {
+        eventually(async || match self.get("/v1/deposits").await {
+            Ok(Reply { status: 200, body, .. }) => Ok(serde_json::from_slice(&body).unwrap()),
+            outcome => Err(format!("{outcome:?}")),
+        })
+        .await
+    }
+
+    pub async fn await_to_restore(&self, numbers: &[u32]) {
+        eventually(async || {
+            let lost = self.list().await.deposits.into_iter().filter(|one| one.restore.is_some());
+            let lost: Vec<u32> = lost.map(|record| record.deposit).collect();
+            if lost == numbers { Ok(()) } else { Err(format!("to restore: {lost:?}")) }
+        })
+        .await;
+    }
+
+    /// Waits until this node, and not just its lab, can search deposits 1 to `count`.
+    pub async fn await_holding(&self, count: u32) {
+        let line = format!("spectramesh_deposits_searchable_through {count}\n");
+        eventually(async || {
+            let page = self.get("/metrics").await.map_err(|error| error.to_string())?.body;
+            let page = String::from_utf8_lossy(&page);
+            if page.contains(&line) { Ok(()) } else { Err(page.into_owned()) }
+        })
+        .await;
+    }
+}
+
+pub struct Lab {
+    pub mesh: Mesh,
+    folder: TempDir,
+}
+
+impl Lab {
+    pub async fn of_nodes(lab_replicas: u32) -> Lab {
+        let folder = tempfile::tempdir().unwrap();
+        let options = MeshOptions { labs: 1, lab_replicas, ..MeshOptions::default() };
+        let binary = Path::new(env!("CARGO_BIN_EXE_spectramesh"));
+        let mesh = Mesh::start(&folder.path().join("mesh"), &options, binary).await.unwrap();
+        Lab { mesh, folder }
+    }
+
+    pub fn curator(&self, node: &str) -> Curator {
+        let url = self.mesh.node(node).unwrap().status_url.clone().unwrap();
+        Curator { url, token: self.mesh.file.labs[0].token.clone() }
+    }
+
+    pub fn data(&self, node: &str) -> PathBuf {
+        self.mesh.folder.data(node)
+    }
+
+    /// Kills a node, does something to its disk, and starts it again.
+    pub fn reboot(&mut self, node: &str, meddle: impl FnOnce(&Path)) {
+        self.mesh.kill(node);
+        meddle(&self.data(node));
+        self.mesh.restart(node).unwrap();
+    }
+
+    /// Copies a node's disk, and returns what puts the copy back.
+    pub fn back_up(&mut self, node: &str) -> impl FnOnce(&Path) + use<> {
+        let backup = self.folder.path().join("backup");
+        self.reboot(node, |data| copy_folder(data, &backup));
+        move |data| {
+            wipe(data);
+            copy_folder(&backup, data);
+        }
+    }
+
+    /// Searches for spectra of each file, and checks the hits against deposits 1, 2, .. being these.
+    pub async fn search(&self, seeds: &[u32]) -> Result<SearchAnswer, String> {
+        let sample = seeds.iter().flat_map(|&seed| entries(seed).into_iter().step_by(20));
+        let spectra = sample.map(|entry| QuerySpectrum::new("query", entry.spectrum)).collect();
+        let request = SearchRequest { spectra, precursor_da: Some(30.0), ..Default::default() };
+        let url = format!("{}/v1/search", self.mesh.file.gateways[0]);
+        let (token, body) = (&self.mesh.file.researchers[0].token, serde_json::to_vec(&request));
+        let reply =
+            Http::default().post(&url, token, body.unwrap().into(), PATIENCE).await.unwrap();
+        let answer: SearchAnswer =
+            serde_json::from_slice(&reply.body).map_err(|_| format!("{reply:?}"))?;
+
+        let mut oracle = Oracle::default();
+        for (number, &seed) in (1..).zip(seeds) {
+            oracle.insert(LAB, number, Deposit::Explicit(entries(seed).into()));
+        }
+        let hits: Vec<_> = answer.results.iter().map(|result| result.hits.clone()).collect();
+        assert_eq!(hits, oracle.answer(&request, &answer.coverage), "{:?}", answer.coverage);
+        Ok(answer)
+    }
+
+    pub async fn await_answer(
+        &self,
+        seeds: &[u32],
+        is_wanted: impl Fn(&api::Coverage) -> bool,
+    ) -> SearchAnswer {
+        eventually(async || match self.search(seeds).await? {
+            answer if is_wanted(&answer.coverage) => Ok(answer),
+            answer => Err(format!("{:?}", answer.coverage)),
+        })
+        .await
+    }
+
+    pub async fn await_covered(&self, seeds: &[u32]) -> SearchAnswer {
+        self.await_answer(seeds, |coverage| covers(coverage, seeds)).await
+    }
+
+    pub async fn await_missing(&self, seeds: &[u32], reason: &str) {
+        let is_missing = |coverage: &api::Coverage| {
+            coverage.missing.get(LAB).is_some_and(|given| given == reason)
+        };
+        self.await_answer(seeds, is_missing).await;
+    }
+
+    /// Kills the directory, and waits until the lab is covered on its own word.
+    pub async fn await_vouching(&mut self, seeds: &[u32]) {
+        DIRECTORY.iter().for_each(|replica| self.mesh.kill(replica));
+        self.await_answer(seeds, |coverage| coverage.stale_members && covers(coverage, seeds))
+            .await;
+    }
+}
+
+fn covers(coverage: &api::Coverage, seeds: &[u32]) -> bool {
+    coverage.covered.get(LAB) == Some(&(seeds.len() as u32))
+}
+
+pub fn wipe(folder: &Path) {
+    fs::remove_dir_all(folder).unwrap();
+    fs::create_dir(folder).unwrap();
+}
+
+pub fn files_in(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect()
+}
+
+pub fn log_file(data: &Path, bytes: &[u8]) -> PathBuf {
+    data.join("log").join(format!("{}.deposit", blake3::hash(bytes)))
+}
+
+pub fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 4;
+    fs::write(path, bytes).unwrap();
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for path in files_in(from) {
+        let copy = to.join(path.file_name().unwrap());
+        match path.is_dir() {
+            true => copy_folder(&path, &copy),
+            false => drop(fs::copy(&path, copy).unwrap()),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Labs of several nodes.
+
+use crate::lab::*;
+
+const A: &str = NODES[0];
+const B: &str = NODES[1];
+const C: &str = NODES[2];
+
+#[tokio::test]
+async fn either_of_two_disks_is_enough_for_searches_and_neither_for_deposits() {
+    let mut lab = Lab::of_nodes(2).await;
+    assert_eq!(lab.curator(A).deposit(1).await, 1);
+    assert_eq!(lab.curator(B).deposit(2).await, 2);
+    // The very moment after its receipt, a deposit loses the disk that took it.
+    lab.mesh.kill(B);
+    wipe(&lab.data(B));
+    lab.await_covered(&[1, 2]).await;
+    assert!(lab.curator(A).is_refused(3).await.contains("two"));
+
+    lab.mesh.restart(B).unwrap();
+    lab.curator(B).await_holding(2).await;
+    assert_eq!(lab.curator(B).deposit(3).await, 3);
+    lab.mesh.kill(A);
+    lab.await_covered(&[1, 2, 3]).await;
+    lab.await_vouching(&[1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn three_nodes_take_deposits_with_one_down_and_it_catches_up() {
+    let mut lab = Lab::of_nodes(3).await;
+    lab.mesh.pause(C);
+    assert_eq!(lab.curator(A).deposit(1).await, 1);
+    lab.mesh.kill(C);
+    assert_eq!(lab.curator(B).deposit(2).await, 2);
+    lab.mesh.restart(C).unwrap();
+    lab.curator(C).await_holding(2).await;
+
+    lab.mesh.kill(A);
+    lab.mesh.kill(B);
+    lab.await_covered(&[1, 2]).await;
+    lab.curator(C).is_refused(3).await;
+}
+
+#[tokio::test]
+async fn one_node_of_three_cannot_vouch_alone() {
+    let mut lab = Lab::of_nodes(3).await;
+    lab.curator(A).deposit(1).await;
+    lab.await_covered(&[1]).await;
+    lab.mesh.kill(A);
+    lab.await_vouching(&[1]).await;
+    // For all that C can tell, A and B are taking deposits behind a partition.
+    lab.mesh.kill(B);
+    lab.await_missing(&[1], "unproven").await;
+}
+
+#[tokio::test]
+async fn nodes_mend_each_others_logs_and_a_restored_file_reaches_both() {
+    let mut lab = Lab::of_nodes(2).await;
+    for seed in 1..=3 {
+        lab.curator(A).deposit(seed).await;
+    }
+    lab.mesh.kill(A);
+    lab.mesh.kill(B);
+    for (node, seeds) in [(A, [1, 3]), (B, [2, 3])] {
+        seeds.iter().for_each(|&seed| flip_a_bit(&log_file(&lab.data(node), &file(seed))));
+        lab.mesh.restart(node).unwrap();
+    }
+    lab.curator(A).await_to_restore(&[3]).await;
+    lab.curator(B).await_to_restore(&[3]).await;
+    lab.await_missing(&[1, 2, 3], "damaged").await;
+
+    assert_eq!(lab.curator(A).deposit(3).await, 3);
+    lab.mesh.kill(A);
+    lab.await_covered(&[1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn a_deposit_is_not_recorded_while_only_one_disk_can_take_it() {
+    let mut lab = Lab::of_nodes(2).await;
+    // The peer answers, but cannot write.
+    let drafts = lab.data(B).join("drafts");
+    std::fs::remove_dir(&drafts).unwrap();
+    assert!(lab.curator(A).is_refused(1).await.contains("two"));
+    let roster = lab.mesh.directory().unwrap().roster().await.unwrap();
+    assert_eq!(roster.labs[0].deposits, 0);
+
+    lab.mesh.restart(B).unwrap();
+    assert_eq!(lab.curator(A).deposit(1).await, 1);
+    assert!(log_file(&lab.data(B), &file(1)).exists());
+}
