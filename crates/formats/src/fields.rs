@@ -83,10 +83,12 @@ pub(crate) fn string(text: &[u8]) -> String {
     String::from_utf8_lossy(text).into_owned()
 }
 
+#[inline]
 pub(crate) fn is(text: &[u8], word: &str) -> bool {
     text.eq_ignore_ascii_case(word.as_bytes())
 }
 
+#[inline]
 pub(crate) fn starts_with(text: &[u8], word: &str) -> bool {
     text.get(..word.len()).is_some_and(|head| is(head, word))
 }

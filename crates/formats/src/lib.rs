@@ -16,6 +16,7 @@
 //! assert_eq!(entry.peptide, "PEM[Oxidation]PK");
 //! ```
 
+mod decimal;
 mod fields;
 mod format;
 mod identifications;

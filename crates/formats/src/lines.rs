@@ -90,6 +90,23 @@ impl<'a> Lines<'a> {
         }
     }
 
+    /// Lets `read_line` take line after line straight from the buffer, until it declines. It
+    /// gives the length of the line that it took, with its line feed.
+    #[inline]
+    pub fn take_while(&mut self, mut read_line: impl FnMut(&[u8]) -> Option<usize>) {
+        let mut rest = &self.buffer[self.start..self.end];
+        if self.after_carriage_return {
+            let Some(after_line_feed) = rest.strip_prefix(b"\n") else { return };
+            rest = after_line_feed;
+            self.after_carriage_return = false;
+        }
+        while let Some(length) = read_line(rest) {
+            rest = &rest[length..];
+            self.number += 1;
+        }
+        self.start = self.end - rest.len();
+    }
+
     /// Makes `next` repeat the line that it has just given.
     pub fn put_back(&mut self) {
         self.start = self.last_start;

@@ -101,7 +101,10 @@ impl Parser for Mgf<'_> {
             let line = line.ok_or_else(|| record.finding(Fault::CutOff))?;
             let (text, number) = (line.text, line.number);
             let outcome = if is_peak(text) {
-                record.peaks.push(&line)
+                record
+                    .peaks
+                    .push(&line)
+                    .inspect(|()| record.peaks.push_plain_lines(&mut self.lines))
             } else if is_marker(text, END) {
                 break;
             } else if is_marker(text, BEGIN) {

@@ -1,6 +1,7 @@
 //! The peak lines of the text formats.
 
-use crate::lines::Line;
+use crate::decimal::{WINDOW, plain_decimal};
+use crate::lines::{Line, Lines};
 use crate::problem::{Fault, excerpt};
 
 /// Room for a profile spectrum, in 16 MB.
@@ -56,6 +57,18 @@ impl PeakList {
         }
     }
 
+    /// Adds the coming lines for as long as they are two plain decimals. Any other is left for `push`.
+    pub fn push_plain_lines(&mut self, lines: &mut Lines<'_>) {
+        let before = self.mz.len();
+        lines.take_while(|text| {
+            let (mz, intensity, length) = plain_line(text).filter(|_| self.mz.len() < MAX_PEAKS)?;
+            self.mz.push(mz);
+            self.intensity.push(intensity);
+            Some(length)
+        });
+        self.listed += self.mz.len() - before;
+    }
+
     /// A cut inside the last intensity leaves a valid, wrong number. Its missing annotation tells.
     #[inline]
     fn note_ending(&mut self, annotation: &[u8], terminated: bool) {
@@ -92,6 +105,21 @@ pub(crate) fn is_peak(line: &[u8]) -> bool {
         [b'0'..=b'9', ..] => true,
         _ => leading_number(line).is_some(),
     }
+}
+
+#[inline(always)]
+fn plain_line(text: &[u8]) -> Option<(f64, f64, usize)> {
+    let text: &[u8; 3 * WINDOW] = text.first_chunk()?;
+    let (mz, gap) = plain_decimal(text.first_chunk()?)?;
+    let (intensity, length) = plain_decimal(text[gap + 1..].first_chunk()?)?;
+    let end = gap + 1 + length;
+    let line_break = match text[end..] {
+        [b'\n', ..] => 1,
+        [b'\r' | b' ', b'\n', ..] => 2,
+        _ => return None,
+    };
+    let is_plain = matches!(text[gap], b' ' | b'\t') && mz.is_finite() && intensity.is_finite();
+    is_plain.then_some((mz, intensity, end + line_break))
 }
 
 #[inline]

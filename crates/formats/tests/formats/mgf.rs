@@ -118,6 +118,27 @@ fn decoys_are_set_apart() {
     }
 }
 
+#[test]
+fn long_peak_lists_keep_their_values_and_line_numbers() {
+    let peaks =
+        ["150 2", "150.25\t2.5 ", "1.5e2 2", "123456789.5 0.12345678901234566", "150. 2 1+"];
+    for line_break in ["\n", "\r\n", "\r"] {
+        let sound = entry_with(&format!("PEPMASS=500\n{}", peaks.repeat(5000).join("\n")));
+        let items = queries(
+            (sound + &entry_with("PEPMASS=500\n1 1\n1.123456789012345e999 1"))
+                .replace('\n', line_break)
+                .repeat(2),
+        );
+        let spectrum = &items[0].as_ref().unwrap().spectrum;
+        assert_eq!(spectrum.mz[..25_000], [150.0, 150.25, 150.0, 123456789.5, 150.0].repeat(5000));
+        assert_eq!(
+            spectrum.intensity[..25_000],
+            [2.0, 2.5, 2.0, 0.12345678901234566, 2.0].repeat(5000)
+        );
+        assert_problem(&items[1], "line 25008, entry 1");
+    }
+}
+
 proptest! {
     #[test]
     fn writing_and_reading_keeps_every_double(
