@@ -11,6 +11,8 @@ use crate::record::{Parser, Record};
 
 /// The attribute sets stay in memory, and are applied to entry after entry.
 const MAX_SET_BYTES: usize = 1 << 20;
+/// Longer than any peptide or USI that would be accepted, and cheap to copy from a set.
+const MAX_VALUE_BYTES: usize = 8 << 10;
 /// Kinds of decoy spectrum, and "decoy peptide".
 const DECOY_TERMS: [&str; 6] =
     ["MS:1003192", "MS:1003193", "MS:1003194", "MS:1003195", "MS:1003196", "MS:1002217"];
@@ -46,7 +48,8 @@ struct Attributes {
 
 impl Attributes {
     fn read(&mut self, accession: &[u8], value: &[u8]) -> Result<(), Fault> {
-        let text = || Some(fields::string(value)).filter(|text| !text.is_empty());
+        let kept = &value[..value.len().min(MAX_VALUE_BYTES)];
+        let text = || Some(fields::string(kept)).filter(|text| !text.is_empty());
         let is_decoy_term = |text| DECOY_TERMS.iter().any(|term| starts_with(text, term));
         match accession {
             b"MS:1003061" => self.name = text(),

@@ -15,6 +15,7 @@ use crate::record::{Parser, Record};
 
 /// Parameter groups stay in memory, and are applied to spectrum after spectrum.
 const MAX_GROUP_BYTES: usize = 1 << 20;
+const MAX_GROUP_PARAMETERS: usize = 256;
 
 pub(crate) struct MzMl<'a> {
     elements: Elements<'a>,
@@ -96,10 +97,11 @@ impl Groups {
                 let (accession, value) = element.parameter()?;
                 self.bytes +=
                     size_of::<(String, String)>() + id.len() + accession.len() + value.len();
-                if self.bytes > MAX_GROUP_BYTES {
-                    return Err(Fault::Excess("there is over 1 MiB of parameter groups".into()));
+                let group = self.by_id.entry(id.clone()).or_default();
+                if self.bytes > MAX_GROUP_BYTES || group.len() == MAX_GROUP_PARAMETERS {
+                    return Err(Fault::Excess("the parameter groups are enormous".into()));
                 }
-                self.by_id.entry(id.clone()).or_default().push((accession.into(), value.into()));
+                group.push((accession.into(), value.into()));
             }
             _ => {}
         }
@@ -115,7 +117,6 @@ struct Scan {
     has_precursor: bool,
     selected_ions: u64,
     in_selected_ion: bool,
-    possible_charge: Charge,
     /// `defaultArrayLength` says that there are peaks.
     announces_peaks: bool,
     array: Option<Array>,
@@ -164,11 +165,9 @@ impl Scan {
             (None, "MS:1000744" | "MS:1000040") => {
                 fields::mass("the selected ion m/z", value).map(|mz| record.precursor_mz = mz)
             }
+            // A "possible charge state" is a guess. Left unknown, it can lose no hit.
             (None, "MS:1000041") => {
                 Charge::parse(value).map(|z| record.charge = record.charge.and(z))
-            }
-            (None, "MS:1000633") => {
-                Charge::parse(value).map(|z| self.possible_charge = self.possible_charge.and(z))
             }
             (None, _) => return,
         };
@@ -194,7 +193,6 @@ impl Scan {
     }
 
     fn finish(mut self) -> Record {
-        self.record.charge = self.record.charge.or(self.possible_charge);
         if self.announces_peaks && self.record.peaks.mz.is_empty() {
             self.record.note(Err(Fault::Array("the m/z array is missing or empty".into())), None);
         }

@@ -78,10 +78,13 @@ fn nist(list: &str, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
             site.within(residues).residue == letter
                 || !matches!(site, Site::Residue(_)) && !is_residue(letter)
         };
-        entries
-            .iter()
-            .map(|&(position, letter, _)| count(position).filter(|site| agrees(site, letter)))
-            .collect()
+        let site = |&(position, letter, _): &(i64, u8, &str)| match letter {
+            // PRIDE Cluster marks the termini by the letter alone.
+            b'[' | b'n' => Some(Site::NTerminus),
+            b']' | b'c' => Some(Site::CTerminus),
+            _ => count(position).filter(|site| agrees(site, letter)),
+        };
+        entries.iter().map(site).collect()
     };
     let sites = sites_by(&from_zero).or_else(|| sites_by(&from_one)).ok_or_else(|| misfit(list))?;
 

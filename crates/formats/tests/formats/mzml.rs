@@ -54,13 +54,13 @@ fn every_encoding_gives_the_same_numbers() {
 }
 
 #[test]
-fn several_possible_charges_mean_unknown() {
+fn possible_charges_mean_unknown() {
     let charge = |possible: &[&str]| {
         let charges: String = possible.iter().map(|charge| parameter("1000633", charge)).collect();
         spectra(run_of(&scan(7, &(parameter("1000744", "500") + &charges), &plain_arrays())))[0]
             .charge
     };
-    assert_eq!([charge(&[]), charge(&["3"]), charge(&["2", "3"])], [None, Some(3), None]);
+    assert_eq!([charge(&[]), charge(&["3"]), charge(&["2", "3"])], [None; 3]);
 }
 
 #[test]
