@@ -13,6 +13,10 @@ pub struct Arguments {
     /// or not at all. Depositing a file again adds nothing.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
+    /// The FILEs are runs (mzML or MGF), and this mzTab or TSV from a search engine names their
+    /// peptides.
+    #[arg(long, value_name = "TABLE")]
+    identifications: Option<PathBuf>,
     #[command(flatten)]
     selection: Selection,
     /// End with one JSON object.
@@ -28,7 +32,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut files = arguments.files.iter();
     for file in files.by_ref() {
         let name = file.to_string_lossy();
-        match runtime.block_on(arguments.selection.deposit(&lab, file)) {
+        match runtime.block_on(arguments.selection.deposit(
+            &lab,
+            file,
+            arguments.identifications.as_deref(),
+        )) {
             Ok(receipt) => {
                 announce(file, &receipt);
                 let mut described = json!(receipt);

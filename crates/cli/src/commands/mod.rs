@@ -12,6 +12,7 @@ mod openapi;
 mod search;
 mod searches;
 mod up;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -24,6 +25,8 @@ pub enum Command {
     // For a lab's operator.
     /// Add files to a lab's library.
     Deposit(deposit::Arguments),
+    /// Deposit the files that appear in a folder.
+    Watch(watch::Arguments),
     /// List a lab's deposits.
     Deposits(deposits::Arguments),
     /// List who searched a lab.
@@ -52,6 +55,7 @@ impl Command {
             Self::Bench(arguments) => bench::run(arguments),
             Self::Search(arguments) => search::run(arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
+            Self::Watch(arguments) => watch::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),
             Self::Searches(arguments) => searches::run(arguments),
             Self::Demo(arguments) => demo::run(arguments),
