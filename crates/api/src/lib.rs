@@ -5,6 +5,7 @@ mod answer;
 mod deposit;
 mod mesh_file;
 mod openapi;
+mod peaks;
 mod problem;
 mod request;
 mod scanner;
@@ -14,6 +15,7 @@ pub use answer::{Coverage, Hit, SearchAnswer, SpectrumResult, Status};
 pub use deposit::{DepositList, DepositReceipt, DepositRecord};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
+pub use peaks::{HitPeaks, PeaksRequest};
 pub use problem::Problem;
 pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,

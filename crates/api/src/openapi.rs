@@ -7,7 +7,10 @@
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use crate::{DepositList, DepositReceipt, Problem, SearchAnswer, SearchLog, SearchRequest};
+use crate::{
+    DepositList, DepositReceipt, HitPeaks, PeaksRequest, Problem, SearchAnswer, SearchLog,
+    SearchRequest,
+};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -15,7 +18,7 @@ use crate::{DepositList, DepositReceipt, Problem, SearchAnswer, SearchLog, Searc
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, deposit, list_deposits, list_searches),
+    paths(search, peaks, deposit, list_deposits, list_searches),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -42,6 +45,18 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     (status = 503, description = "The gateway cannot answer now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn search() {}
+
+/// Ask a lab for the peaks of a hit.
+///
+/// Labs show none unless they choose to. Those that do ration them, and log who asked.
+#[utoipa::path(get, path = "/v1/peaks", tag = "gateway", params(PeaksRequest), responses(
+    (status = 200, description = "The peaks that were scored.", body = HitPeaks),
+    (status = 403, description = "The lab does not show peaks.", body = Problem, content_type = "application/problem+json"),
+    (status = 404, description = "There is no such lab or spectrum.", body = Problem, content_type = "application/problem+json"),
+    (status = 429, description = "The lab's ration is used up; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "The lab cannot be reached; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+))]
+fn peaks() {}
 
 /// Deposit a spectral library.
 ///

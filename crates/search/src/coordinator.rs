@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::inquiry::Inquiry;
 use crate::relay::earlier;
-use crate::{Answer, Batch, Command, Down, ParentId, Relay, Tuning, Up};
+use crate::{Answer, Batch, Command, Down, Errand, ParentId, Relay, Showing, Tuning, Up};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BatchId(u64);
@@ -20,6 +20,7 @@ pub struct Coordinator {
     alarms: BTreeSet<(Instant, BatchId)>,
     next_id: u64,
     answers: Vec<(BatchId, Answer)>,
+    showings: Vec<(u64, Showing)>,
 }
 
 impl Coordinator {
@@ -27,7 +28,7 @@ impl Coordinator {
         let mut relay = Relay::root(tuning);
         let seat = relay.add_parent(now);
         let (inquiries, alarms, answers) = Default::default();
-        Coordinator { relay, seat, inquiries, alarms, next_id: 0, answers }
+        Coordinator { relay, seat, inquiries, alarms, next_id: 0, answers, showings: Vec::new() }
     }
 
     /// For events on the links to the top tier.
@@ -75,7 +76,21 @@ impl Coordinator {
         std::mem::take(&mut self.answers)
     }
 
+    /// Returns the number that its showing will have, if one comes.
+    pub fn send_errand(&mut self, errand: Errand, now: Instant) -> u64 {
+        self.next_id += 1;
+        self.relay.hear_parent(self.seat, Down::Errand(self.next_id, errand), now);
+        self.next_id
+    }
+
+    pub fn take_showings(&mut self) -> Vec<(u64, Showing)> {
+        std::mem::take(&mut self.showings)
+    }
+
     fn hear(&mut self, message: Up, now: Instant) {
+        if let Up::Shown(id, showing) = message {
+            return self.showings.push((id, showing));
+        }
         let Up::Reply(reply) = message else { return };
         let id = BatchId(reply.id);
         if let Some(inquiry) = self.inquiries.get_mut(&id) {

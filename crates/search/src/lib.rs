@@ -14,6 +14,7 @@
 
 mod atlas;
 mod coordinator;
+mod errand;
 mod inquiry;
 mod message;
 mod outlines;
@@ -24,6 +25,7 @@ mod view;
 pub mod wire;
 
 pub use coordinator::{BatchId, Coordinator};
+pub use errand::{Errand, Showing};
 pub use inquiry::{Answer, Batch};
 pub use message::{Ask, Down, Outcome, Pin, Reason, Reply, Route, Target, Terms, Up};
 pub use outlines::PairCounts;

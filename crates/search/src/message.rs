@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{Hit, LabId, Outline, SearchOptions};
 
-use crate::Probes;
+use crate::{Errand, Probes, Showing};
 
 /// From a parent to a child.
 #[derive(Clone, Debug)]
@@ -16,6 +16,8 @@ pub enum Down {
     Ask(Ask),
     /// Asks for an [`Up::Pong`] at once.
     Ping,
+    /// With a number that [`Up::Shown`] repeats.
+    Errand(u64, Errand),
 }
 
 /// From a child to a parent.
@@ -36,6 +38,7 @@ pub enum Up {
         through: u32,
         outline: Box<Outline>,
     },
+    Shown(u64, Showing),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

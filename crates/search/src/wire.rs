@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Ask, Down, Pack, Probes, Target, Terms, Up};
+use crate::{Ask, Down, Errand, Pack, Probes, Target, Terms, Up};
 
 const VERSION: u8 = 1;
 /// The fullest outline takes 27 MB.
@@ -39,6 +39,7 @@ enum Head<T, L> {
         targets: L,
     },
     Ping,
+    Errand(u64, Errand),
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -48,12 +49,16 @@ fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 pub fn encode_down(messages: &[Down]) -> Bytes {
     let size = |message: &Down| match message {
         Down::Ask(ask) => 64 + 8 * ask.targets.len() + 176 * ask.probes.len(),
-        Down::Ping => 1,
+        Down::Ping | Down::Errand(..) => 1,
     };
     let mut frame = Vec::with_capacity(1 + messages.iter().map(size).sum::<usize>());
     frame.push(VERSION);
     let mut previous_terms = None;
     for message in messages {
+        if let Down::Errand(id, errand) = message {
+            frame = append(frame, &Head::<(), ()>::Errand(*id, errand.clone()));
+            continue;
+        }
         let Down::Ask(Ask { id, budget_ms, terms, targets, probes }) = message else {
             frame = append(frame, &Head::<(), ()>::Ping);
             continue;
@@ -74,6 +79,10 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
     while !rest.is_empty() {
         let head: Head<Arc<Terms>, SmallVec<[Target; 1]>>;
         (head, rest) = postcard::take_from_bytes(rest)?;
+        if let Head::Errand(id, errand) = head {
+            messages.push(Down::Errand(id, errand));
+            continue;
+        }
         let Head::Ask { id, budget_ms, terms, targets } = head else {
             messages.push(Down::Ping);
             continue;

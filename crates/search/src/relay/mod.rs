@@ -16,9 +16,10 @@ pub use self::child::{ChildId, ChildKind};
 use self::children::Children;
 use self::dispatch::Dispatch;
 use self::gathering::{Gathering, Standing};
+use crate::errand::Errands;
 use crate::outlines::{Outlines, PairCounts};
 use crate::tuning::ms;
-use crate::{Ask, Down, Outcome, Reason, Reply, Route, Tuning, Up, View};
+use crate::{Ask, Down, Errand, Outcome, Reason, Reply, Route, Showing, Tuning, Up, View};
 
 /// How often a node at work tells its parents that it is alive.
 pub const PULSE: Duration = ms(50);
@@ -55,6 +56,7 @@ pub struct Relay {
     children: Children,
     outlines: Outlines,
     gatherings: FxHashMap<u64, Gathering>,
+    errands: Errands,
     next_id: u64,
     /// How many late labs may still be hedged; see `trouble`.
     hedges_left: f64,
@@ -72,6 +74,7 @@ impl Relay {
             children: Children::default(),
             outlines: Outlines::default(),
             gatherings: FxHashMap::default(),
+            errands: Errands::default(),
             next_id: 0,
             hedges_left: trouble::HEDGE_BURST,
             announce_at: None,
@@ -119,6 +122,7 @@ impl Relay {
         let Some(parent) = self.parents.get_mut(&id) else { return };
         match message {
             Down::Ping => parent.outbox.push(Up::Pong),
+            Down::Errand(number, errand) => self.pass_on((id, number), errand, now),
             Down::Ask(ask) if self.gatherings.len() >= MAX_GATHERINGS => {
                 parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Overloaded)));
             }
@@ -138,6 +142,11 @@ impl Relay {
         match (message, child.kind) {
             (Up::Pulse, _) => {}
             (Up::Pong, _) => child.hear_pong(now),
+            (Up::Shown(number, showing), _) => {
+                if let Some((sender, showing)) = self.errands.hear(number, id, showing) {
+                    self.show(sender, showing);
+                }
+            }
             (Up::Reply(reply), _) => self.hear_reply(id, reply, now),
             (Up::Reach { version, routes }, kind) if is_plausible_reach(kind, &routes) => {
                 if version >= child.reach_version {
@@ -264,6 +273,21 @@ impl Relay {
         }
         self.parents.entry(gathering.parent).and_modify(|parent| parent.gatherings -= 1);
         self.gatherings.remove(&id);
+    }
+
+    fn pass_on(&mut self, sender: (ParentId, u64), errand: Errand, now: Instant) {
+        let id = self.fresh_id();
+        match self.children.best(errand.lab, |_| true) {
+            Some((child, _)) if self.errands.send(id, sender, child, now) => {
+                let errand = Down::Errand(id, errand);
+                self.children.by_id.entry(child).and_modify(|child| child.outbox.push(errand));
+            }
+            _ => self.show(sender, Showing::Unavailable),
+        }
+    }
+
+    fn show(&mut self, (parent, id): (ParentId, u64), showing: Showing) {
+        self.parents.entry(parent).and_modify(|parent| parent.outbox.push(Up::Shown(id, showing)));
     }
 
     fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Gathering>) {
