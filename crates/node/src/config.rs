@@ -48,6 +48,8 @@ pub struct GatewayConfig {
     pub aggregators: Vec<String>,
     /// Threads that parse requests and write answers; by default one for each core, up to 8.
     pub threads: Option<usize>,
+    /// An MGF file that the web page offers as its example, in place of the built-in one.
+    pub example: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +81,10 @@ pub struct LabConfig {
     /// Keeps the summary at the lab, which then is asked whenever its bins match.
     #[serde(default)]
     pub withhold_summary: bool,
+    /// Lets researchers see the scored peaks of so many hits an hour, for mirror plots. With the
+    /// default of 0, no peak list ever leaves the lab.
+    #[serde(default)]
+    pub peaks_shown_per_hour: u32,
     /// The most threads that search at once; by default one for each core, up to 16. They start
     /// only when there is work for them.
     pub search_threads: Option<usize>,

@@ -1,17 +1,13 @@
 //! `spectramesh demo`: a small mesh of generated labs, and a search of it.
 
-use std::fs::File;
 use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use generator::{QueryMix, World};
 use testbed::mesh::{Mesh, MeshOptions};
 use tokio::process::Command;
 
 use super::up::{stop_signal, watch};
-
-const QUERIES: u64 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,20 +29,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 async fn show(dir: &Path, once: bool) -> anyhow::Result<()> {
-    let options = MeshOptions { labs: 6, spectra_per_lab: 20_000, ..Default::default() };
+    // Generated spectra are no secret, so the web page may draw its mirror plots.
+    let set = vec!["lab.peaks_shown_per_hour=10000".to_owned()];
+    let options = MeshOptions { labs: 6, spectra_per_lab: 20_000, set, ..Default::default() };
     let binary = std::env::current_exe()?;
     let mut mesh = Mesh::start(dir, &options, &binary).await?;
     println!("A mesh of {} labs is up, in {} processes.", options.labs, mesh.file.nodes.len());
 
-    // New measurements of popular peptides. Their titles give away what they really are.
-    let mix = QueryMix { unheld_share: 0.0, hot_share: 1.0, ..Default::default() };
-    let queries = World::new(options.seed).queries(mix);
-    let run = dir.join("run.mgf");
-    let mut file = File::create(&run)?;
-    for scan in 0..QUERIES {
-        let title = format!("scan={scan}, generated from {}", queries.peptide(scan));
-        formats::mgf::write_query(&mut file, &title, &queries.spectrum(scan))?;
-    }
+    let run = mesh.folder.example();
     println!("\n$ spectramesh search {} --mesh {} -k 5\n", run.display(), dir.display());
     let mut search = Command::new(&binary);
     search.arg("search").arg(&run).arg("--mesh").arg(dir).args(["-k", "5"]);

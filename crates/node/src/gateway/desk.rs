@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Instant;
 
 use api::Problem;
-use search::{Answer, Batch, BatchId, Command, Coordinator, Relay, Tuning};
+use search::{Answer, Batch, BatchId, Command, Coordinator, Errand, Relay, Showing, Tuning};
 use tokio::sync::oneshot;
 
 use crate::switchboard::Machine;
@@ -14,6 +14,7 @@ const MAX_BATCHES: usize = 10_000;
 pub struct Desk {
     coordinator: Coordinator,
     waiting: HashMap<BatchId, oneshot::Sender<Answer>>,
+    errands: HashMap<u64, oneshot::Sender<Showing>>,
 }
 
 impl Desk {
@@ -21,6 +22,7 @@ impl Desk {
         Desk {
             coordinator: Coordinator::new(tuning.clone(), Instant::now()),
             waiting: HashMap::new(),
+            errands: HashMap::new(),
         }
     }
 
@@ -37,6 +39,14 @@ impl Desk {
         self.waiting.insert(self.coordinator.submit(batch, cut_off, now), sender);
         Ok(receiver)
     }
+
+    /// An errand may get lost, so its sender must stop waiting in time.
+    pub fn send_errand(&mut self, errand: Errand, now: Instant) -> oneshot::Receiver<Showing> {
+        self.errands.retain(|_, sender| !sender.is_closed());
+        let (sender, receiver) = oneshot::channel();
+        self.errands.insert(self.coordinator.send_errand(errand, now), sender);
+        receiver
+    }
 }
 
 impl Machine for Desk {
@@ -49,6 +59,9 @@ impl Machine for Desk {
         for (id, answer) in self.coordinator.take_answers() {
             // The client may have gone.
             self.waiting.remove(&id).map(|sender| sender.send(answer));
+        }
+        for (id, showing) in self.coordinator.take_showings() {
+            self.errands.remove(&id).map(|sender| sender.send(showing));
         }
         commands
     }

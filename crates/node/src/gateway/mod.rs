@@ -3,7 +3,9 @@
 mod answer;
 mod desk;
 mod follower;
+mod peaks_endpoint;
 mod search_endpoint;
+mod web;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -59,8 +61,10 @@ pub async fn run(
 
     let router = Router::new()
         .route("/v1/search", post(search_endpoint::search))
+        .route("/v1/peaks", get(peaks_endpoint::peaks))
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())
+        .merge(web::router(config.example.as_deref())?)
         .merge(status::router(endpoint, gateway))
         .fallback(async || Problem::not_found("there is no such path; see /openapi.json"));
     listener.serve_until(router, shutdown).await;

@@ -3,6 +3,7 @@
 mod crew;
 mod custody;
 mod round;
+mod showcase;
 mod uplink;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use spectra::LabId;
 
 use self::crew::Crew;
 use self::custody::Custody;
+use self::showcase::Showcase;
 use crate::config::{LabConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 
@@ -22,6 +24,7 @@ struct Lab {
     id: LabId,
     custody: Arc<Custody>,
     crew: Crew,
+    showcase: Showcase,
     publishes_summary: bool,
 }
 
@@ -35,7 +38,9 @@ pub async fn run(
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
     let custody = Custody::start(config, endpoint.clone(), directory, &node.data_dir).await?;
     let crew = Crew::new(config.search_threads.unwrap_or(crate::cores().min(16)));
-    let lab = Arc::new(Lab { id, custody, crew, publishes_summary: !config.withhold_summary });
+    let showcase = Showcase::new(config.peaks_shown_per_hour);
+    let lab =
+        Arc::new(Lab { id, custody, crew, showcase, publishes_summary: !config.withhold_summary });
     for (leaf, cost) in config.leaves.iter().zip(0..Route::DOWN / 2) {
         let lab = lab.clone();
         tokio::spawn(keep_dialling(endpoint.clone(), leaf.clone(), 1, move |mut lanes| {

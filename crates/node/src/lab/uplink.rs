@@ -83,6 +83,10 @@ fn take_on(lab: &Lab, replies: &Replies, messages: Vec<Down>) {
     let holdings = lab.custody.holdings().borrow().clone();
     let (mut at_once, mut groups) = (Vec::new(), Vec::<Vec<Ask>>::new());
     for message in messages {
+        if let Down::Errand(id, errand) = message {
+            lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
+            continue;
+        }
         let Down::Ask(ask) = message else {
             at_once.push(Up::Pong);
             continue;

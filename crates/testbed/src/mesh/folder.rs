@@ -3,6 +3,7 @@
 //! ```text
 //! mesh.json        addresses, tokens and processes; there only while the mesh can answer
 //! options.json     what the mesh was started with
+//! example.mgf      queries that the generated labs have hits for
 //! authority/       the certificate authority
 //! admin/           an administrator's certificate
 //! nodes/NAME/      a node's configuration, keys and log
@@ -43,6 +44,10 @@ impl Folder {
 
     pub fn admin(&self) -> PathBuf {
         self.0.join("admin")
+    }
+
+    pub fn example(&self) -> PathBuf {
+        self.0.join("example.mgf")
     }
 
     pub fn faults(&self) -> PathBuf {

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use api::{MeshFile, MeshLab, MeshNode, MeshResearcher};
+use generator::{QueryMix, World};
 use net::{Authority, Identity, NetConfig, Role, WanConfig};
 use node::config::{
     AggregatorConfig, DirectoryConfig, GatewayConfig, LabConfig, NodeConfig, RoleConfig,
@@ -13,6 +14,8 @@ use spectra::LabId;
 
 use super::plan::researcher_name;
 use super::{Duty, Folder, LaunchError, Plan, PlannedNode, overrides};
+
+const EXAMPLE_QUERIES: u64 = 4;
 
 pub(super) struct Setup<'a> {
     plan: &'a Plan,
@@ -39,12 +42,26 @@ impl<'a> Setup<'a> {
     pub fn write_files(&self) -> Result<(), LaunchError> {
         overrides::check_targets(self.plan)?;
         self.certify(&self.folder.admin(), Identity::node(Role::Admin, "admin"))?;
+        let example = self.folder.example();
+        self.write_example(&example).map_err(LaunchError::at(&example))?;
         self.plan.local_nodes().par_bridge().try_for_each(|node| {
             let text = overrides::apply(&self.plan.options.set, node, &self.config(node)?)?;
             let (path, data) = (self.folder.config(&node.name), self.folder.data(&node.name));
             fs::create_dir_all(&data).map_err(LaunchError::at(&data))?;
             fs::write(&path, text).map_err(LaunchError::at(&path))
         })
+    }
+
+    /// New measurements of popular peptides. Their titles give away what they really are.
+    fn write_example(&self, path: &Path) -> std::io::Result<()> {
+        let mix = QueryMix { unheld_share: 0.0, hot_share: 1.0, ..Default::default() };
+        let queries = World::new(self.plan.options.seed).queries(mix);
+        let mut mgf = Vec::new();
+        for scan in 0..EXAMPLE_QUERIES {
+            let title = format!("scan={scan}, generated from {}", queries.peptide(scan));
+            formats::mgf::write_query(&mut mgf, &title, &queries.spectrum(scan))?;
+        }
+        fs::write(path, mgf)
     }
 
     /// A certificate that is there stays, since it may have been revoked or renewed.
@@ -96,6 +113,7 @@ impl<'a> Setup<'a> {
                 RoleConfig::Gateway(GatewayConfig {
                     http_listen,
                     aggregators: self.addresses(regionals),
+                    example: (options.spectra_per_lab > 0).then(|| self.folder.example()),
                     ..Default::default()
                 }),
             ),

@@ -1,0 +1,94 @@
+//! The web page, whose files are built into the binary. It loads nothing from anywhere else.
+
+use std::path::Path;
+
+use anyhow::Context;
+use api::Problem;
+use axum::extract::Query;
+use axum::http::header;
+use axum::routing::{MethodRouter, get};
+use axum::{Json, Router};
+use bytes::Bytes;
+use formats::Composition;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+macro_rules! built_in {
+    ($($name:literal),*) => {
+        [$(($name, include_bytes!(concat!("../../../../web/", $name)).as_slice())),*]
+    };
+}
+
+/// Titles, peptides and contacts come from strangers; should one ever become markup, it still
+/// could neither run nor send the token anywhere.
+const POLICY: &str =
+    "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
+
+/// `example` is an MGF file to offer in place of the built-in one.
+pub fn router(example: Option<&Path>) -> anyhow::Result<Router> {
+    let [page, built_in_example, files @ ..] = built_in![
+        "index.html",
+        "example.mgf",
+        "logo.svg",
+        "style.css",
+        "app.js",
+        "coverage.js",
+        "dom.js",
+        "files.js",
+        "gateway.js",
+        "ions.js",
+        "mzml.js",
+        "numpress.js",
+        "plot.js",
+        "result.js"
+    ];
+    let example = match example {
+        Some(path) => {
+            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?
+        }
+        None => built_in_example.1.to_vec(),
+    };
+    let mut router = Router::new()
+        .route("/", serve(page.0, page.1.into()))
+        .route("/web/example.mgf", serve(built_in_example.0, example.into()))
+        .route("/web/peptide.json", get(composition));
+    for (name, content) in files {
+        router = router.route(&format!("/web/{name}"), serve(name, content.into()));
+    }
+    Ok(router)
+}
+
+fn serve(name: &str, content: Bytes) -> MethodRouter {
+    let media_type = match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/plain; charset=utf-8",
+    };
+    let headers = [
+        (header::CONTENT_TYPE, media_type),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-cache"),
+    ];
+    get(async move || (headers, content))
+}
+
+#[derive(Deserialize)]
+struct Peptide {
+    proforma: String,
+}
+
+/// Spares the page a ProForma parser and a copy of Unimod.
+async fn composition(Query(Peptide { proforma }): Query<Peptide>) -> Result<Json<Value>, Problem> {
+    if proforma.len() > spectra::Entry::MAX_PEPTIDE_BYTES {
+        return Err(Problem::bad_request("no peptide is that long"));
+    }
+    let Composition { sequence, modifications } = Composition::of(&proforma)
+        .map_err(|error| Problem::bad_request(format!("that is no peptide: {error}")))?;
+    let modifications: Vec<_> = (modifications.iter())
+        .map(|each| json!({"position": each.position, "name": each.name, "mass": each.mass}))
+        .collect();
+    Ok(Json(json!({"sequence": sequence, "modifications": modifications})))
+}

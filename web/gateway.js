@@ -1,0 +1,52 @@
+// Calls to the gateway that served this page.
+
+const ATTEMPTS = 6;
+const TRAVEL_TIME_MS = 5000;
+
+class Refusal extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+async function call(path, token, timeoutMs, request) {
+  try {
+    const response = await fetch(path, {
+      ...request,
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+    if (response.ok) return await response.json();
+    const problem = await response.json().catch(() => ({ detail: response.statusText }));
+    const refusal = new Refusal(response.status, problem.detail);
+    refusal.retryAfter = Number(response.headers.get("Retry-After"));
+    throw refusal;
+  } catch (error) {
+    if (error instanceof Refusal) throw error;
+    throw new Error(`The gateway gave no answer (${error.message}). Try again, or use another.`);
+  }
+}
+
+/** Searches one batch, and waits its turn when the gateway is busy. */
+export async function search(token, spectra, options) {
+  for (let attempt = 1; ; attempt++) {
+    try {
+      const request = { method: "POST", body: JSON.stringify({ ...options, spectra }) };
+      return await call("v1/search", token, options.deadline_ms + TRAVEL_TIME_MS, request);
+    } catch (error) {
+      if (!error.retryAfter || attempt === ATTEMPTS) throw error;
+      await new Promise((wake) => setTimeout(wake, error.retryAfter * 1000 * (1 + Math.random())));
+    }
+  }
+}
+
+/** The peaks of a hit. Refused with 403 unless its lab has chosen to show them. */
+export function peaksOf(token, { lab, deposit, index }) {
+  return call(`v1/peaks?${new URLSearchParams({ lab, deposit, index })}`, token, TRAVEL_TIME_MS);
+}
+
+/** A peptide's `sequence`, and its `modifications` with their positions and masses. */
+export function compositionOf(proforma) {
+  return call(`web/peptide.json?${new URLSearchParams({ proforma })}`, "", TRAVEL_TIME_MS);
+}

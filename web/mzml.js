@@ -1,0 +1,86 @@
+// The MS2 spectra of an mzML file. The browser's XML parser cannot stream, so the text is cut
+// into `<spectrum>` elements, and each is parsed alone.
+
+import { linear, positiveIntegers, shortLogged } from "./numpress.js";
+
+const MS_LEVEL = "MS:1000511";
+const SELECTED_ION_MZ = "MS:1000744";
+const CHARGE = "MS:1000041";
+const ARRAYS = { mz: "MS:1000514", intensity: "MS:1000515" };
+const UNCOMPRESSED = "MS:1000576";
+const ZLIB = ["MS:1000574", "MS:1002746", "MS:1002747", "MS:1002748"];
+const plain = (Type) => (bytes) => Array.from(new Type(bytes.buffer), Number);
+// Numpress comes first, because such arrays name a width as well.
+const DECODERS = {
+  "MS:1002312": linear, "MS:1002746": linear,
+  "MS:1002313": positiveIntegers, "MS:1002747": positiveIntegers,
+  "MS:1002314": shortLogged, "MS:1002748": shortLogged,
+  "MS:1000523": plain(Float64Array), "MS:1000521": plain(Float32Array),
+  "MS:1000522": plain(BigInt64Array), "MS:1000519": plain(Int32Array),
+};
+
+export async function* mzmlEntries(chunks) {
+  const groups = new Map();
+  let text = "";
+  for await (const chunk of chunks) {
+    text += chunk;
+    let end = 0;
+    for (const match of text.matchAll(/<(spectrum|referenceableParamGroup)\s[^>]*[^/]>.*?<\/\1>/gs)) {
+      end = match.index + match[0].length;
+      const element = parse(match[0]);
+      const id = element.getAttribute("id");
+      if (match[1] !== "spectrum") groups.set(id, termsOf(element, groups));
+      else if (termsOf(element, groups).get(MS_LEVEL) === "2") {
+        yield { id, read: () => spectrumOf(element, groups) };
+      }
+    }
+    text = text.slice(end);
+    if (text.includes("</spectrumList>")) return;
+  }
+  throw new Error("The file is cut off, or is not mzML: its list of spectra does not end.");
+}
+
+function parse(text) {
+  const parsed = new DOMParser().parseFromString(text, "text/xml");
+  if (parsed.querySelector("parsererror")) throw new Error(`Malformed XML: ${text.slice(0, 80)}`);
+  return parsed.documentElement;
+}
+
+/** An element's own controlled terms and those of the groups it refers to, by accession. */
+function termsOf(element, groups) {
+  return new Map([...(element?.children ?? [])].flatMap((child) => {
+    if (child.tagName !== "cvParam") return [...(groups.get(child.getAttribute("ref")) ?? [])];
+    return [[child.getAttribute("accession"), child.getAttribute("value")]];
+  }));
+}
+
+async function spectrumOf(element, groups) {
+  const ion = termsOf(element.querySelector("selectedIon"), groups);
+  const spectrum = {
+    precursor_mz: Number(ion.get(SELECTED_ION_MZ)),
+    charge: Number(ion.get(CHARGE)) || null,
+    mz: [],
+    intensity: [],
+  };
+  for (const array of element.querySelectorAll("binaryDataArray")) {
+    const terms = termsOf(array, groups);
+    const name = Object.keys(ARRAYS).find((kind) => terms.has(ARRAYS[kind]));
+    if (name) spectrum[name] = await decode(array.querySelector("binary").textContent, terms);
+  }
+  return spectrum;
+}
+
+async function decode(base64, terms) {
+  let bytes = Uint8Array.from(atob(base64), (letter) => letter.charCodeAt(0));
+  if (bytes.length === 0) return [];
+  const encoding = Object.keys(DECODERS).find((accession) => terms.has(accession));
+  const isZlib = ZLIB.some((accession) => terms.has(accession));
+  if (!encoding || !(isZlib || terms.has(UNCOMPRESSED) || encoding.startsWith("MS:1002"))) {
+    throw new Error("its peaks are in an encoding that this page cannot read");
+  }
+  if (isZlib) {
+    const inflated = new Blob([bytes]).stream().pipeThrough(new DecompressionStream("deflate"));
+    bytes = new Uint8Array(await new Response(inflated).arrayBuffer());
+  }
+  return DECODERS[encoding](bytes);
+}

@@ -1,0 +1,74 @@
+// One query's result: its ranked hits, the plot of the chosen one, and the coverage.
+
+import { showCoverage } from "./coverage.js";
+import { byId, html, markCurrent } from "./dom.js";
+import { compositionOf, peaksOf } from "./gateway.js";
+import { annotate, ionsOf, residuesOf } from "./ions.js";
+import { Plot, showSequence } from "./plot.js";
+
+const plot = new Plot(byId("plot"));
+const rows = byId("hits").tBodies[0];
+/** Labs ration their peaks, so each hit's are asked for once. */
+const libraryPeaks = new WeakMap();
+let chosen = null;
+
+/** `result` is `{spectrum, hits, answer, options, token}`. */
+export function showResult(result) {
+  const { spectrum, hits, answer } = result;
+  byId("welcome").hidden = true;
+  byId("result").hidden = false;
+  byId("query-id").textContent = spectrum.id;
+  byId("query-facts").textContent = [
+    `m/z ${spectrum.precursor_mz.toFixed(4)}`,
+    spectrum.charge ? `${spectrum.charge}+` : "charge unknown",
+    `${spectrum.mz.length} peaks`,
+  ].join(" · ");
+  rows.replaceChildren(...hits.map((hit, place) => rowOf(hit, place, result)));
+  showCoverage(answer, hits);
+  plot.zoomTo(null);
+  choose(result, 0);
+}
+
+function rowOf(hit, place, result) {
+  const fill = html("i");
+  fill.style.width = `${hit.score * 100}%`;
+  const score = [hit.score.toFixed(3), html("span", { class: "bar", title: hit.score.toFixed(6) }, fill)];
+  const ppm = (result.spectrum.precursor_mz / hit.precursor_mz - 1) * 1e6;
+  const cells = [place + 1, hit.peptide, score, hit.charge, ppm.toFixed(1), hit.matched_peaks, hit.lab];
+  const row = html("tr", { tabindex: 0 }, ...cells.map((cell) => html("td", {}, ...[cell].flat())));
+  row.onclick = () => choose(result, place);
+  row.onkeydown = (event) => event.key === "Enter" && row.click();
+  return row;
+}
+
+async function choose({ spectrum, hits, answer, options, token }, place) {
+  const hit = (chosen = hits[place]);
+  // Without its peptide's masses, the spectrum is still worth seeing.
+  const residues = hit ? await compositionOf(hit.peptide).then(residuesOf, () => []) : [];
+  if (chosen !== hit) return;
+  const ions = ionsOf(residues, hit?.charge ?? 1);
+  const reach = (mz) => options.fragment_da ?? (mz * options.fragment_ppm) / 1e6;
+  const query = annotate(spectrum, ions, reach);
+  markCurrent(rows, place);
+  showSequence(byId("sequence"), residues, query);
+  plot.show(query, null);
+  byId("mirror-note").textContent = "";
+  byId("source").textContent = hit
+    ? sourceOf(hit, answer.contacts?.[hit.lab])
+    : "No covered lab holds a similar spectrum. A wider tolerance, under Settings, may find one.";
+  if (!hit) return;
+
+  try {
+    if (!libraryPeaks.has(hit)) libraryPeaks.set(hit, await peaksOf(token, hit));
+    if (chosen !== hit) return;
+    plot.show(query, annotate(libraryPeaks.get(hit), ions, reach));
+    byId("mirror-note").textContent = `Below the axis: the peaks that were scored, shown by ${hit.lab}.`;
+  } catch (error) {
+    if (chosen === hit) byId("mirror-note").textContent = `No mirror plot: ${error.message}.`;
+  }
+}
+
+function sourceOf(hit, contact) {
+  const origin = `From ${hit.lab}, deposit ${hit.deposit}, entry ${hit.index}.`;
+  return [contact ? `${origin} Contact: ${contact}` : origin, hit.usi ?? ""].join("\n").trim();
+}
