@@ -1,0 +1,20 @@
+"""Search MS/MS spectra across the labs of a SpectraMesh."""
+
+from .answer import Answer, Coverage, Hit, Result
+from .client import Client
+from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable
+from .spectra import Spectrum
+
+__all__ = [
+    "Answer",
+    "Client",
+    "Coverage",
+    "Hit",
+    "MeshError",
+    "PartialAnswerWarning",
+    "Rejected",
+    "Result",
+    "Spectrum",
+    "SpectrumError",
+    "Unavailable",
+]

@@ -1,0 +1,134 @@
+"""Ranked hits, and the labs that they were drawn from."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import asdict, dataclass, fields
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    import pandas
+
+
+@dataclass(frozen=True)
+class Coverage:
+    """Which labs were searched."""
+
+    complete: bool
+    #: Lab to N: the hits are exact over that lab's deposits 1 to N.
+    covered: Mapping[str, int]
+    #: Lab to the reason why it was not searched.
+    missing: Mapping[str, str]
+    #: Lab to the deposits that it has withdrawn.
+    retired: Mapping[str, Sequence[int]]
+
+    @classmethod
+    def _of(cls, answer: Mapping[str, Any]) -> Coverage:
+        labs = answer["coverage"]
+        complete = answer["status"] == "complete"
+        return cls(complete, labs["covered"], labs["missing"], labs.get("retired", {}))
+
+    @classmethod
+    def common_to(cls, batches: Sequence[Coverage]) -> Coverage:
+        """What holds for every batch: a lab that any of them missed is missing."""
+        missing = {lab: why for batch in batches for lab, why in batch.missing.items()}
+        named = {lab for batch in batches for lab in batch.covered} - missing.keys()
+        covered = {lab: min(batch.covered.get(lab, 0) for batch in batches) for lab in sorted(named)}
+        retired: dict[str, list[int]] = {}
+        for batch in batches:
+            for lab, deposits in batch.retired.items():
+                retired[lab] = sorted({*retired.get(lab, ()), *deposits})
+        return cls(all(batch.complete for batch in batches), covered, missing, retired)
+
+    @property
+    def status(self) -> str:
+        return "complete" if self.complete else "partial"
+
+    def __str__(self) -> str:
+        labs = len(self.covered) + len(self.missing)
+        missing = ", ".join(f"{lab} ({why})" for lab, why in self.missing.items())
+        text = f"{self.status}: {len(self.covered)} of {labs} labs covered"
+        return f"{text}; missing {missing}" if missing else text
+
+
+@dataclass(frozen=True)
+class Hit:
+    """A library spectrum that resembles the query. Its score is a cosine, not a probability."""
+
+    score: float
+    peptide: str
+    charge: int
+    precursor_mz: float
+    matched_peaks: int
+    lab: str
+    deposit: int
+    index: int
+    usi: str | None
+    contact: str | None
+
+    @classmethod
+    def _of(cls, hit: Mapping[str, Any], contacts: Mapping[str, str]) -> Hit:
+        values = {"usi": None, **hit, "contact": contacts.get(hit["lab"])}
+        return cls(*(values[field.name] for field in fields(cls)))
+
+
+@dataclass(frozen=True)
+class Result:
+    """One query spectrum's hits, best first, and exactly what they were drawn from."""
+
+    id: str
+    hits: Sequence[Hit]
+    coverage: Coverage
+
+
+@dataclass(frozen=True, repr=False)
+class Answer:
+    """A result for each spectrum, in their order."""
+
+    results: Sequence[Result]
+    #: What holds for all of the results.
+    coverage: Coverage
+    #: What was wrong with the spectra that `skip_invalid` left out.
+    skipped: Sequence[str]
+
+    @classmethod
+    def _of(cls, batches: Sequence[Mapping[str, Any]], skipped: Sequence[str]) -> Answer:
+        coverages = [Coverage._of(batch) for batch in batches]
+        results = [
+            Result(found["id"], [Hit._of(hit, batch.get("contacts", {})) for hit in found["hits"]], coverage)
+            for batch, coverage in zip(batches, coverages)
+            for found in batch["results"]
+        ]
+        return cls(results, Coverage.common_to(coverages), skipped)
+
+    def __iter__(self) -> Iterator[Result]:
+        return iter(self.results)
+
+    def __len__(self) -> int:
+        return len(self.results)
+
+    def __getitem__(self, place: int) -> Result:
+        return self.results[place]
+
+    def __repr__(self) -> str:
+        return f"<Answer for {len(self)} spectra, {self.coverage}>"
+
+    def to_pandas(self) -> pandas.DataFrame:
+        """A row for each hit, and one for each spectrum without any, which has no rank.
+
+        Each row names the labs that it missed, so a saved table is never silently incomplete.
+        `frame.attrs["coverage"]` has the whole coverage.
+        """
+        import pandas
+
+        rows = []
+        for result in self.results:
+            coverage = result.coverage
+            query = {"id": result.id, "status": coverage.status, "labs_missing": ",".join(coverage.missing)}
+            hits = [{"rank": rank, **vars(hit)} for rank, hit in enumerate(result.hits, 1)]
+            rows += [query | hit for hit in hits or [{}]]
+        columns = ["id", "rank", *(field.name for field in fields(Hit)), "status", "labs_missing"]
+        integers = dict.fromkeys(["rank", "charge", "matched_peaks", "deposit", "index"], "Int64")
+        frame = pandas.DataFrame(rows, columns=columns).astype(integers)
+        frame.attrs["coverage"] = asdict(self.coverage)
+        return frame

@@ -1,0 +1,25 @@
+"""What can go wrong."""
+
+
+class MeshError(Exception):
+    """The base of this package's errors."""
+
+
+class SpectrumError(MeshError, ValueError):
+    """A spectrum or a file of spectra cannot be searched."""
+
+
+class Rejected(MeshError):
+    """The gateway will not serve this request; the message says what to change."""
+
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(f"{detail} (HTTP {status})")
+        self.status = status
+
+
+class Unavailable(MeshError):
+    """No gateway answered before patience ran out."""
+
+
+class PartialAnswerWarning(UserWarning):
+    """Some labs were not searched."""

@@ -1,0 +1,95 @@
+"""Sending one batch to whichever gateway will take it."""
+
+from __future__ import annotations
+
+import http.client
+import ipaddress
+import json
+import random
+import ssl
+import time
+from collections.abc import Sequence
+from typing import Any
+from urllib.parse import SplitResult, urlsplit
+
+from .errors import MeshError, Rejected, Unavailable
+
+#: Seconds on top of the deadline for the way there and back; doubled after each time-out.
+TRAVEL_TIME = 1.0
+
+
+class Gateways:
+    def __init__(self, urls: Sequence[str], token: str, ca: str | None, patience: float) -> None:
+        if not urls:
+            raise ValueError("give at least one gateway's address")
+        self._urls = [_safe(url) for url in urls]
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._tls = ssl.create_default_context(cafile=ca)
+        self._patience = patience
+        self._preferred = 0
+        self._last_success = time.monotonic()
+
+    def search(self, request: dict[str, Any]) -> Any:
+        body = json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
+        deadline, travel_time = request.get("deadline_ms", 1000) / 1000, TRAVEL_TIME
+        gateway, failures, started = self._preferred, 0, time.monotonic()
+        while True:
+            url, status, retry_after = self._urls[gateway], None, 0.0
+            try:
+                status, retry_after, reply = self._post(url, body, max(0, deadline) + travel_time)
+            except ssl.SSLCertVerificationError as error:
+                raise MeshError(f"cannot trust {url.geturl()}; pass the mesh's authority as ca=") from error
+            except (OSError, http.client.HTTPException) as error:
+                reason = str(error)
+                if isinstance(error, TimeoutError):
+                    travel_time *= 2
+            else:
+                if status == 200:
+                    self._preferred, self._last_success = gateway, time.monotonic()
+                    return json.loads(reply)
+                reason = _detail(reply)
+                if status not in (408, 429) and status < 500:
+                    raise Rejected(status, reason)
+
+            failures += 1
+            rounds, untried = divmod(failures, len(self._urls))
+            if status == 429 or not untried:
+                # While other batches get through, this one is only queueing behind them.
+                if time.monotonic() - max(started, self._last_success) >= self._patience:
+                    raise Unavailable(f"gave up; last of all, {url.geturl()}: {reason}")
+                time.sleep(max(retry_after, 0.05 * 2 ** min(rounds, 6)) * random.uniform(1, 1.5))
+            # A 429 is about this researcher, not this gateway: going elsewhere would dodge it.
+            if status != 429:
+                gateway = (gateway + 1) % len(self._urls)
+
+    def _post(self, url: SplitResult, body: bytes, timeout: float) -> tuple[int, float, bytes]:
+        connection = (
+            http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._tls)
+            if url.scheme == "https"
+            else http.client.HTTPConnection(url.netloc, timeout=timeout)
+        )
+        try:
+            connection.request("POST", f"{url.path.rstrip('/')}/v1/search", body, self._headers)
+            response = connection.getresponse()
+            retry_after = response.getheader("Retry-After", "")
+            return response.status, int(retry_after) if retry_after.isdigit() else 0, response.read()
+        finally:
+            connection.close()
+
+
+def _detail(reply: bytes) -> str:
+    try:
+        return str(json.loads(reply)["detail"])
+    except (ValueError, KeyError, TypeError):
+        return "no reason was given; check the address"
+
+
+def _safe(address: str) -> SplitResult:
+    url = urlsplit(address)
+    try:
+        is_local = url.hostname == "localhost" or ipaddress.ip_address(url.hostname or "").is_loopback
+    except ValueError:
+        is_local = False
+    if url.scheme != "https" and not (url.scheme == "http" and is_local):
+        raise ValueError(f"{address} must start with https://, or with http:// for this machine")
+    return url

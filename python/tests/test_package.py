@@ -1,0 +1,81 @@
+"""The Python package."""
+
+import gzip
+
+import matchms
+import numpy
+import pytest
+from conftest import PATIENT, PEPTIDES, USI, spectrum_of
+from pyteomics import mgf
+
+import spectramesh
+
+
+@pytest.fixture
+def client(mesh):
+    return spectramesh.Client(mesh.url, mesh.token)
+
+
+def test_a_path_gives_ranked_hits_and_coverage(client, queries):
+    answer = client.search(queries, deadline_ms=PATIENT)
+    assert answer.coverage.complete and len(answer.coverage.covered) == 4
+    assert [result.hits[0].peptide for result in answer if result.hits] == list(PEPTIDES)
+    best = answer[0].hits[0]
+    assert (best.lab, best.usi) == ("lab-0000", USI) and best.contact
+
+    frame = answer.to_pandas()
+    assert list(frame[frame["rank"] == 1]["peptide"]) == list(PEPTIDES)
+    assert frame["id"].nunique() == 3 and frame["rank"].isna().sum() == 1
+
+
+def test_every_kind_of_spectrum_gets_the_same_hits(client, queries, tmp_path):
+    raw = spectrum_of("LVNELTEFAK", "query")
+    zipped = tmp_path / "queries.mgf.gz"
+    zipped.write_bytes(gzip.compress(queries.read_bytes()))
+    metadata = {"precursor_mz": raw["precursor_mz"], "charge": 2}
+    of_matchms = matchms.Spectrum(numpy.array(raw["mz"]), numpy.array(raw["intensity"]), metadata)
+    expected = client.search(queries, deadline_ms=PATIENT)[0].hits
+    for source in [str(zipped), mgf.read(str(queries)), of_matchms, [of_matchms], raw, spectramesh.Spectrum(**raw)]:
+        assert client.search(source, deadline_ms=PATIENT)[0].hits == expected
+
+
+def test_many_batches_come_back_in_order(client):
+    spectra = [{**spectrum_of("LVNELTEFAK", n), "id": f"scan={n}"} for n in range(1050)]
+    answer = client.search(iter(spectra), k=1, deadline_ms=PATIENT)
+    assert [result.id for result in answer] == [spectrum["id"] for spectrum in spectra]
+
+
+def test_a_paused_lab_is_named_everywhere(mesh, client, queries):
+    with mesh.paused("lab-0001", queries), pytest.warns(spectramesh.PartialAnswerWarning, match="lab-0001"):
+        answer = client.search(queries, deadline_ms=PATIENT)
+    assert not answer.coverage.complete and "lab-0001" in answer.coverage.missing
+    assert answer.to_pandas()["labs_missing"].str.contains("lab-0001").all()
+
+
+def test_a_dead_gateway_is_passed_over(mesh, queries):
+    dead = "http://127.0.0.1:1"
+    assert len(spectramesh.Client([dead, mesh.url], mesh.token).search(queries, deadline_ms=PATIENT)) == 3
+    with pytest.raises(spectramesh.Unavailable):
+        spectramesh.Client(dead, mesh.token, patience=0).search(queries)
+
+
+def test_mistakes_are_explained(mesh, client, queries, tmp_path):
+    with pytest.raises(spectramesh.Rejected, match="401"):
+        spectramesh.Client(mesh.url, "wrong").search(queries)
+    with pytest.raises(spectramesh.Rejected, match="give only one"):
+        client.search(queries, precursor_da=1, precursor_ppm=5)
+    with pytest.raises(ValueError, match="https"):
+        spectramesh.Client("http://mesh.example.org", mesh.token)
+    cut = tmp_path / "cut.mgf"
+    cut.write_text(queries.read_text()[:-10])
+    with pytest.raises(spectramesh.SpectrumError, match="cut off"):
+        client.search(cut)
+
+
+def test_real_files_get_the_same_hits_as_on_the_command_line(mesh, client, real_queries):
+    for path, count in real_queries.items():
+        answer = client.search(path, precursor_da=1, deadline_ms=PATIENT, skip_invalid=True)
+        assert len(answer) + len(answer.skipped) == count, path
+        found = mesh.json("search", path, "--precursor-da", 1, "--deadline-ms", PATIENT, "--skip-invalid")
+        expected = [[hit["score"] for hit in result["hits"]] for result in found["results"]]
+        assert [[hit.score for hit in result.hits] for result in answer] == expected, path

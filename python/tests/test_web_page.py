@@ -1,0 +1,114 @@
+"""The web page, in headless Chromium."""
+
+import json
+import shutil
+
+import pytest
+from conftest import PATIENT, PEPTIDES, USI, spectrum_of
+from playwright.sync_api import expect, sync_playwright
+
+import spectramesh.spectra
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def page(browser, mesh):
+    """Fails its test on any script error, and on any request that leaves the gateway."""
+    page = browser.new_page(viewport={"width": 1440, "height": 900})
+    faults = []
+    page.on("pageerror", lambda error: faults.append(error))
+    page.on("request", lambda request: request.url.startswith(mesh.url) or faults.append(request.url))
+    page.goto(f"{mesh.url}/#token={mesh.token}")
+    page.locator("[name=deadline_ms]").evaluate(f"field => field.value = {PATIENT}")
+    yield page
+    page.close()
+    assert not faults
+
+
+def test_one_click_shows_an_example_with_a_good_hit(page):
+    page.click("#example")
+    expect(page.locator("#status")).to_have_text("Complete: 4 of 4 labs")
+    assert float(page.locator("#hits tbody td").nth(2).inner_text()) > 0.6
+    expect(page.locator("#plot .query .ion.y").nth(3)).to_be_visible()
+    assert "token" not in page.url
+
+
+def test_a_dropped_file_is_labelled_and_mirrored_where_the_lab_allows(page, queries):
+    make = "text => { const drag = new DataTransfer(); drag.items.add(new File([text], 'q.mgf')); return drag; }"
+    page.dispatch_event("#drop", "drop", {"dataTransfer": page.evaluate_handle(make, queries.read_text())})
+    expect(page.locator("#plot .library .peak")).to_have_count(16)
+    expect(page.locator("#source")).to_contain_text(USI)
+
+    # Every peak of this one is a b or y ion, if both modifications are placed rightly.
+    page.locator("#spectra button").nth(1).click()
+    expect(page.locator("#mirror-note")).to_contain_text("lab-0001 does not show")
+    expect(page.locator("#hits tbody td").nth(1)).to_have_text(list(PEPTIDES)[1])
+    for series in "by":
+        expect(page.locator(f"#plot .query .peak.{series}")).to_have_count(9)
+    expect(page.locator("#plot .library")).to_have_count(0)
+
+    page.locator("#spectra button").nth(2).click()
+    expect(page.locator("#source")).to_contain_text("No covered lab")
+
+
+def test_pasted_peaks_are_searched_and_a_paused_lab_is_named(page, mesh, queries):
+    spectrum = spectrum_of(list(PEPTIDES)[1], "pasted")
+    page.click("#paste summary")
+    page.fill("#paste [name=precursor]", str(spectrum["precursor_mz"]))
+    page.fill("#paste [name=peaks]", "\n".join(f"{mz}\t{y}" for mz, y in zip(spectrum["mz"], spectrum["intensity"])))
+    with mesh.paused("lab-0001", queries):
+        page.click("#paste button")
+        expect(page.locator("#status")).to_have_text("Partial: 3 of 4 labs")
+    expect(page.locator("#lab-notes")).to_contain_text("lab-0001")
+
+
+def test_a_wrong_token_and_a_truncated_file_are_explained(page, queries, tmp_path):
+    cut = tmp_path / "cut.mgf"
+    cut.write_text(queries.read_text()[:-10])
+    page.fill("#token", "wrong")
+    page.set_input_files("#file", cut)
+    expect(page.locator("#notice")).to_contain_text("cut off")
+    expect(page.locator("#error")).to_contain_text("token")
+
+
+def test_two_thousand_labs_fit_on_the_screen_and_their_text_stays_text(page, queries):
+    def enlarge(route):
+        answer = route.fetch().json()
+        covered = {f"lab-{n:04}": 3 for n in range(2000) if n % 100 != 7}
+        missing = {f"lab-{n:04}": "stalled" for n in range(7, 2000, 100)}
+        answer |= {"status": "partial", "coverage": {"covered": covered, "missing": missing}}
+        route.fulfill(body=json.dumps(answer | {"contacts": {"lab-0000": "<b>Ada</b>"}}))
+
+    page.route("**/v1/search", enlarge)
+    page.set_input_files("#file", queries)
+    expect(page.locator("#status")).to_have_text("Partial: 1,980 of 2,000 labs")
+    expect(page.locator("#lab-notes span")).to_have_count(20)
+    expect(page.locator("#source")).to_contain_text("<b>Ada</b>")
+    assert page.locator("#coverage").bounding_box()["height"] < 600
+    page.fill("#lab-filter", "1907")
+    expect(page.locator("#lab-notes")).to_contain_text("lab-1907: missing, stalled")
+
+
+def test_the_page_reads_real_files_as_pyteomics_does(page, real_queries):
+    read = """async (field) => {
+        const entries = [];
+        for await (const entry of (await import("/web/files.js")).entriesOfFile(field.files[0])) entries.push(entry);
+        return JSON.stringify(entries);
+    }"""
+    page.locator("#file").evaluate("field => field.onchange = null")
+    for path, count in real_queries.items():
+        page.set_input_files("#file", path)
+        entries = json.loads(page.locator("#file").evaluate(read))
+        assert len(entries) == count, path
+        for entry, expected in zip(entries, spectramesh.spectra.entries_of(path)):
+            if isinstance(expected, spectramesh.SpectrumError):
+                assert "problem" in entry, path
+            else:
+                assert entry["spectrum"] | {"id": ""} == vars(expected) | {"id": ""}, path
