@@ -3,6 +3,7 @@
 
 pub mod bench_lab;
 pub mod bench_mesh;
+pub mod chaos;
 pub mod checker;
 pub mod http;
 pub mod mesh;

@@ -3,6 +3,7 @@
 mod bench;
 mod bench_lab;
 mod bench_mesh;
+mod chaos;
 mod demo;
 mod deposit;
 mod deposits;
@@ -45,6 +46,8 @@ pub enum Command {
     // For developers.
     /// Measure one lab, or a whole mesh.
     Bench(bench::Arguments),
+    /// Strike a mesh under load with random faults, and check every promise.
+    Chaos(chaos::Arguments),
     /// Print the OpenAPI description of the HTTP API.
     Openapi(openapi::Arguments),
 }
@@ -53,6 +56,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Bench(arguments) => bench::run(arguments),
+            Self::Chaos(arguments) => chaos::run(arguments),
             Self::Search(arguments) => search::run(arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),

@@ -1,0 +1,185 @@
+//! Deposits, and what a lab's operator does when the lab says that it has lost some.
+
+use std::time::Duration;
+
+use api::{DepositList, DepositReceipt};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+
+use super::history::Attempt;
+use super::stage::{Lab, Stage};
+use crate::checker::{Promise, SentDeposit};
+use crate::http::Reply;
+use crate::oracle::Deposit;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A lab has several, so that its deposits race, and new files come while others are in doubt.
+pub const CURATORS_PER_LAB: u64 = 2;
+
+/// Sends files until the stage is closed, each until it has a receipt.
+pub async fn curate(stage: &Stage, lab: &Lab, seed: u64) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut sent = Vec::new();
+    loop {
+        sleep(Duration::from_millis(random.random_range(200..3_000))).await;
+        if stage.is_closed() {
+            return;
+        }
+        let node = random.random_range(0..lab.nodes.len());
+        if !sent.is_empty() && random.random_bool(0.15) {
+            // The same bytes must get the same number, whatever has happened since.
+            let _ = send(stage, lab, node, sent[random.random_range(0..sent.len())]).await;
+        } else {
+            let spectra = if random.random_bool(0.03) { 1000 } else { random.random_range(1..60) };
+            sent.push(deposit_new(stage, lab, node, spectra).await);
+        }
+    }
+}
+
+/// Returns the file's name, once it has a receipt or the run has given up.
+pub async fn deposit_new(stage: &Stage, lab: &Lab, first_node: usize, spectra: u32) -> usize {
+    let start = stage.now();
+    let file = {
+        let files = &mut stage.history().files;
+        let content = Deposit::Generated {
+            source: lab.source.clone(),
+            deposit: files.len() as u32 + 1,
+            spectra,
+        };
+        files.push(SentDeposit {
+            lab: lab.listed.name.clone(),
+            content,
+            first_sent: start,
+            receipts: Vec::new(),
+        });
+        files.len() - 1
+    };
+    let mut refusal = send(stage, lab, first_node, file).await.err();
+    let (node, during) = (lab.nodes[first_node].clone(), start..stage.now());
+    if let Some(reason) = &refusal {
+        stage.note(format_args!(
+            "{node} did not take {}, sent at {start:.3?}: {reason}",
+            file_name(file)
+        ));
+    }
+    stage.history().first_attempts.push(Attempt {
+        lab: lab.place,
+        node,
+        during,
+        refusal: refusal.clone(),
+    });
+
+    let mut node = first_node;
+    while let Some(reason) = refusal {
+        if stage.is_out_of_time() {
+            stage.fail(format!("{} never took {}: {reason}", lab.listed.name, file_name(file)));
+            break;
+        }
+        sleep(RETRY_PAUSE).await;
+        node = (node + 1) % lab.nodes.len();
+        refusal = send(stage, lab, node, file).await.err();
+    }
+    file
+}
+
+fn file_name(file: usize) -> String {
+    format!("file-{file}.mgf")
+}
+
+/// One attempt. A receipt goes on record.
+async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), String> {
+    let content = stage.history().files[file].content.clone();
+    let spectra = u64::from(content.spectra());
+    let body = tokio::task::spawn_blocking(move || content.to_mgf()).await;
+    let body = Bytes::from(body.expect("generating a file does not panic"));
+    let url = format!("{}/v1/deposits?name={}", lab.listed.urls()[node], file_name(file));
+    let reply = stage.http.post(&url, &lab.listed.token, body, PATIENCE).await;
+    let Reply { status, body, .. } = reply.map_err(|error| error.to_string())?;
+    let text = format!("{status} {}", String::from_utf8_lossy(&body));
+    match (status, serde_json::from_slice::<DepositReceipt>(&body)) {
+        (200 | 201, Ok(receipt))
+            if receipt.lab == lab.listed.name && receipt.spectra == spectra =>
+        {
+            stage.history().files[file].receipts.push((stage.now(), receipt.deposit));
+            return Ok(());
+        }
+        (429 | 503, _) => {}
+        _ => {
+            let detail = format!(
+                "{} answered {}, of {spectra} spectra, with {text}",
+                lab.nodes[node],
+                file_name(file)
+            );
+            stage.history().violations.push(Promise::Saved.broken(detail));
+        }
+    }
+    Err(text)
+}
+
+async fn list(stage: &Stage, lab: &Lab, node: usize) -> Option<DepositList> {
+    let url = format!("{}/v1/deposits", lab.listed.urls()[node]);
+    let reply = stage.http.get(&url, &lab.listed.token, PATIENCE).await.ok()?;
+    serde_json::from_slice(&reply.body).ok()
+}
+
+/// The lab's operator sends again the files that its nodes ask for. Returns how many they took.
+///
+/// No fault has touched what was acknowledged before `safe_until`. Asking for one of those is a
+/// violation: obliging in silence would hide the very loss that a run is there to find.
+pub async fn operate(stage: &Stage, lab: &Lab, safe_until: Duration) -> usize {
+    let safe_until = if lab.was_corrupted.get() { Duration::ZERO } else { safe_until };
+    let mut restored = 0;
+    for node in 0..lab.nodes.len() {
+        restored += restore(stage, lab, node, safe_until).await;
+    }
+    restored
+}
+
+/// Newest first, since any order must do.
+async fn restore(stage: &Stage, lab: &Lab, node: usize, safe_until: Duration) -> usize {
+    let Some(list) = list(stage, lab, node).await else { return 0 };
+    let mut restored = 0;
+    for lost in list.deposits.iter().rev().filter(|record| record.restore.is_some()) {
+        let known = (0..stage.history().files.len()).find(|&file| file_name(file) == lost.name);
+        let Some(file) = known else { continue };
+        let acknowledged =
+            stage.history().files[file].receipts.iter().map(|receipt| receipt.0).min();
+        if send(stage, lab, node, file).await.is_err() {
+            continue;
+        }
+        restored += 1;
+        if acknowledged.is_some_and(|acknowledged| acknowledged < safe_until) {
+            let detail = format!(
+                "{} lost deposit {}, which no fault destroyed",
+                lab.nodes[node], lost.deposit
+            );
+            stage.history().violations.push(Promise::Saved.broken(detail));
+        }
+    }
+    restored
+}
+
+/// Whether the node lists exactly the acknowledged files, each under its receipt's number.
+pub async fn audit(stage: &Stage, lab: &Lab, node: usize) -> Result<(), String> {
+    let list = list(stage, lab, node).await.ok_or("it does not list its deposits")?;
+    let listed: Vec<_> =
+        list.deposits.into_iter().map(|record| (record.deposit, record.name)).collect();
+    let history = stage.history();
+    let own = history.files.iter().enumerate().filter(|(_, sent)| sent.lab == lab.listed.name);
+    let mut acknowledged: Vec<_> =
+        own.filter_map(|(file, sent)| Some((sent.receipts.first()?.1, file_name(file)))).collect();
+    acknowledged.sort();
+    match (0..listed.len().max(acknowledged.len()))
+        .find(|&at| listed.get(at) != acknowledged.get(at))
+    {
+        Some(at) => Err(format!(
+            "it lists {:?} where the receipts say {:?}",
+            listed.get(at),
+            acknowledged.get(at)
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,314 @@
+//! Deals the schedule's faults to real processes, and times their recovery.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use net::wan::{Cut, Faults, Reset};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::history::Blow;
+use super::schedule::{Apart, Direction, Fault, Harm, LAB_TRACKS, Reach, Track};
+use super::stage::{Lab, Stage, eventually};
+use super::{curators, disks};
+use crate::checker::Outcome;
+use crate::mesh::Duty;
+
+/// Lets deposits land between a backup and the return to it.
+const BACKUP_AGE: Duration = Duration::from_secs(2);
+/// A lab with replicas mends itself. Its operator looks only if that has not happened by now.
+const SELF_REPAIR: Duration = Duration::from_secs(15);
+
+pub struct Nemesis<'a> {
+    stage: &'a Stage,
+    network: RefCell<Faults>,
+    /// When each node's last backup was begun.
+    backups: RefCell<HashMap<String, Duration>>,
+}
+
+/// Whom a fault concerns.
+struct Target<'a> {
+    lab: Option<&'a Lab>,
+    /// The victims, then the rest of their group.
+    group: Vec<String>,
+    victims: usize,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(stage: &'a Stage) -> Self {
+        Self { stage, network: RefCell::default(), backups: RefCell::default() }
+    }
+
+    /// Ends with the track's victims recovered, or with a failure on record.
+    pub async fn follow(&self, track: Track, seed: u64, until: Duration) -> Result<()> {
+        for mut fault in track.faults(seed) {
+            sleep(fault.after).await;
+            let Some(left) = until.checked_sub(self.stage.now()) else { break };
+            fault.lasts = fault.lasts.min(left);
+            let mut random = ChaCha8Rng::seed_from_u64(fault.seed);
+            let Some(target) = self.aim(track, &fault, &mut random).await else { break };
+            if !self.strike(track, fault, &target, &mut random).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn aim(
+        &self,
+        track: Track,
+        fault: &Fault,
+        random: &mut ChaCha8Rng,
+    ) -> Option<Target<'a>> {
+        let lab = match track {
+            Track::Labs(first) => {
+                Some(self.stage.labs.iter().skip(first).step_by(LAB_TRACKS).choose(random)?)
+            }
+            _ => None,
+        };
+        let nodes =
+            self.stage.mesh.plan.nodes.iter().filter(|node| node.duty.name() == track.role());
+        let mut group = lab
+            .map_or_else(|| nodes.map(|node| node.name.clone()).collect(), |lab| lab.nodes.clone());
+        group.shuffle(random);
+        if fault.reach == Reach::Leader || fault.harm == Harm::Amnesia {
+            let leader = self.stage.mesh.directory_leader().await;
+            group.sort_by_key(|node| Some(node) != leader.as_ref());
+        }
+        let victims = match fault.reach {
+            Reach::One | Reach::Leader => 1,
+            Reach::Majority => group.len() / 2 + 1,
+            Reach::All => group.len(),
+        };
+        Some(Target { lab, group, victims })
+    }
+
+    /// Returns whether the victims recovered.
+    async fn strike(
+        &self,
+        track: Track,
+        fault: Fault,
+        target: &Target<'a>,
+        random: &mut ChaCha8Rng,
+    ) -> Result<bool> {
+        let (stage, victims) = (self.stage, &target.group[..target.victims]);
+        // What was acknowledged before this is on the disk that the victim comes back with.
+        let intact_until = match fault.harm {
+            Harm::OldDisk { fresh } => self.back_up(&victims[0], fresh).await?,
+            Harm::EmptyDisk | Harm::CorruptDisk => Duration::ZERO,
+            _ => Duration::MAX,
+        };
+        let (start, name) = (stage.now(), victims.join(" and "));
+        stage.note(format_args!("{name}: {:?} for {:?}", fault.harm, fault.lasts));
+        self.inflict(&fault, target, random).await?;
+
+        let mut end = stage.now();
+        stage.note(format_args!("{name}: let go"));
+        let recovery = eventually(async || {
+            if let Some(lab) = target.lab {
+                let is_alone = lab.nodes.len() == 1;
+                let safe_until = if is_alone { intact_until } else { Duration::MAX };
+                if (is_alone || stage.now() > end + SELF_REPAIR)
+                    && curators::operate(stage, lab, safe_until).await > 0
+                {
+                    end = stage.now();
+                }
+            }
+            self.check_recovery(track, target, end).await
+        })
+        .await;
+        match &recovery {
+            Ok(()) => stage.note(format_args!("{name}: recovered in {:.3?}", stage.now() - end)),
+            Err(lack) => stage
+                .fail(format!("no recovery from {} of {name} at {start:.3?}: {lack}", fault.harm)),
+        }
+        stage.history().blows.push(Blow {
+            track,
+            fault,
+            victims: victims.to_vec(),
+            lab: target.lab.map(|lab| lab.place),
+            is_outage: target.victims == target.group.len() || fault.reach == Reach::Majority,
+            during: start..end,
+            recovery: recovery.is_ok().then(|| stage.now() - end),
+        });
+        Ok(recovery.is_ok())
+    }
+
+    async fn inflict(
+        &self,
+        fault: &Fault,
+        target: &Target<'a>,
+        random: &mut ChaCha8Rng,
+    ) -> Result<()> {
+        let victims = &target.group[..target.victims];
+        match fault.harm {
+            Harm::Pause => {
+                self.signal(victims, Signal::STOP).await;
+                sleep(fault.lasts).await;
+                self.signal(victims, Signal::CONT).await;
+            }
+            Harm::Cut(direction, apart) => {
+                let cuts = cuts(victims, &self.others(apart, random), direction);
+                self.cut_during(cuts, sleep(fault.lasts)).await?;
+            }
+            Harm::Reset => {
+                let mut network = self.network.borrow_mut();
+                let number = network.resets.len() as u32;
+                network.resets.push(Reset { number, nodes: victims.to_vec() });
+                network.save(&self.stage.mesh.folder.faults())?;
+            }
+            Harm::CrashLoop => {
+                for _ in 0..4 {
+                    self.restart(victims).await?;
+                    sleep(fault.lasts.mul_f64(random.random::<f64>().powi(3) / 4.0)).await;
+                }
+                self.restart(victims).await?;
+            }
+            Harm::Amnesia => self.tempt_to_forget(target, fault.lasts).await?,
+            Harm::Kill | Harm::OldDisk { .. } | Harm::EmptyDisk | Harm::CorruptDisk => {
+                self.kill(victims).await;
+                self.spoil_disk(&victims[0], fault.harm, random.random()).await?;
+                if let Some(lab) = target.lab.filter(|_| fault.harm == Harm::CorruptDisk) {
+                    lab.was_corrupted.set(true);
+                }
+                sleep(fault.lasts).await;
+                self.restart(victims).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The group is the leader, the follower that will forget, and then the followers that lag.
+    async fn tempt_to_forget(&self, target: &Target<'a>, lasts: Duration) -> Result<()> {
+        let everyone = ["*".to_owned()];
+        let (up_to_date, lagging) = target.group.split_at(target.victims);
+        let (forgetful, cut_off) = up_to_date.split_last().expect("a majority is not empty");
+        let forgetful = std::slice::from_ref(forgetful);
+        let lag = async {
+            self.back_up(&forgetful[0], true).await?;
+            self.kill(forgetful).await;
+            self.spoil_disk(&forgetful[0], Harm::Amnesia, 0).await
+        };
+        self.cut_during(cuts(lagging, &everyone, Direction::Both), lag).await??;
+        let relapse = async {
+            self.restart(forgetful).await?;
+            sleep(lasts).await;
+            Ok(())
+        };
+        self.cut_during(cuts(cut_off, &everyone, Direction::Both), relapse).await?
+    }
+
+    /// Every node of the group is healthy, and searches show it.
+    async fn check_recovery(
+        &self,
+        track: Track,
+        target: &Target<'a>,
+        since: Duration,
+    ) -> Result<(), String> {
+        for node in &target.group {
+            self.stage.complaint_of(node).await.map_or(Ok(()), Err)?;
+        }
+        let history = self.stage.history();
+        let recent =
+            history.searches.iter().rev().take_while(|(_, search)| search.finished >= since);
+        let serves = recent.filter(|(_, search)| search.sent >= since).any(|(gateway, search)| {
+            let Outcome::Answer(answer) = &search.outcome else { return false };
+            match target.lab {
+                Some(lab) => answer.coverage.covered.contains_key(&lab.listed.name),
+                None => track != Track::Gateways || *gateway == target.group[0],
+            }
+        });
+        if serves { Ok(()) } else { Err("it says it is healthy, but no answer shows it".into()) }
+    }
+
+    fn others(&self, apart: Apart, random: &mut ChaCha8Rng) -> Vec<String> {
+        let nodes = &self.stage.mesh.plan.nodes;
+        let chosen: Vec<_> = match apart {
+            Apart::Everyone => nodes.iter().collect(),
+            Apart::Directory => {
+                nodes.iter().filter(|node| matches!(node.duty, Duty::Directory { .. })).collect()
+            }
+            Apart::Half => nodes.choose_multiple(random, nodes.len() / 2).collect(),
+        };
+        chosen.into_iter().map(|node| node.name.clone()).collect()
+    }
+
+    async fn cut_during<T>(&self, cuts: Vec<Cut>, work: impl Future<Output = T>) -> Result<T> {
+        let file = self.stage.mesh.folder.faults();
+        self.network.borrow_mut().cuts.extend(cuts.iter().cloned());
+        self.network.borrow().save(&file)?;
+        let outcome = work.await;
+        self.network.borrow_mut().cuts.retain(|cut| !cuts.contains(cut));
+        self.network.borrow().save(&file)?;
+        Ok(outcome)
+    }
+
+    async fn signal(&self, nodes: &[String], signal: Signal) {
+        let nodes = nodes.to_vec();
+        self.stage
+            .with_processes(move |mesh| nodes.iter().for_each(|node| _ = mesh.signal(node, signal)))
+            .await;
+    }
+
+    async fn kill(&self, nodes: &[String]) {
+        let nodes = nodes.to_vec();
+        self.stage.with_processes(move |mesh| nodes.iter().for_each(|node| mesh.kill(node))).await;
+    }
+
+    async fn restart(&self, nodes: &[String]) -> Result<()> {
+        let nodes = nodes.to_vec();
+        Ok(self
+            .stage
+            .with_processes(move |mesh| nodes.iter().try_for_each(|node| mesh.restart(node)))
+            .await?)
+    }
+
+    fn data_and_backup(&self, node: &str) -> (PathBuf, PathBuf) {
+        let folder = &self.stage.mesh.folder;
+        (folder.data(node), folder.path().join("backups").join(node))
+    }
+
+    /// Returns when the backup was begun.
+    async fn back_up(&self, node: &str, fresh: bool) -> Result<Duration> {
+        if let Some(&begun) = self.backups.borrow().get(node).filter(|_| !fresh) {
+            return Ok(begun);
+        }
+        let (begun, (data, backup)) = (self.stage.now(), self.data_and_backup(node));
+        spawn_blocking(move || disks::copy(&data, &backup)).await??;
+        self.backups.borrow_mut().insert(node.to_owned(), begun);
+        sleep(BACKUP_AGE).await;
+        Ok(begun)
+    }
+
+    async fn spoil_disk(&self, node: &str, harm: Harm, seed: u64) -> Result<()> {
+        let (data, backup) = self.data_and_backup(node);
+        let spoiling = spawn_blocking(move || match harm {
+            Harm::OldDisk { .. } | Harm::Amnesia => disks::copy(&backup, &data).map(|()| None),
+            Harm::EmptyDisk => disks::empty(&data).map(|()| None),
+            Harm::CorruptDisk => {
+                disks::corrupt(&data, &mut ChaCha8Rng::seed_from_u64(seed)).map(Some)
+            }
+            _ => Ok(None),
+        });
+        if let Some(damage) = spoiling.await?? {
+            self.stage.note(format_args!("{node}: {damage}"));
+        }
+        Ok(())
+    }
+}
+
+fn cuts(victims: &[String], others: &[String], direction: Direction) -> Vec<Cut> {
+    let cut = |from: &[String], to: &[String]| Cut { from: from.to_vec(), to: to.to_vec() };
+    match direction {
+        Direction::Both => vec![cut(victims, others), cut(others, victims)],
+        Direction::Outward => vec![cut(victims, others)],
+        Direction::Inward => vec![cut(others, victims)],
+    }
+}

@@ -1,0 +1,158 @@
+//! The mesh under test, the run's clock and its history. Everything in a run shares one task.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::fs::File;
+use std::io::Write;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use api::{MeshLab, NodeRole};
+use generator::{LabProfile, LabSource, World};
+
+use super::history::History;
+use crate::http::Http;
+use crate::mesh::{LocalMesh, Mesh};
+
+/// How long anything may take to come right once nothing is wrong with it.
+pub const HEALING_LIMIT: Duration = Duration::from_secs(60);
+
+pub struct Stage {
+    pub mesh: LocalMesh,
+    pub gateways: Vec<Gateway>,
+    pub labs: Vec<Lab>,
+    pub http: Http,
+    processes: Arc<Mutex<Mesh>>,
+    history: RefCell<History>,
+    diary: File,
+    start: Instant,
+    closed_at: Cell<Option<Duration>>,
+}
+
+pub struct Gateway {
+    pub name: String,
+    pub url: String,
+}
+
+pub struct Lab {
+    pub place: usize,
+    pub listed: MeshLab,
+    /// In the order of `listed.urls()`.
+    pub nodes: Vec<String>,
+    pub source: Arc<LabSource>,
+    /// A corrupted file may go unnoticed until long after, so the lab may ask for any deposit.
+    pub was_corrupted: Cell<bool>,
+}
+
+impl Stage {
+    pub fn new(mesh: Mesh) -> std::io::Result<Stage> {
+        let world = World::new(mesh.plan.options.seed);
+        let labs = mesh.file.labs.iter().enumerate().map(|(place, listed)| Lab {
+            place,
+            listed: listed.clone(),
+            nodes: mesh.plan.nodes_of(place).iter().map(|node| node.name.clone()).collect(),
+            source: Arc::new(world.lab(
+                place as u32,
+                LabProfile { specialist: place % 5 == 4, prepared_only: false },
+            )),
+            was_corrupted: Cell::new(false),
+        });
+        let gateways = mesh.file.nodes.iter().filter(|node| node.role == NodeRole::Gateway);
+        let gateways = gateways
+            .zip(&mesh.file.gateways)
+            .map(|(node, url)| Gateway { name: node.name.clone(), url: url.clone() });
+        Ok(Stage {
+            labs: labs.collect(),
+            gateways: gateways.collect(),
+            http: Http::default(),
+            history: RefCell::default(),
+            diary: File::create(mesh.folder.path().join("chaos.log"))?,
+            start: Instant::now(),
+            closed_at: Cell::new(None),
+            mesh: LocalMesh::clone(&mesh),
+            processes: Arc::new(Mutex::new(mesh)),
+        })
+    }
+
+    pub fn now(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    pub fn history(&self) -> RefMut<'_, History> {
+        self.history.borrow_mut()
+    }
+
+    /// Adds a line to `chaos.log`, with the time of day for matching it to the nodes' logs.
+    pub fn note(&self, event: impl std::fmt::Display) {
+        let day = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() % 86_400.0;
+        let (hour, minute) = ((day / 3600.0) as u32, (day / 60.0) as u32 % 60);
+        let line = format!(
+            "{hour:02}:{minute:02}:{:06.3} {:8.3} {event}\n",
+            day % 60.0,
+            self.now().as_secs_f64()
+        );
+        let _ = (&self.diary).write_all(line.as_bytes());
+    }
+
+    pub fn fail(&self, failure: String) {
+        self.note(&failure);
+        self.history().failures.push(failure);
+    }
+
+    /// Clients start nothing new from now on.
+    pub fn close(&self) {
+        self.closed_at.set(Some(self.now()));
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed_at.get().is_some()
+    }
+
+    pub fn is_out_of_time(&self) -> bool {
+        self.now() > self.closed_at.get().unwrap_or(Duration::MAX).saturating_add(HEALING_LIMIT)
+    }
+
+    /// Off the run's task, where a slow disk would pass for slow answers. A node that is found to
+    /// have stopped by itself fails the run.
+    pub async fn with_processes<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Mesh) -> T + Send + 'static,
+    ) -> T {
+        let processes = self.processes.clone();
+        let acting = tokio::task::spawn_blocking(move || {
+            let mut mesh = processes.lock().expect("no action panics");
+            (mesh.reap(), act(&mut mesh))
+        });
+        let (stopped, outcome) = acting.await.expect("no action panics");
+        stopped
+            .into_iter()
+            .for_each(|(node, status)| self.fail(format!("{node} stopped by itself ({status})")));
+        outcome
+    }
+
+    /// What the node says is wrong with it, if anything.
+    pub async fn complaint_of(&self, node: &str) -> Option<String> {
+        let url = self.mesh.node(node).and_then(|node| node.status_url.clone()).unwrap_or_default();
+        match self.http.get(&format!("{url}/healthz"), "", Duration::from_secs(2)).await {
+            Ok(reply) if reply.status == 200 => None,
+            Ok(reply) => {
+                Some(format!("{node} says {}", String::from_utf8_lossy(&reply.body).trim()))
+            }
+            Err(error) => Some(format!("{node}: {error}")),
+        }
+    }
+}
+
+/// Tries until the attempt succeeds, and gives its last error after [`HEALING_LIMIT`].
+pub async fn eventually(
+    mut attempt: impl AsyncFnMut() -> Result<(), String>,
+) -> Result<(), String> {
+    let start = Instant::now();
+    loop {
+        match attempt().await {
+            Err(_) if start.elapsed() < HEALING_LIMIT => {
+                tokio::time::sleep(Duration::from_millis(50)).await
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! A run's history, held against the promises and the floors.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::history::{Attempt, Blow, History};
+use super::schedule::{Harm, Track};
+use crate::checker::{self, Outcome, Promise, RECOVERY, Record, SentSearch, Shortfall, Violation};
+
+/// Refusing everything, or covering nothing, keeps every promise. These floors rule that out.
+const FLOOR: f64 = 0.9;
+/// How long a gateway has to get going after a fault of its own.
+const GATEWAY_GRACE: Duration = Duration::from_secs(2);
+/// A request sent this long before a pause has reached the gateway, and its deadline runs.
+const SURELY_ARRIVED: Duration = Duration::from_millis(250);
+const MAX_SHOWN: usize = 20;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub seed: u64,
+    pub faults: usize,
+    pub answers: u64,
+    /// Broken promises, crashes, failures to heal and missed floors.
+    pub violations: usize,
+    /// The first few of them.
+    pub details: Vec<String>,
+    /// Query spectra whose hits were compared with the oracle's.
+    pub checked: u64,
+    pub judged_batches: u64,
+    pub good_share: f64,
+    pub shortfalls: BTreeMap<Shortfall, u64>,
+    pub deposits: usize,
+    pub judged_deposits: usize,
+    pub acknowledged_share: f64,
+    /// By role and kind of fault, in rising order.
+    pub recovery_ms: BTreeMap<String, Vec<u64>>,
+}
+
+/// `labs` gives each lab's name and its number of nodes.
+pub fn judge(
+    seed: u64,
+    history: History,
+    labs: &[(String, usize)],
+    deadline_slack: Duration,
+) -> Report {
+    let History { searches, files, first_attempts, blows, mut violations, mut failures } = history;
+    let searches = searches.into_iter().map(|(gateway, mut search)| {
+        let span = search.sent..search.finished;
+        let touching: Vec<_> = blows
+            .iter()
+            .filter(|blow| blow.hit(&gateway) && blow.touches(&span, GATEWAY_GRACE))
+            .collect();
+        if !touching.is_empty() {
+            violations.extend(late_despite(&touching, &search, deadline_slack));
+            search.gateway_working = false;
+        }
+        search
+    });
+    // Stricter than the contract: a fault on one of a lab's several nodes excuses nothing.
+    let outages = blows.iter().filter(|blow| blow.is_outage);
+    let record = Record {
+        labs: labs.iter().map(|lab| lab.0.clone()).collect(),
+        searches: searches.collect(),
+        deposits: files,
+        lab_faults: outages
+            .filter_map(|blow| Some((labs[blow.lab?].0.clone(), blow.during.clone())))
+            .collect(),
+        deadline_slack,
+    };
+    let verdict = checker::check(&record);
+    violations.extend(verdict.violations.iter().cloned());
+
+    let judged: Vec<_> = first_attempts
+        .iter()
+        .filter(|attempt| !is_excused(attempt, labs[attempt.lab].1, &blows))
+        .collect();
+    let acknowledged = judged.iter().filter(|attempt| attempt.refusal.is_none()).count();
+    let acknowledged_share = acknowledged as f64 / judged.len().max(1) as f64;
+    if verdict.good_share() < FLOOR {
+        failures.push(format!(
+            "only {} of {} batches to a working gateway were good",
+            verdict.good, verdict.judged
+        ));
+    }
+    if acknowledged_share < FLOOR {
+        failures.push(format!(
+            "only {acknowledged} of {} deposits to a healthy lab were acknowledged",
+            judged.len()
+        ));
+    }
+
+    let mut recovery_ms: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for blow in &blows {
+        let times =
+            recovery_ms.entry(format!("{}: {}", blow.track.role(), blow.fault.harm)).or_default();
+        times.extend(blow.recovery.map(|recovery| recovery.as_millis() as u64));
+        times.sort();
+    }
+    Report {
+        seed,
+        faults: blows.len(),
+        answers: verdict.answers,
+        violations: violations.len() + failures.len(),
+        details: failures
+            .into_iter()
+            .chain(violations.iter().map(Violation::to_string))
+            .take(MAX_SHOWN)
+            .collect(),
+        checked: verdict.checked,
+        judged_batches: verdict.judged,
+        good_share: verdict.good_share(),
+        shortfalls: verdict.shortfalls,
+        deposits: record.deposits.len(),
+        judged_deposits: judged.len(),
+        acknowledged_share,
+        recovery_ms,
+    }
+}
+
+/// A gateway that is merely cut off must still answer or refuse in time, and one that wakes from a
+/// pause must not answer a request whose deadline has passed.
+fn late_despite(blows: &[&Blow], search: &SentSearch, slack: Duration) -> Option<Violation> {
+    let took = search.finished - search.sent;
+    let is_bound = |blow: &&Blow| match (blow.fault.harm, &search.outcome) {
+        (Harm::Pause, Outcome::Answer(_)) => search.sent + SURELY_ARRIVED < blow.during.start,
+        (harm, _) => !harm.stops_process(),
+    };
+    let is_late = match search.outcome {
+        Outcome::Answer(_) => took > search.request.deadline() + slack,
+        Outcome::Refusal { .. } => false,
+        Outcome::Nothing(_) => true,
+    };
+    (is_late && blows.iter().all(is_bound)).then(|| {
+        let (gateway, harm) = (&blows[0].victims[0], blows[0].fault.harm);
+        Promise::Timely.broken(format!(
+            "{gateway} ({harm}) took {took:.3?} over a search sent at {:.3?}",
+            search.sent
+        ))
+    })
+}
+
+/// A deposit needs a directory majority, the node that it was sent to, and a second disk.
+fn is_excused(attempt: &Attempt, nodes: usize, blows: &[Blow]) -> bool {
+    blows.iter().filter(|blow| blow.touches(&attempt.during, RECOVERY)).any(|blow| match blow.lab {
+        Some(lab) => lab == attempt.lab && (nodes <= 2 || blow.hit(&attempt.node)),
+        None => blow.track == Track::Directory && blow.is_outage,
+    })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            out,
+            "{:<40}{:>7}{:>13}{:>12}",
+            "recovery after", "faults", "median ms", "worst ms"
+        )?;
+        for (fault, times) in &self.recovery_ms {
+            if let Some(worst) = times.last() {
+                writeln!(
+                    out,
+                    "{fault:<40}{:>7}{:>13}{worst:>12}",
+                    times.len(),
+                    times[times.len() / 2]
+                )?;
+            }
+        }
+        writeln!(
+            out,
+            "\n{} faults, {} answers, {} query spectra checked, {} deposits",
+            self.faults, self.answers, self.checked, self.deposits
+        )?;
+        let (good, acknowledged) = (self.good_share * 100.0, self.acknowledged_share * 100.0);
+        writeln!(
+            out,
+            "{good:.1}% of {} batches to a working gateway were good",
+            self.judged_batches
+        )?;
+        writeln!(
+            out,
+            "{acknowledged:.1}% of {} deposits to a healthy lab were acknowledged at once",
+            self.judged_deposits
+        )?;
+        write!(out, "{} violations", self.violations)?;
+        self.details.iter().try_for_each(|detail| write!(out, "\n  {detail}"))
+    }
+}
