@@ -1,40 +1,72 @@
 //! Streams of bits, lowest first, and a code for integers of a roughly known size.
 
+/// The most bits that fit a word beside an unfinished byte.
+const MAX_STEP: u32 = 56;
+/// The longest code: 64 zeros, a one, and 63 bits.
+const MAX_CODE_BYTES: usize = 16;
+
 #[derive(Default)]
 pub struct BitWriter {
-    bytes: Vec<u8>,
+    /// Longer than what has been written, so that a whole word can always be stored.
+    buffer: Vec<u8>,
+    cursor: Cursor,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    whole_bytes: usize,
+    /// The unfinished byte, and how many of its bits are in use.
     word: u64,
-    /// Bits of `word` in use: always below 64.
     used: u32,
 }
 
-impl BitWriter {
-    /// Appends the low `width` bits of `value`, whose other bits are zero.
+impl Cursor {
+    /// Stores the word every time: a branch on whether it is full would be guessed wrong too often.
     #[inline]
-    pub fn put(&mut self, value: u64, width: u32) {
-        self.word |= value << self.used;
-        let total = self.used + width;
-        if total >= 64 {
-            self.bytes.extend_from_slice(&self.word.to_le_bytes());
-            self.word = value.checked_shr(64 - self.used).unwrap_or(0);
-        }
-        self.used = total % 64;
+    fn put_short(&mut self, buffer: &mut [u8], value: u64, width: u32) {
+        let (word, used) = (self.word | value << self.used, self.used + width);
+        buffer[self.whole_bytes..][..8].copy_from_slice(&word.to_le_bytes());
+        self.whole_bytes += used as usize / 8;
+        (self.word, self.used) = (word >> (used & !7), used % 8);
     }
 
-    /// Appends `value` in `scale + 1` bits if it is below `2^scale`. Each doubling beyond that costs
-    /// at most two more, so a base peak among noise does not widen its neighbours.
-    #[inline]
-    pub fn put_scaled(&mut self, value: u64, scale: u32) {
-        let excess = bit_length(value >> scale);
-        let width = scale + excess.saturating_sub(1);
-        let rest = value & low_bits(width);
-        if excess + width < 63 {
-            self.put((rest << 1 | 1) << excess, excess + 1 + width);
-        } else {
-            self.put(0, excess);
-            self.put(1, 1);
-            self.put(rest, width);
+    fn put(mut self, buffer: &mut [u8], value: u64, width: u32) -> Cursor {
+        self.put_short(buffer, value & low_bits(32), width.min(32));
+        self.put_short(buffer, value >> 32, width.saturating_sub(32));
+        self
+    }
+}
+
+impl BitWriter {
+    fn make_room(&mut self, codes: usize) {
+        let needed = self.cursor.whole_bytes + (codes + 1) * MAX_CODE_BYTES;
+        if self.buffer.len() < needed {
+            self.buffer.resize(needed, 0);
         }
+    }
+
+    /// Appends the low `width` bits of `value`, whose other bits are zero.
+    pub fn put(&mut self, value: u64, width: u32) {
+        self.make_room(1);
+        self.cursor = self.cursor.put(&mut self.buffer, value, width);
+    }
+
+    /// Appends each value in `scale + 1` bits if it is below `2^scale`. Each doubling beyond that
+    /// costs at most two more, so a base peak among noise does not widen its neighbours.
+    pub fn put_scaled(&mut self, values: &[u64], scale: u32) {
+        self.make_room(values.len());
+        let (mut cursor, buffer) = (self.cursor, &mut self.buffer[..]);
+        for &value in values {
+            let excess = bit_length(value >> scale);
+            let width = scale + excess.saturating_sub(1);
+            let rest = value & !(1 << width);
+            if excess + width < MAX_STEP {
+                cursor.put_short(buffer, (rest << 1 | 1) << excess, excess + 1 + width);
+            } else {
+                cursor = cursor.put(buffer, 0, excess).put(buffer, 1, 1).put(buffer, rest, width);
+            }
+        }
+        self.cursor = cursor;
     }
 
     /// Appends a value of any size.
@@ -45,14 +77,14 @@ impl BitWriter {
     }
 
     pub fn whole_bytes(&self) -> usize {
-        self.bytes.len()
+        self.cursor.whole_bytes
     }
 
     /// Moves everything written to `output`, padded to a whole byte.
     pub fn drain_into(&mut self, output: &mut Vec<u8>) {
-        output.append(&mut self.bytes);
-        output.extend_from_slice(&self.word.to_le_bytes()[..self.used.div_ceil(8) as usize]);
-        (self.word, self.used) = (0, 0);
+        let Cursor { whole_bytes, word, used } = std::mem::take(&mut self.cursor);
+        output.extend_from_slice(&self.buffer[..whole_bytes]);
+        output.extend((used > 0).then_some(word as u8));
     }
 }
 

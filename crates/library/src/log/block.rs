@@ -37,11 +37,11 @@ impl BlockEncoder {
     pub fn push(&mut self, entry: &Entry) {
         let Entry { index, peptide, usi, spectrum } = entry;
         let bits = &mut self.numbers;
-        bits.put_scaled(index.wrapping_sub(self.next_index).into(), 0);
-        bits.put_scaled(spectrum.charge.unwrap_or(0).into(), 2);
-        bits.put_scaled(peptide.len() as u64, 4);
-        bits.put_scaled(usi.as_ref().map_or(0, |usi| usi.len() as u64 + 1), 0);
-        bits.put_scaled(spectrum.mz.len() as u64, 6);
+        bits.put_scaled(&[index.wrapping_sub(self.next_index).into()], 0);
+        bits.put_scaled(&[spectrum.charge.unwrap_or(0).into()], 2);
+        bits.put_scaled(&[peptide.len() as u64], 4);
+        bits.put_scaled(&[usi.as_ref().map_or(0, |usi| usi.len() as u64 + 1)], 0);
+        bits.put_scaled(&[spectrum.mz.len() as u64], 6);
         for values in [&[spectrum.precursor_mz][..], &spectrum.mz, &spectrum.intensity] {
             column::encode(values, &mut self.scratch, bits);
         }

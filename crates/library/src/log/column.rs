@@ -4,6 +4,8 @@
 //! most of their 64 bits follow from the rest. A column names the rule that gives its values back
 //! exactly, and stores one integer for each.
 
+use std::iter::once;
+
 use super::bits::{BitReader, BitWriter, bit_length};
 
 /// Each of these is exact, so dividing an exact integer by one rounds just as parsing does.
@@ -44,16 +46,6 @@ impl Notation {
     }
 
     #[inline]
-    fn integer(self, value: f64) -> u64 {
-        match self {
-            Notation::Decimal(places) => (value * POWERS_OF_TEN[places] + 0.5) as i64 as u64,
-            Notation::Square => value.sqrt() as i64 as u64,
-            Notation::Single => (value as f32).to_bits().into(),
-            Notation::Double => value.to_bits(),
-        }
-    }
-
-    #[inline]
     fn value(self, integer: u64) -> f64 {
         match self {
             Notation::Decimal(places) => integer as i64 as f64 / POWERS_OF_TEN[places],
@@ -63,64 +55,84 @@ impl Notation {
         }
     }
 
-    /// Fills `integers`, or finds a value that would not come back to the last bit.
-    #[inline]
-    fn spell(self, values: &[f64], integers: &mut Vec<u64>) -> Result<Notation, f64> {
-        integers.clear();
-        for &value in values {
-            let integer = self.integer(value);
-            // A negative integer would take all 64 bits, and a NaN may change when it is narrowed.
-            let plain = self == Notation::Double || value >= 0.0;
-            if !plain || self.value(integer).to_bits() != value.to_bits() {
-                return Err(value);
+    /// Fills `integers`, and says whether [`value`](Self::value) gives every bit back from them.
+    fn spell(self, values: &[f64], integers: &mut [u64]) -> bool {
+        match self {
+            Notation::Decimal(places) => {
+                let power = POWERS_OF_TEN[places];
+                spell_rounded(values, integers, |value| value * power, |whole| whole / power)
             }
-            integers.push(integer);
+            Notation::Square => spell_rounded(values, integers, f64::sqrt, |whole| whole * whole),
+            Notation::Single => values.iter().zip(integers).all(|(&value, integer)| {
+                *integer = (value as f32).to_bits().into();
+                self.value(*integer).to_bits() == value.to_bits()
+            }),
+            Notation::Double => {
+                values.iter().zip(integers).for_each(|(value, integer)| *integer = value.to_bits());
+                true
+            }
         }
-        Ok(self)
     }
 
-    /// The fewest decimal places, if they are within `most`, that spell every value.
-    fn spell_decimals(values: &[f64], most: usize, integers: &mut Vec<u64>) -> Option<Notation> {
-        (0..=most).find_map(|places| Notation::Decimal(places).spell(values, integers).ok())
-    }
-
-    /// Tries the notations from the shortest to the longest. One that does not fit mostly fails at
-    /// the first value.
-    fn choose(values: &[f64], integers: &mut Vec<u64>) -> Notation {
-        (Notation::Square.spell(values, integers).ok())
-            .or_else(|| Notation::spell_decimals(values, 3, integers))
-            .or_else(|| Notation::Single.spell(values, integers).ok())
-            .or_else(|| Notation::spell_decimals(values, POWERS_OF_TEN.len() - 1, integers))
-            .or_else(|| Notation::Double.spell(values, integers).ok())
+    /// Tries the notations from the shortest to the longest, first on a few values only.
+    fn choose(values: &[f64], integers: &mut [u64]) -> Notation {
+        let (short, long) = ((0..4).map(Notation::Decimal), 4..POWERS_OF_TEN.len());
+        let sample = &values[..values.len().min(4)];
+        (once(Notation::Square).chain(short))
+            .chain(once(Notation::Single).chain(long.map(Notation::Decimal)))
+            .chain(once(Notation::Double))
+            .find(|notation| notation.spell(sample, integers) && notation.spell(values, integers))
             .expect("a double's own bits give it back")
     }
 }
 
-/// Appends `values`, but not their count. `integers` is scratch space.
-pub fn encode(values: &[f64], integers: &mut Vec<u64>, bits: &mut BitWriter) {
-    let notation = Notation::choose(values, integers);
-    let Some(&least) = integers.iter().min() else { return };
-    bits.put(notation.code(), Notation::CODE_BITS);
+/// Adding 2^52 rounds a small positive double, and leaves the integer in its low bits. With no
+/// conversion and no branch, the compiler does several values at once.
+#[inline]
+fn spell_rounded(
+    values: &[f64],
+    integers: &mut [u64],
+    to_whole: impl Fn(f64) -> f64,
+    from_whole: impl Fn(f64) -> f64,
+) -> bool {
+    const SHIFT: f64 = (1u64 << 52) as f64;
+    let mut faults = 0;
+    for (&value, integer) in values.iter().zip(integers) {
+        let shifted = to_whole(value) + SHIFT;
+        *integer = shifted.to_bits() ^ SHIFT.to_bits();
+        faults |= *integer >> 52 | (from_whole(shifted - SHIFT).to_bits() ^ value.to_bits());
+    }
+    faults == 0
+}
+
+/// Appends `values`, but not their count. `scratch` saves an allocation.
+pub fn encode(values: &[f64], scratch: &mut Vec<u64>, bits: &mut BitWriter) {
+    if values.is_empty() {
+        return;
+    }
+    scratch.resize(values.len().max(scratch.len()), 0);
+    let integers = &mut scratch[..values.len()];
+    bits.put(Notation::choose(values, integers).code(), Notation::CODE_BITS);
+
+    let ascending = integers.is_sorted();
+    let least =
+        if ascending { integers[0] } else { integers.iter().fold(u64::MAX, |a, &b| a.min(b)) };
     bits.put_sized(least);
     if values.len() == 1 {
         return;
     }
-    let ascending = integers.is_sorted();
-    let mut origin = least;
-    let mut total_length = 0;
-    for integer in integers.iter_mut() {
-        let step = *integer - origin;
-        origin = if ascending { *integer } else { least };
-        *integer = step;
-        total_length += bit_length(step) as usize;
-    }
-    let scale = (total_length / values.len()).min(63) as u32;
-    bits.put(ascending.into(), 1);
-    bits.put(scale.into(), 6);
-    // The first step of an ascending column is always zero.
-    for &step in &integers[usize::from(ascending)..] {
-        bits.put_scaled(step, scale);
-    }
+    let steps = if ascending {
+        (0..integers.len() - 1).for_each(|at| integers[at] = integers[at + 1] - integers[at]);
+        &integers[..values.len() - 1]
+    } else {
+        integers.iter_mut().for_each(|integer| *integer -= least);
+        integers
+    };
+    // The typical step, judged by a third of them.
+    let lengths = steps.iter().step_by(3).map(|&step| bit_length(step) as usize);
+    let scale = (lengths.sum::<usize>() / steps.len().div_ceil(3)).min(63) as u32;
+    bits.put(u64::from(scale) << 1 | u64::from(ascending), 7);
+    bits.put_scaled(steps, scale);
 }
 
 pub fn decode(count: usize, bits: &mut BitReader) -> Option<Vec<f64>> {
