@@ -8,6 +8,8 @@ import { showResult } from "./result.js";
 /** The page is for looking at spectra one by one; whole runs are for the command line. */
 const MOST_SPECTRA = 2000;
 const BATCH_SPECTRA = 100;
+/** The same in every spectrum's id, and wider than the list. */
+const THERMO_PREFIX = "controllerType=0 controllerNumber=1 ";
 
 let spectra = [];
 /** Counts what the user has asked for, so that overtaken work can tell and stop. */
@@ -92,7 +94,12 @@ async function searchAll(isWanted) {
     const results = batch.map((spectrum, i) => ({ spectrum, hits: answer.results[i].hits, answer, options, token }));
     list.append(...results.map((result, i) => itemOf(result, first + i)));
     byId("progress").textContent = `${grouped(list.children.length)} of ${grouped(spectra.length)} searched`;
-    if (first === 0) list.children[Math.max(0, results.findIndex(({ hits }) => hits.length > 0))].click();
+    if (first === 0) {
+      const scores = results.map(({ hits }) => hits[0]?.score ?? 0);
+      const best = list.children[scores.indexOf(Math.max(...scores))];
+      best.click();
+      list.scrollTop = best.offsetTop - list.clientHeight / 2;
+    }
   }
 }
 
@@ -101,7 +108,7 @@ function itemOf(result, place) {
   const item = html("button", { title: result.spectrum.id },
     html("span", {}, best?.peptide ?? "no hit"),
     html("span", { class: best?.score >= 0.7 ? "strong" : "" }, best?.score.toFixed(3) ?? ""),
-    html("span", { class: "minor" }, result.spectrum.id),
+    html("span", { class: "minor" }, result.spectrum.id.replace(THERMO_PREFIX, "")),
     html("span", { class: "partial" }, result.answer.status === "partial" ? "partial" : ""),
   );
   item.onclick = () => {

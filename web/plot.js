@@ -98,7 +98,8 @@ function drawHalf(peaks, { x, zero, tip, left, right }, name) {
 function labelsOf(points, shift) {
   const placed = [];
   for (const { x, y, ion } of points) {
-    const isFree = (at) => placed.every((other) => Math.abs(other.x - x) > 26 || Math.abs(other.y - at) > 11);
+    const isBeside = (other) => Math.abs(other.x - x) > (nameOf(ion) + nameOf(other.ion)).length * 3.8;
+    const isFree = (at) => placed.every((other) => isBeside(other) || Math.abs(other.y - at) > 11);
     const free = [0, 12, 24].map((step) => y + shift + step * Math.sign(shift)).find(isFree);
     if (free > 8) placed.push({ x, y: free, ion });
   }

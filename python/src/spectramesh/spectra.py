@@ -89,19 +89,29 @@ def _charge(charge: Any) -> int | None:
 
 
 def _read(path: str | os.PathLike[str]) -> Iterator[Mapping[str, Any]]:
-    from pyteomics import mzml
-
     with open(path, "rb") as raw:
         file = cast(IO[bytes], gzip.open(raw)) if raw.peek(2).startswith(b"\x1f\x8b") else raw
         try:
             is_xml = file.read(256).lstrip(b"\xef\xbb\xbf \t\r\n").startswith(b"<")
             file.seek(0)
             if is_xml:
-                yield from mzml.MzML(file, use_index=False)
+                yield from _mzml(file)
             else:
                 yield from _mgf(io.TextIOWrapper(file, "utf-8-sig", errors="replace"))
         except Exception as fault:
             raise SpectrumError(f"{path} cannot be read to its end: {fault}") from fault
+
+
+def _mzml(file: IO[bytes]) -> Any:
+    from pyteomics import mzml
+
+    class Reader(mzml.MzML):  # type: ignore[misc]
+        def decode_data_array(self, source: str, compression_type: Any = None, dtype: Any = float) -> Any:
+            # Numpress yields doubles, which pyteomics would narrow to the array's declared width.
+            is_numpress = "numpress" in str(compression_type).lower()
+            return super().decode_data_array(source, compression_type, float if is_numpress else dtype)
+
+    return Reader(file, use_index=False)
 
 
 def _mgf(lines: Iterable[str]) -> Iterator[Mapping[str, Any]]:

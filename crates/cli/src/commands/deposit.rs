@@ -50,7 +50,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                     eprintln!("{name} is not confirmed. It is safe to run this command again.");
                     break;
                 }
-                eprintln!("Nothing of {name} was deposited.");
             }
         }
     }
