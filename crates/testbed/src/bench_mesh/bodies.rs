@@ -13,46 +13,59 @@ const MZ_DECIMALS: usize = 5;
 const INTENSITY_DECIMALS: usize = 2;
 const BYTES_PER_SPECTRUM: usize = 3000;
 
-/// A request with the main job's settings, which are the defaults.
-pub fn body(queries: &QuerySource, batch: &Batch) -> Bytes {
-    let mut json = Vec::with_capacity(batch.spectra * BYTES_PER_SPECTRUM);
-    json.extend(b"{\"spectra\":[");
-    for place in 0..batch.spectra {
-        if place > 0 {
-            json.push(b',');
+/// The requests of a run. They have the main job's settings, which are the defaults.
+#[derive(Clone)]
+pub struct Requests {
+    pub queries: QuerySource,
+    pub min_score: Option<f64>,
+}
+
+impl Requests {
+    pub fn body(&self, batch: &Batch) -> Bytes {
+        let mut json = Vec::with_capacity(batch.spectra * BYTES_PER_SPECTRUM);
+        json.push(b'{');
+        if let Some(floor) = self.min_score {
+            json.extend(format!("\"min_score\":{floor},").as_bytes());
         }
-        write_spectrum(&mut json, queries, batch, place);
+        json.extend(b"\"spectra\":[");
+        for place in 0..batch.spectra {
+            if place > 0 {
+                json.push(b',');
+            }
+            self.write_spectrum(&mut json, batch, place);
+        }
+        json.extend(b"]}");
+        json.into()
     }
-    json.extend(b"]}");
-    json.into()
-}
 
-/// One spectrum of a batch, as read from the text that was sent.
-pub fn spectrum(queries: &QuerySource, batch: &Batch, place: usize) -> QuerySpectrum {
-    let mut json = Vec::new();
-    write_spectrum(&mut json, queries, batch, place);
-    serde_json::from_slice(&json).expect("a generated spectrum is valid JSON")
-}
+    /// One spectrum of a batch, as read from the text that was sent.
+    pub fn spectrum(&self, batch: &Batch, place: usize) -> QuerySpectrum {
+        let mut json = Vec::new();
+        self.write_spectrum(&mut json, batch, place);
+        serde_json::from_slice(&json).expect("a generated spectrum is valid JSON")
+    }
 
-/// The options that every [`body`] has.
-pub fn options() -> SearchRequest {
-    SearchRequest::default()
-}
+    /// What every body says beside its spectra.
+    pub fn options(&self) -> SearchRequest {
+        SearchRequest { min_score: self.min_score, ..Default::default() }
+    }
 
-fn write_spectrum(json: &mut Vec<u8>, queries: &QuerySource, batch: &Batch, place: usize) {
-    let spectrum = queries.spectrum(batch.number * MAX_BATCH_SPECTRA as u64 + place as u64);
-    let mut digits = itoa::Buffer::new();
-    json.extend(b"{\"id\":\"");
-    json.extend(digits.format(place).as_bytes());
-    json.extend(b"\",\"charge\":");
-    json.extend(digits.format(spectrum.charge.unwrap_or(0)).as_bytes());
-    json.extend(b",\"precursor_mz\":");
-    write_decimal::<MZ_DECIMALS>(json, spectrum.precursor_mz);
-    json.extend(b",\"mz\":");
-    write_array::<MZ_DECIMALS>(json, &spectrum.mz);
-    json.extend(b",\"intensity\":");
-    write_array::<INTENSITY_DECIMALS>(json, &spectrum.intensity);
-    json.push(b'}');
+    fn write_spectrum(&self, json: &mut Vec<u8>, batch: &Batch, place: usize) {
+        let spectrum =
+            self.queries.spectrum(batch.number * MAX_BATCH_SPECTRA as u64 + place as u64);
+        let mut digits = itoa::Buffer::new();
+        json.extend(b"{\"id\":\"");
+        json.extend(digits.format(place).as_bytes());
+        json.extend(b"\",\"charge\":");
+        json.extend(digits.format(spectrum.charge.unwrap_or(0)).as_bytes());
+        json.extend(b",\"precursor_mz\":");
+        write_decimal::<MZ_DECIMALS>(json, spectrum.precursor_mz);
+        json.extend(b",\"mz\":");
+        write_array::<MZ_DECIMALS>(json, &spectrum.mz);
+        json.extend(b",\"intensity\":");
+        write_array::<INTENSITY_DECIMALS>(json, &spectrum.intensity);
+        json.push(b'}');
+    }
 }
 
 fn write_array<const DECIMALS: usize>(json: &mut Vec<u8>, numbers: &[f64]) {
@@ -84,19 +97,14 @@ pub struct Supply {
 }
 
 impl Supply {
-    pub fn start(
-        queries: QuerySource,
-        batches: Vec<Batch>,
-        memory: usize,
-        threads: usize,
-    ) -> Supply {
+    pub fn start(requests: Requests, batches: Vec<Batch>, memory: usize, threads: usize) -> Supply {
         let bytes: usize = batches.iter().map(|batch| batch.spectra * BYTES_PER_SPECTRUM).sum();
         let room = (batches.len() as f64 * memory as f64 / bytes.max(1) as f64) as usize;
         let (sender, ready) = mpsc::channel(room.min(batches.len()).max(1));
         tokio::spawn(async move {
             let make = |batch| {
-                let queries = queries.clone();
-                tokio::task::spawn_blocking(move || (batch, body(&queries, &batch)))
+                let requests = requests.clone();
+                tokio::task::spawn_blocking(move || (batch, requests.body(&batch)))
             };
             let mut bodies = futures::stream::iter(batches).map(make).buffered(threads);
             while let Some(Ok(body)) = bodies.next().await {
@@ -126,6 +134,7 @@ mod tests {
     #[test]
     fn a_body_holds_the_generated_spectra() {
         let queries = World::new(1).queries(QueryMix::default());
+        let requests = Requests { queries: queries.clone(), min_score: Some(0.7) };
         let batch = Batch {
             number: 2,
             scheduled: Default::default(),
@@ -133,13 +142,13 @@ mod tests {
             spectra: 3,
             greedy: false,
         };
-        let mut request = api::parse_search(&body(&queries, &batch)).unwrap();
+        let mut request = api::parse_search(&requests.body(&batch)).unwrap();
         let (sent, generated) = (request.spectra.remove(2), queries.spectrum(402));
-        assert_eq!(sent, spectrum(&queries, &batch, 2));
+        assert_eq!(sent, requests.spectrum(&batch, 2));
         assert_eq!(sent.mz.len(), generated.mz.len());
         let close = |a: &[f64], b: &[f64], by| a.iter().zip(b).all(|(a, b)| (a - b).abs() < by);
         assert!(close(&sent.mz, &generated.mz, 1e-5));
         assert!(close(&sent.intensity, &generated.intensity, 1e-2));
-        assert_eq!(SearchRequest { spectra: Vec::new(), ..request }, options());
+        assert_eq!(SearchRequest { spectra: Vec::new(), ..request }, requests.options());
     }
 }

@@ -56,7 +56,10 @@ pub struct Report {
     pub messages_per_s: f64,
     pub messages_to_labs_per_s: f64,
     pub wan_bytes_per_s: f64,
+    /// All that labs received, over the query spectra that they were sent.
     pub bytes_per_query_per_lab: f64,
+    /// Of the (spectrum, lab) pairs that routing admitted, those that a ceiling settled.
+    pub pairs_settled_share: f64,
     pub cores: usize,
     pub cpu_cores_used: f64,
     #[serde(flatten)]
@@ -167,7 +170,6 @@ impl Report {
         let rate = |duty, series| ratio(all.counted(duty, series), all.seconds).round();
         let (simulator_lateness_mean_ms, simulator_lateness_p99_ms) = lateness(&all);
         let acknowledged = all.deposits.acknowledged.count();
-        let answered_spectra_per_s = batches.spectra_per_s + greedy.spectra_per_s;
         let nodes = all.usage.iter().filter(|(duty, _)| *duty != LOAD);
         Ok(Report {
             counters_per_s: counters_per_s(&all),
@@ -192,7 +194,11 @@ impl Report {
             wan_bytes_per_s: rate(None, "wire_bytes_sent_total"),
             bytes_per_query_per_lab: rounded(ratio(
                 rate(Some("lab"), "wire_bytes_received_total"),
-                answered_spectra_per_s * f64::from(all.options.labs),
+                rate(Some("leaf"), "pairs_sent_total"),
+            )),
+            pairs_settled_share: rounded(ratio(
+                rate(Some("leaf"), "pairs_settled_total"),
+                rate(Some("leaf"), "pairs_routed_total"),
             )),
             cores: all.cores,
             cpu_cores_used: rounded(nodes.map(|(_, usage)| usage.cores).sum()),

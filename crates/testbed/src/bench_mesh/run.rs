@@ -10,7 +10,7 @@ use generator::{QueryMix, World};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::bodies::Supply;
+use super::bodies::{Requests, Supply};
 use super::curators::{Curator, SentFile};
 use super::faults::{Staller, kill_at};
 use super::researchers::Researchers;
@@ -87,8 +87,10 @@ pub async fn run(
         ..Default::default()
     };
     let queries = World::new(options.seed).queries(mix);
+    let requests = Requests { queries, min_score: workload.min_score };
     let cores = std::thread::available_parallelism()?.get();
-    let supply = Supply::start(queries.clone(), batches, available_memory() / 8, cores.div_ceil(2));
+    let supply =
+        Supply::start(requests.clone(), batches, available_memory() / 8, cores.div_ceil(2));
     let researchers = Researchers::new(mesh, workload, &schedule, sample_size);
     let http = Http::default();
     let curators = local_curators(mesh, &http).await?;
@@ -134,7 +136,7 @@ pub async fn run(
         deposits.note(curator, files, &mut observations.freshness, &mut observations.violations);
     }
     let (sample, plan) = (observations.sample, plan.clone());
-    let exactness = tokio::task::spawn_blocking(move || sample.check(&plan, &queries)).await?;
+    let exactness = tokio::task::spawn_blocking(move || sample.check(&plan, &requests)).await?;
     observations.violations.extend(exactness.violations);
     Ok(Share {
         options: options.clone(),

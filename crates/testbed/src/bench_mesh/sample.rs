@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use api::{Hit, SearchAnswer};
 use bytes::Bytes;
-use generator::QuerySource;
 use rayon::prelude::*;
 
-use super::bodies;
+use super::bodies::Requests;
 use super::workload::Batch;
 use crate::checker::{Promise, Violation, compare_hits};
 use crate::mesh::Plan;
@@ -44,21 +43,20 @@ impl Sample {
         }
     }
 
-    pub fn check(self, plan: &Plan, queries: &QuerySource) -> Exactness {
+    pub fn check(self, plan: &Plan, requests: &Requests) -> Exactness {
         let read = |(batch, place, answer): (Batch, usize, Bytes)| {
             let (coverage, hits) = read_hits(&batch, place, &answer).map_err(|detail| {
                 Promise::Exact.broken(format!("batch {}: {detail}", batch.number))
             })?;
-            Ok((batch.number, bodies::spectrum(queries, &batch, place), coverage, hits))
+            Ok((batch.number, requests.spectrum(&batch, place), coverage, hits))
         };
-        let (samples, mut violations): (Vec<_>, Vec<Violation>) =
-            self.kept.into_par_iter().partition_map(|(_, kept)| {
-                Result::map_or_else(
-                    read(kept),
-                    rayon::iter::Either::Right,
-                    rayon::iter::Either::Left,
-                )
-            });
+        let (mut samples, mut violations) = (Vec::new(), Vec::new());
+        for sample in self.kept.into_par_iter().map(|(_, kept)| read(kept)).collect::<Vec<_>>() {
+            match sample {
+                Ok(sample) => samples.push(sample),
+                Err(violation) => violations.push(violation),
+            }
+        }
 
         let mut oracle = Oracle::default();
         for lab in &plan.labs {
@@ -67,7 +65,7 @@ impl Sample {
                 oracle.insert(&lab.name, number, lab.collection.deposit(number));
             }
         }
-        let request = &bodies::options();
+        let request = &requests.options();
         let questions: Vec<Question> = samples
             .iter()
             .map(|(_, spectrum, coverage, _)| Question { request, spectrum, coverage })

@@ -40,6 +40,9 @@ pub struct Workload {
     /// Deposit nothing. Otherwise each lab deposits 1,000 spectra a minute.
     #[arg(long)]
     pub no_deposits: bool,
+    /// A score floor for every search.
+    #[arg(long)]
+    pub min_score: Option<f64>,
     /// Put 80% of the queries in a fifth of the precursor bins.
     #[arg(long)]
     pub hot_bins: bool,

@@ -102,7 +102,7 @@ impl Mesh {
         let agreed_port = (!options.hosts.is_empty()).then_some(DEFAULT_PORT_ON_MANY_MACHINES);
         let ports = match options.base_port.or(agreed_port) {
             Some(base) => Ports::exactly(base, plan.local_ports())?,
-            None => Ports::find(earlier.map(|last| last.base_port), plan.local_ports())?,
+            None => Ports::find(earlier.map(|last| last.base_port), plan.local_ports().end)?,
         };
         let base_port = ports.base;
         let setup = Setup::new(&plan, &folder, base_port)?;

@@ -7,7 +7,7 @@ use api::NodeRole;
 use net::wan::Profile;
 
 use super::collection::{Collection, hottest};
-use super::{LaunchError, MeshOptions};
+use super::{LaunchError, MeshOptions, ports};
 
 /// A node's place in [`Plan::nodes`].
 pub type NodeId = usize;
@@ -19,8 +19,8 @@ pub struct Plan {
     pub regions: u32,
     pub nodes: Vec<PlannedNode>,
     pub labs: Vec<PlannedLab>,
-    /// For each machine, how many ports its nodes take.
-    ports_taken: Vec<u16>,
+    /// Each machine's ports. They do not overlap, so one host can stand in for several machines.
+    ports: Vec<Range<u16>>,
 }
 
 #[derive(Clone, Debug)]
@@ -29,7 +29,7 @@ pub struct PlannedNode {
     pub duty: Duty,
     pub region: u32,
     pub machine: usize,
-    /// Where the node serves HTTP, counted from its machine's base port.
+    /// Where the node serves HTTP, counted from the mesh's base port.
     pub http_port: u16,
     /// Where it listens for other nodes, if it does; counted likewise.
     pub mesh_port: Option<u16>,
@@ -91,7 +91,7 @@ impl Plan {
             regions,
             nodes: Vec::new(),
             labs: Vec::new(),
-            ports_taken: vec![0; options.hosts.len().max(1)],
+            ports: vec![0..0; options.hosts.len().max(1)],
         };
         // Gateways and regionals take a region's machines from opposite ends.
         let last_shelf = (plan.machines() as u32 / regions).max(1) - 1;
@@ -142,7 +142,20 @@ impl Plan {
                 collection,
             });
         }
+        plan.separate_ports();
         Ok(plan)
+    }
+
+    fn separate_ports(&mut self) {
+        let mut next: u16 = 0;
+        for ports in &mut self.ports {
+            *ports = next..next.saturating_add(ports.end);
+            next = ports.end.checked_next_multiple_of(ports::BLOCK).unwrap_or(u16::MAX);
+        }
+        for node in &mut self.nodes {
+            let shift = |port: u16| port.saturating_add(self.ports[node.machine].start);
+            (node.http_port, node.mesh_port) = (shift(node.http_port), node.mesh_port.map(shift));
+        }
     }
 
     /// `shelf` counts through the machines of the region, and wraps around.
@@ -156,16 +169,17 @@ impl Plan {
     }
 
     fn take_port(&mut self, machine: usize) -> u16 {
-        self.ports_taken[machine] = self.ports_taken[machine].saturating_add(1);
-        self.ports_taken[machine] - 1
+        let ports = &mut self.ports[machine];
+        ports.end = ports.end.saturating_add(1);
+        ports.end - 1
     }
 
     pub fn machines(&self) -> usize {
-        self.ports_taken.len()
+        self.ports.len()
     }
 
-    pub fn local_ports(&self) -> u16 {
-        self.ports_taken[self.options.machine]
+    pub fn local_ports(&self) -> Range<u16> {
+        self.ports[self.options.machine].clone()
     }
 
     pub fn is_local(&self, node: &PlannedNode) -> bool {

@@ -8,7 +8,7 @@ use super::LaunchError;
 /// Below the ports that Linux gives to outgoing connections, one of which could otherwise take a
 /// node's port while the node is down.
 const FREE_RANGE: Range<u16> = 10_240..32_768;
-const BLOCK: u16 = 32;
+pub const BLOCK: u16 = 32;
 
 /// A run of TCP ports. A mesh claims each block of them by binding the UDP port of its first
 /// number: that excludes other meshes even while nodes are down, and ends with the process.
@@ -19,8 +19,10 @@ pub struct Ports {
 }
 
 impl Ports {
-    pub fn exactly(base: u16, count: u16) -> Result<Ports, LaunchError> {
-        Ports::claim(base, count).ok_or(LaunchError::PortBusy(base))?.vacant(count)
+    pub fn exactly(base: u16, offsets: Range<u16>) -> Result<Ports, LaunchError> {
+        let (first, count) = (base.saturating_add(offsets.start), offsets.end - offsets.start);
+        let ports = Ports::claim(first, count).ok_or(LaunchError::PortBusy(first))?;
+        Ok(Ports { base, ..ports.vacant(count)? })
     }
 
     /// Takes the ports that the mesh had before, unless another mesh has them now.
@@ -46,7 +48,7 @@ impl Ports {
     }
 
     fn claim(base: u16, count: u16) -> Option<Ports> {
-        let blocks = (base - base % BLOCK..base.checked_add(count)?).step_by(BLOCK.into());
+        let blocks = (base..base.checked_add(count)?).step_by(BLOCK.into());
         let claims = blocks.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok());
         Some(Ports { base, _claims: claims.collect::<Option<_>>()? })
     }
