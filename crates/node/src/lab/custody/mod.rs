@@ -20,6 +20,7 @@ mod vouching;
 use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, ensure};
@@ -61,6 +62,7 @@ pub struct Custody {
     curators: Vec<blake3::Hash>,
     library: Library,
     searches: Arc<SearchLog>,
+    queries_received: AtomicU64,
     endpoint: Endpoint,
     directory: DirectoryClient,
     peers: Vec<Arc<Peer>>,
@@ -165,6 +167,7 @@ impl Custody {
             state: Mutex::new(state),
             holdings: watch::Sender::new(holdings),
             is_open: watch::Sender::new(false),
+            queries_received: AtomicU64::new(0),
             has_upkeep: Notify::new(),
             has_merges: Notify::new(),
             uploads: Arc::new(Semaphore::new(MAX_UPLOADS)),
@@ -197,6 +200,7 @@ impl Custody {
     /// Adds a batch to the log of who searched.
     pub fn note_search(&self, researcher: &str, spectra: u32) {
         self.searches.note(researcher, spectra);
+        self.queries_received.fetch_add(spectra.into(), Ordering::Relaxed);
     }
 
     /// In Prometheus's text format.
@@ -212,7 +216,9 @@ impl Custody {
         let line = |(name, value)| {
             format!("# TYPE spectramesh_{name} gauge\nspectramesh_{name} {value}\n")
         };
-        gauges.map(line).concat()
+        let name = "spectramesh_queries_received_total";
+        let queries = self.queries_received.load(Ordering::Relaxed);
+        gauges.map(line).concat() + &format!("# TYPE {name} counter\n{name} {queries}\n")
     }
 
     /// Saves the last minute of the search log. Deposits need no such care.
