@@ -1,5 +1,6 @@
 //! The oracle's own scorer against the worked cases.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use api::SearchRequest;
@@ -17,7 +18,12 @@ fn prepared(spectrum: &Value) -> Vec<(i64, i64)> {
 #[test]
 fn the_oracle_gives_the_worked_scores() {
     let Some(data) = std::env::var_os("SPECTRAMESH_DATA") else {
-        return eprintln!("SKIPPED: set SPECTRAMESH_DATA to check the oracle's worked scores");
+        // Past the test harness, which would hide it.
+        return writeln!(
+            std::io::stderr(),
+            "SKIPPED: set SPECTRAMESH_DATA to check the oracle's worked scores"
+        )
+        .unwrap();
     };
     let file = std::fs::read(PathBuf::from(data).join("../score-vectors.json")).unwrap();
     let cases: Vec<Value> = serde_json::from_slice(&file).unwrap();

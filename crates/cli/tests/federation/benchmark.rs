@@ -1,0 +1,79 @@
+//! `bench mesh` counts and checks. How fast the mesh is does not matter here.
+
+use std::fs;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::launcher::{signal, spectramesh, up};
+
+const LOAD: &str = "--batches-per-s 5 --mean-batch 10 --seconds 8 --warm-up 1 --check 50";
+
+async fn figures(command: &mut Command) -> (bool, Value) {
+    let output = command.arg("--json").output().await.unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    let figures = serde_json::from_str(text.lines().last().unwrap_or_default());
+    (output.status.success(), figures.unwrap_or_else(|_| panic!("{output:?}")))
+}
+
+#[tokio::test]
+async fn a_run_on_the_global_wan_has_no_wrong_answer() {
+    let bench = format!("bench mesh --labs 3 --spectra-per-lab 5000 --researchers 20 {LOAD}");
+    let (success, figures) = figures(&mut spectramesh(&bench)).await;
+    assert!(success, "{figures}");
+    assert_eq!((&figures["offered_batches"], &figures["checked"]), (&40.into(), &50.into()));
+    for name in ["p50_ms", "p99_ms", "messages_per_s", "wan_bytes_per_s", "candidates_per_query"] {
+        assert!(figures[name].as_f64().unwrap() > 0.0, "{name} in {figures}");
+    }
+}
+
+#[tokio::test]
+async fn a_mesh_that_holds_other_spectra_than_it_should_is_found_wrong() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_launcher, _) = up(dir.path(), "--labs 2 --spectra-per-lab 10000").await;
+    let launch = dir.path().join("options.json");
+    let fewer = fs::read_to_string(&launch).unwrap().replace("10000", "2000");
+    fs::write(launch, fewer).unwrap();
+
+    let bench = format!("bench mesh {LOAD} --no-stalls --no-deposits --mesh");
+    let (success, figures) = figures(spectramesh(&bench).arg(dir.path())).await;
+    assert!(!success && figures["wrong"].as_u64().unwrap() > 0, "{figures}");
+}
+
+#[tokio::test]
+async fn the_shares_of_two_machines_make_one_report() {
+    let dir = tempfile::tempdir().unwrap();
+    let authority = dir.path().join("authority");
+    net::Authority::generate().unwrap().save(&authority).unwrap();
+    let base_port = 8000 + 64 * (std::process::id() % 32);
+    let homes = [0, 1].map(|machine| (machine, dir.path().join(format!("machine-{machine}"))));
+    let launchers = futures::future::join_all(homes.iter().map(|(machine, home)| async move {
+        let flags = format!(
+            "--labs 4 --spectra-per-lab 5000 --gateways-per-region 4 --hosts 127.0.0.1,127.0.0.1 \
+             --machine {machine} --base-port {base_port} --authority {}",
+            home.with_file_name("authority").display()
+        );
+        up(home, &flags).await.0
+    }))
+    .await;
+
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
+    let bench = format!("bench mesh {LOAD} --start-at {start} --mesh");
+    let shares = futures::future::join_all(homes.iter().map(async |(_, home)| {
+        let share = home.join("share.json");
+        let run = spectramesh(&bench).arg(home).arg("--share").arg(&share).output().await.unwrap();
+        assert!(run.status.success(), "{run:?}");
+        share
+    }))
+    .await;
+    let (success, figures) = figures(spectramesh("bench merge").args(&shares)).await;
+    assert!(success, "{figures}");
+    assert_eq!((&figures["offered_batches"], &figures["spectra"]), (&40.into(), &20_000.into()));
+    assert!(!spectramesh("bench merge").arg(&shares[0]).output().await.unwrap().status.success());
+
+    for mut launcher in launchers {
+        signal(launcher.id().unwrap(), "TERM").await;
+        launcher.wait().await.unwrap();
+    }
+}

@@ -1,0 +1,10 @@
+//! The federation from end to end, on real processes, sockets and disks.
+
+mod admission;
+mod benchmark;
+mod durability;
+mod exactness;
+mod fixture;
+mod launcher;
+mod real_data;
+mod routing;
