@@ -58,7 +58,8 @@ pub enum Apart {
     Half,
 }
 
-/// How much of a group is hit: of the directory's replicas, a lab's nodes, or a tier.
+/// How much of a group is hit: of the directory's replicas, a lab's nodes, or a tier. Only one
+/// victim's disk is ever spoilt; the others just crash with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
     One,
@@ -128,15 +129,13 @@ impl Track {
         let reach = match self {
             Self::Directory if harm == Harm::Amnesia => Reach::Majority,
             Self::Directory if harm.spoils_disk() => {
-                weighted(random, [(Reach::One, 1), (Reach::Leader, 1)])
+                weighted(random, [(Reach::One, 1), (Reach::Leader, 1), (Reach::All, 1)])
             }
             Self::Directory => weighted(
                 random,
                 [(Reach::One, 2), (Reach::Leader, 4), (Reach::Majority, 1), (Reach::All, 1)],
             ),
-            Self::Labs(_) if !harm.spoils_disk() => {
-                weighted(random, [(Reach::One, 3), (Reach::All, 1)])
-            }
+            Self::Labs(_) => weighted(random, [(Reach::One, 3), (Reach::All, 1)]),
             _ => Reach::One,
         };
         // A stale view shows only in a fault that outlasts the 10 s of the freshness promise.

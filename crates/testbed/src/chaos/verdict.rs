@@ -14,8 +14,6 @@ use crate::checker::{self, Outcome, Promise, RECOVERY, Record, SentSearch, Short
 const FLOOR: f64 = 0.9;
 /// How long a gateway has to get going after a fault of its own.
 const GATEWAY_GRACE: Duration = Duration::from_secs(2);
-/// A request sent this long before a pause has reached the gateway, and its deadline runs.
-const SURELY_ARRIVED: Duration = Duration::from_millis(250);
 const MAX_SHOWN: usize = 20;
 
 #[derive(Clone, Debug, Serialize)]
@@ -125,7 +123,7 @@ pub fn judge(
 fn late_despite(blows: &[&Blow], search: &SentSearch, slack: Duration) -> Option<Violation> {
     let took = search.finished - search.sent;
     let is_bound = |blow: &&Blow| match (blow.fault.harm, &search.outcome) {
-        (Harm::Pause, Outcome::Answer(_)) => search.sent + SURELY_ARRIVED < blow.during.start,
+        (Harm::Pause, Outcome::Answer(_)) => true,
         (harm, _) => !harm.stops_process(),
     };
     let is_late = match search.outcome {
