@@ -3,6 +3,7 @@
 mod answer;
 mod desk;
 mod follower;
+mod pauses;
 mod peaks_endpoint;
 mod search_endpoint;
 mod web;
@@ -21,6 +22,7 @@ use tokio::sync::Semaphore;
 
 use self::desk::Desk;
 use self::follower::Knowledge;
+use self::pauses::Pauses;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 use crate::status::{self, Metrics, Status};
@@ -33,6 +35,7 @@ struct Gateway {
     knowledge: RwLock<Knowledge>,
     switchboard: Arc<Switchboard<Desk>>,
     body_budget: Semaphore,
+    pauses: Pauses,
     answered: AtomicU64,
     refused: AtomicU64,
 }
@@ -48,6 +51,7 @@ pub async fn run(
         knowledge: RwLock::default(),
         switchboard: Switchboard::start(Desk::new(&node.tuning)),
         body_budget: Semaphore::new(BODY_BUDGET),
+        pauses: Pauses::watch(),
         answered: AtomicU64::new(0),
         refused: AtomicU64::new(0),
     });

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use api::{MAX_SEARCH_BODY_BYTES, Problem};
 use axum::body::{Body, HttpBody};
@@ -46,7 +46,7 @@ pub(super) async fn search(
 }
 
 async fn answer(gateway: &Gateway, headers: &HeaderMap, body: Body) -> Result<Vec<u8>, Problem> {
-    let arrival = Instant::now();
+    let arrival = gateway.pauses.arrival();
     let researcher = authenticate(gateway, headers)?;
     let Search { ids, pack, options, deadline } = read(gateway, body).await?;
     let cut_off = arrival + deadline - margin(deadline);
