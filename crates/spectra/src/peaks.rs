@@ -25,17 +25,16 @@ impl Default for Peaks {
 impl Peaks {
     /// Prepares a valid spectrum, query and library alike.
     pub fn prepare(spectrum: &Spectrum) -> Peaks {
-        let mut kept: Vec<(f32, f64)> = Vec::with_capacity(spectrum.mz.len());
-        for (&mz, &intensity) in spectrum.mz.iter().zip(&spectrum.intensity) {
-            let intensity = intensity as f32;
+        let peaks = spectrum.mz.iter().zip(&spectrum.intensity).map(|(&mz, &intensity)| {
             let is_fragment =
-                (150.0..=4000.0).contains(&mz) && (mz - spectrum.precursor_mz).abs() > 1.5;
-            if is_fragment && intensity > 0.0 {
-                kept.push((intensity, mz));
-            }
-        }
-        let base = f64::from(kept.iter().fold(0.0, |base, &(intensity, _)| intensity.max(base)));
-        kept.retain(|&(intensity, _)| f64::from(intensity) * 100.0 >= base);
+                (150.0..=4000.0).contains(&mz) & ((mz - spectrum.precursor_mz).abs() > 1.5);
+            (if is_fragment { intensity as f32 } else { 0.0 }, mz)
+        });
+        let mut kept: Vec<(f32, f64)> = peaks.collect();
+        // As signed integers, positive floats keep their order and lie above all others.
+        let base = kept.iter().fold(0, |base, peak| base.max(peak.0.to_bits().cast_signed()));
+        let base = f64::from(f32::from_bits(base.cast_unsigned()));
+        keep_if(&mut kept, |intensity| (intensity > 0.0) & (f64::from(intensity) * 100.0 >= base));
         if kept.len() > MAX_PEAKS {
             keep_most_intense(&mut kept);
         }
@@ -90,11 +89,23 @@ fn keep_most_intense(peaks: &mut Vec<(f32, f64)>) {
     // Positive floats order as their bits do.
     let mut heights: Vec<u32> = peaks.iter().map(|(intensity, _)| intensity.to_bits()).collect();
     let (_, &mut lowest_kept, _) = heights.select_nth_unstable(peaks.len() - MAX_PEAKS);
-    peaks.retain(|(intensity, _)| intensity.to_bits() >= lowest_kept);
+    keep_if(peaks, |intensity| intensity.to_bits() >= lowest_kept);
     if peaks.len() > MAX_PEAKS {
         peaks.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(a.1.total_cmp(&b.1)));
         peaks.truncate(MAX_PEAKS);
     }
+}
+
+/// Like `retain`, without the branch, which for noise and signal in turn is a toss of a coin.
+#[inline]
+fn keep_if(peaks: &mut Vec<(f32, f64)>, is_kept: impl Fn(f32) -> bool) {
+    let mut kept = 0;
+    for place in 0..peaks.len() {
+        let peak = peaks[place];
+        peaks[kept] = peak;
+        kept += usize::from(is_kept(peak.0));
+    }
+    peaks.truncate(kept);
 }
 
 /// Collects the first 50 of (position, weight) pairs that are already prepared and in order.

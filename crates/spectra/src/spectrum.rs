@@ -53,11 +53,15 @@ impl Spectrum {
             let (mz, intensity) = (self.mz.len(), self.intensity.len());
             return Err(InvalidSpectrum::UnequalArrays { mz, intensity });
         }
-        let mut peaks = self.mz.iter().zip(&self.intensity);
-        match peaks.position(|(mz, &height)| !mz.is_finite() || !(height as f32).is_finite()) {
-            Some(peak) => Err(InvalidSpectrum::NotFinite(peak)),
-            None => Ok(()),
+        let peaks = self.mz.iter().zip(&self.intensity);
+        let is_finite = |(mz, &height): (&f64, &f64)| {
+            (mz.abs() <= f64::MAX) & ((height as f32).abs() <= f32::MAX)
+        };
+        // A pass with no early exit takes several peaks at a time.
+        if peaks.clone().fold(true, |all, peak| all & is_finite(peak)) {
+            return Ok(());
         }
+        Err(InvalidSpectrum::NotFinite(peaks.take_while(|&peak| is_finite(peak)).count()))
     }
 }
 
