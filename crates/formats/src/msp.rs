@@ -173,12 +173,14 @@ fn precursor_from_weight(weight: f64, record: &Record) -> f64 {
 
 /// Splits at blanks, except in quotes and in the parentheses of `Mods=1(3,C,Two words)`.
 fn words(comment: &[u8]) -> impl Iterator<Item = &[u8]> {
+    // A lone quote must not swallow the fields after it.
+    let quotes_pair_up = memchr::memchr_iter(b'"', comment).count().is_multiple_of(2);
     let mut rest = comment;
     std::iter::from_fn(move || {
         let is_site_list = starts_with(rest, "Mods=");
         let (mut quoted, mut depth) = (false, 0);
         let length = rest.iter().position(|&byte| {
-            quoted ^= byte == b'"';
+            quoted ^= quotes_pair_up && byte == b'"';
             depth += i32::from(byte == b'(') - i32::from(byte == b')');
             byte.is_ascii_whitespace() && !quoted && !(is_site_list && depth > 0)
         });

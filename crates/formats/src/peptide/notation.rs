@@ -92,6 +92,12 @@ impl<'a> Scanner<'a> {
         if matches!(self.rest.as_bytes(), [b'n', b'[' | b'(' | b'+' | b'-', ..]) {
             self.skip("n");
         }
+        // A labile modification, `{Hex}PEPK`, has no site.
+        while self.rest.starts_with('{') {
+            let (tag, rest) = bracketed(self.rest)?;
+            self.tags.push((Site::Unlocalised, tag));
+            self.rest = rest;
+        }
         self.read_tags(Site::NTerminus)?;
         if !self.tags.is_empty() && self.skip("?") {
             self.tags.iter_mut().for_each(|(site, _)| *site = Site::Unlocalised);

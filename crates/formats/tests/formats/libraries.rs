@@ -57,6 +57,7 @@ fn the_precursor_is_taken_in_the_contracts_order() {
     let precursor = |header| entries(msp("PEPK/2", header))[0].spectrum.precursor_mz;
     assert_eq!(precursor("MW: 1\nComment: Parent=2\nPrecursorMZ: 3"), 3.0);
     assert_eq!(precursor("MW: n/a\nComment: Protein=\"a Parent=9\" Parent=2"), 2.0);
+    assert_eq!(precursor("MW: 1\nComment: Column=5\" Parent=2"), 2.0);
     for weight in ["MW: 235.6341", "MW: 471.2682", "MW: 469.2536"] {
         assert!((precursor(weight) - 235.6341).abs() < 1e-4, "{weight}");
     }

@@ -111,7 +111,14 @@ fn terminal_modifications_sit_on_their_terminus() {
     );
     assert_spellings(
         "PEPF-[Amidated]",
-        &["PEPF-[-0.984]", "PEPF.(Amidated)", "PEPFc[16]", "PEPF(UniMod:2)", "PEPF-NH2"],
+        &[
+            "PEPF-[-0.984]",
+            "K.PEPF(UniMod:2).A/2",
+            "PEPF.(Amidated)",
+            "PEPFc[16]",
+            "PEPF(UniMod:2)",
+            "PEPF-NH2",
+        ],
     );
 }
 
@@ -150,6 +157,7 @@ fn an_unknown_modification_is_kept() {
     assert_spellings("AM[+123.456]K", &["AM+123.456K", "AM(123.456)K"]);
     assert_spellings("AC[+777]K", &["AC[880]K"]);
     assert_spellings("AC[My own label]K", &["AC(My own label)K"]);
+    assert_spellings("[Hex]?[Acetyl]-ASK", &["{Hex}[Acetyl]-ASK"]);
     assert_spellings("AM[INFO:*]K", &["AM*K"]);
     for peptide in [
         "AC[UNIMOD:99999]K",
