@@ -1,0 +1,71 @@
+# Reading files
+
+## The problem
+
+A reader fails in two ways that nobody notices: it ends early, or it spells one peptide two ways, so that a top 10 of
+distinct peptides holds it twice. It must also be quick: a deposit has 10 µs a spectrum from file to searchable. And it
+runs in the lab, on bytes from the network, in one of 2,000 processes on a test machine.
+
+We knew of the first danger from trials before the project: `mzdata` gave 22 of 48 spectra of a truncated file with no
+error, and `mzcore`'s ontologies cost 205 MB in each process. No crate reads MSP or sptxt. We did not repeat those trials.
+
+## What we chose
+
+Five small parsers of our own, on quick-xml, flate2 and fast-float2. Each yields a `Record`, sound or faulty, and the
+contract's rules for queries and libraries are applied in one place, `record.rs`. A reader ends only at a clean end of
+file or right after a problem. Unimod is a 116 KB table in the binary, indexed on first use.
+
+Peak memory was 3.8 MB for a 5.1 GB MGF of 5.4 million entries, and 3.8 MB for a 5.2 GB mzML.
+
+## Wrong guesses
+
+- **"A peak count that disagrees means a damaged entry."** The first version (`cd91f32`) refused those, and got three of the
+  33 real files wrong. MS2PIP announces more peaks than it writes in all five of its entries (46 and 38, 56 and 23). The two
+  `nist_cho_hcd_head` files end after 213 of an announced 402 peaks, and must count as whole. Since `c42395b` a wrong count is a
+  warning. A list counts as cut off only when it is empty, or the file ends inside a line.
+  This is a hole in the rule that a truncated file gets an error: those two files *are* truncated, and no reader can both
+  accept them and refuse a file cut at another line break. We warn about both.
+- **"A last line that parses is whole."** A cut turns the intensity `168869` into `1688`, and the count still agrees. We catch
+  it when the entry's other peaks have annotations and this one has none. Without annotations or gzip it cannot be seen.
+- **"One possible charge state is the charge."** Comparing with pyteomics showed one such spectrum. Unknown is the safer reading,
+  since it can lose no hit (`e77c71f`).
+- **"A name in Unimod's table is safe to use."** Its description "dimethylation" belongs to the heavy label
+  `Dimethyl:2H(6)13C(2)`. Our aliases now come before its synonyms.
+
+## Where the contract is silent
+
+- **`MW`** is the m/z in Prosit's and MetaMorpheus's files, the ion's mass in NIST's, and the neutral mass in MS2PIP's.
+  Any fixed reading is wrong for two of the three, so the peptide's own mass decides.
+- **Position 0 in `Mods=`** is both the first residue and the N-terminus. Unimod's sites decide. The price is that a rare
+  side-chain acetylation of a first serine is read as N-terminal there. Explicit ProForma is left alone unless the site is impossible.
+- **Pyro-glutamate** is N-terminal in Unimod, so it reads `[Gln->pyro-Glu]-Q`, although many tools hang it on the Q.
+- **Rough masses.** Almost every integer is the mass of something in Unimod. Below three decimals we try only 36 usual
+  modifications, and leave the rest as masses: a wrong name is worse than none.
+- **Gzip bombs.** Bounded lines and peak lists already bound memory, so the ratio only bounds wasted time. It is 500, since
+  a test file of one entry repeated is legitimate and compresses far better than real data. Two gigabytes of blank lines were refused in 1.6 s.
+
+## Speed
+
+µs per MGF spectrum, from memory to checked entry on one core, by `cargo run --release --example read_speed`. Three alternating
+runs, on a machine that was busy with other work, which the spread shows.
+
+| File | Line by line, fast-float2 (`38939f2`) | In bulk, eight digits at a time (`0c93fcd`) |
+|---|---|---|
+| Generated, 50 peaks of 4 and 1 decimals | 3.9, 5.8, 4.5 | 2.5, 2.5, 2.5 |
+| Generated, 50 peaks of 17 digits | 5.4, 8.0, 5.5 | 4.8, 4.7, 4.7 |
+| `hek293_hcd` library, 125 peaks | 8.9, 11.8, 8.1 | 4.6, 4.3, 4.4 |
+| `hct116`, 198 peaks | 12.3, 17.1, 14.6 | 8.3, 6.4, 6.4 |
+
+The bulk path takes peak lines straight from the buffer, without first looking for their ends. It leaves any unusual line to the
+general path, so it adds no dialect of its own. Numbers of over 15 digits still go to fast-float2, and gain little.
+MSP (3.0 µs for 23 peaks), mzSpecLib (20 µs for 212) and mzML (140 MB/s) have not been tuned.
+
+## How it was checked
+
+- All 33 real files give their counts. With pyteomics 5.0.2, 4,289 MGF and mzML spectra were compared value for value. Two things differed:
+  the charge above, and numpress m/z, by about 5e-8 in the spectra that we looked at, which pyteomics narrows to 32 bits.
+- Tests cut a sample of every format at every byte, plain and gzipped.
+- A seeded mutation test and `crates/formats/fuzz` share their invariants: no panic, every entry accounted for under its own index,
+  and every accepted entry unchanged by being written and read again, which holds peptides to being canonical.
+  libFuzzer ran 3.7 million inputs in 24 core-minutes, and found nothing.
+- The engines' tables in the tests are written by hand. We had no real ones, so those are the least proven part.
