@@ -27,6 +27,8 @@ impl Relay {
         let mut worth_retrying = Vec::new();
         for &(place, outcome) in troubled {
             let retry = match outcome {
+                // The gateway needs this count, which another node's refusal would replace.
+                Outcome::Missing(Reason::Ahead(_)) => false,
                 // Another node of the same lab may be in better shape.
                 _ if from_lab => true,
                 Outcome::Missing(Reason::Unreachable) => true,
@@ -49,6 +51,7 @@ impl Relay {
                 Outcome::Missing(Reason::Stalled) if is_hoped_for => {
                     gathering.record(place, Outcome::Late);
                 }
+                Outcome::Missing(Reason::Ahead(_)) => gathering.record(place, outcome),
                 Outcome::Missing(_) if is_hoped_for => {}
                 _ => gathering.record(place, outcome),
             }
