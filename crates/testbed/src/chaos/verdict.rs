@@ -45,9 +45,10 @@ pub fn judge(
     deadline_slack: Duration,
 ) -> Report {
     let History { searches, files, first_attempts, blows, mut violations, mut failures } = history;
+    let prolonged = prolong_stranded(&blows);
     let searches = searches.into_iter().map(|(gateway, mut search)| {
         let span = search.sent..search.finished;
-        let touching: Vec<_> = blows
+        let touching: Vec<_> = prolonged
             .iter()
             .filter(|blow| blow.hit(&gateway) && blow.touches(&span, GATEWAY_GRACE))
             .collect();
@@ -58,7 +59,7 @@ pub fn judge(
         search
     });
     // Stricter than the contract: a fault on one of a lab's several nodes excuses nothing.
-    let outages = blows.iter().filter(|blow| blow.is_outage);
+    let outages = prolonged.iter().filter(|blow| blow.is_outage);
     let record = Record {
         labs: labs.iter().map(|lab| lab.0.clone()).collect(),
         searches: searches.collect(),
@@ -116,6 +117,23 @@ pub fn judge(
         acknowledged_share,
         recovery_ms,
     }
+}
+
+/// A lab or gateway that restarts while the directory has no majority cannot tell what it has missed,
+/// so the promises oblige it to stay out. Its fault lasts until the majority is back, or until it
+/// is seen to serve if that is sooner. No other node is excused by the directory's absence.
+fn prolong_stranded(blows: &[Blow]) -> Vec<Blow> {
+    let outages = || blows.iter().filter(|blow| blow.track == Track::Directory && blow.is_outage);
+    let prolong = |mut blow: Blow| {
+        let restarted = blow.fault.harm.stops_process() && blow.fault.harm != Harm::Pause;
+        if let Some(outage) = outages().find(|outage| outage.during.contains(&blow.during.end))
+            && let Some(recovery) = blow.recovery.filter(|_| restarted)
+        {
+            blow.during.end = outage.during.end.min(blow.during.end + recovery);
+        }
+        blow
+    };
+    blows.iter().cloned().map(prolong).collect()
 }
 
 /// A gateway that is merely cut off must still answer or refuse in time, and one that wakes from a
@@ -270,6 +288,25 @@ mod tests {
                 history.blows.push(blow(Track::Directory, Harm::Kill, "replica", is_outage));
             });
             assert_eq!(found, expected);
+        }
+    }
+
+    #[test]
+    fn only_a_restart_inside_a_directory_outage_prolongs_a_fault() {
+        for (harm, is_outage, outage, recovery, end) in [
+            (Harm::Kill, true, 25..40, 20, 40),
+            (Harm::Kill, true, 25..40, 2, 32),
+            (Harm::Kill, true, 31..40, 20, 30),
+            (Harm::Kill, false, 25..40, 20, 30),
+            (Harm::Pause, true, 25..40, 20, 30),
+        ] {
+            let (recovery, during) =
+                (Some(seconds(recovery)), seconds(outage.start)..seconds(outage.end));
+            let blows = [
+                Blow { recovery, ..blow(Track::Labs(0), harm, "lab", true) },
+                Blow { during, ..blow(Track::Directory, Harm::Kill, "replica", is_outage) },
+            ];
+            assert_eq!(prolong_stranded(&blows)[0].during, seconds(21)..seconds(end));
         }
     }
 
