@@ -8,27 +8,27 @@ use futures::future::join_all;
 use net::{Endpoint, Service};
 use tokio::time::{Instant, sleep};
 
-use crate::protocol::{
-    MAX_PAGE, MAX_REPLY, READ_PATIENCE, Reply, Request, Response, WRITE_PATIENCE,
-};
+use crate::protocol::{MAX_PAGE, MAX_REPLY, PATIENCE, Reply, Request, Response};
 use crate::state::{Command, MAX_MEMBERS_AT_ONCE};
 use crate::{
     Delta, Detail, DirectoryError, Ledger, NewDeposit, NewLab, NewResearcher, ReplicaStatus, Roster,
 };
 use net::rpc::Client;
 
-/// Added to a replica's own patience, for the way there and back.
+/// The longest way to a replica and back, with slack.
 const TRAVEL: Duration = Duration::from_secs(1);
+/// A replica that takes longer than this to answer is asked whether it is still there.
+const PING_AFTER: Duration = Duration::from_secs(1);
 /// No new attempt starts after this long. It outlasts a change of leader.
 const GIVE_UP: Duration = Duration::from_secs(5);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
-/// Polls ask for small pages, so that silence soon shows a dead replica. Only a node that is known
-/// to be far behind asks for large ones, and waits longer.
-const SMALL_PAGE: u32 = 256 << 10;
+/// Polls ask for small pages, which hold up no ping. Only a node that is known to be far behind
+/// asks for large ones.
+const SMALL_PAGE: u32 = 512 << 10;
 const LARGE_PAGE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Any replica that has caught up will do, for it relays to the leader. The client keeps to one
-/// until that fails. Every call retries for about 5 s before it returns `Unavailable`.
+/// until that fails. Every call tries for 5 to 8 s before it returns `Unavailable`.
 #[derive(Clone)]
 pub struct DirectoryClient(Arc<Shared>);
 
@@ -53,7 +53,7 @@ impl DirectoryClient {
     /// Records a deposit of the certificate's lab, and returns its number once a majority has it.
     /// A digest that is already recorded gets its old number.
     pub async fn record_deposit(&self, deposit: NewDeposit) -> Result<u32, DirectoryError> {
-        match self.call(Request::RecordDeposit(deposit), WRITE_PATIENCE).await? {
+        match self.call(Request::RecordDeposit(deposit)).await? {
             Reply::Number(number) => Ok(number),
             _ => Err(out_of_turn()),
         }
@@ -63,9 +63,7 @@ impl DirectoryClient {
     pub async fn ledger(&self, mut after: u32) -> Result<Ledger, DirectoryError> {
         let mut deposits = Vec::new();
         loop {
-            let Reply::Ledger(mut page) =
-                self.call(Request::Ledger { after }, READ_PATIENCE).await?
-            else {
+            let Reply::Ledger(mut page) = self.call(Request::Ledger { after }).await? else {
                 return Err(out_of_turn());
             };
             after = page.deposits.last().map_or(page.count, |last| last.number);
@@ -82,12 +80,10 @@ impl DirectoryClient {
         revision: u64,
         detail: Detail,
     ) -> Result<Delta, DirectoryError> {
-        let (page_bytes, patience) = match self.0.paging_from.load(Relaxed) == revision {
-            true => (MAX_PAGE, LARGE_PAGE_PATIENCE),
-            false => (SMALL_PAGE, READ_PATIENCE),
-        };
+        let is_far_behind = self.0.paging_from.load(Relaxed) == revision;
+        let page_bytes = if is_far_behind { MAX_PAGE } else { SMALL_PAGE };
         let request = Request::Changes { revision, detail, page_bytes };
-        let Reply::Delta(delta) = self.call(request, patience).await? else {
+        let Reply::Delta(delta) = self.call(request).await? else {
             return Err(out_of_turn());
         };
         if detail == Detail::Full {
@@ -131,7 +127,7 @@ impl DirectoryClient {
 
     /// Linearizable; for administrators.
     pub async fn roster(&self) -> Result<Roster, DirectoryError> {
-        match self.call(Request::Roster, READ_PATIENCE).await? {
+        match self.call(Request::Roster).await? {
             Reply::Roster(roster) => Ok(roster),
             _ => Err(out_of_turn()),
         }
@@ -156,19 +152,36 @@ impl DirectoryClient {
     }
 
     async fn administer(&self, command: Command) -> Result<(), DirectoryError> {
-        self.call(Request::Administer(command), WRITE_PATIENCE).await.map(drop)
+        self.call(Request::Administer(command)).await.map(drop)
     }
 
     async fn ask_all(&self, request: Request) -> Vec<Response> {
-        let ask = |slot| self.ask(slot, &request, READ_PATIENCE);
-        join_all((0..self.0.replicas.len()).map(ask)).await
+        join_all((0..self.0.replicas.len()).map(|slot| self.ask(slot, &request))).await
     }
 
-    async fn ask(&self, slot: usize, request: &Request, patience: Duration) -> Response {
-        self.0.replicas[slot].call(request, patience + TRAVEL).await?
+    /// Waits long for a replica that is busy, and briefly for one that is stalled or cut off.
+    async fn ask(&self, slot: usize, request: &Request) -> Response {
+        let replica = &self.0.replicas[slot];
+        let silent = async {
+            if let Request::Changes { page_bytes: MAX_PAGE, .. } = request {
+                sleep(LARGE_PAGE_PATIENCE).await;
+            }
+            loop {
+                sleep(PING_AFTER).await;
+                if let Err(error) = replica.call(&Request::Status, TRAVEL).await {
+                    return error;
+                }
+            }
+        };
+        let limit = PATIENCE + LARGE_PAGE_PATIENCE;
+        tokio::select! {
+            biased;
+            response = replica.call(request, limit) => response?,
+            error = silent => Err(error.into()),
+        }
     }
 
-    async fn call(&self, request: Request, patience: Duration) -> Response {
+    async fn call(&self, request: Request) -> Response {
         let (started, count) = (Instant::now(), self.0.replicas.len());
         if count == 0 {
             return Err(DirectoryError::Invalid("no directory replica is configured".into()));
@@ -176,7 +189,7 @@ impl DirectoryClient {
         let mut slot = self.0.preferred.load(Relaxed);
         loop {
             for _ in 0..count {
-                let failure = match self.ask(slot, &request, patience).await {
+                let failure = match self.ask(slot, &request).await {
                     Err(failure) if failure.is_transient() => failure,
                     settled => {
                         self.0.preferred.store(slot, Relaxed);

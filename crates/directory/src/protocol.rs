@@ -11,11 +11,11 @@ use crate::{Delta, Detail, DirectoryError, Ledger, NewDeposit, ReplicaStatus, Ro
 pub const MAX_MEMBER_REQUEST: usize = 64 << 10;
 pub const MAX_ADMIN_REQUEST: usize = 1 << 20;
 pub const MAX_REPLY: usize = 32 << 20;
-pub const MAX_PAGE: u32 = 4 << 20;
+pub const MAX_PAGE: u32 = 8 << 20;
 
-/// How long a replica tries before it answers that the directory is unavailable.
-pub const READ_PATIENCE: Duration = Duration::from_secs(2);
-pub const WRITE_PATIENCE: Duration = Duration::from_secs(4);
+/// How long a busy replica tries before it answers that the directory is unavailable. One that has
+/// lost touch with the majority says so sooner.
+pub const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {

@@ -7,27 +7,27 @@ use openraft::{LinearizerOption, ReadPolicy};
 use tokio::time::{sleep, timeout};
 
 use super::Core;
-use super::peers::{Lane, PeerReply, PeerRequest, PeerResponse};
-use crate::protocol::{READ_PATIENCE, WRITE_PATIENCE};
+use super::peers::{Lane, PEER_PATIENCE, PeerReply, PeerRequest, PeerResponse};
+use crate::protocol::PATIENCE;
 use crate::state::{Command, Outcome};
 use crate::{DirectoryError, Phase};
 
 /// The most that may be proposed and not yet committed, and likewise the most on its way to the
 /// leader. When 2,000 labs start at once, the rest wait their turn or are told to try again.
-pub const BYTES_IN_FLIGHT: usize = 8 << 20;
+pub const BYTES_IN_FLIGHT: usize = 16 << 20;
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 impl Core {
     /// Returns once the local state holds everything that was committed before the call.
     pub async fn catch_up(self: &Arc<Core>) -> Result<(), DirectoryError> {
         let caught_up = async {
-            let reply = self.ask_leader(Lane::Control, PeerRequest::ReadIndex, READ_PATIENCE);
+            let reply = self.ask_leader(Lane::Control, PeerRequest::ReadIndex);
             let PeerReply::ReadIndex(index) = reply.await? else { return Err(no_majority()) };
             let mut progress = self.machine.progress();
             let applied = progress.wait_for(|applied| *applied > index).await;
             applied.map(drop).map_err(DirectoryError::unavailable)
         };
-        timeout(READ_PATIENCE, caught_up).await.map_err(|_| no_majority())?
+        timeout(PATIENCE, caught_up).await.map_err(|_| no_majority())?
     }
 
     /// Returns once a majority has the command on disk.
@@ -35,31 +35,26 @@ impl Core {
         command.validate()?;
         let written = async {
             let _turn = self.relayed.acquire_many(command.weight() as u32).await;
-            match self.ask_leader(Lane::Bulk, PeerRequest::Propose(command), WRITE_PATIENCE).await?
-            {
+            match self.ask_leader(Lane::Bulk, PeerRequest::Propose(command)).await? {
                 PeerReply::Number(number) => Ok(number),
                 _ => Err(no_majority()),
             }
         };
-        timeout(WRITE_PATIENCE, written).await.map_err(|_| no_majority())?
+        timeout(PATIENCE, written).await.map_err(|_| no_majority())?
     }
 
-    /// Asks whoever leads, and again when that changes. The caller sets the limit.
-    async fn ask_leader(
-        self: &Arc<Core>,
-        lane: Lane,
-        request: PeerRequest,
-        patience: Duration,
-    ) -> PeerResponse {
+    /// Asks whoever leads, and again when that changes, for as long as this replica is in touch.
+    async fn ask_leader(self: &Arc<Core>, lane: Lane, request: PeerRequest) -> PeerResponse {
         loop {
+            self.require_ready()?;
             if let Some(leader) = self.leader() {
                 let deposed = async {
-                    while self.leader() == Some(leader) {
+                    while self.leader() == Some(leader) && self.require_ready().is_ok() {
                         sleep(LOOK_AGAIN).await;
                     }
                 };
                 tokio::select! {
-                    response = self.ask(leader.slot(), lane, &request, patience) => match response {
+                    response = self.ask(leader.slot(), lane, &request, PATIENCE) => match response {
                         Err(error) if error.is_transient() => {}
                         settled => return settled,
                     },
@@ -72,14 +67,14 @@ impl Core {
 
     /// A majority confirms the leadership anew for every read: no lease, so no trust in clocks.
     pub async fn read_index(&self) -> Result<u64, DirectoryError> {
-        let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_PATIENCE);
+        let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(PEER_PATIENCE);
         let read = self.life().raft.get_read_log_id(option).await;
         Ok(read.map_err(DirectoryError::unavailable)?.0.index())
     }
 
     pub async fn propose(&self, mut command: Command) -> Outcome {
         let turn = self.proposed.clone().acquire_many_owned(command.weight() as u32);
-        let turn = timeout(WRITE_PATIENCE / 2, turn).await;
+        let turn = timeout(PATIENCE / 2, turn).await;
         let turn = turn.map_err(|_| DirectoryError::unavailable("the leader is busy"))?;
         if let Command::RecordDeposit { lab, deposit } = &mut command
             && let Some(number) = self.machine.read().state.trim(*lab, deposit)
@@ -95,7 +90,7 @@ impl Core {
             let _turn = turn;
             raft.client_write(command).await.map_err(DirectoryError::unavailable)?.data
         });
-        let outcome = timeout(WRITE_PATIENCE, settled).await.map_err(|_| no_majority())?;
+        let outcome = timeout(PATIENCE, settled).await.map_err(|_| no_majority())?;
         outcome.map_err(DirectoryError::unavailable)?
     }
 }

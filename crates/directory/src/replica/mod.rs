@@ -33,7 +33,7 @@ const HEARTBEAT_MS: u64 = 150;
 /// A replica out of touch for this long no longer calls itself leading or following.
 const IN_TOUCH: Duration = Duration::from_millis(1500);
 /// Up to here it still holds requests, for a change of leader may be under way.
-const HOPEFUL: Duration = Duration::from_secs(4);
+const HOPEFUL: Duration = Duration::from_secs(3);
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -139,6 +139,7 @@ impl Replica {
             error = core.keep_up() => Err(error),
             () = core.listen(listener) => Ok(()),
             () = core.enforce_revocations(&endpoint) => Ok(()),
+            () = core.peers.keep_connected(core.slot) => Ok(()),
             () = stopped => Ok(()),
         };
         let _no_rebirth = core.rebirth.lock().await;

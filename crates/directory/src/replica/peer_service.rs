@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use openraft::raft::AppendError;
 
 use super::peers::{PeerReply, PeerRequest, PeerResponse, RaftMessage};
 use super::{Core, Life};
@@ -55,8 +56,13 @@ impl Core {
         let incoming = || self.incoming.lock().expect("copying a chunk does not panic");
         Ok(match message {
             RaftMessage::Append(request) => {
-                let result = raft.append_entries(request).await.map_err(stopped)?;
-                PeerReply::Appended(result.map_err(|rejection| rejection.into()))
+                match raft.append_entries(request).await.map_err(stopped)? {
+                    Ok(last) => PeerReply::Appended(last),
+                    Err(AppendError::Conflict { log_id, hint }) => {
+                        PeerReply::Conflict { log_id, samples: hint.map(|hint| hint.log_ids) }
+                    }
+                    Err(AppendError::HigherVote(vote)) => PeerReply::HigherVote(vote),
+                }
             }
             RaftMessage::PreVote(request) => {
                 PeerReply::Voted(raft.pre_vote(request).await.map_err(stopped)?)

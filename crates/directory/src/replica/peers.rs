@@ -9,8 +9,8 @@ use net::{Endpoint, Service};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
@@ -21,12 +21,15 @@ use crate::raft::{Incarnation, LogId, Snapshot, SnapshotMeta, Types, Vote, weigh
 use crate::state::Command;
 use net::rpc::Client;
 
-pub const MAX_PEER_FRAME: usize = 8 << 20;
+pub const MAX_PEER_FRAME: usize = 16 << 20;
 /// Four of the longest round trips, and a sync on a busy disk.
 pub const PEER_PATIENCE: Duration = Duration::from_millis(1500);
 /// A link slower than this is taken for dead.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250e3;
-const SNAPSHOT_CHUNK: usize = 4 << 20;
+const SNAPSHOT_CHUNK: usize = 8 << 20;
+const PING_EVERY: Duration = Duration::from_millis(500);
+/// Long, since a ping may queue behind a snapshot's chunk, and giving up can close the link.
+const PING_PATIENCE: Duration = Duration::from_secs(60);
 const INSTALL_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,7 +57,13 @@ pub enum RaftMessage {
 #[derive(Serialize, Deserialize)]
 pub enum PeerReply {
     Done,
-    Appended(Result<Option<LogId>, StreamAppendError<Types>>),
+    Appended(Option<LogId>),
+    /// With samples of the follower's log, which spare the leader a search of a dozen round trips.
+    Conflict {
+        log_id: LogId,
+        samples: Option<Vec<LogId>>,
+    },
+    HigherVote(Vote),
     Voted(VoteResponse<Types>),
     Transferred(TransferLeaderResponse<Types>),
     Installed(Vote),
@@ -85,6 +94,19 @@ impl Peers {
 
     pub fn slots(&self) -> usize {
         self.0.len()
+    }
+
+    /// Never returns. Without it, an election and a first append would each wait for a handshake.
+    pub async fn keep_connected(&self, own_slot: usize) {
+        let others = self.0.iter().enumerate().filter(|(slot, _)| *slot != own_slot);
+        let pings = others.flat_map(|(_, lanes)| lanes).map(|link| async move {
+            loop {
+                let _ = link.call(&PeerRequest::Standing, PING_PATIENCE).await;
+                tokio::time::sleep(PING_EVERY).await;
+            }
+        });
+        futures::future::join_all(pings).await;
+        std::future::pending().await
     }
 
     pub async fn call(
@@ -164,7 +186,11 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         match self.send(RaftMessage::Append(request)).await? {
-            PeerReply::Appended(result) => Ok(result.map_err(|rejection| rejection.into())),
+            PeerReply::Appended(last) => Ok(Ok(last)),
+            PeerReply::Conflict { log_id, samples } => {
+                Ok(Err(AppendError::Conflict { log_id, hint: samples.map(ConflictHint::new) }))
+            }
+            PeerReply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
             _ => Err(out_of_turn().into()),
         }
     }

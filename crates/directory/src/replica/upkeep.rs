@@ -13,7 +13,6 @@ use super::recovery::{Standing, Verdict, judge};
 use super::{Core, ReplicaError};
 use crate::Phase;
 
-/// Looking around also keeps connections open, so that an election does not wait for handshakes.
 const PAUSE_WHEN_SERVING: Duration = Duration::from_millis(500);
 const PAUSE_OTHERWISE: Duration = Duration::from_millis(100);
 /// With every slot present, elections that take longer than this are stuck.

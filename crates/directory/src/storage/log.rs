@@ -20,7 +20,7 @@ use super::file;
 use crate::raft::{Entry, LogId, Types, Vote, weight};
 
 /// The most that one replication message carries.
-const REPLICATION_BYTES: usize = 4 << 20;
+const REPLICATION_BYTES: usize = 8 << 20;
 const QUEUED_WRITES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
