@@ -106,10 +106,10 @@ fn deposit(spectra: u64) -> NewDeposit {
 }
 
 /// Returns the revision reached and the bytes of bins received.
-async fn read_to_end(node: &DirectoryClient, mut revision: u64, detail: Detail) -> (u64, usize) {
+async fn read_to_end(node: &DirectoryClient, mut revision: u64) -> (u64, usize) {
     let mut bytes = 0;
     loop {
-        let delta = persist(|| node.changes_since(revision, detail)).await;
+        let delta = persist(|| node.changes_since(revision)).await;
         bytes += delta.labs.iter().map(|lab| lab.new_bins.serialized_size()).sum::<usize>();
         revision = delta.revision;
         if delta.complete {
@@ -140,17 +140,30 @@ impl Waits {
 /// 35 deposits a second, 64 gateways and 150 aggregators. Returns the deposits' and polls' waits.
 fn start_load(bench: &Bench, labs: Vec<DirectoryClient>, from_revision: u64) -> (Waits, Waits) {
     let (deposits, polls) = (Waits::default(), Waits::default());
-    for number in 0..64 + 150 {
-        let (role, detail, pause, waits) = match number < 64 {
-            true => (Role::Gateway, Detail::Full, 500, polls.clone()),
-            false => (Role::Aggregator, Detail::Revocations, 2000, Waits::default()),
-        };
-        let node = bench.client(Identity::node(role, format!("node-{number}")), number);
+    for number in 0..64 {
+        let gateway =
+            bench.client(Identity::node(Role::Gateway, format!("gateway-{number}")), number);
+        let waits = polls.clone();
         tokio::spawn(async move {
             let mut revision = from_revision;
             loop {
-                (revision, _) = waits.time(read_to_end(&node, revision, detail)).await;
-                sleep(Duration::from_millis(pause)).await;
+                (revision, _) = waits.time(read_to_end(&gateway, revision)).await;
+                sleep(Duration::from_millis(500)).await;
+            }
+        });
+    }
+    let aggregators = (0..150).map(|number| {
+        bench.client(Identity::node(Role::Aggregator, format!("leaf-{number}")), number)
+    });
+    for (node, seconds) in
+        aggregators.map(|one| (one, 2)).chain(labs.iter().map(|lab| (lab.clone(), 20)))
+    {
+        tokio::spawn(async move {
+            loop {
+                if node.check_in(Report::default(), 0, Duration::from_secs(seconds)).await.is_err()
+                {
+                    sleep(Duration::from_secs(1)).await;
+                }
             }
         });
     }
@@ -199,7 +212,7 @@ async fn main() {
 
     let (gateway, started) =
         (bench.client(Identity::node(Role::Gateway, "new"), 5), Instant::now());
-    let (revision, bytes) = read_to_end(&gateway, 0, Detail::Full).await;
+    let (revision, bytes) = read_to_end(&gateway, 0).await;
     println!("a first read of {} MB: {:.2?}", bytes / 1_000_000, started.elapsed());
 
     let (deposits, polls) = start_load(&bench, labs, revision);

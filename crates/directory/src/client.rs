@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep};
 use crate::protocol::{MAX_PAGE, MAX_REPLY, PATIENCE, Reply, Request, Response};
 use crate::state::{Command, MAX_MEMBERS_AT_ONCE};
 use crate::{
-    Delta, Detail, DirectoryError, Ledger, NewDeposit, NewLab, NewResearcher, ReplicaStatus, Roster,
+    Delta, DirectoryError, Ledger, NewDeposit, NewLab, NewResearcher, ReplicaStatus, Report,
+    Revocations, Roster, Sighting,
 };
 use net::rpc::Client;
 
@@ -75,22 +76,45 @@ impl DirectoryClient {
     }
 
     /// The next page of changes; start from revision 0. A complete page is linearizable.
-    pub async fn changes_since(
-        &self,
-        revision: u64,
-        detail: Detail,
-    ) -> Result<Delta, DirectoryError> {
+    pub async fn changes_since(&self, revision: u64) -> Result<Delta, DirectoryError> {
         let is_far_behind = self.0.paging_from.load(Relaxed) == revision;
         let page_bytes = if is_far_behind { MAX_PAGE } else { SMALL_PAGE };
-        let request = Request::Changes { revision, detail, page_bytes };
+        let request = Request::Changes { revision, page_bytes };
         let Reply::Delta(delta) = self.call(request).await? else {
             return Err(out_of_turn());
         };
-        if detail == Detail::Full {
-            let paging_from = if delta.complete { u64::MAX } else { delta.revision };
-            self.0.paging_from.store(paging_from, Relaxed);
-        }
+        let paging_from = if delta.complete { u64::MAX } else { delta.revision };
+        self.0.paging_from.store(paging_from, Relaxed);
         Ok(delta)
+    }
+
+    /// Leaves a report, and returns what was revoked after `revision`: as soon as there is any, or
+    /// else after `wait`. It tries one replica only; after a failure, the next call tries the next.
+    pub async fn check_in(
+        &self,
+        report: Report,
+        revision: u64,
+        wait: Duration,
+    ) -> Result<Revocations, DirectoryError> {
+        match self.ask_preferred(&Request::CheckIn { report, revision, wait }).await? {
+            Reply::Revocations(revocations) => Ok(revocations),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    /// Each node's latest check-in at any replica that answers. For administrators.
+    pub async fn sightings(&self) -> Vec<Sighting> {
+        let mut all = Vec::new();
+        for response in self.ask_all(Request::Sightings).await {
+            if let Ok(Reply::Sightings(some)) = response {
+                all.extend(some);
+            }
+        }
+        all.sort_by(|a, b| (&a.node.name, a.age).cmp(&(&b.node.name, b.age)));
+        all.dedup_by(|later, first| {
+            later.node.name == first.node.name && later.node.lab == first.node.lab
+        });
+        all
     }
 
     /// Adding a lab again only updates its contact.
@@ -162,10 +186,13 @@ impl DirectoryClient {
     /// Waits long for a replica that is busy, and briefly for one that is stalled or cut off.
     async fn ask(&self, slot: usize, request: &Request) -> Response {
         let replica = &self.0.replicas[slot];
+        let expected_silence = match request {
+            Request::Changes { page_bytes: MAX_PAGE, .. } => LARGE_PAGE_PATIENCE,
+            Request::CheckIn { wait, .. } => *wait,
+            _ => Duration::ZERO,
+        };
         let silent = async {
-            if let Request::Changes { page_bytes: MAX_PAGE, .. } = request {
-                sleep(LARGE_PAGE_PATIENCE).await;
-            }
+            sleep(expected_silence).await;
             loop {
                 sleep(PING_AFTER).await;
                 if let Err(error) = replica.call(&Request::Status, TRAVEL).await {
@@ -173,33 +200,34 @@ impl DirectoryClient {
                 }
             }
         };
-        let limit = PATIENCE + LARGE_PAGE_PATIENCE;
         tokio::select! {
             biased;
-            response = replica.call(request, limit) => response?,
+            response = replica.call(request, expected_silence + PATIENCE + TRAVEL) => response?,
             error = silent => Err(error.into()),
         }
     }
 
-    async fn call(&self, request: Request) -> Response {
-        let (started, count) = (Instant::now(), self.0.replicas.len());
+    /// Moves on to the next replica if this one is unavailable.
+    async fn ask_preferred(&self, request: &Request) -> Response {
+        let (slot, count) = (self.0.preferred.load(Relaxed), self.0.replicas.len());
         if count == 0 {
             return Err(DirectoryError::Invalid("no directory replica is configured".into()));
         }
-        let mut slot = self.0.preferred.load(Relaxed);
+        let response = self.ask(slot, request).await;
+        if response.as_ref().is_err_and(DirectoryError::is_transient) {
+            // Unless another call has moved on already.
+            let _ = self.0.preferred.compare_exchange(slot, (slot + 1) % count, Relaxed, Relaxed);
+        }
+        response
+    }
+
+    async fn call(&self, request: Request) -> Response {
+        let started = Instant::now();
         loop {
-            for _ in 0..count {
-                let failure = match self.ask(slot, &request).await {
-                    Err(failure) if failure.is_transient() => failure,
-                    settled => {
-                        self.0.preferred.store(slot, Relaxed);
-                        return settled;
-                    }
-                };
-                slot = (slot + 1) % count;
-                self.0.preferred.store(slot, Relaxed);
-                if started.elapsed() >= GIVE_UP {
-                    return Err(failure);
+            for _ in 0..self.0.replicas.len().max(1) {
+                match self.ask_preferred(&request).await {
+                    Err(failure) if failure.is_transient() && started.elapsed() < GIVE_UP => {}
+                    settled => return settled,
                 }
             }
             // Jitter, so that 2,000 labs do not all return in the same instant.

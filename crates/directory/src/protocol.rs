@@ -5,7 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::state::Command;
-use crate::{Delta, Detail, DirectoryError, Ledger, NewDeposit, ReplicaStatus, Roster};
+use crate::{
+    Delta, DirectoryError, Ledger, NewDeposit, ReplicaStatus, Report, Revocations, Roster, Sighting,
+};
 
 /// Room for a deposit with every bin, which is the most that a lab ever sends.
 pub const MAX_MEMBER_REQUEST: usize = 64 << 10;
@@ -21,7 +23,9 @@ pub const PATIENCE: Duration = Duration::from_secs(8);
 pub enum Request {
     RecordDeposit(NewDeposit),
     Ledger { after: u32 },
-    Changes { revision: u64, detail: Detail, page_bytes: u32 },
+    Changes { revision: u64, page_bytes: u32 },
+    CheckIn { report: Report, revision: u64, wait: Duration },
+    Sightings,
     Administer(Command),
     Roster,
     Status,
@@ -34,6 +38,8 @@ pub enum Reply {
     Number(u32),
     Ledger(Ledger),
     Delta(Delta),
+    Revocations(Revocations),
+    Sightings(Vec<Sighting>),
     Roster(Roster),
     Status(ReplicaStatus),
 }

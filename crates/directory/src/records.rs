@@ -1,5 +1,8 @@
 //! What goes into the directory and what comes out of it.
 
+use std::time::Duration;
+
+use net::{Identity, Revoked};
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
@@ -61,15 +64,6 @@ pub fn extend_running_hash(so_far: &[u8; 32], digest: &[u8; 32]) -> [u8; 32] {
     *blake3::Hasher::new().update(so_far).update(digest).finalize().as_bytes()
 }
 
-/// How much of the directory a node follows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Detail {
-    /// For gateways and administrators.
-    Full,
-    /// Only `revoked_certificates` and `revoked_labs`; any node may ask.
-    Revocations,
-}
-
 /// One page of what changed after a revision.
 ///
 /// Invariant: once every page up to this one has been applied, the bins received for a lab hold
@@ -84,18 +78,6 @@ pub struct Delta {
     /// At most one for each lab.
     pub labs: Vec<LabUpdate>,
     pub researchers: Vec<ResearcherUpdate>,
-    /// Serial numbers, newly revoked; a revocation is never undone.
-    pub revoked_certificates: Vec<u64>,
-    pub revoked_labs: Vec<LabId>,
-}
-
-impl Delta {
-    /// Returns whether there were any, and so whether the endpoint must be told.
-    pub fn add_revocations_to(&self, revoked: &mut net::Revoked) -> bool {
-        revoked.serials.extend(&self.revoked_certificates);
-        revoked.labs.extend(&self.revoked_labs);
-        !(self.revoked_certificates.is_empty() && self.revoked_labs.is_empty())
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +99,44 @@ pub struct ResearcherUpdate {
     pub name: String,
     pub token_hash: [u8; 32],
     pub revoked: bool,
+}
+
+/// What was revoked after some revision. A revocation is never undone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    /// What to ask with next time.
+    pub revision: u64,
+    /// By serial number.
+    pub certificates: Vec<u64>,
+    pub labs: Vec<LabId>,
+}
+
+impl Revocations {
+    /// Returns whether there were any, and so whether the endpoint must be told.
+    pub fn add_to(&self, revoked: &mut Revoked) -> bool {
+        revoked.serials.extend(&self.certificates);
+        revoked.labs.extend(&self.labs);
+        !(self.certificates.is_empty() && self.labs.is_empty())
+    }
+}
+
+/// What a node says of itself when it checks in.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// What keeps it from doing its job, if anything.
+    pub trouble: Option<String>,
+    /// The labs that answer through a gateway or an aggregator.
+    pub labs_up: Vec<LabId>,
+    /// An aggregator with none above it.
+    pub is_top_tier: bool,
+}
+
+/// A node's last check-in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub node: Identity,
+    pub report: Report,
+    pub age: Duration,
 }
 
 /// The members at a glance, for an administrator.

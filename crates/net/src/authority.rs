@@ -24,6 +24,7 @@ const BACKDATING: Duration = Duration::days(7);
 pub struct Authority {
     certificate: String,
     issuer: Issuer<'static, KeyPair>,
+    life: Duration,
 }
 
 /// All that a node needs to prove who it is, as PEM.
@@ -50,7 +51,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key()?;
         let certificate = params.self_signed(&key)?.pem();
-        Ok(Self { certificate, issuer: Issuer::new(params, key) })
+        Ok(Self { certificate, issuer: Issuer::new(params, key), life: CERTIFICATE_LIFE })
     }
 
     pub fn load(dir: &Path) -> Result<Self> {
@@ -60,7 +61,16 @@ impl Authority {
         };
         let certificate = read(Self::CERTIFICATE_FILE)?;
         let key = KeyPair::from_pem(&read(Self::KEY_FILE)?)?;
-        Ok(Self { issuer: Issuer::from_ca_cert_pem(&certificate, key)?, certificate })
+        Ok(Self {
+            issuer: Issuer::from_ca_cert_pem(&certificate, key)?,
+            certificate,
+            life: CERTIFICATE_LIFE,
+        })
+    }
+
+    /// Issues certificates that last this long, and not a year.
+    pub fn lasting_days(self, days: u16) -> Self {
+        Self { life: Duration::days(days.into()), ..self }
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
@@ -95,8 +105,11 @@ impl Authority {
         identity: &Identity,
         hosts: &[String],
     ) -> Result<String> {
-        let mut params = params_for(&identity.name, CERTIFICATE_LIFE);
-        params.serial_number = Some(identity.serial.into());
+        let mut params = params_for(&identity.name, self.life);
+        // X.509 wants each serial number used once, and a renewal keeps the identity's.
+        let unique = u128::from(rand::random_range(1u64 << 56..1 << 63)) << 64;
+        params.serial_number =
+            Some((unique | u128::from(identity.serial)).to_be_bytes().to_vec().into());
         params.subject_alt_names = CertificateParams::new(hosts)?.subject_alt_names;
         params.subject_alt_names.push(SanType::DnsName(MESH_HOST.try_into()?));
         params.subject_alt_names.push(SanType::URI(identity.to_uri()?.try_into()?));
@@ -146,7 +159,7 @@ fn params_for(common_name: &str, life: Duration) -> CertificateParams {
 }
 
 /// By a rename, so that a reader never sees half a file.
-pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
         if let Some(dir) = path.parent() {
             fs::create_dir_all(dir)?;
@@ -155,6 +168,8 @@ pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
         let mut options = fs::OpenOptions::new();
         let mut file = options.write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
+        // A power cut must not leave a node with an empty key or certificate.
+        file.sync_data()?;
         fs::rename(draft, path)
     };
     write().map_err(|error| NetError::file(path, error))

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -84,9 +84,21 @@ impl Endpoint {
         })))
     }
 
-    /// As of the node's start: a renewed certificate has another serial number.
+    /// As of the node's start.
     pub fn identity(&self) -> &Identity {
         &self.0.identity
+    }
+
+    /// When the certificate in use ends.
+    pub fn expires(&self) -> SystemTime {
+        self.tls().expires
+    }
+
+    /// What every node's `/metrics` starts with, in Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        let name = "spectramesh_certificate_expiry_timestamp_seconds";
+        let seconds = self.expires().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        format!("{}# TYPE {name} gauge\n{name} {seconds}\n", self.traffic().to_prometheus())
     }
 
     pub fn config(&self) -> &NetConfig {

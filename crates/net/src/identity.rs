@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::SystemTime;
 
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -21,11 +22,13 @@ pub enum Role {
     Aggregator,
     Lab,
     Admin,
+    /// The bearer of an invitation, who may talk to the registrar alone.
+    Guest,
 }
 
 impl Role {
-    const ALL: [Role; 5] =
-        [Self::Directory, Self::Gateway, Self::Aggregator, Self::Lab, Self::Admin];
+    const ALL: [Role; 6] =
+        [Self::Directory, Self::Gateway, Self::Aggregator, Self::Lab, Self::Admin, Self::Guest];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -34,6 +37,7 @@ impl Role {
             Self::Aggregator => "aggregator",
             Self::Lab => "lab",
             Self::Admin => "admin",
+            Self::Guest => "guest",
         }
     }
 }
@@ -51,7 +55,8 @@ pub struct Identity {
     /// The node's name. A lab's replicas differ in this, and share `lab`.
     pub name: String,
     pub lab: Option<(LabId, String)>,
-    /// The certificate's serial number, by which it is revoked.
+    /// The number by which the certificate is revoked: the low half of its X.509 serial number.
+    /// A renewal keeps it, so that one revocation covers the old certificate and the new.
     pub serial: u64,
 }
 
@@ -79,7 +84,7 @@ impl Identity {
 
     pub(crate) fn from_der(der: &[u8]) -> Result<Self> {
         let (_, certificate) = X509Certificate::from_der(der).map_err(NetError::certificate)?;
-        let serial = u64::try_from(&certificate.serial).map_err(NetError::certificate)?;
+        let serial = u128::try_from(&certificate.serial).map_err(NetError::certificate)? as u64;
         let names = certificate.subject_alternative_name().map_err(NetError::certificate)?;
         names
             .iter()
@@ -122,6 +127,11 @@ impl fmt::Display for Identity {
     }
 }
 
+pub(crate) fn expiry_of(der: &[u8]) -> Result<SystemTime> {
+    let (_, certificate) = X509Certificate::from_der(der).map_err(NetError::certificate)?;
+    Ok(certificate.validity().not_after.to_datetime().into())
+}
+
 fn checked_name(name: &str) -> Result<&str> {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     if (1..=64).contains(&name.len()) && name.bytes().all(allowed) {
@@ -143,6 +153,8 @@ pub enum Service {
     Raft,
     /// Between the nodes of one lab.
     Replication,
+    /// A guest or a member asks the registrar for a certificate.
+    Enrolment,
 }
 
 impl Service {
@@ -153,7 +165,8 @@ impl Service {
                 acceptor.role == Role::Aggregator
                     && matches!(dialer.role, Role::Gateway | Role::Aggregator | Role::Lab)
             }
-            Self::Directory => acceptor.role == Role::Directory,
+            Self::Directory => acceptor.role == Role::Directory && dialer.role != Role::Guest,
+            Self::Enrolment => acceptor.role == Role::Admin,
             Self::Raft => acceptor.role == Role::Directory && dialer.role == Role::Directory,
             Self::Replication => acceptor.lab.is_some() && acceptor.lab == dialer.lab,
         };

@@ -21,7 +21,7 @@ mod tls;
 mod traffic;
 pub mod wan;
 
-pub use authority::{Authority, CertificateRequest, Credentials};
+pub use authority::{Authority, CertificateRequest, Credentials, replace_file};
 pub use connection::Connection;
 pub use endpoint::{Endpoint, Listener, NetConfig};
 pub use error::{NetError, Result};

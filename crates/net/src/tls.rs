@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
@@ -10,6 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use crate::identity::expiry_of;
 use crate::{Identity, NetConfig, NetError, Result};
 
 /// Every node's certificate carries this name. Nodes are told apart by their identity, so they
@@ -18,6 +20,7 @@ pub(crate) const MESH_HOST: &str = "node.spectramesh.internal";
 
 pub(crate) struct Tls {
     pub identity: Identity,
+    pub expires: SystemTime,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
 }
@@ -33,6 +36,7 @@ impl Tls {
         let key = read_key(&config.key)?;
         let identity = Identity::from_der(&chain[0])
             .map_err(|error| NetError::file(&config.certificate, error))?;
+        let expires = expiry_of(&chain[0])?;
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..provider()
@@ -56,7 +60,7 @@ impl Tls {
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
 
-        Ok(Self { identity, client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self { identity, expires, client: Arc::new(client), server: Arc::new(server) })
     }
 }
 

@@ -1,9 +1,13 @@
 //! An aggregator of any tier: a relay between whoever dials it and the parents that it dials.
 //! It keeps nothing on disk, and learns all it needs from its children.
 
+use std::sync::Arc;
+
+use directory::{DirectoryClient, Report};
 use net::{Endpoint, Role};
 use search::{Relay, Route};
 
+use crate::check_in;
 use crate::config::{AggregatorConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 use crate::status::{self, Metrics, Status};
@@ -17,8 +21,17 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let mut listener = endpoint.listen(&config.listen).await?;
     let switchboard = Switchboard::start(Relay::new(node.tuning.clone()));
-    status::serve_apart(config.status_listen.as_deref(), &endpoint, switchboard.clone()).await?;
-    tokio::spawn(crate::revocations::follow(endpoint.clone(), node.directory.clone()));
+    let own = Arc::new(Aggregator {
+        switchboard: switchboard.clone(),
+        is_top_tier: config.parents.is_empty(),
+    });
+    status::serve_apart(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
+    let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
+        trouble: own.trouble(),
+        labs_up: own.switchboard.labs_up(),
+        is_top_tier: own.is_top_tier,
+    }));
     for parent in &config.parents {
         let switchboard = switchboard.clone();
         tokio::spawn(keep_dialling(endpoint.clone(), parent.clone(), 1, move |mut lanes| {
@@ -44,15 +57,23 @@ pub async fn run(
     Ok(())
 }
 
-impl Status for Switchboard<Relay> {
+struct Aggregator {
+    switchboard: Arc<Switchboard<Relay>>,
+    is_top_tier: bool,
+}
+
+impl Status for Aggregator {
     fn trouble(&self) -> Option<String> {
-        None
+        let is_cut_off = !self.is_top_tier && !self.switchboard.has_parent();
+        is_cut_off.then(|| "no aggregator of the tier above can be reached".to_owned())
     }
 
     fn measure(&self, metrics: &mut Metrics) {
-        let (pairs, reach) = self.tell(|relay, _| (relay.pairs(), relay.reach()));
-        let (up, traffic) =
-            (reach.iter().filter(|route| route.cost < Route::DOWN).count(), self.lab_traffic());
+        let (pairs, reach) = self.switchboard.tell(|relay, _| (relay.pairs(), relay.reach()));
+        let (up, traffic) = (
+            reach.iter().filter(|route| route.cost < Route::DOWN).count(),
+            self.switchboard.lab_traffic(),
+        );
         metrics.gauge("labs_up", "Labs that answer through this node.", up as u64);
         metrics.gauge("labs_down", "Labs that are stalled or gone.", (reach.len() - up) as u64);
         metrics.counter("lab_frames", "Frames sent to labs.", traffic.frames);

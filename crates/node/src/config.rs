@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use net::NetConfig;
+use net::http::TlsFiles;
 use serde::{Deserialize, Serialize};
 
 pub use search::Tuning;
@@ -15,6 +16,8 @@ pub struct NodeConfig {
     pub data_dir: PathBuf,
     /// The address of each directory replica, in order of slot.
     pub directory: Vec<String>,
+    /// Where the node renews its certificate.
+    pub registrar: Option<String>,
     pub net: NetConfig,
     pub role: RoleConfig,
     #[serde(default)]
@@ -44,6 +47,8 @@ pub struct DirectoryConfig {
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
     pub http_listen: String,
+    /// A certificate that browsers trust. Without it, HTTPS shows the node's own.
+    pub tls: Option<TlsFiles>,
     /// The top tier: every regional aggregator.
     pub aggregators: Vec<String>,
     /// Threads that parse requests and write answers; by default one for each core, up to 8.

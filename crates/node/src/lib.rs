@@ -1,12 +1,14 @@
 //! The nodes of a mesh: thin shells that give the state machines sockets, disks and a clock.
 
 mod aggregator;
+mod check_in;
 pub mod config;
 mod dialer;
+pub mod enrolment;
 mod gateway;
 mod lab;
 mod replica;
-mod revocations;
+
 mod status;
 mod switchboard;
 
@@ -44,15 +46,9 @@ async fn serve(config: &NodeConfig, role: Role) -> anyhow::Result<()> {
     std::fs::create_dir_all(&config.data_dir)
         .with_context(|| format!("cannot create {}", config.data_dir.display()))?;
 
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let shutdown = async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-        tracing::info!("stopping");
-    };
+    let hangup = signal(SignalKind::hangup())?;
+    tokio::spawn(enrolment::keep_current(endpoint.clone(), config.registrar.clone(), hangup));
+    let shutdown = stop_signal()?;
     tracing::info!(node = identity.name, %role, "starting");
     match &config.role {
         RoleConfig::Directory(own) => replica::run(config, own, endpoint, shutdown).await,
@@ -60,6 +56,19 @@ async fn serve(config: &NodeConfig, role: Role) -> anyhow::Result<()> {
         RoleConfig::Aggregator(own) => aggregator::run(config, own, endpoint, shutdown).await,
         RoleConfig::Lab(own) => lab::run(config, own, endpoint, shutdown).await,
     }
+}
+
+/// Ready at SIGINT or SIGTERM.
+pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+    })
 }
 
 fn cores() -> usize {

@@ -37,7 +37,7 @@ pub fn router(endpoint: Endpoint, status: Arc<impl Status>) -> Router {
     let checked = status.clone();
     let health = async move || checked.trouble().map(Problem::unavailable).map_or(Ok("ok\n"), Err);
     let metrics = async move || {
-        let mut metrics = Metrics(endpoint.traffic().to_prometheus());
+        let mut metrics = Metrics(endpoint.metrics());
         status.measure(&mut metrics);
         metrics.0
     };

@@ -7,7 +7,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use net::{Connection, FrameReceiver, FrameSender};
 use parking_lot::Mutex;
-use search::{ChildId, ChildKind, Command, ParentId, Relay, wire};
+use search::{ChildId, ChildKind, Command, ParentId, Relay, Route, wire};
+use spectra::LabId;
 use tokio::sync::Notify;
 
 /// A state machine with a relay in it.
@@ -70,6 +71,16 @@ impl<M: Machine> Switchboard<M> {
     /// Hands the machine an event, and carries out what it commands.
     pub fn tell<T>(&self, event: impl FnOnce(&mut M, Instant) -> T) -> T {
         self.update(|state, now| event(&mut state.machine, now))
+    }
+
+    /// The labs that answer through this node.
+    pub fn labs_up(&self) -> Vec<LabId> {
+        let reach = self.tell(|machine, _| machine.relay().reach()).into_iter();
+        reach.filter(|route| route.cost < Route::DOWN).map(|route| route.lab).collect()
+    }
+
+    pub fn has_parent(&self) -> bool {
+        !self.state.lock().parents.is_empty()
     }
 
     pub fn lab_traffic(&self) -> LabTraffic {

@@ -1,5 +1,6 @@
 //! One file per command. Each has its `Arguments` and a `run`.
 
+mod admin;
 mod bench;
 mod bench_lab;
 mod bench_mesh;
@@ -8,10 +9,13 @@ mod demo;
 mod deposit;
 mod deposits;
 mod inspect;
+mod join;
 mod node;
 mod openapi;
 mod search;
 mod searches;
+mod status;
+mod token;
 mod up;
 mod watch;
 
@@ -24,6 +28,10 @@ pub enum Command {
     Search(search::Arguments),
 
     // For a lab's operator.
+    /// Join a mesh with an invitation, and start the lab's node.
+    Join(join::Arguments),
+    /// Make a curator's token, and the hash that the lab's configuration lists.
+    Token,
     /// Add files to a lab's library.
     Deposit(deposit::Arguments),
     /// Deposit the files that appear in a folder.
@@ -42,6 +50,10 @@ pub enum Command {
     Up(Box<up::Arguments>),
     /// Run one node from its configuration file.
     Node(node::Arguments),
+    /// Show the directory, the tiers and the labs.
+    Status(status::Arguments),
+    /// Found a mesh, invite labs, add researchers, and revoke any of them.
+    Admin(admin::Arguments),
 
     // For developers.
     /// Measure one lab, or a whole mesh.
@@ -55,6 +67,10 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Admin(arguments) => admin::run(arguments),
+            Self::Join(arguments) => join::run(arguments),
+            Self::Status(arguments) => status::run(arguments),
+            Self::Token => token::run(),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::Search(arguments) => search::run(arguments),

@@ -2,9 +2,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use net::{Connection, Endpoint, Listener, Revoked, Role, Service, rpc};
+use net::{Connection, Listener, Role, Service, rpc};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -16,7 +15,6 @@ use crate::protocol::{MAX_ADMIN_REQUEST, MAX_MEMBER_REQUEST};
 /// For all of a lab's nodes together, so that no lab crowds the others out.
 const CALLS_PER_LAB: usize = 32;
 const CALLS_PER_OTHER_CONNECTION: usize = 64;
-const REVOCATION_CHECK: Duration = Duration::from_millis(250);
 
 impl Core {
     /// Never returns; dropping it drops every connection.
@@ -65,18 +63,5 @@ impl Core {
             }
         })
         .await
-    }
-
-    /// Never returns.
-    pub async fn enforce_revocations(&self, endpoint: &Endpoint) {
-        let (mut revoked, mut revision) = (Revoked::default(), 0);
-        loop {
-            let delta = self.machine.read().state.revocations_since(revision);
-            revision = delta.revision;
-            if delta.add_revocations_to(&mut revoked) {
-                endpoint.set_revoked(revoked.clone());
-            }
-            tokio::time::sleep(REVOCATION_CHECK).await;
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! One replica: openraft, and around it the rule that no boot is trusted.
 
 mod admission;
+mod check_ins;
 mod leader;
 mod listener;
 mod peer_service;
@@ -19,6 +20,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, RaftMetrics, ServerState, SnapshotPolicy};
 use tokio::sync::Semaphore;
 
+use self::check_ins::CheckIns;
 use self::peer_service::IncomingSnapshot;
 use self::peers::{Lane, PeerRequest, PeerResponse, Peers};
 use self::upkeep::Notes;
@@ -112,6 +114,7 @@ impl Replica {
             relayed: Semaphore::new(leader::BYTES_IN_FLIGHT),
             incoming: Mutex::default(),
             notes: Mutex::default(),
+            check_ins: CheckIns::default(),
         };
         Ok(Replica { core: Arc::new(core), endpoint, listener })
     }
@@ -138,7 +141,7 @@ impl Replica {
         let outcome = tokio::select! {
             error = core.keep_up() => Err(error),
             () = core.listen(listener) => Ok(()),
-            () = core.enforce_revocations(&endpoint) => Ok(()),
+            () = core.spread_revocations(&endpoint) => Ok(()),
             () = core.peers.keep_connected(core.slot) => Ok(()),
             () = stopped => Ok(()),
         };
@@ -199,6 +202,7 @@ struct Core {
     relayed: Semaphore,
     incoming: Mutex<IncomingSnapshot>,
     notes: Mutex<Notes>,
+    check_ins: CheckIns,
 }
 
 impl Core {

@@ -8,7 +8,7 @@ use spectra::LabId;
 use super::Core;
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
 use crate::state::Command;
-use crate::{Delta, Detail, DirectoryError};
+use crate::{Delta, DirectoryError};
 
 impl Core {
     pub async fn answer(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
@@ -27,12 +27,19 @@ impl Core {
                 self.catch_up().await?;
                 self.machine.read().state.ledger(lab, after).map(Reply::Ledger)
             }
-            Request::Changes { revision, detail, page_bytes } => {
-                if detail == Detail::Full && caller.role != Role::Gateway {
+            Request::Changes { revision, page_bytes } => {
+                if caller.role != Role::Gateway {
                     require_admin(caller, "read other members' records")?;
                 }
                 self.require_ready()?;
-                self.changes(revision, detail, page_bytes.min(MAX_PAGE)).await.map(Reply::Delta)
+                self.changes(revision, page_bytes.min(MAX_PAGE)).await.map(Reply::Delta)
+            }
+            Request::CheckIn { report, revision, wait } => {
+                self.check_in(caller, report, revision, wait).await.map(Reply::Revocations)
+            }
+            Request::Sightings => {
+                require_admin(caller, "list the nodes")?;
+                Ok(Reply::Sightings(self.check_ins.sightings()))
             }
             Request::Administer(Command::RecordDeposit { .. }) => {
                 Err(DirectoryError::Forbidden("record a deposit in a lab's name".into()))
@@ -64,13 +71,10 @@ impl Core {
     async fn changes(
         self: &Arc<Core>,
         revision: u64,
-        detail: Detail,
+
         page_bytes: u32,
     ) -> Result<Delta, DirectoryError> {
-        let page = || match detail {
-            Detail::Full => self.machine.read().state.changes_since(revision, page_bytes as usize),
-            Detail::Revocations => self.machine.read().state.revocations_since(revision),
-        };
+        let page = || self.machine.read().state.changes_since(revision, page_bytes as usize);
         // Only the last page claims to be fresh, so only it waits for a majority.
         if page_bytes == MAX_PAGE
             && let delta @ Delta { complete: false, .. } = page()

@@ -1,10 +1,10 @@
 //! Pages of changes. A page costs what it holds, however large the state.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use super::{Revocation, State, Subject};
-use crate::{Delta, LabUpdate, ResearcherUpdate};
+use crate::{Delta, LabUpdate, ResearcherUpdate, Revocations};
 
 /// What an update weighs without its bins and retired numbers, roughly.
 const UPDATE_BYTES: usize = 128;
@@ -44,23 +44,18 @@ impl State {
             }
         }
         delta.labs = labs.into_values().collect();
-        self.add_revocations(&mut delta, revision);
         delta
     }
 
-    pub fn revocations_since(&self, revision: u64) -> Delta {
-        let mut delta = Delta { revision: self.revision, complete: true, ..Delta::default() };
-        self.add_revocations(&mut delta, revision);
-        delta
-    }
-
-    fn add_revocations(&self, delta: &mut Delta, after: u64) {
-        let revisions = (Excluded(after), Included(delta.revision.max(after)));
-        for (_, revocation) in self.revocations.range(revisions) {
+    pub fn revocations_since(&self, revision: u64) -> Revocations {
+        let mut new = Revocations { revision, ..Revocations::default() };
+        for (&revoked_at, revocation) in self.revocations.range((Excluded(revision), Unbounded)) {
+            new.revision = revoked_at;
             match revocation {
-                Revocation::Certificate(serial) => delta.revoked_certificates.push(*serial),
-                Revocation::Lab(id) => delta.revoked_labs.push(*id),
+                Revocation::Certificate(serial) => new.certificates.push(*serial),
+                Revocation::Lab(id) => new.labs.push(*id),
             }
         }
+        new
     }
 }

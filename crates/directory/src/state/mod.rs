@@ -99,7 +99,7 @@ impl State {
             labs: self.labs.iter().map(|(id, lab)| lab.summary(*id)).collect(),
             researchers: (self.researchers.len() - revoked_researchers) as u64,
             revoked_researchers: revoked_researchers as u64,
-            revoked_certificates: self.revocations_since(0).revoked_certificates,
+            revoked_certificates: self.revocations_since(0).certificates,
         }
     }
 

@@ -1,5 +1,7 @@
 //! What each kind of member may do.
 
+use std::time::Duration;
+
 use net::{Identity, Role};
 use spectra::LabId;
 
@@ -19,11 +21,11 @@ async fn deposits_are_numbered_once_each_and_reach_a_gateway() {
     assert_eq!((ledger.count, ledger.deposits.len(), ledger.running_hash), (2, 1, chained));
 
     let gateway = cluster.client(&Identity::node(Role::Gateway, "gateway"));
-    let delta = persist(|| gateway.changes_since(0, Detail::Full)).await;
+    let delta = persist(|| gateway.changes_since(0)).await;
     assert!(delta.complete);
     assert_eq!((delta.labs[0].deposits, delta.labs[0].new_bins.len()), (2, 2));
-    assert_eq!(persist(|| gateway.changes_since(delta.revision, Detail::Full)).await.labs, []);
-    let ahead = settled(|| gateway.changes_since(delta.revision + 1, Detail::Full)).await;
+    assert_eq!(persist(|| gateway.changes_since(delta.revision)).await.labs, []);
+    let ahead = settled(|| gateway.changes_since(delta.revision + 1)).await;
     assert!(matches!(ahead, Err(DirectoryError::Rewound { .. })));
 }
 
@@ -46,9 +48,9 @@ async fn each_role_does_only_its_own_part() {
     let aggregator = cluster.client(&Identity::node(Role::Aggregator, "leaf"));
     let refusals = [
         settled(|| lab.add_labs(vec![new_lab(1)])).await.err(),
-        settled(|| lab.changes_since(0, Detail::Full)).await.err(),
+        settled(|| lab.changes_since(0)).await.err(),
         settled(|| lab.force_recovery(vec![0])).await.err(),
-        settled(|| aggregator.changes_since(0, Detail::Full)).await.err(),
+        settled(|| aggregator.changes_since(0)).await.err(),
         settled(|| gateway.record_deposit(deposit(1))).await.err(),
         settled(|| gateway.revoke_lab("lab-0")).await.err(),
         settled(|| gateway.roster()).await.err(),
@@ -69,6 +71,9 @@ async fn each_role_does_only_its_own_part() {
 
     persist(|| admin.revoke_lab("lab-0")).await;
     assert!(lab.record_deposit(deposit(1)).await.is_err());
-    let delta = persist(|| aggregator.changes_since(0, Detail::Revocations)).await;
-    assert_eq!((delta.revoked_labs, delta.labs), (vec![LabId(0)], vec![]));
+    let report = Report { trouble: Some("no\u{1b} parent".into()), ..Report::default() };
+    let revoked = persist(|| aggregator.check_in(report.clone(), 0, Duration::from_secs(60))).await;
+    assert_eq!(revoked.labs, [LabId(0)]);
+    assert_eq!(admin.sightings().await[0].report.trouble.as_deref(), Some("no parent"));
+    assert_eq!(gateway.sightings().await, []);
 }

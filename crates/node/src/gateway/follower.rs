@@ -8,8 +8,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use directory::{Delta, Detail, DirectoryClient};
-use net::{Endpoint, Revoked};
+use directory::{Delta, DirectoryClient};
+use net::Endpoint;
 use search::{Member, View};
 use tokio::sync::mpsc;
 
@@ -96,18 +96,16 @@ struct Settling {
 pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: Vec<String>) {
     let (queue, settling) = mpsc::channel(64);
     tokio::spawn(settle(gateway.clone(), settling));
-    let directory = DirectoryClient::new(endpoint.clone(), replicas);
-    let (mut revoked, mut revision) = (Revoked::default(), 0);
+    let directory = DirectoryClient::new(endpoint, replicas);
+    let mut revision = 0;
     loop {
         let stamp = Stamp::now();
-        let Ok(delta) = directory.changes_since(revision, Detail::Full).await else {
+        let Ok(delta) = directory.changes_since(revision).await else {
             tokio::time::sleep(POLL / 2).await;
             continue;
         };
         revision = delta.revision;
-        if delta.add_revocations_to(&mut revoked) {
-            endpoint.set_revoked(revoked.clone());
-        }
+
         let as_of = delta.complete.then_some(stamp);
         let (members, is_fresh) = {
             let mut knowledge = gateway.knowledge.write();

@@ -14,19 +14,20 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use api::Problem;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use directory::{DirectoryClient, Report};
 use net::Endpoint;
 use net::http::HttpListener;
 use parking_lot::RwLock;
-use search::Route;
 use tokio::sync::Semaphore;
 
 use self::desk::Desk;
 use self::follower::Knowledge;
 use self::pauses::Pauses;
+use crate::check_in;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 use crate::status::{self, Metrics, Status};
-use crate::switchboard::{Machine, Switchboard};
+use crate::switchboard::Switchboard;
 
 /// The most request bytes held at once.
 const BODY_BUDGET: usize = 512 << 20;
@@ -46,7 +47,10 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
+    let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
+    if let Some(files) = &config.tls {
+        listener = listener.with_tls(files.clone())?;
+    }
     let gateway = Arc::new(Gateway {
         knowledge: RwLock::default(),
         switchboard: Switchboard::start(Desk::new(&node.tuning)),
@@ -56,6 +60,13 @@ pub async fn run(
         refused: AtomicU64::new(0),
     });
     tokio::spawn(follower::follow(gateway.clone(), endpoint.clone(), node.directory.clone()));
+    let (directory, own) =
+        (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
+        trouble: own.trouble(),
+        labs_up: own.switchboard.labs_up(),
+        is_top_tier: false,
+    }));
     for aggregator in &config.aggregators {
         let switchboard = gateway.switchboard.clone();
         tokio::spawn(keep_dialling(endpoint.clone(), aggregator.clone(), 1, move |lanes| {
@@ -75,13 +86,6 @@ pub async fn run(
     Ok(())
 }
 
-impl Gateway {
-    fn labs_up(&self) -> usize {
-        let reach = self.switchboard.tell(|desk, _| desk.relay().reach());
-        reach.iter().filter(|route| route.cost < Route::DOWN).count()
-    }
-}
-
 impl Status for Gateway {
     fn trouble(&self) -> Option<String> {
         let knowledge = self.knowledge.read();
@@ -90,13 +94,18 @@ impl Status for Gateway {
         }
         let has_members = !knowledge.view.roster().is_empty();
         drop(knowledge);
-        (has_members && self.labs_up() == 0).then(|| "no lab can be reached".to_owned())
+        (has_members && self.switchboard.labs_up().is_empty())
+            .then(|| "no lab can be reached".to_owned())
     }
 
     fn measure(&self, metrics: &mut Metrics) {
         let members = self.knowledge.read().view.roster().len();
         metrics.gauge("members", "Member labs.", members as u64);
-        metrics.gauge("labs_up", "Labs that answer through this node.", self.labs_up() as u64);
+        metrics.gauge(
+            "labs_up",
+            "Labs that answer through this node.",
+            self.switchboard.labs_up().len() as u64,
+        );
         metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
         metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
     }

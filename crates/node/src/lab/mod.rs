@@ -9,7 +9,7 @@ mod uplink;
 use std::sync::Arc;
 
 use anyhow::Context;
-use directory::DirectoryClient;
+use directory::{DirectoryClient, Report};
 use net::Endpoint;
 use search::Route;
 use spectra::LabId;
@@ -17,6 +17,7 @@ use spectra::LabId;
 use self::crew::Crew;
 use self::custody::Custody;
 use self::showcase::Showcase;
+use crate::check_in;
 use crate::config::{LabConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 
@@ -36,7 +37,13 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let id = endpoint.identity().lab_id().context("the certificate names no lab")?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
-    let custody = Custody::start(config, endpoint.clone(), directory, &node.data_dir).await?;
+    let custody =
+        Custody::start(config, endpoint.clone(), directory.clone(), &node.data_dir).await?;
+    let holdings = custody.holdings();
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || {
+        let trouble = holdings.borrow().damaged.then(|| "deposits must be restored".to_owned());
+        Report { trouble, ..Report::default() }
+    }));
     let crew = Crew::new(config.search_threads.unwrap_or(crate::cores().min(16)));
     let showcase = Showcase::new(config.peaks_shown_per_hour);
     let lab =

@@ -6,6 +6,7 @@
 //! example.mgf      queries that the generated labs have hits for
 //! authority/       the certificate authority
 //! admin/           an administrator's certificate
+//! admin.toml       what `spectramesh admin` and `status` need to know
 //! nodes/NAME/      a node's configuration, keys and log
 //! data/NAME/       its state
 //! ```

@@ -42,6 +42,7 @@ impl<'a> Setup<'a> {
     pub fn write_files(&self) -> Result<(), LaunchError> {
         overrides::check_targets(self.plan)?;
         self.certify(&self.folder.admin(), Identity::node(Role::Admin, "admin"))?;
+        self.write_admin_settings()?;
         let example = self.folder.example();
         self.write_example(&example).map_err(LaunchError::at(&example))?;
         self.plan.local_nodes().par_bridge().try_for_each(|node| {
@@ -62,6 +63,17 @@ impl<'a> Setup<'a> {
             formats::mgf::write_query(&mut mgf, &title, &queries.spectrum(scan))?;
         }
         fs::write(path, mgf)
+    }
+
+    /// Lets `spectramesh admin` and `status` work on this mesh as on any other.
+    fn write_admin_settings(&self) -> Result<(), LaunchError> {
+        let leaves = self.plan.labs[0].leaves.map(|leaf| &self.plan.nodes[leaf]);
+        let settings = admin::Settings {
+            directory: self.plan.directory_addresses(self.base_port),
+            registrar: None,
+            leaves: self.addresses(leaves),
+        };
+        Ok(settings.save(self.folder.path())?)
     }
 
     /// A certificate that is there stays, since it may have been revoked or renewed.
@@ -146,6 +158,7 @@ impl<'a> Setup<'a> {
         Ok(NodeConfig {
             data_dir: self.folder.data(&node.name),
             directory: plan.directory_addresses(self.base_port),
+            registrar: None,
             net: NetConfig {
                 wan: self.wan(node)?,
                 ..self.certify(&self.folder.node(&node.name), identity)?

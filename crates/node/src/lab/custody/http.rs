@@ -36,7 +36,7 @@ pub fn router(custody: Arc<Custody>) -> Router {
 }
 
 async fn metrics(State(custody): State<Arc<Custody>>) -> String {
-    custody.endpoint.traffic().to_prometheus() + &custody.metrics()
+    custody.endpoint.metrics() + &custody.metrics()
 }
 
 fn authorize(custody: &Custody, headers: &HeaderMap) -> Result<(), Problem> {

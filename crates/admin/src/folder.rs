@@ -1,0 +1,155 @@
+//! The administrator's folder. `spectramesh up` leaves the first three in its own.
+//!
+//! ```text
+//! admin.toml           where the mesh is
+//! authority/           the certificate authority; guard its key
+//! admin/               the administrator's certificate
+//! issued/SERIAL.toml   each certificate handed out, for renewing and revoking it
+//! invitations/SERIAL.toml
+//! ```
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use directory::DirectoryClient;
+use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, Role};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// Each directory replica's address, in order of slot.
+    pub directory: Vec<String>,
+    /// Where nodes and invited labs reach `spectramesh admin serve`.
+    pub registrar: Option<String>,
+    /// The leaf aggregators of a lab whose invitation names none.
+    #[serde(default)]
+    pub leaves: Vec<String>,
+}
+
+impl Settings {
+    const FILE: &str = "admin.toml";
+
+    pub fn save(&self, folder: &Path) -> net::Result<()> {
+        write_toml(&folder.join(Settings::FILE), self)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Issued {
+    identity: Identity,
+    hosts: Vec<String>,
+}
+
+pub struct AdminFolder {
+    path: PathBuf,
+    pub settings: Settings,
+}
+
+impl AdminFolder {
+    /// Makes a new mesh's authority, and its administrator's certificate.
+    pub fn found(path: &Path, settings: Settings) -> anyhow::Result<AdminFolder> {
+        ensure!([3, 5].contains(&settings.directory.len()), "give 3 or 5 directory replicas");
+        let folder = AdminFolder { path: path.to_owned(), settings };
+        ensure!(!folder.authority_dir().exists(), "{} already holds a mesh", path.display());
+        Authority::generate()?.save(&folder.authority_dir())?;
+        folder.certify(&Identity::node(Role::Admin, "admin"), &[], &path.join("admin"))?;
+        folder.settings.save(path)?;
+        Ok(folder)
+    }
+
+    pub fn open(path: &Path) -> anyhow::Result<AdminFolder> {
+        let settings = read_toml(&path.join(Settings::FILE))
+            .context("give the folder that `spectramesh admin init` or `spectramesh up` made")?;
+        Ok(AdminFolder { path: path.to_owned(), settings })
+    }
+
+    pub fn authority(&self) -> anyhow::Result<Authority> {
+        Ok(Authority::load(&self.authority_dir())?)
+    }
+
+    /// Acts as the administrator.
+    pub fn endpoint(&self) -> anyhow::Result<Endpoint> {
+        let endpoint = Endpoint::new(&NetConfig::in_dir(&self.path.join("admin")))?;
+        self.keep_current(&endpoint)?;
+        Ok(endpoint)
+    }
+
+    pub fn directory(&self) -> anyhow::Result<DirectoryClient> {
+        Ok(DirectoryClient::new(self.endpoint()?, self.settings.directory.clone()))
+    }
+
+    /// The administrator needs no registrar, so long as the authority's key is at hand.
+    pub(crate) fn keep_current(&self, endpoint: &Endpoint) -> anyhow::Result<()> {
+        if node::enrolment::is_due(endpoint.expires())
+            && let Ok(authority) = self.authority()
+        {
+            let files = endpoint.config();
+            let request = CertificateRequest::for_key(&fs::read_to_string(&files.key)?)?.request;
+            let certificate = authority.sign(&request, endpoint.identity(), &[])?;
+            net::replace_file(&files.certificate, &certificate, 0o644)?;
+            endpoint.reload()?;
+        }
+        Ok(())
+    }
+
+    /// Writes a key and a certificate for one of the administrator's own nodes into `out`.
+    pub fn certify(&self, identity: &Identity, hosts: &[String], out: &Path) -> anyhow::Result<()> {
+        ensure!(!NetConfig::in_dir(out).key.exists(), "{} already holds a key", out.display());
+        let credentials = self.authority()?.issue(identity, hosts)?;
+        self.note_issued(identity, hosts)?;
+        credentials.save(out)?;
+        Ok(())
+    }
+
+    /// The serial numbers that `what` stands for: one itself, a PEM file, or a node's name.
+    pub fn serials_of(&self, what: &str) -> anyhow::Result<Vec<u64>> {
+        let mut serials = Vec::new();
+        for entry in fs::read_dir(self.path.join("issued")).into_iter().flatten() {
+            let Issued { identity, .. } = read_toml(&entry?.path())?;
+            serials.extend((identity.name == what).then_some(identity.serial));
+        }
+        let started_by_up = NetConfig::in_dir(&self.path.join("nodes").join(what)).certificate;
+        for file in [Path::new(what), &started_by_up] {
+            if let Ok(pem) = fs::read_to_string(file) {
+                serials.push(Identity::from_pem(&pem)?.serial);
+            }
+        }
+        if serials.is_empty() {
+            let unknown = || format!("{what} is no node's name, serial number or certificate file");
+            serials.push(what.parse().ok().with_context(unknown)?);
+        }
+        Ok(serials)
+    }
+
+    pub(crate) fn note_issued(&self, identity: &Identity, hosts: &[String]) -> net::Result<()> {
+        let issued = Issued { identity: identity.clone(), hosts: hosts.to_vec() };
+        write_toml(&self.record("issued", identity.serial), &issued)
+    }
+
+    /// The host names on a certificate. A renewal takes them from here and never from the node,
+    /// which could otherwise ask for a gateway's.
+    pub(crate) fn hosts_of(&self, serial: u64) -> anyhow::Result<Vec<String>> {
+        let record = self.record("issued", serial);
+        Ok(if record.exists() { read_toml::<Issued>(&record)?.hosts } else { Vec::new() })
+    }
+
+    pub(crate) fn record(&self, kind: &str, serial: u64) -> PathBuf {
+        self.path.join(kind).join(format!("{serial}.toml"))
+    }
+
+    fn authority_dir(&self) -> PathBuf {
+        self.path.join("authority")
+    }
+}
+
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let failure = || format!("cannot read {}", path.display());
+    toml::from_str(&fs::read_to_string(path).with_context(failure)?).with_context(failure)
+}
+
+pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> net::Result<()> {
+    net::replace_file(path, &toml::to_string_pretty(value).expect("records are plain data"), 0o600)
+}

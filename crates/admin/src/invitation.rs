@@ -1,0 +1,104 @@
+//! An invitation is a guest's certificate and key: it proves each side to the other, and is good
+//! for one thing, once. The lab's own key is made at the lab.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use net::{Credentials, Identity, Role};
+use serde::{Deserialize, Serialize};
+use spectra::LabId;
+
+use crate::AdminFolder;
+use crate::folder::{read_toml, write_toml};
+
+const VERSION: u32 = 1;
+
+/// What the administrator sends to the lab.
+#[derive(Serialize, Deserialize)]
+pub struct Invitation {
+    version: u32,
+    pub lab: String,
+    pub registrar: String,
+    pub directory: Vec<String>,
+    pub leaves: Vec<String>,
+    pub guest: Credentials,
+}
+
+/// What the invitation is good for. They stay with the administrator.
+#[derive(Serialize, Deserialize)]
+pub struct Terms {
+    pub lab: String,
+    pub node: String,
+    /// Without one, a lab that is already a member keeps its own.
+    pub contact: Option<String>,
+    /// The names by which curators reach the node over HTTPS.
+    pub hosts: Vec<String>,
+    pub days: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stub {
+    pub terms: Terms,
+    made: SystemTime,
+    pub redeemed: Option<Redemption>,
+}
+
+/// Kept so that a lab whose answer was lost can ask again, with the same key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Redemption {
+    pub request: String,
+    pub certificate: String,
+}
+
+impl Stub {
+    pub fn has_expired(&self) -> bool {
+        self.made.elapsed().is_ok_and(|age| age > Duration::from_hours(24) * self.terms.days.into())
+    }
+}
+
+impl Invitation {
+    pub fn load(path: &Path) -> anyhow::Result<Invitation> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let Versioned { version } = read_toml(path)?;
+        ensure!(
+            version == VERSION,
+            "the invitation is in format {version}, not {VERSION}; upgrade"
+        );
+        read_toml(path)
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        Ok(write_toml(path, self)?)
+    }
+}
+
+impl AdminFolder {
+    /// `registrar` and `leaves` default to the settings'.
+    pub fn invite(
+        &self,
+        terms: Terms,
+        registrar: Option<String>,
+        leaves: Vec<String>,
+    ) -> anyhow::Result<Invitation> {
+        let registrar = (registrar.or(self.settings.registrar.clone()))
+            .context("say with --registrar where `spectramesh admin serve` is reached")?;
+        let leaves = if leaves.is_empty() { self.settings.leaves.clone() } else { leaves };
+        ensure!(!leaves.is_empty(), "name the lab's leaf aggregators, best two, with --leaf");
+        // Bad names and hosts are better found now than when the lab tries to join.
+        let authority = self.authority()?.lasting_days(terms.days);
+        authority.issue(&Identity::lab(&terms.node, LabId(0), &terms.lab), &terms.hosts)?;
+
+        let identity = Identity::node(Role::Guest, &terms.node);
+        let (guest, lab) = (authority.issue(&identity, &[])?, terms.lab.clone());
+        // Revoking the node by name then withdraws its invitation too.
+        self.note_issued(&identity, &[])?;
+        let stub = Stub { terms, made: SystemTime::now(), redeemed: None };
+        write_toml(&self.record("invitations", identity.serial), &stub)?;
+        let directory = self.settings.directory.clone();
+        Ok(Invitation { version: VERSION, lab, registrar, directory, leaves, guest })
+    }
+}

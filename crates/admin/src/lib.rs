@@ -1,0 +1,31 @@
+//! Running a mesh: its authority, invitations and the registrar that honours them, and its status.
+
+mod folder;
+mod invitation;
+mod join;
+mod overview;
+mod registrar;
+
+pub use folder::{AdminFolder, Settings};
+pub use invitation::{Invitation, Terms};
+pub use join::{Joined, Placement, join};
+pub use overview::{LabLine, NodeLine, Overview, ReplicaLine};
+pub use registrar::serve;
+
+/// A bearer token, of which only the hash is ever stored.
+pub struct Token {
+    pub secret: String,
+    pub hash: [u8; 32],
+}
+
+impl Token {
+    pub fn generate() -> Token {
+        let secret = blake3::Hash::from(rand::random::<[u8; 32]>()).to_string();
+        Token { hash: directory::token_hash(&secret), secret }
+    }
+
+    /// As a lab's configuration lists it.
+    pub fn hash_in_hex(&self) -> String {
+        blake3::Hash::from(self.hash).to_string()
+    }
+}

@@ -1,0 +1,138 @@
+//! The whole mesh at a glance, from the directory and the nodes' check-ins there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use directory::{DirectoryError, LabSummary, Phase, ReplicaStatus, Roster, Sighting};
+use net::Role;
+use serde::Serialize;
+
+use crate::AdminFolder;
+
+/// Gateways and aggregators check in every two seconds.
+const SILENT_AFTER: Duration = Duration::from_secs(8);
+
+#[derive(Debug, Serialize)]
+pub struct Overview {
+    /// Every replica, gateway, aggregator and member lab is doing its job.
+    pub healthy: bool,
+    pub directory: Vec<ReplicaLine>,
+    /// Those that have checked in within the last hour, from the top tier down.
+    pub nodes: Vec<NodeLine>,
+    /// Nothing while the directory has no majority.
+    pub labs: Option<Vec<LabLine>>,
+    pub researchers: Option<u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ReplicaLine {
+    pub address: String,
+    pub state: &'static str,
+    pub term: Option<u64>,
+    pub applied: Option<u64>,
+    pub trouble: Option<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeLine {
+    pub name: String,
+    pub tier: &'static str,
+    pub labs_up: usize,
+    pub trouble: Option<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LabLine {
+    pub name: String,
+    pub contact: String,
+    pub deposits: u32,
+    pub retired: u32,
+    pub spectra: u64,
+    pub revoked: bool,
+    pub trouble: Option<String>,
+}
+
+impl AdminFolder {
+    pub async fn overview(&self) -> anyhow::Result<Overview> {
+        let client = self.directory()?;
+        let (statuses, roster, mut sightings) =
+            tokio::join!(client.status(), client.roster(), client.sightings());
+        let roster = roster.ok();
+        let revoked = roster.as_ref().map_or(&[][..], |roster| &roster.revoked_certificates);
+        sightings.retain(|seen| !revoked.contains(&seen.node.serial));
+
+        let directory: Vec<_> =
+            self.settings.directory.iter().zip(statuses).map(replica_line).collect();
+        let mut nodes: Vec<_> = sightings.iter().filter_map(node_line).collect();
+        nodes.sort_by_key(|(rank, _)| *rank);
+        let nodes: Vec<_> = nodes.into_iter().map(|(_, line)| line).collect();
+        let labs = roster.as_ref().map(|roster| lab_lines(roster, &sightings));
+        let healthy = directory.iter().all(|line| line.trouble.is_none())
+            && nodes.iter().all(|line| line.trouble.is_none())
+            && labs.as_ref().is_some_and(|labs| labs.iter().all(|line| line.trouble.is_none()));
+        let researchers = roster.map(|roster| roster.researchers);
+        Ok(Overview { healthy, directory, nodes, labs, researchers })
+    }
+}
+
+fn replica_line(
+    (address, status): (&String, Result<ReplicaStatus, DirectoryError>),
+) -> ReplicaLine {
+    let (state, trouble) = match &status {
+        Err(DirectoryError::Unavailable(reason)) => ("unreachable", Some(reason.clone())),
+        Err(error) => ("unreachable", Some(error.to_string())),
+        Ok(status) => {
+            let waiting = Some(format!("waiting for {}", status.waiting_for));
+            match status.phase {
+                Phase::Leading => ("leading", None),
+                Phase::Following => ("following", None),
+                Phase::Joining => ("joining", waiting),
+                Phase::Leaderless => ("leaderless", waiting),
+            }
+        }
+    };
+    let (term, applied) = status.ok().map(|status| (status.term, status.applied_index)).unzip();
+    ReplicaLine { address: address.clone(), state, term, applied, trouble }
+}
+
+/// With the tier's rank from the top.
+fn node_line(seen: &Sighting) -> Option<(u8, NodeLine)> {
+    let (rank, tier) = match seen.node.role {
+        Role::Gateway => (0, "gateway"),
+        Role::Aggregator if seen.report.is_top_tier => (1, "regional"),
+        Role::Aggregator => (2, "leaf"),
+        _ => return None,
+    };
+    let (labs_up, trouble) = match seen.age < SILENT_AFTER {
+        true => (seen.report.labs_up.len(), seen.report.trouble.clone()),
+        false => (0, Some(format!("silent for {} s", seen.age.as_secs()))),
+    };
+    Some((rank, NodeLine { name: seen.node.name.clone(), tier, labs_up, trouble }))
+}
+
+fn lab_lines(roster: &Roster, sightings: &[Sighting]) -> Vec<LabLine> {
+    let is_live_gateway =
+        |seen: &&Sighting| seen.node.role == Role::Gateway && seen.age < SILENT_AFTER;
+    let reached: BTreeSet<_> =
+        sightings.iter().filter(is_live_gateway).flat_map(|seen| &seen.report.labs_up).collect();
+    let complaint = |seen: &Sighting| {
+        Some((
+            seen.node.lab_id()?,
+            format!("{}: {}", seen.node.name, seen.report.trouble.as_ref()?),
+        ))
+    };
+    let mut complaints: BTreeMap<_, _> = sightings.iter().filter_map(complaint).collect();
+    let line = |lab: &LabSummary| {
+        let unreached = (!reached.contains(&lab.id)).then(|| "no gateway reaches it".to_owned());
+        LabLine {
+            name: lab.name.clone(),
+            contact: lab.contact.clone(),
+            deposits: lab.deposits,
+            retired: lab.retired,
+            spectra: lab.spectra,
+            revoked: lab.revoked,
+            trouble: complaints.remove(&lab.id).or(unreached).filter(|_| !lab.revoked),
+        }
+    };
+    roster.labs.iter().map(line).collect()
+}

@@ -1,0 +1,119 @@
+//! The one process that holds the authority's key and listens: it honours invitations and renews
+//! certificates. Searches and deposits never need it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use directory::{DirectoryClient, NewLab, Roster};
+use net::{Authority, Identity, Role, Service, rpc};
+use node::enrolment::{Application, Decision, MAX_MESSAGE};
+use spectra::LabId;
+use tokio::sync::Mutex;
+
+use crate::AdminFolder;
+use crate::folder::{read_toml, write_toml};
+use crate::invitation::{Redemption, Stub, Terms};
+
+const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
+const LONGEST_VISIT: Duration = Duration::from_secs(60);
+
+struct Registrar {
+    folder: AdminFolder,
+    authority: Authority,
+    directory: DirectoryClient,
+    /// One lab joins at a time, so that no id is given twice and no invitation used twice.
+    joining: Mutex<()>,
+}
+
+/// Returns only if it cannot go on. The certificates that it signs last `days`.
+pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Result<()> {
+    let (endpoint, authority) = (folder.endpoint()?, folder.authority()?.lasting_days(days));
+    let directory = DirectoryClient::new(endpoint.clone(), folder.settings.directory.clone());
+    let registrar = Arc::new(Registrar { folder, authority, directory, joining: Mutex::new(()) });
+    let mut listener = endpoint.listen(listen).await?;
+    tracing::info!(address = %listener.local_addr(), "the registrar is listening");
+    let mut hours = tokio::time::interval(CHECK_OWN_CERTIFICATE);
+    loop {
+        let connection = tokio::select! {
+            connection = listener.accept() => connection,
+            _ = hours.tick() => {
+                registrar.folder.keep_current(&endpoint)?;
+                continue;
+            }
+        };
+        debug_assert_eq!(connection.service(), Service::Enrolment, "net admits no other");
+        let (registrar, caller) = (registrar.clone(), connection.peer().clone());
+        let visit = rpc::serve(connection, MAX_MESSAGE, move |application| {
+            registrar.clone().decide(caller.clone(), application)
+        });
+        tokio::spawn(tokio::time::timeout(LONGEST_VISIT, visit));
+    }
+}
+
+impl Registrar {
+    async fn decide(self: Arc<Self>, caller: Identity, application: Application) -> Decision {
+        let certificate = match caller.role {
+            Role::Guest => self.admit(&caller, application.request).await,
+            _ => self.renew(&caller, &application.request).await,
+        };
+        let decision = certificate.map_err(|error| format!("{error:#}"));
+        match &decision {
+            Ok(_) => tracing::info!(%caller, "signed a certificate"),
+            Err(reason) => tracing::warn!(%caller, reason, "refused to sign"),
+        }
+        decision
+    }
+
+    async fn renew(&self, caller: &Identity, request: &str) -> anyhow::Result<String> {
+        self.roster_for(caller).await?;
+        Ok(self.authority.sign(request, caller, &self.folder.hosts_of(caller.serial)?)?)
+    }
+
+    async fn admit(&self, guest: &Identity, request: String) -> anyhow::Result<String> {
+        let _alone = self.joining.lock().await;
+        let roster = self.roster_for(guest).await?;
+        let record = self.folder.record("invitations", guest.serial);
+        let mut stub: Stub = read_toml(&record).ok().context("the invitation is unknown here")?;
+        if let Some(earlier) = stub.redeemed {
+            ensure!(earlier.request == request, "the invitation has been used; ask for another");
+            return Ok(earlier.certificate);
+        }
+        ensure!(!stub.has_expired(), "the invitation has expired; ask for another");
+
+        let lab = seat_for(&stub.terms, &roster)?;
+        let identity = Identity::lab(&stub.terms.node, lab.id, &lab.name);
+        let certificate = self.authority.sign(&request, &identity, &stub.terms.hosts)?;
+        // Only now is it a member: every answer would list an invited lab as missing.
+        self.directory.add_labs(vec![lab]).await?;
+        self.folder.note_issued(&identity, &stub.terms.hosts)?;
+        stub.redeemed = Some(Redemption { request, certificate: certificate.clone() });
+        write_toml(&record, &stub)?;
+        Ok(certificate)
+    }
+
+    /// A fresh read, so that nothing is signed for a caller revoked a moment ago.
+    async fn roster_for(&self, caller: &Identity) -> anyhow::Result<Roster> {
+        let roster = self.directory.roster().await?;
+        let lab_is_revoked =
+            roster.labs.iter().any(|lab| lab.revoked && Some(lab.id) == caller.lab_id());
+        ensure!(
+            !lab_is_revoked && !roster.revoked_certificates.contains(&caller.serial),
+            "{caller} has been revoked"
+        );
+        Ok(roster)
+    }
+}
+
+/// A member keeps its id when another of its nodes joins; a new lab gets the next.
+fn seat_for(terms: &Terms, roster: &Roster) -> anyhow::Result<NewLab> {
+    let member = roster.labs.iter().find(|lab| lab.name == terms.lab);
+    ensure!(member.is_none_or(|lab| !lab.revoked), "{} has been revoked", terms.lab);
+    let next_id = LabId(roster.labs.iter().map(|lab| lab.id.0 + 1).max().unwrap_or(0));
+    let contact = terms.contact.clone().or(member.map(|lab| lab.contact.clone()));
+    Ok(NewLab {
+        id: member.map_or(next_id, |lab| lab.id),
+        name: terms.lab.clone(),
+        contact: contact.unwrap_or_default(),
+    })
+}

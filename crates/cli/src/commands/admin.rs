@@ -1,0 +1,200 @@
+//! `spectramesh admin`: what a mesh's administrator does.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use admin::{AdminFolder, Settings, Terms, Token};
+use anyhow::{Context, ensure};
+use directory::NewResearcher;
+use net::{Identity, Role};
+
+use crate::logging::Logging;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The administrator's folder, or the one that `spectramesh up` runs in.
+    #[arg(long, global = true, value_name = "DIR", env = "SPECTRAMESH_MESH")]
+    mesh: Option<PathBuf>,
+    #[command(subcommand)]
+    task: Task,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Found a mesh: make its certificate authority and the administrator's folder.
+    Init {
+        /// The addresses of the 3 or 5 directory replicas, in order of slot.
+        #[arg(long, value_name = "ADDRESS", value_delimiter = ',', required = true)]
+        directory: Vec<String>,
+        /// Where nodes and invited labs will reach `admin serve`.
+        #[arg(long, value_name = "ADDRESS")]
+        registrar: String,
+    },
+    /// Make the key and certificate of a directory replica, an aggregator or a gateway.
+    Certify {
+        role: OwnRole,
+        name: String,
+        /// A name or IP address at which the node serves HTTPS. Give each.
+        #[arg(long)]
+        host: Vec<String>,
+        /// The folder to write them into.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Run the registrar, which honours invitations and renews certificates.
+    Serve {
+        #[arg(long, value_name = "ADDRESS")]
+        listen: String,
+        /// How long the certificates that it signs last.
+        #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u16).range(1..=3650))]
+        days: u16,
+        #[command(flatten)]
+        logging: Logging,
+    },
+    /// Write an invitation for a new lab, or for another node of a member.
+    Invite(Invite),
+    /// Give a researcher a token, which is printed once. An earlier one stops working.
+    AddResearcher { name: String },
+    /// Withdraw a researcher's token.
+    RevokeResearcher { name: String },
+    /// Expel a lab, with all its nodes, for good.
+    RevokeLab { name: String },
+    /// Shut one node out for good, and withdraw any invitation in its name.
+    RevokeCertificate {
+        /// The node's name, or its certificate's file or serial number.
+        node: String,
+    },
+    /// Give up a deposit that is lost for good. Answers then say that they are without it.
+    Retire { lab: String, deposit: u32 },
+    /// Restart a directory that refuses to recover. THIS CAN LOSE ACKNOWLEDGED DEPOSITS.
+    ///
+    /// After a majority has restarted, the directory waits for every slot, since any of them may
+    /// hold the only good copy of a deposit's record; and it refuses if most disks are empty. First
+    /// try to bring the slots back: one on an empty disk will do. This command goes on without
+    /// them. Afterwards, empty a lost slot's disk before it starts again, and restart the gateways
+    /// and the labs.
+    Recover {
+        /// A slot to go on without. Give each; give none to accept a majority of empty disks.
+        #[arg(long, value_name = "SLOT")]
+        without: Vec<usize>,
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Invite {
+    lab: String,
+    /// The node's name, if the lab runs several; by default the lab's.
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
+    /// Shown to researchers beside the lab's hits.
+    #[arg(long)]
+    contact: Option<String>,
+    /// A leaf aggregator for the lab to dial. Give two, the nearer first.
+    #[arg(long, value_name = "ADDRESS")]
+    leaf: Vec<String>,
+    /// A name or IP address at which the lab's curators reach it from other machines. Give each.
+    #[arg(long)]
+    host: Vec<String>,
+    /// Where the lab reaches `admin serve`, if not where `admin init` was told.
+    #[arg(long, value_name = "ADDRESS")]
+    registrar: Option<String>,
+    /// How long the invitation lasts.
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(1..=365))]
+    days: u16,
+    /// The file to write; by default NODE.invitation.
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+/// A lab's key is never made here.
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum OwnRole {
+    Directory,
+    Aggregator,
+    Gateway,
+    Admin,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let path = arguments.mesh.context("say with --mesh which folder is the administrator's")?;
+    let folder = || AdminFolder::open(&path);
+    let directory = || folder()?.directory();
+    match arguments.task {
+        Task::Init { directory, registrar } => {
+            let settings = Settings { directory, registrar: Some(registrar), leaves: Vec::new() };
+            AdminFolder::found(&path, settings)?;
+            println!("Founded a mesh in {}. Back it up, and keep it secret.", path.display());
+        }
+        Task::Certify { role, name, host, out } => {
+            let role = match role {
+                OwnRole::Directory => Role::Directory,
+                OwnRole::Aggregator => Role::Aggregator,
+                OwnRole::Gateway => Role::Gateway,
+                OwnRole::Admin => Role::Admin,
+            };
+            let identity = Identity::node(role, name);
+            folder()?.certify(&identity, &host, &out)?;
+            println!("Wrote the keys of {identity} into {}.", out.display());
+        }
+        Task::Serve { listen, days, logging } => {
+            logging.start();
+            let stop = node::stop_signal()?;
+            tokio::select! {
+                outcome = admin::serve(folder()?, &listen, days) => outcome?,
+                () = stop => {}
+            }
+        }
+        Task::Invite(invite) => invite.write(&folder()?)?,
+        Task::AddResearcher { name } => {
+            let token = Token::generate();
+            let researcher = NewResearcher { name: name.clone(), token_hash: token.hash };
+            directory()?.add_researchers(vec![researcher]).await?;
+            eprintln!("The token of {name}, which is shown only now:");
+            println!("{}", token.secret);
+        }
+        Task::RevokeResearcher { name } => {
+            directory()?.revoke_researcher(&name).await?;
+            println!("Revoked the token of {name}.");
+        }
+        Task::RevokeLab { name } => {
+            directory()?.revoke_lab(&name).await?;
+            println!("Revoked {name}.");
+        }
+        Task::RevokeCertificate { node } => {
+            let (serials, own) = (folder()?.serials_of(&node)?, folder()?.endpoint()?);
+            ensure!(!serials.contains(&own.identity().serial), "that would lock you out");
+            for serial in serials {
+                directory()?.revoke_certificate(serial).await?;
+                println!("Revoked certificate {serial}.");
+            }
+        }
+        Task::Retire { lab, deposit } => {
+            directory()?.retire_deposit(&lab, deposit).await?;
+            println!("Retired deposit {deposit} of {lab}.");
+        }
+        Task::Recover { without, .. } => {
+            directory()?.force_recovery(without).await?;
+            println!("The replicas may go ahead for the next 30 s; see `spectramesh status`.");
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Invite {
+    fn write(self, folder: &AdminFolder) -> anyhow::Result<()> {
+        let Invite { lab, node, contact, leaf, host, registrar, days, out } = self;
+        let node = node.unwrap_or_else(|| lab.clone());
+        let out = out.unwrap_or_else(|| format!("{node}.invitation").into());
+        let terms = Terms { lab, node, contact, hosts: host, days };
+        folder.invite(terms, registrar, leaf)?.save(&out)?;
+        println!(
+            "Send {} to the lab, privately. It works once, within {days} days:",
+            out.display()
+        );
+        println!("  spectramesh join {} --dir DIR", out.file_name().unwrap_or_default().display());
+        Ok(())
+    }
+}

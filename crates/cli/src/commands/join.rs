@@ -1,0 +1,67 @@
+//! `spectramesh join`: from an invitation to a running lab.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use admin::{Invitation, Joined, Placement};
+use node::config::{LabConfig, NodeConfig};
+
+use crate::logging::Logging;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file that the mesh's administrator sent.
+    invitation: PathBuf,
+    /// Where the node keeps its key, its certificate and its configuration.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where it keeps its deposits; by default `data` inside --dir.
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Where curators deposit: plain HTTP on loopback, HTTPS anywhere else.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
+    listen: String,
+    /// If the lab runs several nodes: where the others reach this one.
+    #[arg(long, value_name = "ADDRESS")]
+    peer_listen: Option<String>,
+    /// The --peer-listen address of another of the lab's nodes. Give each.
+    #[arg(long, value_name = "ADDRESS", requires = "peer_listen")]
+    peer: Vec<String>,
+    /// Keep the lab's summary to itself, at the price of being asked more often.
+    #[arg(long)]
+    withhold_summary: bool,
+    /// Only set the node up, for a service manager to start.
+    #[arg(long)]
+    no_start: bool,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let invitation = Invitation::load(&arguments.invitation)?;
+    let name = invitation.lab.clone();
+    let lab = LabConfig {
+        http_listen: arguments.listen,
+        peer_listen: arguments.peer_listen,
+        peers: arguments.peer,
+        withhold_summary: arguments.withhold_summary,
+        ..LabConfig::default()
+    };
+    let placement = Placement { dir: arguments.dir, data_dir: arguments.data_dir, lab };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let Joined { config, curator_token } = runtime.block_on(admin::join(invitation, placement))?;
+    drop(runtime);
+
+    println!("{name} is a member. Its node's configuration is {}.", config.display());
+    if let Some(token) = curator_token {
+        println!(
+            "Its curators deposit with this token, which is shown only now:\n{}",
+            token.secret
+        );
+    }
+    if !arguments.no_start {
+        arguments.logging.start();
+        node::run(&NodeConfig::load(&config)?)?;
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,84 @@
+//! `spectramesh status`: the directory, the tiers and the labs.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use admin::{AdminFolder, LabLine, NodeLine, Overview, ReplicaLine};
+
+/// With more lines than this, a table shows only those in trouble.
+const SHORT_TABLE: usize = 40;
+
+/// Exits with 0 if all is well, and with 2 if anything is in trouble.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The administrator's folder, or the one that `spectramesh up` runs in.
+    #[arg(long, value_name = "DIR", env = "SPECTRAMESH_MESH")]
+    mesh: PathBuf,
+    /// List every node and lab, however many there are.
+    #[arg(long)]
+    all: bool,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let overview = runtime.block_on(AdminFolder::open(&arguments.mesh)?.overview())?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&overview)?);
+    } else {
+        print_directory(&overview.directory);
+        print_tiers(&overview.nodes, arguments.all);
+        print_members(&overview, arguments.all);
+    }
+    Ok(ExitCode::from(if overview.healthy { 0 } else { 2 }))
+}
+
+fn print_directory(replicas: &[ReplicaLine]) {
+    println!("Directory");
+    for ReplicaLine { address, state, term, applied, trouble } in replicas {
+        let position =
+            term.zip(*applied).map(|(term, entry)| format!("term {term}, entry {entry}"));
+        let remarks: Vec<_> = position.into_iter().chain(trouble.clone()).collect();
+        println!("  {address:28} {state:12} {}", remarks.join("; "));
+    }
+}
+
+fn print_tiers(nodes: &[NodeLine], all: bool) {
+    println!("\nTiers");
+    if nodes.is_empty() {
+        println!("  No gateway or aggregator has checked in.");
+    }
+    for tier in nodes.chunk_by(|one, other| one.tier == other.tier) {
+        let well = tier.iter().filter(|node| node.trouble.is_none()).count();
+        println!("  {}: {well} of {} well", tier[0].tier, tier.len());
+        for NodeLine { name, labs_up, trouble, .. } in tier {
+            if all || nodes.len() <= SHORT_TABLE || trouble.is_some() {
+                println!("    {name:26} {labs_up:5} labs   {}", trouble.as_deref().unwrap_or("ok"));
+            }
+        }
+    }
+}
+
+fn print_members(overview: &Overview, all: bool) {
+    let (Some(labs), Some(researchers)) = (&overview.labs, overview.researchers) else {
+        return println!("\nThe labs cannot be listed while the directory has no majority.");
+    };
+    let members = || labs.iter().filter(|lab| !lab.revoked);
+    println!(
+        "\nLabs: {} of {} well, with {} spectra",
+        members().filter(|lab| lab.trouble.is_none()).count(),
+        members().count(),
+        members().map(|lab| lab.spectra).sum::<u64>(),
+    );
+    for LabLine { name, deposits, retired, spectra, revoked, trouble, .. } in labs {
+        if all || labs.len() <= SHORT_TABLE || trouble.is_some() {
+            let state = trouble.as_deref().unwrap_or(if *revoked { "revoked" } else { "ok" });
+            let retired =
+                if *retired > 0 { format!(" ({retired} retired)") } else { String::new() };
+            println!("  {name:28} {deposits:5} deposits {spectra:10} spectra   {state}{retired}");
+        }
+    }
+    println!("\nResearchers: {researchers}");
+}

@@ -1,0 +1,83 @@
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::operator::*;
+
+#[tokio::test]
+async fn an_invitation_and_one_command_make_a_lab_searchable() {
+    let operator = Operator::of_labs(1).await;
+    let (registrar, listen, query) = (free_address(), free_address(), operator.write_run());
+    operator.run(&format!("admin invite hill --contact ada@hill.example --registrar {registrar}"));
+    assert_eq!(operator.status()["labs"].as_array().unwrap().len(), 1, "invited is not joined");
+    assert!(operator.fail("join hill.invitation --dir hill").contains("admin serve"));
+
+    let _registrar = operator.registrar(&registrar, 365).await;
+    let _lab =
+        operator.start("hill", &format!("join hill.invitation --dir hill --listen {listen}"));
+    operator.await_text("hill.log", "starting").await;
+    let printed = fs::read_to_string(operator.path("hill.out")).unwrap();
+    let token = printed.lines().last().unwrap();
+    operator.run(&format!("deposit run.mgf --url http://{listen} --token {token}"));
+    let answer = eventually(
+        "the new lab is searched",
+        async || operator.search(&query).await,
+        |answer| answer["coverage"]["covered"]["hill"] == 1,
+    )
+    .await;
+    assert_eq!(answer["results"][0]["hits"][0]["lab"], "hill");
+    assert_eq!(answer["contacts"]["hill"], "ada@hill.example");
+
+    let key = fs::read_to_string(operator.path("hill/node.key")).unwrap();
+    let secret_part = key.lines().nth(2).unwrap();
+    assert!(operator.any_file_holds("hill", secret_part));
+    assert!(!operator.any_file_holds("mesh", secret_part));
+    assert!(!operator.any_file_holds("hill.invitation", secret_part));
+    assert!(!operator.any_file_holds("hill", token), "a curator's token is stored only hashed");
+
+    assert!(operator.fail("join hill.invitation --dir thief").contains("has been used"));
+    // As if the registrar's answer had been lost.
+    fs::remove_file(operator.path("hill/node.toml")).unwrap();
+    operator.run("join hill.invitation --dir hill --no-start");
+
+    operator.run(&format!("admin invite dale --registrar {registrar}"));
+    operator.run("admin revoke-certificate dale");
+    assert!(operator.fail("join dale.invitation --dir dale").contains("revoked"));
+}
+
+#[tokio::test]
+async fn a_running_lab_renews_its_certificate_and_one_revocation_covers_both() {
+    let operator = Operator::of_labs(1).await;
+    let (address, listen, query) = (free_address(), free_address(), operator.write_run());
+    let registrar = operator.registrar(&address, 1).await;
+    operator.run(&format!("admin invite hill --registrar {address}"));
+    operator.run(&format!("join hill.invitation --dir hill --listen {listen} --no-start"));
+    drop(registrar);
+    fs::copy(operator.path("hill/node.pem"), operator.path("old.pem")).unwrap();
+
+    let lab = operator.start("hill", "node --config hill/node.toml");
+    operator.await_text("hill.log", "cannot renew").await;
+    let reached = async || operator.status()["labs"][1]["trouble"].is_null();
+    eventually("the lab is reached", reached, |is| *is).await;
+    let expiry = async || {
+        let page = get(&format!("http://{listen}/metrics")).await.1;
+        let line = page.lines().find_map(|line| line.strip_prefix("spectramesh_certificate_exp"));
+        line.unwrap().rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let first_expiry = expiry().await;
+
+    let _registrar = operator.registrar(&address, 365).await;
+    kill_process(Pid::from_child(&lab.0), Signal::HUP).unwrap();
+    let log = operator.await_text("hill.log", "renewed the certificate").await;
+    assert!(expiry().await > first_expiry + 300 * 24 * 3600);
+    assert!(!log.contains("lost the link"), "{log}");
+    let covered = async || operator.search(&query).await["coverage"]["covered"]["hill"].clone();
+    eventually("the lab is covered", covered, |count| *count == 0).await;
+
+    // Under the renewed certificate, which only a new process is sure to show.
+    drop(lab);
+    let _lab = operator.start("hill", "node --config hill/node.toml");
+    operator.await_text("hill.log", "connected to an aggregator").await;
+    operator.run("admin revoke-certificate old.pem");
+    operator.await_text("hill.log", "lost the link").await;
+}

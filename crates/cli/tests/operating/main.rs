@@ -1,0 +1,6 @@
+//! What administrators and labs' operators do, through the commands, on real processes.
+
+mod joining;
+mod operator;
+mod revoking;
+mod watching;

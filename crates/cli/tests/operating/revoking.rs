@@ -1,0 +1,61 @@
+use crate::operator::*;
+
+#[tokio::test]
+async fn a_token_works_until_it_is_replaced_or_revoked() {
+    let operator = Operator::of_labs(1).await;
+    let query = operator.write_run();
+    let await_status = async |what, token: &str, wanted: u16| {
+        for gateway in 0..2 {
+            let search = async || operator.search_as(gateway, token, &query).await.0;
+            eventually(what, search, |status| *status == wanted).await;
+        }
+    };
+    let first = operator.run("admin add-researcher ada");
+    await_status("a new token works", &first, 200).await;
+    assert!(
+        operator.any_file_holds("mesh/data", "ada") && !operator.any_file_holds("mesh", &first)
+    );
+
+    let second = operator.run("admin add-researcher ada");
+    await_status("its successor works", &second, 200).await;
+    assert_eq!(operator.search_as(0, &first, &query).await.0, 401);
+    operator.run("admin revoke-researcher ada");
+    await_status("a revoked token is refused", &second, 401).await;
+    assert!(operator.fail("admin revoke-researcher adam").contains("no researcher is named adam"));
+}
+
+#[tokio::test]
+async fn answers_follow_a_retired_deposit_a_revoked_node_and_a_revoked_lab() {
+    let operator = Operator::of_labs(3).await;
+    let query = operator.write_run();
+    let coverage = async || operator.search(&query).await["coverage"].clone();
+
+    operator.run("admin retire lab-0000 1");
+    eventually("a retirement shows", coverage, |now| now["retired"]["lab-0000"][0] == 1).await;
+    assert!(operator.fail("admin retire lab-0000 99").contains("none numbered 99"));
+
+    operator.run("admin revoke-certificate lab-0001");
+    eventually("a revoked node is missing", coverage, |now| now["missing"]["lab-0001"].is_string())
+        .await;
+
+    operator.run("admin revoke-lab lab-0002");
+    eventually("a revoked lab is no member", coverage, |now| {
+        now["covered"].is_object() && !now.to_string().contains("lab-0002")
+    })
+    .await;
+    let refusal = operator.fail("deposit run.mgf --mesh mesh --lab lab-0002 --retry-for 1");
+    assert!(refusal.contains("revoked"), "{refusal}");
+    assert!(operator.fail("admin revoke-certificate mesh/admin/node.pem").contains("lock you out"));
+}
+
+/// It is the lab that must hang up, or a stolen leaf could go on searching it.
+#[tokio::test]
+async fn a_lab_hangs_up_on_a_revoked_leaf_and_stays_covered() {
+    let operator = Operator::of_labs(1).await;
+    let (query, plan) = (operator.write_run(), &operator.mesh.plan);
+    let leaf = &plan.nodes[plan.labs[0].leaves[0]].name;
+    operator.run(&format!("admin revoke-certificate {leaf}"));
+    operator.await_text("mesh/nodes/lab-0000/node.log", "lost the link").await;
+    let status = async || operator.search(&query).await["status"].clone();
+    eventually("the other leaf serves", status, |status| *status == "complete").await;
+}

@@ -1,0 +1,92 @@
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::operator::*;
+
+#[tokio::test]
+async fn status_names_what_is_down() {
+    let mut operator = Operator::of_labs(2).await;
+    let count = |status: &Value, list: &str| status[list].as_array().map_or(0, Vec::len);
+    let own_nodes = operator.mesh.file.nodes.len() - 3 - 2;
+    let status = eventually(
+        "all is well",
+        async || operator.status(),
+        |status| status["healthy"] == true && count(status, "nodes") == own_nodes,
+    )
+    .await;
+    assert_eq!((count(&status, "directory"), count(&status, "labs")), (3, 2));
+    let tiers = status["nodes"].as_array().unwrap().chunk_by(|a, b| a["tier"] == b["tier"]);
+    let tiers: Vec<_> = tiers.map(|tier| tier[0]["tier"].as_str().unwrap()).collect();
+    assert_eq!(tiers, ["gateway", "regional", "leaf"]);
+    assert_eq!(operator.run("status"), "Researchers: 4");
+
+    let leaf = status["nodes"][own_nodes - 1]["name"].as_str().unwrap();
+    operator.mesh.kill(leaf);
+    operator.mesh.kill("lab-0001");
+    eventually(
+        "the dead show",
+        async || operator.status(),
+        |status| {
+            status["nodes"][own_nodes - 1]["trouble"].is_string()
+                && status["labs"][1]["trouble"].is_string()
+                && status["labs"][0]["trouble"].is_null()
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_stuck_directory_says_what_it_waits_for_and_the_operator_can_override_it() {
+    let mut operator = Operator::of_labs(1).await;
+    operator.mesh.kill("directory-2");
+    operator.mesh.kill("directory-1");
+    operator.mesh.restart("directory-1").unwrap();
+    let status = eventually(
+        "it explains",
+        async || operator.status(),
+        |status| {
+            status["directory"][1]["trouble"]
+                .as_str()
+                .is_some_and(|text| text.contains("slots [2]"))
+        },
+    )
+    .await;
+    assert!(status["labs"].is_null() && status["directory"][2]["state"] == "unreachable");
+
+    operator.fail("admin recover --without 2");
+    operator.run("admin recover --without 2 --accept-data-loss");
+    let spectra = async || operator.status()["labs"][0]["spectra"].clone();
+    eventually("it is back", spectra, |spectra| *spectra == 200).await;
+}
+
+#[tokio::test]
+async fn every_node_has_health_metrics_and_json_logs_and_stops_cleanly() {
+    let mut operator = Operator::of_labs(1).await;
+    let nodes = operator.mesh.file.nodes.clone();
+    for node in &nodes {
+        let url = node.status_url.as_ref().unwrap();
+        let health = async || get(&format!("{url}/healthz")).await.0;
+        eventually("it is healthy", health, |status| *status == 200).await;
+        let page = get(&format!("{url}/metrics")).await.1;
+        assert!(page.contains("spectramesh_frames_sent_total"), "{}", node.name);
+        for sample in page.lines().filter(|line| !line.starts_with('#')) {
+            let (series, value) = sample.rsplit_once(' ').unwrap();
+            assert!(series.starts_with("spectramesh_") && value.parse::<f64>().is_ok(), "{sample}");
+        }
+    }
+
+    nodes.iter().for_each(|node| assert!(operator.mesh.signal(&node.name, Signal::TERM)));
+    let mut exits = Vec::new();
+    let reap = async || {
+        exits.extend(operator.mesh.reap());
+        exits.len()
+    };
+    eventually("all have stopped", reap, |count| *count == nodes.len()).await;
+    for (name, exit) in exits {
+        assert!(exit.success(), "{name}: {exit}");
+        let log = std::fs::read_to_string(operator.mesh.folder.log(&name)).unwrap();
+        let lines: Vec<Value> =
+            log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert!(lines.iter().any(|line| line["message"] == "stopping"), "{name}: {log}");
+    }
+}

@@ -1,0 +1,82 @@
+//! Every node checks in with one replica: it leaves a word on how it is, and waits there for news
+//! of revocations. None of this goes through the log, so 2,000 idle labs cost the leader nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use net::{Endpoint, Identity, Revoked, Role};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Core;
+use crate::{DirectoryError, Report, Revocations, Sighting};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
+const MAX_TROUBLE_CHARS: usize = 300;
+
+#[derive(Default)]
+pub struct CheckIns {
+    /// By certificate, so only the authority can make it grow.
+    latest: Mutex<BTreeMap<u64, (Identity, Report, Instant)>>,
+    /// The revision of the last revocation, or nothing while this replica is out of touch.
+    news: watch::Sender<Option<u64>>,
+}
+
+impl CheckIns {
+    fn note(&self, node: &Identity, mut report: Report) {
+        report.trouble = report.trouble.map(|text| {
+            text.chars().filter(|each| !each.is_control()).take(MAX_TROUBLE_CHARS).collect()
+        });
+        if node.role == Role::Lab {
+            report.labs_up = Vec::new();
+        }
+        let mut latest = self.latest.lock().expect("noting a report does not panic");
+        latest.insert(node.serial, (node.clone(), report, Instant::now()));
+    }
+
+    pub fn sightings(&self) -> Vec<Sighting> {
+        let mut latest = self.latest.lock().expect("noting a report does not panic");
+        latest.retain(|_, (_, _, at)| at.elapsed() < FORGOTTEN_AFTER);
+        let all = latest.values().cloned();
+        all.map(|(node, report, at)| Sighting { node, report, age: at.elapsed() }).collect()
+    }
+}
+
+impl Core {
+    pub async fn check_in(
+        &self,
+        node: &Identity,
+        report: Report,
+        revision: u64,
+        wait: Duration,
+    ) -> Result<Revocations, DirectoryError> {
+        self.check_ins.note(node, report);
+        self.require_ready()?;
+        let mut news = self.check_ins.news.subscribe();
+        let _ = timeout(
+            wait.min(LONGEST_WAIT),
+            news.wait_for(|last| last.is_none_or(|last| last > revision)),
+        )
+        .await;
+        self.require_ready()?;
+        Ok(self.machine.read().state.revocations_since(revision))
+    }
+
+    /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.
+    pub async fn spread_revocations(&self, endpoint: &Endpoint) {
+        let (mut revoked, mut revision) = (Revoked::default(), 0);
+        loop {
+            let new = self.machine.read().state.revocations_since(revision);
+            revision = new.revision;
+            if new.add_to(&mut revoked) {
+                endpoint.set_revoked(revoked.clone());
+            }
+            let now = self.require_ready().is_ok().then_some(revision);
+            self.check_ins.news.send_if_modified(|news| std::mem::replace(news, now) != now);
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}

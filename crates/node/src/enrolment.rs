@@ -1,0 +1,77 @@
+//! Getting a certificate from the mesh's registrar, and renewing it while the node runs.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, anyhow};
+use net::{CertificateRequest, Endpoint, Service, rpc};
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::Signal;
+
+pub const MAX_MESSAGE: usize = 64 << 10;
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Long enough for a registrar that runs only now and then.
+const RENEW_WITHIN: Duration = Duration::from_secs(90 * 24 * 3600);
+const CHECK_EVERY: Duration = Duration::from_secs(3600);
+
+/// The caller's certificate says what is asked: a guest's to join, and any other's to be renewed.
+#[derive(Serialize, Deserialize)]
+pub struct Application {
+    /// In PEM. It holds the public key alone.
+    pub request: String,
+}
+
+/// The certificate in PEM, or why there is none.
+pub type Decision = Result<String, String>;
+
+pub async fn apply(
+    endpoint: &Endpoint,
+    registrar: &str,
+    request: String,
+) -> anyhow::Result<String> {
+    let client = rpc::Client::new(endpoint.clone(), registrar, Service::Enrolment, MAX_MESSAGE);
+    let decision: Decision = (client.call(&Application { request }, PATIENCE).await)
+        .context("no answer from the registrar; is `spectramesh admin serve` running?")?;
+    decision.map_err(|reason| anyhow!("the registrar refused: {reason}"))
+}
+
+/// Replaces the certificate's file, and uses it for new connections. Open ones are not disturbed.
+async fn renew(endpoint: &Endpoint, registrar: &str) -> anyhow::Result<()> {
+    let files = endpoint.config();
+    let key = fs::read_to_string(&files.key)
+        .with_context(|| format!("cannot read {}", files.key.display()))?;
+    let certificate =
+        apply(endpoint, registrar, CertificateRequest::for_key(&key)?.request).await?;
+    net::replace_file(&files.certificate, &certificate, 0o644)?;
+    endpoint.reload()?;
+    Ok(())
+}
+
+pub fn is_due(expires: SystemTime) -> bool {
+    expires < SystemTime::now() + RENEW_WITHIN
+}
+
+/// At the start, every hour and on SIGHUP: takes up a replaced certificate, and renews one that is
+/// near its end.
+pub(crate) async fn keep_current(
+    endpoint: Endpoint,
+    registrar: Option<String>,
+    mut hangup: Signal,
+) {
+    loop {
+        match &registrar {
+            _ if !is_due(endpoint.expires()) => {}
+            None => {
+                tracing::warn!("the certificate ends within 90 days, and no `registrar` is set")
+            }
+            Some(registrar) => match renew(&endpoint, registrar).await {
+                Ok(()) => tracing::info!("renewed the certificate"),
+                Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot renew"),
+            },
+        }
+        let _ = tokio::time::timeout(CHECK_EVERY, hangup.recv()).await;
+        if let Err(error) = endpoint.reload() {
+            tracing::warn!(%error, "keeping the previous certificate");
+        }
+    }
+}
