@@ -2,7 +2,8 @@
 //! and each kind of recovery under that load.
 //!
 //! `cargo run --release -p spectramesh-directory --example full_size -- global 2 4 7` puts the
-//! replicas in those regions. It needs some 10,000 open files.
+//! replicas in those regions. It needs some 15,000 open files. `SNAPSHOT_EVERY=1000` brings
+//! snapshots into the run.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -54,7 +55,10 @@ impl Bench {
         let runtime = builder.worker_threads(4).enable_all().build().unwrap();
         let identity = Identity::node(Role::Directory, format!("directory-{slot}"));
         let endpoint = self.endpoint(identity, self.regions[slot]);
-        let config = ReplicaConfig::new(slot, self.addresses());
+        let mut config = ReplicaConfig::new(slot, self.addresses());
+        if let Ok(entries) = std::env::var("SNAPSHOT_EVERY") {
+            config.snapshot_every = entries.parse().unwrap();
+        }
         let data_dir = self.folder.path().join(slot.to_string());
         let opened = runtime.spawn(async move {
             loop {
