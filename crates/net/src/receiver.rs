@@ -19,8 +19,8 @@ use crate::session::HEADROOM;
 use crate::wan::{Line, Path};
 use crate::{NetError, Result};
 
-/// Bytes per system call.
-const READ_SIZE: usize = 128 * 1024;
+/// Bytes per system call: four records. More is no faster, and is resident in every lab.
+const READ_SIZE: usize = 65 * 1024;
 
 thread_local! {
     static RECORDS: RefCell<Vec<u8>> = RefCell::new(vec![0; HEADROOM + READ_SIZE]);
