@@ -58,3 +58,19 @@ A ceiling costs about as much as searching a thin lab. So a leaf computes it in 
   reply, since only the gateway knows the final k-th score. The gateway covers the lab as soon as
   every ceiling is strictly below it. A tie could win on the lab's name.
 
+## What they save
+
+On 200 labs of 20,000 spectra, at the commit before f2302e2, from the leaves' own counters over
+30,000 query spectra (`bench mesh --seconds 10 --batches-per-s 20 --no-deposits --no-stalls`):
+
+| Job | Routed pairs that a ceiling settled | Leaves' cores |
+|---|---|---|
+| `--min-score 0.7` | 61.8% | 0.92 |
+| Main job, every ceiling computed (`--set leaf.ceilings_from=0`) | 0.13% | 1.14 |
+| Main job, as it runs by default | 0% | 0.63 |
+
+At that commit the main job had no first wave, so its threshold was 0 and only a ceiling of 0 settled
+a pair. The machine was busy, so the cores are rough.
+
+An envelope takes 67 bytes on the wire. Over 50 of those labs that came to 32 bytes for each
+spectrum, and 27% of the spectra were alone in their bin. A lab's bins took 15 KB.
