@@ -59,6 +59,9 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", help_heading = "Further figures")]
     arrivals: Option<u64>,
 
+    /// Write the library, 2,000 prepared queries and their answers here, for other tools to try.
+    #[arg(long, value_name = "DIR")]
+    export: Option<PathBuf>,
     /// Print the figures as one JSON object.
     #[arg(long)]
     json: bool,
@@ -90,6 +93,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         threads: arguments.threads,
         deposit_rate: arguments.deposit_rate,
         arrivals: arguments.arrivals.map(Duration::from_secs),
+        export: arguments.export,
     };
     let report = bench_lab::run(&options, |stage| eprintln!("{stage}..."))?;
     if arguments.json {

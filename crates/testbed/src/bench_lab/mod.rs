@@ -1,6 +1,7 @@
 //! `bench lab`: what one query costs one lab, on one core, with every answer checked.
 
 mod deposits;
+mod export;
 mod fill;
 mod first_wave;
 mod process;
@@ -46,6 +47,8 @@ pub struct Options {
     pub threads: Option<usize>,
     pub deposit_rate: bool,
     pub arrivals: Option<Duration>,
+    /// Writes the library, some queries and their answers here.
+    pub export: Option<PathBuf>,
 }
 
 impl Options {
@@ -66,6 +69,7 @@ impl Options {
             threads: None,
             deposit_rate: false,
             arrivals: None,
+            export: None,
         }
     }
 
@@ -144,6 +148,10 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
         ..Report::default()
     };
 
+    if let Some(folder) = &options.export {
+        progress("exporting");
+        export::write(options, &labs[0], &open_probes, folder)?;
+    }
     if let Some(threads) = options.threads {
         progress("timing many threads");
         timing::scaling(options, &stand, threads, queries, &mut report);
