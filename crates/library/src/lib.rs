@@ -15,7 +15,6 @@ mod tests;
 pub use disk::Draft;
 pub use error::{Damage, Error};
 pub use library::Library;
-pub use log::Condition;
 pub use log::file::Manifest;
 
 /// The BLAKE3 hash of a deposited file's bytes, which identifies a deposit within its lab.

@@ -11,10 +11,10 @@ use spectra::Entry;
 
 use crate::disk::{Disk, Draft, RealDisk};
 use crate::log::file::{self, DepositWriter};
-use crate::log::{Log, block};
-use crate::{Condition, Digest, Error, Manifest};
+use crate::log::{Condition, Log, block};
+use crate::{Damage, Digest, Error, Manifest};
 
-/// Every method may wait for the disk, except `holds`, `condition` and `digests`.
+/// Methods that return a `Result` or change the index wait for the disk. The others do not.
 pub struct Library {
     log: Log,
     index: Index,
@@ -125,9 +125,17 @@ impl Library {
         self.log.holds(digest)
     }
 
-    /// `None` if the log has no file for this deposit.
-    pub fn condition(&self, digest: &Digest) -> Option<Condition> {
-        self.log.condition(digest)
+    /// What is wrong with a deposit that the log does not hold.
+    pub fn damage_of(&self, digest: &Digest) -> Damage {
+        match self.log.condition(digest) {
+            Some(Condition::Damaged(damage)) => damage,
+            _ => Damage::Absent,
+        }
+    }
+
+    /// Whether the deposit's file has been neither written nor read since the library was opened.
+    pub fn is_unchecked(&self, digest: &Digest) -> bool {
+        self.log.condition(digest) == Some(Condition::Unchecked)
     }
 
     /// Every deposit that the log [`holds`](Self::holds), in no order.

@@ -11,7 +11,7 @@ use tempfile::tempdir;
 use super::*;
 use crate::log::block::{self, BlockEncoder};
 use crate::log::file::{self, DepositWriter};
-use crate::{Condition, Damage, hex};
+use crate::{Damage, hex};
 
 fn file_bytes(count: u32) -> Vec<u8> {
     let folder = tempdir().unwrap();
@@ -49,7 +49,7 @@ fn a_corrupt_deposit_is_given_up_until_it_is_staged_again() {
     fs::write(&path, bytes).unwrap();
 
     assert!(library.verify(&digest(1)).is_err());
-    assert_eq!(library.condition(&digest(1)), Some(Condition::Damaged(Damage::Corrupt)));
+    assert_eq!(library.damage_of(&digest(1)), Damage::Corrupt);
     assert!(!library.holds(&digest(1)));
     stage(&library, 1, 20).unwrap();
     assert_eq!(replayed(&library, 1).unwrap(), entries(1, 20));

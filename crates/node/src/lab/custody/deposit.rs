@@ -112,17 +112,21 @@ impl Custody {
     /// Brings the state in line with the log, after a deposit's file was written or read.
     pub(super) fn take_note_of(&self, digest: Digest) {
         let mut state = self.state();
-        match (state.ledger.find(&digest).map(|record| record.number), self.library.holds(&digest))
-        {
-            (None, true) => drop(state.unsettled.entry(digest).or_insert(Instant::now() + GRACE)),
-            (None, false) => drop(state.unsettled.remove(&digest)),
-            (Some(number), true) if state.ledger.is_searchable(number) => {
-                // Two copies were staged at once.
-                return self.library.unstage(&digest);
+        let number = state.ledger.find(&digest).map(|record| record.number);
+        match (number, self.library.holds(&digest)) {
+            (None, false) => {}
+            (None, true) => {
+                state.unsettled.entry(digest).or_insert(Instant::now() + GRACE);
+                self.has_unsettled.notify_one();
             }
-            (Some(_), true) => {}
-            (Some(number), false) => state.ledger.mark_unsearchable(number),
+            // Two copies were staged at once.
+            (Some(number), true) if state.ledger.is_searchable(number) => {
+                self.library.unstage(&digest);
+            }
+            (Some(number), _) => {
+                state.ledger.mark_unsearchable(number);
+                self.has_gaps.notify_one();
+            }
         }
-        self.has_upkeep.notify_one();
     }
 }

@@ -135,7 +135,7 @@ async fn list_deposits(
             spectra: *spectra,
             digest: library::hex(digest),
             retired: ledger.is_retired(*number),
-            restore: is_lost.then(|| custody.damage_of(digest).to_string()),
+            restore: is_lost.then(|| custody.library.damage_of(digest).to_string()),
         }
     };
     let deposits = ledger.records_after(0).map(describe).collect();

@@ -49,7 +49,7 @@ impl Custody {
         self.publish();
         self.on_disk(Library::clear_index).await;
         self.refresh_snapshot(installing).await;
-        self.has_upkeep.notify_one();
+        self.has_gaps.notify_one();
     }
 
     /// Takes up the index's latest snapshot, and returns the one before. The index holds its lock

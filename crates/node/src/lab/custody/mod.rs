@@ -11,7 +11,6 @@ mod intake;
 mod ledger;
 mod peers;
 mod refusal;
-mod scrub;
 mod search_log;
 mod upkeep;
 mod upload;
@@ -70,7 +69,9 @@ pub struct Custody {
     holdings: watch::Sender<Holdings>,
     /// The directory has been read since boot, and has recorded all that earlier boots left.
     is_open: watch::Sender<bool>,
-    has_upkeep: Notify,
+    is_nudged: Notify,
+    has_gaps: Notify,
+    has_unsettled: Notify,
     has_merges: Notify,
     uploads: Arc<Semaphore>,
     parsing: Semaphore,
@@ -89,7 +90,6 @@ struct State {
     /// Deposits that are durable here and have no known record, and when to go and make one.
     unsettled: HashMap<Digest, Instant>,
     witnesses: Witnesses,
-    is_nudged: bool,
     /// The ledger has been current since the last boot or rebuild.
     has_caught_up: bool,
 }
@@ -125,7 +125,6 @@ impl Custody {
         }
         tokio::spawn(upkeep::run(custody.clone()));
         tokio::spawn(indexing::merge_forever(custody.clone()));
-        tokio::spawn(scrub::run(custody.clone()));
         tokio::spawn(custody.searches.clone().save_forever());
         tokio::spawn(curators.serve(http::router(custody.clone())));
         Ok(custody)
@@ -153,7 +152,6 @@ impl Custody {
             resets: 0,
             unsettled: HashMap::new(),
             witnesses: Witnesses::among(config.peers.len()),
-            is_nudged: false,
             has_caught_up: false,
         };
         Ok(Custody {
@@ -168,7 +166,9 @@ impl Custody {
             holdings: watch::Sender::new(holdings),
             is_open: watch::Sender::new(false),
             queries_received: AtomicU64::new(0),
-            has_upkeep: Notify::new(),
+            is_nudged: Notify::new(),
+            has_gaps: Notify::new(),
+            has_unsettled: Notify::new(),
             has_merges: Notify::new(),
             uploads: Arc::new(Semaphore::new(MAX_UPLOADS)),
             parsing: Semaphore::new(MAX_PARSERS),
@@ -183,9 +183,7 @@ impl Custody {
 
     /// Someone expects more than the holdings: the directory will be read soon. Cheap to repeat.
     pub fn nudge(&self) {
-        if !std::mem::replace(&mut self.state().is_nudged, true) {
-            self.has_upkeep.notify_one();
-        }
+        self.is_nudged.notify_one();
     }
 
     /// `Some(n)`: deposits 1 to `n` are recorded and in the holdings, and no other was acknowledged
@@ -252,17 +250,20 @@ impl Custody {
         for record in records {
             state.unsettled.remove(&record.digest);
             match state.ledger.learn(record) {
-                Ok(true) => self.has_upkeep.notify_one(),
+                Ok(true) => self.has_gaps.notify_one(),
                 Ok(false) => {}
                 Err(Contradiction(deposit)) => {
                     tracing::error!(deposit, "two records disagree; was the directory reset?");
                     (state.ledger, state.resets) = (Ledger::default(), state.resets + 1);
                     drop(state);
                     self.publish();
-                    self.has_upkeep.notify_one();
+                    self.nudge();
                     return false;
                 }
             }
+        }
+        if state.ledger.listed() < state.ledger.highest() {
+            self.nudge();
         }
         true
     }

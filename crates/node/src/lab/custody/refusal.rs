@@ -24,7 +24,9 @@ pub enum Refusal {
         "these bytes are deposit {number} of {recorded} spectra, but this release reads {found} in them; restore it with the release that took it, or have it retired"
     )]
     ReadDifferently { number: u32, recorded: u64, found: u64 },
-    #[error("the lab has not yet caught up with the directory; try again")]
+    #[error(
+        "the lab has not yet caught up with the directory, or lacks a second node to do so; try again"
+    )]
     NotReconciled,
     #[error("too many of the lab's deposits are waiting for the directory; try again")]
     Backlog,

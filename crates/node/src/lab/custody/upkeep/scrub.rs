@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use library::Condition;
-
 use super::Custody;
 
 /// A log that takes longer than this is checked on while the lab answers. That risks no answer,
@@ -26,9 +24,8 @@ pub async fn check_at_boot(custody: &Arc<Custody>) {
 }
 
 pub async fn run(custody: Arc<Custody>) {
-    let _ = custody.is_open.subscribe().wait_for(|is_open| *is_open).await;
     let mut digests = custody.library.digests();
-    digests.retain(|digest| custody.library.condition(digest) == Some(Condition::Unchecked));
+    digests.retain(|digest| custody.library.is_unchecked(digest));
     loop {
         for digest in digests {
             let began = Instant::now();

@@ -1,0 +1,62 @@
+//! Makes every recorded deposit searchable: from the index, else the log, else a peer. What none
+//! of them has is lost, and only the operator can bring it back.
+
+use std::sync::Arc;
+
+use directory::RecordedDeposit;
+use tokio::time::timeout;
+
+use super::{Custody, RETRY};
+use crate::lab::custody::peers::Sources;
+
+pub async fn run(custody: Arc<Custody>) {
+    loop {
+        if catch_up(&custody).await {
+            custody.has_gaps.notified().await;
+        } else if timeout(RETRY, custody.has_gaps.notified()).await.is_err() {
+            // What cannot be had may have been retired since.
+            custody.nudge();
+        }
+    }
+}
+
+/// Says whether nothing is left to do.
+async fn catch_up(custody: &Arc<Custody>) -> bool {
+    let mut wanted = custody.state().ledger.unsearchable();
+    // The operator should hear of what is lost before a long rebuild, not after it.
+    wanted.sort_by_cached_key(|record| custody.library.holds(&record.digest));
+    let mut sources = Sources::all(custody);
+    let mut is_done = true;
+    for record in wanted {
+        let is_held = custody.library.holds(&record.digest) || sources.fetch(record.digest).await;
+        note_loss(custody, &record, !is_held);
+        if !is_held {
+            is_done = false;
+        } else if let Err(error) = custody.install(&record).await {
+            tracing::warn!(deposit = record.number, %error, "cannot index a deposit");
+            is_done = false;
+            match error {
+                library::Error::Damaged(_) => custody.take_note_of(record.digest),
+                // A full disk, say, which would fail the others too.
+                _ => break,
+            }
+        }
+    }
+    custody.publish();
+    is_done
+}
+
+fn note_loss(custody: &Custody, record: &RecordedDeposit, is_lost: bool) {
+    if !custody.state().ledger.set_lost(record.number, is_lost) {
+        return;
+    }
+    custody.publish();
+    if is_lost {
+        tracing::error!(
+            deposit = record.number,
+            name = record.name,
+            reason = %custody.library.damage_of(&record.digest),
+            "a deposit must be restored: deposit the same file again, or have it retired"
+        );
+    }
+}
