@@ -11,8 +11,9 @@ pub(crate) mod file;
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use spectra::Entry;
@@ -39,6 +40,7 @@ pub struct Log {
     files: Mutex<HashMap<Digest, Condition>>,
     /// Held while a file gets its name, so that two copies of one deposit do not race.
     naming: Mutex<()>,
+    is_rooted: AtomicBool,
 }
 
 impl Log {
@@ -55,7 +57,8 @@ impl Log {
             files.extend(digest.map(|digest| (digest, Condition::Unchecked)));
         }
         let root = std::path::absolute(root)?;
-        Ok(Log { disk, root, folder, drafts, files: Mutex::new(files), naming: Mutex::new(()) })
+        let (naming, is_rooted) = Default::default();
+        Ok(Log { disk, root, folder, drafts, files: Mutex::new(files), naming, is_rooted })
     }
 
     pub fn path(&self, digest: &Digest) -> PathBuf {
@@ -97,15 +100,20 @@ impl Log {
         Ok(())
     }
 
-    /// Syncs the log's folder, and the two above it that may be as new as this boot.
+    /// Syncs the log's folder, and the first time also the two above it, which may be new.
     pub fn sync_names(&self) -> io::Result<()> {
         self.disk.sync_folder(&self.folder)?;
-        self.disk.sync_folder(&self.root)?;
-        match self.root.parent().map(|parent| self.disk.sync_folder(parent)) {
-            // A folder that this process cannot read is not one in which it made anything.
-            Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
-            _ => Ok(()),
+        if !self.is_rooted.load(Ordering::Acquire) {
+            self.disk.sync_folder(&self.root)?;
+            match self.root.parent().map(|parent| self.disk.sync_folder(parent)) {
+                // A folder that this process cannot read is not one in which it made anything.
+                Some(Err(error)) if error.kind() != ErrorKind::PermissionDenied => {
+                    return Err(error);
+                }
+                _ => self.is_rooted.store(true, Ordering::Release),
+            }
         }
+        Ok(())
     }
 
     pub fn verify(&self, digest: &Digest) -> Result<Manifest, Error> {
@@ -125,7 +133,7 @@ impl Log {
         let before = self.condition(digest).ok_or(Error::Damaged(Damage::Absent))?;
         let outcome = match File::open(self.path(digest)) {
             Ok(file) => read(file),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Damage::Absent),
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(Damage::Absent),
             // Running out of descriptors, say, tells nothing about the file.
             Err(error) => return Err(error.into()),
         };

@@ -38,6 +38,7 @@ impl Lab {
     }
 }
 
+/// Of the first after a boot, which has the most.
 fn steps_of_a_deposit() -> usize {
     let lab = Lab::new();
     stage(&lab.boot(), 2, SPECTRA).unwrap();
@@ -50,8 +51,8 @@ fn a_crash_at_any_step_leaves_a_deposit_whole_or_absent() {
     let steps = steps_of_a_deposit();
     for (step, keep_names) in (0..=steps).flat_map(|step| [(step, false), (step, true)]) {
         let lab = Lab::new();
+        stage(&lab.boot(), 1, SPECTRA).unwrap();
         let library = lab.boot();
-        stage(&library, 1, SPECTRA).unwrap();
         lab.disk.inject(Fault::FailFrom(step));
         let is_durable = stage(&library, 2, SPECTRA).is_ok();
         assert_eq!(is_durable, step == steps);
@@ -65,8 +66,8 @@ fn a_crash_at_any_step_leaves_a_deposit_whole_or_absent() {
 fn a_full_disk_or_failed_sync_refuses_the_deposit_and_a_retry_saves_it() {
     for step in 0..steps_of_a_deposit() {
         let lab = Lab::new();
+        stage(&lab.boot(), 1, SPECTRA).unwrap();
         let library = lab.boot();
-        stage(&library, 1, SPECTRA).unwrap();
         library.confirm(&digest(1), 1).unwrap();
         let before = searchable(&library);
 
