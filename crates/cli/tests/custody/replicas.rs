@@ -88,3 +88,12 @@ async fn a_deposit_is_not_recorded_while_only_one_disk_can_take_it() {
     assert_eq!(lab.curator(A).deposit(1).await, 1);
     assert!(log_file(&lab.data(B), &file(1)).exists());
 }
+
+#[tokio::test]
+async fn the_second_node_knows_a_number_before_the_curator_does() {
+    let mut lab = Lab::of_nodes(2).await;
+    lab.curator(A).deposit(1).await;
+    // Nobody is left who could tell B, and B will vouch for whatever it knows.
+    lab.mesh.kill(A);
+    lab.await_vouching(&[1]).await;
+}
