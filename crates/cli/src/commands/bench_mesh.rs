@@ -22,7 +22,7 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     /// Find the highest rate that passes, starting from --batches-per-s.
-    #[arg(long, conflicts_with_all = ["start_at", "kill_at"])]
+    #[arg(long, conflicts_with_all = ["mesh", "kill_at"])]
     find_max: bool,
     /// The length of each trial of --find-max. The rate found is then proved for --seconds.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
@@ -66,8 +66,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             return measure(&LocalMesh::attach(dir)?, &arguments).await;
         }
         let dir = arguments.dir.as_deref().unwrap_or(scratch.path());
-        let mesh = Mesh::start(dir, &arguments.options, &std::env::current_exe()?).await?;
-        let outcome = measure(&mesh, &arguments).await;
+        let mut mesh = Mesh::start(dir, &arguments.options, &std::env::current_exe()?).await?;
+        let outcome = if arguments.find_max {
+            let report =
+                bench_mesh::find_max(&mut mesh, &arguments.workload, arguments.step_seconds);
+            print(&report.await?, arguments.json)
+        } else {
+            measure(&mesh, &arguments).await
+        };
         mesh.stop().await;
         outcome
     };
@@ -91,14 +97,9 @@ async fn measure(mesh: &LocalMesh, arguments: &Arguments) -> anyhow::Result<Exit
         (None, Some(_)) => SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() * 1000,
         (None, None) => 1,
     };
-    let workload = &arguments.workload;
-    if arguments.find_max {
-        let report = bench_mesh::find_max(mesh, workload, arguments.step_seconds, query_stream);
-        return print(&report.await?, arguments.json);
-    }
     let start_at = arguments.start_at.map(|start| UNIX_EPOCH + Duration::from_secs(start));
     let settings = RunSettings { query_stream, start_at, give_up_early: false };
-    let share = bench_mesh::run(mesh, workload, settings).await?;
+    let share = bench_mesh::run(mesh, &arguments.workload, settings).await?;
     let Some(path) = &arguments.share else {
         return print(&Report::new(vec![share])?, arguments.json);
     };

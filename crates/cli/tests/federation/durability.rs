@@ -8,8 +8,7 @@ async fn a_deposit_survives_kill_9_of_every_node() {
     assert_eq!(federation.deposit(1, file.clone()).await, 1);
 
     let names: Vec<_> = federation.mesh.file.nodes.iter().map(|node| node.name.clone()).collect();
-    names.iter().for_each(|name| federation.mesh.kill(name));
-    names.iter().for_each(|name| federation.mesh.restart(name).unwrap());
+    federation.mesh.restart_all(&names).unwrap();
 
     let answer = federation.search_through(&request(held.clone()), &[0, 1]).await;
     assert_eq!(hits(&answer), [("PEPTIDEK", "lab-0001")]);

@@ -1,15 +1,14 @@
 //! The highest rate that passes, found on one mesh in short steps and proved in a full run.
 
-use std::time::{Duration, Instant};
+use api::NodeRole;
 
 use super::{Report, RunSettings, Workload, run};
-use crate::mesh::{LocalMesh, Readiness};
+use crate::mesh::Mesh;
 
 /// The search ends when the rates that passed and failed are this close.
 const RESOLUTION: f64 = 1.08;
 const LOWEST_RATE: f64 = 0.5;
 const MAX_STEPS: usize = 24;
-const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 
 /// What the short steps have shown so far.
 #[derive(Default)]
@@ -35,10 +34,9 @@ impl Bracket {
 /// Starts from the workload's own rate. The report is of a run of the workload's full length,
 /// unless an answer was wrong or no rate passed.
 pub async fn find_max(
-    mesh: &LocalMesh,
+    mesh: &mut Mesh,
     workload: &Workload,
     step_seconds: u64,
-    first_query_stream: u64,
 ) -> anyhow::Result<Report> {
     let (mut bracket, mut steps) = (Bracket::default(), Vec::new());
     let (mut rate, mut seconds) = (workload.batches_per_s, step_seconds.min(workload.seconds));
@@ -46,7 +44,7 @@ pub async fn find_max(
     loop {
         let step =
             Workload { batches_per_s: (rate * 10.0).round() / 10.0, seconds, ..workload.clone() };
-        let query_stream = first_query_stream + steps.len() as u64;
+        let query_stream = 1 + steps.len() as u64;
         let settings = RunSettings { query_stream, start_at: None, give_up_early: true };
         let mut report = Report::new(vec![run(mesh, &step, settings).await?])?;
         eprintln!("{seconds} s at {}", report.batches);
@@ -71,14 +69,16 @@ pub async fn find_max(
                 return Ok(report);
             }
         }
-        await_recovery(mesh).await;
+        if !report.passed {
+            start_afresh(mesh).await?;
+        }
     }
 }
 
-/// One step's overload must not count against the next.
-async fn await_recovery(mesh: &LocalMesh) {
-    let (mut readiness, began) = (Readiness::new(mesh), Instant::now());
-    while readiness.lack().await.is_some() && began.elapsed() < RECOVERY_LIMIT {
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+/// One step's overload must not count against the next, so whatever is queued anywhere is dropped.
+async fn start_afresh(mesh: &mut Mesh) -> anyhow::Result<()> {
+    let searching = mesh.file.nodes.iter().filter(|node| node.role != NodeRole::Directory);
+    let names: Vec<String> = searching.map(|node| node.name.clone()).collect();
+    mesh.restart_all(&names)?;
+    Ok(mesh.await_complete().await?)
 }

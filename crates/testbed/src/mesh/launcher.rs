@@ -213,8 +213,13 @@ impl Mesh {
 
     /// Starts a node again, after killing it if it still runs. Does not wait for it.
     pub fn restart(&mut self, name: &str) -> Result<(), LaunchError> {
-        self.kill(name);
-        self.spawn(name)?;
+        self.restart_all(&[name.to_owned()])
+    }
+
+    /// Kills them all before it starts any.
+    pub fn restart_all(&mut self, names: &[String]) -> Result<(), LaunchError> {
+        names.iter().for_each(|name| self.kill(name));
+        names.iter().try_for_each(|name| self.spawn(name))?;
         self.folder.replace(MeshFile::NAME, &self.file)
     }
 

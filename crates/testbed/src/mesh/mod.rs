@@ -23,4 +23,3 @@ pub use local::LocalMesh;
 pub use options::{MeshOptions, StoredPeaks};
 pub use plan::{Duty, NodeId, Plan, PlannedLab, PlannedNode};
 pub use process::follow_launcher;
-pub use readiness::{Lack, Readiness};
