@@ -12,7 +12,7 @@ use rustls::pki_types::pem::PemObject;
 
 use crate::Error;
 
-/// Told about each failed attempt that will be made again.
+/// Told why, each time that a request will be made again.
 pub type RetryListener = Arc<dyn Fn(&str) + Send + Sync>;
 
 #[derive(Clone)]

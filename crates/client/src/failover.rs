@@ -19,7 +19,7 @@ const MAX_ANSWER_BYTES: usize = 256 << 20;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Failover {
-    access: Access,
+    pub(crate) access: Access,
     pub(crate) http: reqwest::Client,
     last_success: Mutex<Success>,
 }

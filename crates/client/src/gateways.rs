@@ -25,6 +25,10 @@ impl Gateways {
         Ok(Self { failover: Arc::new(Failover::new(access)?) })
     }
 
+    pub(crate) fn tell(&self, why_again: &str) {
+        (self.failover.access.on_retry)(why_again);
+    }
+
     /// Searches one batch. The answer may be partial: see its coverage.
     pub async fn search(&self, request: &SearchRequest) -> Result<SearchAnswer, Error> {
         let body = &Bytes::from(serde_json::to_vec(request).expect("a request is valid JSON"));

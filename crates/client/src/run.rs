@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use api::{QuerySpectrum, SearchAnswer, SearchRequest, SpectrumResult, Status};
 use futures::{Stream, StreamExt};
-use tokio::time::Instant;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::union::unite;
@@ -14,6 +15,9 @@ use crate::{Error, Gateways};
 
 /// At 40 bytes of JSON a peak, a batch stays well within what a gateway accepts.
 const MAX_BATCH_PEAKS: usize = 250_000;
+/// Batches in memory at once: in flight, waiting for a lab, or answered ahead of an earlier one.
+const MAX_OPEN_BATCHES: usize = 128;
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug)]
 pub struct RunPlan {
@@ -59,50 +63,89 @@ impl AnsweredBatch {
 }
 
 impl Gateways {
-    /// The answers, in the order of `batches`, which are taken only as fast as they are answered.
+    /// The answers, in the order of `batches`, which are taken only as fast as they are asked about.
     pub fn search_run(
         &self,
         batches: impl Stream<Item = Batch>,
         plan: &RunPlan,
     ) -> impl Stream<Item = Result<AnsweredBatch, Error>> {
-        let gave_up = Arc::new(AtomicBool::new(false));
-        let start = move |mut batch: Batch| {
-            let (gateways, gave_up, limit) = (self.clone(), gave_up.clone(), plan.complete_within);
-            let spectra = std::mem::take(&mut batch.spectra);
-            let request = SearchRequest { spectra, ..plan.options.clone() };
-            AbortOnDropHandle::new(tokio::spawn(async move {
-                let mut answer = gateways.search(&request).await?;
-                if let Some(limit) = limit {
-                    answer = gateways.complete(answer, &request, limit, &gave_up).await;
-                }
-                Ok(AnsweredBatch { batch: Batch { spectra: request.spectra, ..batch }, answer })
-            }))
-        };
-        let answers = batches.map(start).buffered(plan.parallel.max(1));
-        answers.map(|joined| joined.expect("searching a batch does not panic"))
+        let run = Arc::new(Run {
+            gateways: self.clone(),
+            plan: plan.clone(),
+            turns: Arc::new(Semaphore::new(plan.parallel.max(1))),
+            gave_up: AtomicBool::new(false),
+        });
+        #[allow(
+            clippy::async_yields_async,
+            reason = "`buffered` awaits the tasks, several at once"
+        )]
+        let started = batches.then(move |batch| {
+            let run = run.clone();
+            async move {
+                let turn = run.turn().await;
+                AbortOnDropHandle::new(tokio::spawn(run.answer(batch, turn)))
+            }
+        });
+        started.buffered(MAX_OPEN_BATCHES).map(|joined| joined.expect("a search does not panic"))
+    }
+}
+
+struct Run {
+    gateways: Gateways,
+    plan: RunPlan,
+    /// One for each request in flight. A batch that waits for a lab holds none, so all batches
+    /// sit out a stall together, and not one after another.
+    turns: Arc<Semaphore>,
+    /// Once one batch has given up the run cannot be complete, so the others stop asking too.
+    gave_up: AtomicBool,
+}
+
+impl Run {
+    async fn turn(&self) -> OwnedSemaphorePermit {
+        self.turns.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
-    /// Asks again until the answers together cover every lab. Once one batch has given up, the
-    /// run cannot be complete, so the others do not wait out the limit as well.
+    async fn answer(
+        self: Arc<Self>,
+        mut batch: Batch,
+        turn: OwnedSemaphorePermit,
+    ) -> Result<AnsweredBatch, Error> {
+        let spectra = std::mem::take(&mut batch.spectra);
+        let request = SearchRequest { spectra, ..self.plan.options.clone() };
+        let mut answer = self.gateways.search(&request).await?;
+        drop(turn);
+        if let Some(limit) = self.plan.complete_within {
+            answer = self.complete(answer, &request, Instant::now() + limit).await;
+        }
+        Ok(AnsweredBatch { batch: Batch { spectra: request.spectra, ..batch }, answer })
+    }
+
+    /// Asks again until the answers together cover every lab.
     async fn complete(
         &self,
         mut answer: SearchAnswer,
         request: &SearchRequest,
-        limit: Duration,
-        gave_up: &AtomicBool,
+        end: Instant,
     ) -> SearchAnswer {
-        let end = Instant::now() + limit;
+        let is_in_vain = || self.gave_up.load(Ordering::Relaxed);
         let mut pause = Duration::from_millis(250);
-        while answer.status == Status::Partial && !gave_up.load(Ordering::Relaxed) {
+        while answer.status == Status::Partial && !is_in_vain() {
+            let awaited = answer.coverage.missing.keys().next();
+            self.gateways
+                .tell(&format!("waiting for {}", awaited.map_or("the directory", String::as_str)));
             tokio::time::sleep_until(end.min(Instant::now() + pause)).await;
-            pause = (pause * 2).min(Duration::from_secs(4));
+            pause = (pause * 2).min(LONGEST_PAUSE);
+            let _turn = self.turn().await;
+            if is_in_vain() {
+                break;
+            }
             // A failure here loses nothing: the answer in hand says that it is partial.
-            let again = tokio::time::timeout_at(end + request.deadline(), self.search(request));
-            if let Ok(Ok(later)) = again.await {
+            let last_moment = end.max(Instant::now()) + request.deadline();
+            if let Ok(Ok(later)) = timeout_at(last_moment, self.gateways.search(request)).await {
                 answer = unite(answer, later, request);
             }
             if answer.status == Status::Partial && Instant::now() >= end {
-                gave_up.store(true, Ordering::Relaxed);
+                self.gave_up.store(true, Ordering::Relaxed);
             }
         }
         answer

@@ -87,9 +87,12 @@ async fn run(node: &Node, batches: usize, complete_within: Duration) -> Vec<Answ
         parallel: 1,
         complete_within: Some(complete_within),
     };
-    let batch = Batch { places: vec![0], spectra: request().spectra, ..Default::default() };
+    let batch = |number: usize| {
+        let spectra = vec![QuerySpectrum { id: number.to_string(), ..Default::default() }];
+        Batch { places: vec![0], spectra, ..Default::default() }
+    };
     let gateways = Gateways::new(access(&[&node.url])).unwrap();
-    let batches = futures::stream::repeat(batch).take(batches);
+    let batches = futures::stream::iter(0..batches).map(batch);
     gateways.search_run(batches, &plan).try_collect().await.unwrap()
 }
 
@@ -137,6 +140,15 @@ async fn a_run_becomes_complete_although_no_single_answer_is() {
     let answer = run(&node, 1, Duration::from_secs(60)).await.remove(0).answer;
     let labs: Vec<_> = answer.results[0].hits.iter().map(|hit| hit.lab.as_str()).collect();
     assert_eq!((answer.status, labs, node.requests()), (Status::Complete, vec!["a", "b"], 3));
+}
+
+#[tokio::test]
+async fn a_batch_that_waits_for_a_lab_does_not_hold_up_the_next() {
+    let node = Node::following(vec![covering(&["a"]), covering(&["a", "b"])]).await;
+    let batches = run(&node, 2, Duration::from_secs(60)).await;
+    assert!(batches.iter().all(|batch| batch.answer.status == Status::Complete));
+    let bodies = node.bodies.lock().unwrap();
+    assert!(bodies[0] != bodies[1] && bodies[0] == bodies[2]);
 }
 
 #[tokio::test]
