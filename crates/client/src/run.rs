@@ -1,7 +1,8 @@
 //! Searching a whole run: several batches in flight, their answers in order.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use api::{QuerySpectrum, SearchAnswer, SearchRequest, SpectrumResult, Status};
@@ -18,6 +19,9 @@ const MAX_BATCH_PEAKS: usize = 250_000;
 /// Batches in memory at once: in flight, waiting for a lab, or answered ahead of an earlier one.
 const MAX_OPEN_BATCHES: usize = 128;
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+/// While labs stay missing, one batch asks this often on behalf of all that wait.
+const SCOUTING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct RunPlan {
@@ -73,6 +77,7 @@ impl Gateways {
             gateways: self.clone(),
             plan: plan.clone(),
             turns: Arc::new(Semaphore::new(plan.parallel.max(1))),
+            lately_missing: Mutex::new((Instant::now(), BTreeSet::new())),
             gave_up: AtomicBool::new(false),
         });
         #[allow(
@@ -96,6 +101,8 @@ struct Run {
     /// One for each request in flight. A batch that waits for a lab holds none, so all batches
     /// sit out a stall together, and not one after another.
     turns: Arc<Semaphore>,
+    /// The labs that the latest answer missed, and when a batch was last answered or sent to scout.
+    lately_missing: Mutex<(Instant, BTreeSet<String>)>,
     /// Once one batch has given up the run cannot be complete, so the others stop asking too.
     gave_up: AtomicBool,
 }
@@ -105,6 +112,23 @@ impl Run {
         self.turns.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
+    async fn ask(&self, request: &SearchRequest) -> Result<SearchAnswer, Error> {
+        let answer = self.gateways.search(request).await?;
+        let missing = answer.coverage.missing.keys().cloned().collect();
+        *self.lately_missing.lock().unwrap() = (Instant::now(), missing);
+        Ok(answer)
+    }
+
+    /// Whether a lab that `answer` lacks seems to be back, or it is time for someone to find out.
+    fn is_worth_asking_again(&self, answer: &SearchAnswer) -> bool {
+        let (heard_at, missing) = &mut *self.lately_missing.lock().unwrap();
+        let is_time_to_scout = heard_at.elapsed() >= SCOUTING;
+        if is_time_to_scout {
+            *heard_at = Instant::now();
+        }
+        is_time_to_scout || answer.coverage.missing.keys().any(|lab| !missing.contains(lab))
+    }
+
     async fn answer(
         self: Arc<Self>,
         mut batch: Batch,
@@ -112,7 +136,7 @@ impl Run {
     ) -> Result<AnsweredBatch, Error> {
         let spectra = std::mem::take(&mut batch.spectra);
         let request = SearchRequest { spectra, ..self.plan.options.clone() };
-        let mut answer = self.gateways.search(&request).await?;
+        let mut answer = self.ask(&request).await?;
         drop(turn);
         if let Some(limit) = self.plan.complete_within {
             answer = self.complete(answer, &request, Instant::now() + limit).await;
@@ -128,12 +152,15 @@ impl Run {
         end: Instant,
     ) -> SearchAnswer {
         let is_in_vain = || self.gave_up.load(Ordering::Relaxed);
-        let mut pause = Duration::from_millis(250);
+        let mut pause = SHORTEST_PAUSE;
         while answer.status == Status::Partial && !is_in_vain() {
             let awaited = answer.coverage.missing.keys().next();
             self.gateways
                 .tell(&format!("waiting for {}", awaited.map_or("the directory", String::as_str)));
             tokio::time::sleep_until(end.min(Instant::now() + pause)).await;
+            if Instant::now() < end && !self.is_worth_asking_again(&answer) {
+                continue;
+            }
             pause = (pause * 2).min(LONGEST_PAUSE);
             let _turn = self.turn().await;
             if is_in_vain() {
@@ -141,7 +168,7 @@ impl Run {
             }
             // A failure here loses nothing: the answer in hand says that it is partial.
             let last_moment = end.max(Instant::now()) + request.deadline();
-            if let Ok(Ok(later)) = timeout_at(last_moment, self.gateways.search(request)).await {
+            if let Ok(Ok(later)) = timeout_at(last_moment, self.ask(request)).await {
                 answer = unite(answer, later, request);
             }
             if answer.status == Status::Partial && Instant::now() >= end {
