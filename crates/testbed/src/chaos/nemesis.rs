@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -28,7 +29,7 @@ const SELF_REPAIR: Duration = Duration::from_secs(15);
 
 pub struct Nemesis<'a> {
     stage: &'a Stage,
-    network: RefCell<Faults>,
+    network: Mutex<Faults>,
     /// When each node's last backup was begun.
     backups: RefCell<HashMap<String, Duration>>,
 }
@@ -43,7 +44,7 @@ struct Target<'a> {
 
 impl<'a> Nemesis<'a> {
     pub fn new(stage: &'a Stage) -> Self {
-        Self { stage, network: RefCell::default(), backups: RefCell::default() }
+        Self { stage, network: Mutex::default(), backups: RefCell::default() }
     }
 
     /// Ends with the track's victims recovered, or with a failure on record.
@@ -159,10 +160,9 @@ impl<'a> Nemesis<'a> {
                 self.cut_during(cuts, sleep(fault.lasts)).await?;
             }
             Harm::Reset => {
-                let mut network = self.network.borrow_mut();
-                let number = network.resets.len() as u32;
-                network.resets.push(Reset { number, nodes: victims.to_vec() });
-                network.save(&self.stage.mesh.folder.faults())?;
+                let nodes = victims.to_vec();
+                let reset = Reset { number: random.random(), nodes };
+                self.change_network(|network| network.resets.push(reset)).await?;
             }
             Harm::CrashLoop => {
                 for _ in 0..4 {
@@ -241,13 +241,17 @@ impl<'a> Nemesis<'a> {
     }
 
     async fn cut_during<T>(&self, cuts: Vec<Cut>, work: impl Future<Output = T>) -> Result<T> {
-        let file = self.stage.mesh.folder.faults();
-        self.network.borrow_mut().cuts.extend(cuts.iter().cloned());
-        self.network.borrow().save(&file)?;
+        self.change_network(|network| network.cuts.extend(cuts.iter().cloned())).await?;
         let outcome = work.await;
-        self.network.borrow_mut().cuts.retain(|cut| !cuts.contains(cut));
-        self.network.borrow().save(&file)?;
+        self.change_network(|network| network.cuts.retain(|cut| !cuts.contains(cut))).await?;
         Ok(outcome)
+    }
+
+    async fn change_network(&self, change: impl FnOnce(&mut Faults)) -> Result<()> {
+        let mut network = self.network.lock().await;
+        change(&mut network);
+        let (faults, file) = (network.clone(), self.stage.mesh.folder.faults());
+        Ok(spawn_blocking(move || faults.save(&file)).await??)
     }
 
     async fn signal(&self, nodes: &[String], signal: Signal) {

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell, RefMut};
 use std::fs::File;
 use std::io::Write;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -23,7 +24,7 @@ pub struct Stage {
     pub http: Http,
     processes: Arc<Mutex<Mesh>>,
     history: RefCell<History>,
-    diary: File,
+    diary: SyncSender<String>,
     start: Instant,
     closed_at: Cell<Option<Duration>>,
 }
@@ -65,7 +66,7 @@ impl Stage {
             gateways: gateways.collect(),
             http: Http::default(),
             history: RefCell::default(),
-            diary: File::create(mesh.folder.path().join("chaos.log"))?,
+            diary: keep_diary(File::create(mesh.folder.path().join("chaos.log"))?),
             start: Instant::now(),
             closed_at: Cell::new(None),
             mesh: LocalMesh::clone(&mesh),
@@ -90,7 +91,7 @@ impl Stage {
             day % 60.0,
             self.now().as_secs_f64()
         );
-        let _ = (&self.diary).write_all(line.as_bytes());
+        let _ = self.diary.send(line);
     }
 
     pub fn fail(&self, failure: String) {
@@ -140,6 +141,13 @@ impl Stage {
             Err(error) => Some(format!("{node}: {error}")),
         }
     }
+}
+
+/// On a thread, so that a slow disk does not hold up the task that times the answers.
+fn keep_diary(mut file: File) -> SyncSender<String> {
+    let (diary, lines) = sync_channel::<String>(1 << 16);
+    std::thread::spawn(move || lines.iter().try_for_each(|line| file.write_all(line.as_bytes())));
+    diary
 }
 
 /// Tries until the attempt succeeds, and gives its last error after [`HEALING_LIMIT`].
