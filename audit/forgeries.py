@@ -1,0 +1,174 @@
+"""Shows that the checker can fail. Each forgery plants one breach in a real record of a full run."""
+
+import copy
+import sys
+from collections import Counter
+
+from . import record
+from .verdict import judge
+
+FORGERIES = []
+
+
+def breaks(promise):
+    return lambda forge: FORGERIES.append((promise, forge))
+
+
+def answers(events):
+    """The complete answers, the latest first."""
+    return [each for each in reversed(events["search"]) if each["status"] == 200
+            and each["body"]["status"] == "complete" and not each["name"].startswith("sweep")]
+
+
+def hit_lists(events):
+    return (result["hits"] for each in answers(events) for result in each["body"]["results"]
+            if len(result["hits"]) > 2)
+
+
+def receipt(events):
+    return next(each for each in events["deposit"] if each["status"] == 201 and each["lab"] == "lab-0005")
+
+
+def blanket(events, **fields):
+    """Claims that a fault was in force throughout."""
+    events["fault"].append({"kind": "crash", "start": 0, "end": 1, "firm": [0, 1e99], "outage": False,
+                            "down": [], "no_disk": [], **fields})
+
+
+@breaks("S1")
+def a_lost_deposit(events):
+    for listing in events["listing"]:
+        if listing["final"] and listing["lab"] == "lab-0005":
+            del listing["body"]["deposits"][-3:]
+
+
+@breaks("S2")
+def a_receipt_without_a_majority(events):
+    blanket(events, outage=True)
+
+
+@breaks("S3")
+def a_number_used_twice(events):
+    receipt(events)["body"]["deposit"] += 1
+
+
+@breaks("S4")
+def a_file_with_two_numbers(events):
+    events["deposit"].append(copy.deepcopy(receipt(events)))
+    events["deposit"][-1]["body"]["deposit"] = 9999
+
+
+@breaks("S5")
+def half_a_deposit(events):
+    receipt(events)["body"]["spectra"] -= 1
+
+
+@breaks("S6")
+def a_receipt_without_a_disk(events):
+    blanket(events, no_disk=["lab-0005"])
+
+
+@breaks("F1")
+def a_stale_count(events):
+    answers(events)[0]["body"]["coverage"]["covered"]["lab-0005"] = 1
+
+
+@breaks("E1")
+def a_withheld_hit(events):
+    next(hit_lists(events)).pop()
+
+
+@breaks("E1")
+def a_duplicate(events):
+    hits = next(hit_lists(events))
+    hits[1] = hits[0]
+
+
+@breaks("E1")
+def a_last_digit(events):
+    next(hit_lists(events))[2]["score"] -= 1e-6
+
+
+@breaks("E1")
+def a_tie_the_wrong_way(events):
+    hits = next(hits for hits in hit_lists(events) if hits[0]["score"] == hits[1]["score"])
+    hits[:2] = hits[1::-1]
+
+
+@breaks("E2")
+def an_unlisted_lab(events):
+    del answers(events)[0]["body"]["coverage"]["covered"]["lab-0005"]
+
+
+@breaks("E3")
+def silently_incomplete(events):
+    coverage = answers(events)[0]["body"]["coverage"]
+    coverage["missing"][coverage["covered"].popitem()[0]] = "stalled"
+
+
+@breaks("E4")
+def retired_by_nobody(events):
+    answers(events)[0]["body"]["coverage"]["retired"] = {"lab-0005": [9999]}
+
+
+@breaks("T1")
+def a_millisecond_late(events):
+    search = answers(events)[0]
+    search["got"] = search["sent"] + search["deadline"] + 0.001
+
+
+@breaks("T2")
+def a_bare_refusal(events):
+    answers(events)[0].update(status=503, type=None)
+
+
+@breaks("T3")
+def silence(events):
+    events["search"][-1]["status"] = None
+
+
+@breaks("L1")
+def refusing_every_fifth_batch(events):
+    for search in events["search"][::5]:
+        search.update(status=503, type=None)
+
+
+@breaks("L2")
+def refusing_deposits(events):
+    for deposit in events["deposit"][::3]:
+        deposit["status"] = None
+
+
+@breaks("L3")
+def a_slow_return(events):
+    for search in events["search"]:
+        if search["began"] > events["fault"][-1]["start"] and not search["name"].startswith("sweep"):
+            search["status"] = None
+
+
+@breaks("L4")
+def no_healing(events):
+    events["search"][-1]["body"]["status"] = "partial"
+
+
+@breaks("H1")
+def a_bad_request_accepted(events):
+    events["probe"][0]["status"] = 200
+
+
+def main(path):
+    events = record.read([path])
+    # Only the last searches are kept, or each forgery would repeat the whole brute-force search.
+    events["search"] = [each for each in events["search"] if each["began"] > events["fault"][-1]["start"]]
+    before, missed = Counter(each["promise"] for each in judge(events)["violations"]), 0
+    for promise, forge in FORGERIES:
+        forged = copy.deepcopy(events)
+        forge(forged)
+        caught = sum(each["promise"] == promise for each in judge(forged)["violations"]) > before[promise]
+        missed += not caught
+        print(promise, forge.__name__.replace("_", " "), "caught" if caught else "MISSED", flush=True)
+    return missed
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))
