@@ -34,10 +34,13 @@ impl<'a> Readiness<'a> {
         let options = &mesh.plan.options;
         let queries = World::new(options.seed).queries(QueryMix::default());
         let spectra = (0..16).map(|n| QuerySpectrum::new(n.to_string(), queries.spectrum(n)));
-        // A lab that routing spares proves nothing, so the probe is wide where labs are small.
-        let precursor_da = (options.spectra_per_lab < 5000).then_some(20.0);
-        let probe =
-            SearchRequest { spectra: spectra.collect(), precursor_da, ..Default::default() };
+        let probe = SearchRequest {
+            spectra: spectra.collect(),
+            // Wide enough to reach each lab with a few candidates. More would swamp a large mesh.
+            precursor_da: Some(200.0 / options.spectra_per_lab.max(10) as f64),
+            deadline_ms: Some(TIME_LIMIT.as_millis() as i64 / 2),
+            ..Default::default()
+        };
         let probe = serde_json::to_vec(&probe).expect("a request is valid JSON").into();
         Readiness { mesh, http: Http::default(), unheard: mesh.file.nodes.iter().collect(), probe }
     }
