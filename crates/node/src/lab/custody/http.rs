@@ -7,6 +7,7 @@ use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use directory::{MAX_DEPOSIT_NAME, RecordedDeposit};
@@ -152,12 +153,15 @@ async fn list_searches(
     State(custody): State<Arc<Custody>>,
     query: Result<Query<SearchLogParameters>, QueryRejection>,
     headers: HeaderMap,
-) -> Result<Json<SearchLog>, Problem> {
+) -> Result<Response, Problem> {
     authorize(&custody, &headers)?;
     let days = parameters(query)?.days.unwrap_or(7);
-    let reader = custody.clone();
-    let searchers = custody.on_disk(move |_| reader.searches.read(days)).await;
-    Ok(Json(SearchLog { lab: custody.lab.clone(), searchers }))
+    let (lab, searches) = (custody.lab.clone(), custody.searches.clone());
+    // It can come to a million rows, so even its JSON is kept off the async thread.
+    let _turn = custody.parsing.acquire().await;
+    let answer =
+        move |_: &_| Json(SearchLog { lab, searchers: searches.read(days) }).into_response();
+    Ok(custody.on_disk(answer).await)
 }
 
 /// Needs no token, so it gives the numbers of lost deposits and not their names.
