@@ -82,7 +82,7 @@ async fn the_demo_ranks_the_true_peptides_first() {
     assert!(output.status.success(), "{output:?}");
     let text = String::from_utf8(output.stdout).unwrap();
     let tables: Vec<&str> = text.split("generated from ").skip(1).collect();
-    assert_eq!(tables.len(), 3, "{text}");
+    assert_eq!(tables.len(), 4, "{text}");
     for table in tables {
         let truth = table.split_whitespace().next();
         assert_eq!(table.lines().nth(2).unwrap().split_whitespace().nth(2), truth, "{text}");
