@@ -1,12 +1,14 @@
 //! The root of the tree: a relay, whose only parent is the batches in flight at this gateway.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 
 use crate::inquiry::Inquiry;
 use crate::relay::earlier;
+use crate::wave::FirstWave;
 use crate::{Answer, Batch, Command, Down, Errand, ParentId, Relay, Showing, Tuning, Up};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -14,10 +16,14 @@ pub struct BatchId(u64);
 
 pub struct Coordinator {
     relay: Relay,
+    tuning: Tuning,
     /// The relay's name for this coordinator.
     seat: ParentId,
     inquiries: FxHashMap<BatchId, Inquiry>,
+    /// An alarm may outlive its inquiry.
     alarms: BTreeSet<(Instant, BatchId)>,
+    /// The rank at which the next first wave starts.
+    turn: usize,
     next_id: u64,
     answers: Vec<(BatchId, Answer)>,
     showings: Vec<(u64, Showing)>,
@@ -25,10 +31,20 @@ pub struct Coordinator {
 
 impl Coordinator {
     pub fn new(tuning: Tuning, now: Instant) -> Coordinator {
-        let mut relay = Relay::root(tuning);
+        let mut relay = Relay::root(tuning.clone());
         let seat = relay.add_parent(now);
         let (inquiries, alarms, answers) = Default::default();
-        Coordinator { relay, seat, inquiries, alarms, next_id: 0, answers, showings: Vec::new() }
+        Coordinator {
+            relay,
+            tuning,
+            turn: 0,
+            seat,
+            inquiries,
+            alarms,
+            next_id: 0,
+            answers,
+            showings: Vec::new(),
+        }
     }
 
     /// For events on the links to the top tier.
@@ -40,30 +56,34 @@ impl Coordinator {
     pub fn submit(&mut self, batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
         self.next_id += 1;
         let id = BatchId(self.next_id);
-        let inquiry = Inquiry::new(batch, cut_off);
-        self.relay.hear_parent(self.seat, Down::Ask(inquiry.ask(id.0, now)), now);
+        let budget = cut_off.saturating_duration_since(now);
+        let wave = FirstWave::choose(&batch, budget, &self.relay, &self.tuning, &mut self.turn);
+        let (inquiry, ask) = Inquiry::start(id.0, batch, wave, cut_off, now);
+        self.relay.hear_parent(self.seat, Down::Ask(ask), now);
         self.inquiries.insert(id, inquiry);
-        self.alarms.insert((cut_off, id));
         self.advance(id, now);
         id
     }
 
     /// Does what is due, and returns what must be sent. Call it after events, and at `wake_at`.
     pub fn poll(&mut self, now: Instant) -> Vec<Command> {
-        let mut commands = Vec::new();
-        for command in self.relay.poll(now) {
-            match command {
-                Command::SendUp(_, messages) => {
-                    messages.into_iter().for_each(|message| self.hear(message, now));
-                }
-                other => commands.push(other),
-            }
-        }
         while let Some(&(due, id)) = self.alarms.first()
             && due <= now
         {
             self.alarms.pop_first();
             self.advance(id, now);
+        }
+        let (mut commands, mut has_heard) = (Vec::new(), true);
+        // What is heard may release a second wave, which must leave in this poll.
+        while std::mem::take(&mut has_heard) {
+            for command in self.relay.poll(now) {
+                let Command::SendUp(_, messages) = command else {
+                    commands.push(command);
+                    continue;
+                };
+                messages.into_iter().for_each(|message| self.hear(message, now));
+                has_heard = true;
+            }
         }
         commands
     }
@@ -94,17 +114,21 @@ impl Coordinator {
         let Up::Reply(reply) = message else { return };
         let id = BatchId(reply.id);
         if let Some(inquiry) = self.inquiries.get_mut(&id) {
-            inquiry.merge(reply);
+            inquiry.merge(reply, now);
             self.advance(id, now);
         }
     }
 
     fn advance(&mut self, id: BatchId, now: Instant) {
-        if self.inquiries.get(&id).is_some_and(|inquiry| inquiry.is_over(now))
-            && let Some(inquiry) = self.inquiries.remove(&id)
-        {
-            self.alarms.remove(&(inquiry.cut_off, id));
-            self.answers.push((id, inquiry.into_answer()));
+        let Entry::Occupied(mut entry) = self.inquiries.entry(id) else { return };
+        let inquiry = entry.get_mut();
+        if inquiry.is_over(now) {
+            self.alarms.remove(&(inquiry.alarm(now), id));
+            return self.answers.push((id, entry.remove().into_answer(now)));
         }
+        if let Some(ask) = inquiry.second_wave(id.0, now) {
+            self.relay.hear_parent(self.seat, Down::Ask(ask), now);
+        }
+        self.alarms.insert((inquiry.alarm(now), id));
     }
 }

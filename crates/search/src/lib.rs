@@ -12,6 +12,7 @@
 //!   and a covered lab stays covered. So the k-th score of a list never falls, and it is safe to
 //!   withhold whatever lies strictly below it.
 
+mod admission;
 mod atlas;
 mod coordinator;
 mod errand;
@@ -22,8 +23,10 @@ mod pack;
 mod relay;
 mod tuning;
 mod view;
+mod wave;
 pub mod wire;
 
+pub use admission::{Admission, Refusal, Ticket};
 pub use coordinator::{BatchId, Coordinator};
 pub use errand::{Errand, Showing};
 pub use inquiry::{Answer, Batch};

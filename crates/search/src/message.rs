@@ -14,8 +14,8 @@ use crate::{Errand, Probes, Showing};
 #[derive(Clone, Debug)]
 pub enum Down {
     Ask(Ask),
-    /// Asks for an [`Up::Pong`] at once.
-    Ping,
+    /// Asks for an [`Up::Pong`] with the same stamp, at once.
+    Ping(u64),
     /// With a number that [`Up::Shown`] repeats.
     Errand(u64, Errand),
 }
@@ -26,7 +26,7 @@ pub enum Up {
     Reply(Reply),
     /// Alive, and still at work.
     Pulse,
-    Pong,
+    Pong(u64),
     /// Every lab that the child can be asked for. It replaces any list of a lower version.
     Reach {
         version: u64,
@@ -86,6 +86,8 @@ pub struct Ask {
     pub id: u64,
     /// After this long the parent has no more use for replies.
     pub budget_ms: u32,
+    /// The rest of the batch waits for this ask's hits, so no tier may hold it back for long.
+    pub is_first_wave: bool,
     pub terms: Arc<Terms>,
     /// In order of rank.
     pub targets: SmallVec<[Target; 1]>,

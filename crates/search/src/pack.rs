@@ -65,6 +65,15 @@ impl Pack {
         Ok(Pack { bytes, bounds })
     }
 
+    /// The same probes, with one new threshold each.
+    pub(crate) fn with_thresholds(&self, thresholds: impl Iterator<Item = u32>) -> Pack {
+        let mut bytes = self.bytes.to_vec();
+        for (&start, threshold) in self.bounds[..self.len()].iter().zip(thresholds) {
+            bytes[start as usize + 1..][..3].copy_from_slice(&threshold.to_le_bytes()[..3]);
+        }
+        Pack { bytes: bytes.into(), bounds: self.bounds.clone() }
+    }
+
     pub fn len(&self) -> usize {
         self.bounds.len() - 1
     }
@@ -119,7 +128,7 @@ impl Probes {
     }
 
     /// The chosen probes' bytes, in the longest runs possible.
-    pub(crate) fn runs(&self) -> impl Iterator<Item = &[u8]> {
+    pub(crate) fn runs(&self) -> impl Iterator<Item = Bytes> {
         self.chosen.iter().enumerate().flat_map(move |(word, &bits)| {
             let mut bits = u128::from(bits);
             std::iter::from_fn(move || {
@@ -127,7 +136,7 @@ impl Probes {
                 let end = first + (bits >> first).trailing_ones();
                 bits = bits >> end << end;
                 let bound = |bit: u32| self.pack.bounds[64 * word + bit as usize] as usize;
-                Some(&self.pack.bytes[bound(first)..bound(end)])
+                Some(self.pack.bytes.slice(bound(first)..bound(end)))
             })
         })
     }

@@ -7,6 +7,18 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
+    /// The shortest time between two frames to a lab, first waves aside.
+    pub tick_ms: u64,
+    /// The most labs in a batch's first wave. With 0, all labs are asked at once.
+    pub first_wave: usize,
+    /// A first wave has one lab for every so many that the batch concerns.
+    pub labs_per_first_wave_lab: usize,
+    /// Connections from a gateway to each aggregator.
+    pub lanes: u8,
+    /// Over a round trip of at least this, each frame is sent on two lanes.
+    pub two_copies_from_ms: u64,
+    /// A gateway starts to refuse when its batches typically take longer than this. With 0, never.
+    pub busy_ms: u64,
     /// How long an aggregator holds results back for the labs that it has not heard from.
     pub hold_ms: u64,
     /// A child that is this much overdue is hedged.
@@ -20,7 +32,18 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Tuning { hold_ms: 100, quiet_ms: 130, stalled_ms: 380, ceilings_from: 500_000 }
+        Tuning {
+            tick_ms: 40,
+            first_wave: 32,
+            labs_per_first_wave_lab: 16,
+            lanes: 8,
+            two_copies_from_ms: 120,
+            busy_ms: 650,
+            hold_ms: 100,
+            quiet_ms: 130,
+            stalled_ms: 380,
+            ceilings_from: 500_000,
+        }
     }
 }
 

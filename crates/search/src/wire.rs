@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{Ask, Down, Errand, Pack, Probes, Target, Terms, Up};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 const MAX_BUDGET_MS: u32 = 120_000;
@@ -28,17 +28,20 @@ impl From<postcard::Error> for WireError {
     }
 }
 
-/// A [`Down`] as it is written. An ask's probes follow it: their length in four bytes, then theirs.
+/// A [`Down`] as it is written.
 #[derive(Serialize, Deserialize)]
-enum Head<T, L> {
-    /// Without `terms` when they are those of the frame's previous ask.
+enum Head<Terms, Targets, Errand> {
+    /// Followed by `probe_bytes` of probes.
     Ask {
         id: u64,
         budget_ms: u32,
-        terms: Option<T>,
-        targets: L,
+        is_first_wave: bool,
+        /// Absent when they are those of the frame's previous ask.
+        terms: Option<Terms>,
+        targets: Targets,
+        probe_bytes: usize,
     },
-    Ping,
+    Ping(u64),
     Errand(u64, Errand),
 }
 
@@ -46,63 +49,64 @@ fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, frame).expect("messages have known lengths")
 }
 
-pub fn encode_down(messages: &[Down]) -> Bytes {
-    let size = |message: &Down| match message {
-        Down::Ask(ask) => 64 + 8 * ask.targets.len() + 176 * ask.probes.len(),
-        Down::Ping | Down::Errand(..) => 1,
-    };
-    let mut frame = Vec::with_capacity(1 + messages.iter().map(size).sum::<usize>());
-    frame.push(VERSION);
+/// The parts of one frame. Probes are shared with their pack, and not copied.
+pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
+    let (mut heads, mut parts) = (vec![VERSION], Vec::with_capacity(8 * messages.len()));
+    // For each message, where its head ends in `heads` and where it goes in `parts`.
+    let mut places = Vec::with_capacity(messages.len());
     let mut previous_terms = None;
     for message in messages {
-        if let Down::Errand(id, errand) = message {
-            frame = append(frame, &Head::<(), ()>::Errand(*id, errand.clone()));
-            continue;
-        }
-        let Down::Ask(Ask { id, budget_ms, terms, targets, probes }) = message else {
-            frame = append(frame, &Head::<(), ()>::Ping);
-            continue;
+        let place = parts.len();
+        parts.push(Bytes::new());
+        let head = match message {
+            Down::Ask(Ask { id, budget_ms, is_first_wave, terms, targets, probes }) => {
+                parts.extend(probes.runs());
+                Head::Ask {
+                    id: *id,
+                    budget_ms: *budget_ms,
+                    is_first_wave: *is_first_wave,
+                    terms: (previous_terms.replace(terms) != Some(terms)).then_some(terms),
+                    targets,
+                    probe_bytes: parts[place..].iter().map(Bytes::len).sum(),
+                }
+            }
+            Down::Ping(stamp) => Head::Ping(*stamp),
+            Down::Errand(id, errand) => Head::Errand(*id, errand),
         };
-        let terms = (previous_terms.replace(terms) != Some(terms)).then_some(terms);
-        frame = append(frame, &Head::Ask { id: *id, budget_ms: *budget_ms, terms, targets });
-        let length_at = frame.len();
-        frame.extend([0; 4]);
-        probes.runs().for_each(|run| frame.extend_from_slice(run));
-        let length = (frame.len() - length_at - 4) as u32;
-        frame[length_at..][..4].copy_from_slice(&length.to_le_bytes());
+        heads = append(heads, &head);
+        places.push((heads.len(), place));
     }
-    frame.into()
+    let (heads, mut start) = (Bytes::from(heads), 0);
+    for (end, place) in places {
+        parts[place] = heads.slice(std::mem::replace(&mut start, end)..end);
+    }
+    parts
 }
 
 pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
     let (mut rest, mut messages, mut previous_terms) = (body(frame)?, Vec::new(), None);
     while !rest.is_empty() {
-        let head: Head<Arc<Terms>, SmallVec<[Target; 1]>>;
+        let head: Head<Arc<Terms>, SmallVec<[Target; 1]>, Errand>;
         (head, rest) = postcard::take_from_bytes(rest)?;
-        if let Head::Errand(id, errand) = head {
-            messages.push(Down::Errand(id, errand));
-            continue;
-        }
-        let Head::Ask { id, budget_ms, terms, targets } = head else {
-            messages.push(Down::Ping);
-            continue;
-        };
-        let terms = terms.or(previous_terms).ok_or(WireError::Malformed)?;
-        previous_terms = Some(terms.clone());
-        let (&length, after) = rest.split_first_chunk().ok_or(WireError::Malformed)?;
-        let probes;
-        (probes, rest) = after
-            .split_at_checked(u32::from_le_bytes(length) as usize)
-            .ok_or(WireError::Malformed)?;
-        let pack = Pack::parse(frame.slice_ref(probes)).map_err(|_| WireError::Malformed)?;
-        let is_sane = budget_ms <= MAX_BUDGET_MS
-            && (1..=MAX_K).contains(&terms.options.k)
-            && targets.is_sorted_by(|a, b| a.rank < b.rank);
-        if !is_sane {
-            return Err(WireError::Malformed);
-        }
-        let probes = Probes::all(Arc::new(pack));
-        messages.push(Down::Ask(Ask { id, budget_ms, terms, targets, probes }));
+        messages.push(match head {
+            Head::Ask { id, budget_ms, is_first_wave, terms, targets, probe_bytes } => {
+                let terms = terms.or(previous_terms).ok_or(WireError::Malformed)?;
+                previous_terms = Some(terms.clone());
+                let probes = rest.split_off(..probe_bytes).ok_or(WireError::Malformed)?;
+                let pack =
+                    Pack::parse(frame.slice_ref(probes)).map_err(|_| WireError::Malformed)?;
+                let is_sane = budget_ms <= MAX_BUDGET_MS
+                    && (1..=MAX_K).contains(&terms.options.k)
+                    && targets.is_sorted_by(|a, b| a.rank < b.rank);
+                if !is_sane {
+                    return Err(WireError::Malformed);
+                }
+                let probes = Probes::all(Arc::new(pack));
+                Down::Ask(Ask { id, budget_ms, is_first_wave, terms, targets, probes })
+            }
+            Head::Ping(stamp) => Down::Ping(stamp),
+            Head::Errand(id, errand) => Down::Errand(id, errand),
+        });
     }
     Ok(messages)
 }

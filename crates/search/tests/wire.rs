@@ -15,7 +15,14 @@ fn ask() -> Down {
     let terms = Terms { options: SearchOptions::default(), researcher: "r".into(), vouch: false };
     let target = Target { lab: LabId(7), rank: 3, pin: Pin { deposits: 1, retired: 0 } };
     let probes = Probes::all(Arc::new(Pack::new(&[query(50_000_000), query(60_000_000)])));
-    Down::Ask(Ask { id: 1, budget_ms: 900, terms: terms.into(), targets: [target].into(), probes })
+    Down::Ask(Ask {
+        id: 1,
+        budget_ms: 900,
+        is_first_wave: false,
+        terms: terms.into(),
+        targets: [target].into(),
+        probes,
+    })
 }
 
 fn greeting() -> Vec<Up> {
@@ -60,7 +67,7 @@ fn replies_of_a_leaf(changes: [&[(usize, u8)]; 3]) -> Vec<Reply> {
         wire::decode_up(frame).flatten().for_each(|message| leaf.hear_child(lab, message, now));
     };
     hear(&mut leaf, &damaged(&wire::encode_up(&greeting()), changes[0]));
-    let asks = wire::decode_down(&damaged(&wire::encode_down(&[ask()]), changes[1]));
+    let asks = wire::decode_down(&damaged(&wire::encode_down(&[ask()]).concat(), changes[1]));
     asks.into_iter().flatten().for_each(|message| leaf.hear_parent(parent, message, now));
 
     let (mut commands, mut replies) = (leaf.poll(now), Vec::new());

@@ -8,11 +8,14 @@ use std::time::{Duration, Instant};
 
 use spectra::LabId;
 
+use super::earlier;
 use crate::tuning::ms;
 use crate::{Down, Route, Tuning};
 
 /// A child on probation is pinged this often, in case its last words were lost with their batch.
 const PROBATION_PING: Duration = ms(1000);
+/// A child that is being asked anyway is pinged this often, to learn its round trip.
+const PING: Duration = ms(2000);
 /// Assumed until the first pong; the longest round trip on Earth.
 const UNKNOWN_ROUND_TRIP: Duration = ms(300);
 
@@ -48,13 +51,17 @@ pub(super) struct Child {
     pub health: Health,
     pub routes: Vec<Route>,
     pub reach_version: u64,
-    pub outbox: Vec<Down>,
+    outbox: Vec<Down>,
+    /// When the outbox leaves.
+    pub send_at: Option<Instant>,
     /// The (probe, lab) pairs that it owes.
     pub load: usize,
     debts: VecDeque<Debt>,
     round_trip: Option<Duration>,
     last_heard: Instant,
-    first_ping: Option<Instant>,
+    /// Pings are stamped with the time since this.
+    connected: Instant,
+    next_ping: Instant,
     /// When a child that is not live next needs attention.
     review_at: Instant,
 }
@@ -66,12 +73,14 @@ impl Child {
             health: Health::Live,
             routes: Vec::new(),
             reach_version: 0,
-            outbox: vec![Down::Ping],
+            outbox: Vec::new(),
+            send_at: Some(now),
             load: 0,
             debts: VecDeque::new(),
             round_trip: None,
             last_heard: now,
-            first_ping: Some(now),
+            connected: now,
+            next_ping: now,
             review_at: now,
         }
     }
@@ -89,10 +98,27 @@ impl Child {
         self.health = Health::Live;
     }
 
-    pub fn hear_pong(&mut self, now: Instant) {
-        if let Some(pinged) = self.first_ping.take() {
-            self.round_trip = Some((now - pinged).min(UNKNOWN_ROUND_TRIP));
+    /// Queues and losses only ever add to a sample, so the estimate falls at once and rises slowly.
+    pub fn hear_pong(&mut self, stamp: u64, now: Instant) {
+        let sample = (now - self.connected).saturating_sub(Duration::from_micros(stamp));
+        let highest = self.round_trip.map_or(UNKNOWN_ROUND_TRIP, |known| known + ms(2));
+        self.round_trip = Some(sample.min(highest).min(UNKNOWN_ROUND_TRIP));
+    }
+
+    /// Queues a message that must leave by `due`. Whatever else is waiting leaves with it.
+    pub fn post(&mut self, message: Down, due: Instant) {
+        self.outbox.push(message);
+        self.send_at = earlier(self.send_at, Some(due));
+    }
+
+    /// The next frame, if it is due.
+    pub fn take_outbox(&mut self, now: Instant) -> Option<Vec<Down>> {
+        self.send_at.take_if(|due| *due <= now)?;
+        if self.next_ping <= now {
+            self.outbox.push(Down::Ping((now - self.connected).as_micros() as u64));
+            self.next_ping = now + PING;
         }
+        Some(std::mem::take(&mut self.outbox))
     }
 
     /// Restarts the count of its silence, which this node itself was too late to notice.
@@ -136,7 +162,7 @@ impl Child {
         if self.due(tuning).is_none_or(|due| now < due) {
             return false;
         }
-        self.outbox.push(Down::Ping);
+        (self.next_ping, self.send_at) = (now, Some(now));
         let before = self.health;
         let grace = ms(tuning.stalled_ms.saturating_sub(tuning.quiet_ms)) + self.round_trip();
         (self.health, self.review_at) = match before {

@@ -7,6 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use super::child::ChildId;
 use super::children::Children;
 use super::gathering::Gathering;
+use super::ticks::Ticks;
 use crate::outlines::Outlines;
 use crate::{Ask, Down, Outcome, Probes, Reason, Target};
 
@@ -17,6 +18,7 @@ const MAX_LAB_LOAD: usize = 200_000;
 pub(super) struct Dispatch<'a> {
     pub children: &'a mut Children,
     pub outlines: &'a mut Outlines,
+    pub ticks: &'a mut Ticks,
     pub ceilings_from: u32,
     pub now: Instant,
 }
@@ -50,8 +52,11 @@ impl Dispatch<'_> {
     fn send(&mut self, id: u64, gathering: &mut Gathering, plan: Vec<(usize, Option<ChildId>)>) {
         let (terms, pack) = (gathering.terms.clone(), gathering.pack.clone());
         let budget_ms = gathering.expires.saturating_duration_since(self.now).as_millis() as u32;
+        let is_first_wave = gathering.is_first_wave;
+        // A retry has lost time already.
+        let is_urgent = is_first_wave || gathering.slots.iter().any(|slot| !slot.tries.is_empty());
         let ask = |targets, probes| {
-            Down::Ask(Ask { id, budget_ms, terms: terms.clone(), targets, probes })
+            Down::Ask(Ask { id, budget_ms, is_first_wave, terms: terms.clone(), targets, probes })
         };
         let routing = self.outlines.route(&pack, &terms, self.ceilings_from);
         let mut by_aggregator: Vec<(ChildId, SmallVec<[Target; 1]>)> = Vec::new();
@@ -59,13 +64,13 @@ impl Dispatch<'_> {
         for (place, child_id) in plan {
             let target = gathering.slots[place].target;
             let child = child_id.and_then(|id| Some((id, self.children.by_id.get_mut(&id)?)));
-            let (child_id, child) = match child {
+            let (child_id, child, sent) = match child {
                 Some((child_id, child)) if !child.is_lab() => {
                     match by_aggregator.iter_mut().find(|(id, _)| *id == child_id) {
                         Some((_, targets)) => targets.push(target),
                         None => by_aggregator.push((child_id, smallvec![target])),
                     }
-                    (child_id, child)
+                    (child_id, child, self.now)
                 }
                 lab_or_none => {
                     let probes = self.outlines.choose(&routing, &pack, &terms, target);
@@ -84,16 +89,17 @@ impl Dispatch<'_> {
                         gathering.give_up(place, Reason::Overloaded);
                         continue;
                     }
-                    child.outbox.push(ask(smallvec![target], probes));
-                    (child_id, child)
+                    let tick = self.ticks.next(is_urgent, self.now);
+                    child.post(ask(smallvec![target], probes), tick);
+                    (child_id, child, tick)
                 }
             };
-            child.owe(id, pack.len(), self.now);
+            child.owe(id, pack.len(), sent);
             gathering.slots[place].tries.push((child_id, true));
         }
         for (child_id, targets) in by_aggregator {
             if let Some(child) = self.children.by_id.get_mut(&child_id) {
-                child.outbox.push(ask(targets, Probes::all(pack.clone())));
+                child.post(ask(targets, Probes::all(pack.clone())), self.now);
             }
         }
     }

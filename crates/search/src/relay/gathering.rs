@@ -9,6 +9,9 @@ use spectra::{Entry, TopK, score};
 use super::{ChildId, ParentId};
 use crate::{Ask, Outcome, Pack, Reason, Reply, Target, Terms};
 
+/// For news that someone is waiting for: a first wave's, and stragglers'.
+pub(super) const SHORT_HOLD: Duration = Duration::from_millis(15);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
     Awaited,
@@ -48,6 +51,7 @@ pub(super) struct Gathering {
     pub parent: ParentId,
     pub terms: Arc<Terms>,
     pub pack: Arc<Pack>,
+    pub is_first_wave: bool,
     pub expires: Instant,
     pub hold: Duration,
     /// When news goes up even though labs are still awaited.
@@ -76,7 +80,8 @@ impl Gathering {
             pack: ask.probes.pack().clone(),
             terms: ask.terms,
             expires: now + budget,
-            hold: hold.min(budget / 6),
+            is_first_wave: ask.is_first_wave,
+            hold: hold.min(if ask.is_first_wave { SHORT_HOLD } else { budget / 6 }),
             flush_at: Some(now + budget / 2),
             slots: ask.targets.iter().map(slot).collect(),
             awaited: ask.targets.len(),
@@ -145,20 +150,17 @@ impl Gathering {
     /// Takes in a plausible reply's hits, and the coverage that goes with them.
     pub fn merge(&mut self, reply: &mut Reply) {
         let covered = reply.outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::Covered);
-        let mut repeated: SmallVec<[u16; 4]> = SmallVec::new();
         for &(rank, _) in covered {
             let Some(place) = self.place_of(rank) else { continue };
+            // A hedge's twin is reported again, so that each reply stands alone: its hits may have
+            // displaced others' here, and the reply that first covered it may be overtaken.
             if self.slots[place].standing == Standing::Covered {
-                repeated.push(rank);
+                self.news.outcomes.push((rank, Outcome::Covered));
             }
             self.record(place, Outcome::Covered);
         }
-        repeated.sort_unstable();
         for (number, hit) in reply.hits.drain(..) {
-            // A hedge's twin: whatever these hits displaced, their first copies displace too.
-            if repeated.binary_search(&hit.lab).is_err() {
-                self.tops[usize::from(number)].offer(hit, &self.terms.options);
-            }
+            self.tops[usize::from(number)].offer(hit, &self.terms.options);
         }
         for (rank, ceilings) in reply.ceilings.drain(..) {
             if let Some(place) = self.place_of(rank) {

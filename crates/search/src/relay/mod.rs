@@ -5,17 +5,20 @@ mod child;
 mod children;
 mod dispatch;
 mod gathering;
+mod ticks;
 mod trouble;
 
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
+use spectra::LabId;
 
 use self::child::{Child, Health};
 pub use self::child::{ChildId, ChildKind};
 use self::children::Children;
 use self::dispatch::Dispatch;
-use self::gathering::{Gathering, Standing};
+use self::gathering::{Gathering, SHORT_HOLD, Standing};
+use self::ticks::Ticks;
 use crate::errand::Errands;
 use crate::outlines::{Outlines, PairCounts};
 use crate::tuning::ms;
@@ -55,19 +58,23 @@ pub struct Relay {
     parents: FxHashMap<ParentId, Parent>,
     children: Children,
     outlines: Outlines,
+    ticks: Ticks,
     gatherings: FxHashMap<u64, Gathering>,
     errands: Errands,
     next_id: u64,
     /// How many late labs may still be hedged; see `trouble`.
     hedges_left: f64,
     announce_at: Option<Instant>,
+    /// When gatherings and children next need looking over.
     wake_at: Option<Instant>,
+    next_frame: Option<Instant>,
     commands: Vec<Command>,
 }
 
 impl Relay {
     pub fn new(tuning: Tuning) -> Relay {
         Relay {
+            ticks: Ticks::new(ms(tuning.tick_ms)),
             tuning,
             is_root: false,
             parents: FxHashMap::default(),
@@ -79,6 +86,7 @@ impl Relay {
             hedges_left: trouble::HEDGE_BURST,
             announce_at: None,
             wake_at: None,
+            next_frame: None,
             commands: Vec::new(),
         }
     }
@@ -121,7 +129,7 @@ impl Relay {
     pub fn hear_parent(&mut self, id: ParentId, message: Down, now: Instant) {
         let Some(parent) = self.parents.get_mut(&id) else { return };
         match message {
-            Down::Ping => parent.outbox.push(Up::Pong),
+            Down::Ping(stamp) => parent.outbox.push(Up::Pong(stamp)),
             Down::Errand(number, errand) => self.pass_on((id, number), errand, now),
             Down::Ask(ask) if self.gatherings.len() >= MAX_GATHERINGS => {
                 parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Overloaded)));
@@ -141,7 +149,7 @@ impl Relay {
         child.hear(now);
         match (message, child.kind) {
             (Up::Pulse, _) => {}
-            (Up::Pong, _) => child.hear_pong(now),
+            (Up::Pong(stamp), _) => child.hear_pong(stamp, now),
             (Up::Shown(number, showing), _) => {
                 if let Some((sender, showing)) = self.errands.hear(number, id, showing) {
                     self.show(sender, showing);
@@ -174,11 +182,10 @@ impl Relay {
             self.parents.values_mut().for_each(|parent| parent.outbox.push(reach.clone()));
         }
 
-        let mut next = self.announce_at;
+        let (mut next, mut next_frame) = (self.announce_at, None);
         for (&id, child) in &mut self.children.by_id {
-            if !child.outbox.is_empty() {
-                self.commands.push(Command::SendDown(id, std::mem::take(&mut child.outbox)));
-            }
+            self.commands.extend(child.take_outbox(now).map(|frame| Command::SendDown(id, frame)));
+            next_frame = earlier(next_frame, child.send_at);
             next = earlier(next, child.due(&self.tuning));
         }
         for (&id, parent) in &mut self.parents {
@@ -193,11 +200,23 @@ impl Relay {
             next = earlier(next, is_at_work.then_some(parent.last_sent + PULSE));
         }
         self.wake_by(next, now);
+        self.next_frame = next_frame;
         std::mem::take(&mut self.commands)
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.wake_at
+        earlier(self.wake_at, self.next_frame)
+    }
+
+    /// The shortest round trip seen lately on the link to a child.
+    pub fn round_trip(&self, child: ChildId) -> Option<Duration> {
+        self.children.by_id.get(&child).map(Child::round_trip)
+    }
+
+    /// Whether `lab` is up behind a child that is at most `round_trip` away.
+    pub(crate) fn is_within(&self, lab: LabId, round_trip: Duration) -> bool {
+        let best = self.children.best(lab, |_| true);
+        best.is_some_and(|(child, is_up)| is_up && self.round_trip(child) <= Some(round_trip))
     }
 
     fn start(&mut self, parent: ParentId, ask: Ask, now: Instant) {
@@ -260,7 +279,7 @@ impl Relay {
                 parent.outbox.push(Up::Reply(news));
             }
             // Stragglers go up promptly: time is short by now, and they are few.
-            gathering.hold = gathering.hold.min(PULSE / 4);
+            gathering.hold = gathering.hold.min(SHORT_HOLD);
         }
         if is_wanted && gathering.open > 0 {
             let next = earlier(gathering.flush_at, Some(gathering.expires));
@@ -280,7 +299,7 @@ impl Relay {
         match self.children.best(errand.lab, |_| true) {
             Some((child, _)) if self.errands.send(id, sender, child, now) => {
                 let errand = Down::Errand(id, errand);
-                self.children.by_id.entry(child).and_modify(|child| child.outbox.push(errand));
+                self.children.by_id.entry(child).and_modify(|child| child.post(errand, now));
             }
             _ => self.show(sender, Showing::Unavailable),
         }
@@ -291,8 +310,11 @@ impl Relay {
     }
 
     fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Gathering>) {
-        let Relay { children, outlines, gatherings, tuning, .. } = self;
-        (Dispatch { children, outlines, ceilings_from: tuning.ceilings_from, now }, gatherings)
+        let Relay { children, outlines, ticks, gatherings, tuning, .. } = self;
+        (
+            Dispatch { children, outlines, ticks, ceilings_from: tuning.ceilings_from, now },
+            gatherings,
+        )
     }
 
     fn wake_by(&mut self, due: Option<Instant>, now: Instant) {
@@ -311,7 +333,7 @@ impl Relay {
 
 /// Lets the gateway rule out the labs that have not been heard.
 fn add_ceilings(gathering: &mut Gathering, outlines: &Outlines) {
-    let are_few_slow = gathering.awaited <= MAX_SLOW_CEILINGS;
+    let are_few_slow = !gathering.is_first_wave && gathering.awaited <= MAX_SLOW_CEILINGS;
     for place in 0..gathering.slots.len() {
         let slot = &gathering.slots[place];
         let is_unheard = match slot.standing {

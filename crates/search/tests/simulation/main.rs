@@ -32,7 +32,10 @@ fn for_each_seed(seeds: std::ops::Range<u64>, schedule: fn(Mesh)) {
 fn random_mesh(seed: u64) -> Mesh {
     let mut random = StdRng::seed_from_u64(seed);
     let ceilings_from = *[0, 500_000].choose(&mut random).unwrap();
-    let mut mesh = Mesh::new(random, Tuning { ceilings_from, ..Tuning::default() });
+    let mut mesh = Mesh::new(
+        random,
+        Tuning { ceilings_from, labs_per_first_wave_lab: 3, ..Tuning::default() },
+    );
     for _ in 0..mesh.random.random_range(1..=3) {
         let mut tier = vec![GATEWAY];
         for _ in 0..mesh.random.random_range(2..=3) {

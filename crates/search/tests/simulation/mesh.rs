@@ -1,5 +1,5 @@
 //! A gateway, tiers of relays and model labs, joined by links in virtual time. Messages cross each
-//! link as bytes and in order, with random delays.
+//! link as bytes, with random delays.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -132,7 +132,8 @@ impl Mesh {
             Brain::Gateway(_) => unreachable!("a gateway has no parent"),
         };
         let child_id = self.relay(parent).add_child(kind, now);
-        let latency = ms(self.random.random_range(2..if parent == GATEWAY { 125 } else { 20 }));
+        let is_far = parent == GATEWAY && self.random.random_bool(0.5);
+        let latency = ms(self.random.random_range(2..if is_far { 125 } else { 20 }));
         let busy_until = [now; 2];
         self.links.push(Link {
             parent,
@@ -248,7 +249,8 @@ impl Mesh {
                 }
                 Up::Reply(reply)
             }
-            _ => Up::Pong,
+            Down::Ping(stamp) => Up::Pong(stamp),
+            Down::Errand(..) => unreachable!("none is sent"),
         };
         self.send(link, true, wire::encode_up(&[reply]));
     }
@@ -281,7 +283,7 @@ impl Mesh {
             };
             match command {
                 Command::SendDown(_, messages) => {
-                    self.send(link, false, wire::encode_down(&messages))
+                    self.send(link, false, wire::encode_down(&messages).concat().into())
                 }
                 Command::SendUp(_, messages) => self.send(link, true, wire::encode_up(&messages)),
                 Command::Disconnect(_) => self.close(link),
@@ -312,9 +314,12 @@ impl Mesh {
         let link = &mut self.links[link];
         let resends = u32::from(self.random.random_bool(self.loss));
         let delay = link.latency * (1 + 4 * resends) + ms(self.random.random_range(0..3));
-        let arrival = &mut link.busy_until[usize::from(upward)];
-        *arrival = (*arrival).max(self.now + delay);
-        let (arrival, to) = (*arrival, if upward { link.parent } else { link.child });
+        let arrival = link.busy_until[usize::from(upward)].max(self.now + delay);
+        // On a gateway's trunks, frames overtake each other.
+        if link.parent != GATEWAY {
+            link.busy_until[usize::from(upward)] = arrival;
+        }
+        let to = if upward { link.parent } else { link.child };
         self.schedule(arrival, to, event);
     }
 

@@ -1,0 +1,34 @@
+//! When a leaf sends to its labs.
+//!
+//! Waking a lab costs as much as searching dozens of spectra in it. So asks wait for the next tick,
+//! and one frame carries them all: the rate of frames stops depending on the rate of batches. All
+//! of a leaf's labs share the ticks, so that their replies can go up together too.
+
+use std::time::{Duration, Instant};
+
+/// Urgent asks have ticks of their own, this many times as frequent.
+const URGENT_TICKS: u32 = 4;
+
+pub(super) struct Ticks {
+    length: Duration,
+    /// The latest tick that was handed out, ordinary and urgent.
+    latest: [Option<Instant>; 2],
+}
+
+impl Ticks {
+    pub fn new(length: Duration) -> Ticks {
+        Ticks { length, latest: [None; 2] }
+    }
+
+    /// On an idle leaf, that is now.
+    pub fn next(&mut self, is_urgent: bool, now: Instant) -> Instant {
+        let length = if is_urgent { self.length / URGENT_TICKS } else { self.length };
+        let latest = &mut self.latest[usize::from(is_urgent)];
+        let next = match *latest {
+            Some(coming) if coming >= now => coming,
+            Some(past) => now.max(past + length),
+            None => now,
+        };
+        *latest.insert(next)
+    }
+}

@@ -1,0 +1,67 @@
+//! The first wave: a few near labs are asked first, and their k-th score goes to all the others,
+//! which then return only the hits that can matter.
+
+use std::time::{Duration, Instant};
+
+use crate::tuning::ms;
+use crate::{Batch, Relay, Tuning};
+
+/// A lab is near if the link toward it has no longer a round trip.
+const NEAR: Duration = ms(50);
+/// With less time than this, a second round trip is not worth the risk.
+const LEAST_BUDGET: Duration = ms(800);
+/// After this, half of the wave is enough. Nobody waits for a slow lab.
+const PATIENCE: Duration = ms(100);
+/// After this, anything is. It is generous, because a batch without thresholds costs the labs
+/// several times as much, and a slow first wave means that they are busy already.
+const LIMIT: Duration = ms(250);
+
+pub(crate) struct FirstWave {
+    /// In order.
+    ranks: Vec<u16>,
+    started: Instant,
+}
+
+impl FirstWave {
+    /// The ranks of a batch's first wave, in order. `turn` moves on, to spread the extra work.
+    pub fn choose(
+        batch: &Batch,
+        budget: Duration,
+        relay: &Relay,
+        tuning: &Tuning,
+        turn: &mut usize,
+    ) -> Vec<u16> {
+        let labs = batch.targets.len();
+        if labs < 2 || budget < LEAST_BUDGET {
+            return Vec::new();
+        }
+        let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2)).min(tuning.first_wave);
+        let (done, due) = batch
+            .targets
+            .split_at(batch.targets.partition_point(|target| usize::from(target.rank) < *turn));
+        let near = due.iter().chain(done).filter(|target| relay.is_within(target.lab, NEAR));
+        let mut ranks: Vec<u16> = near.map(|target| target.rank).take(size).collect();
+        *turn = ranks.last().map_or(*turn, |&last| usize::from(last) + 1);
+        ranks.sort_unstable();
+        ranks
+    }
+
+    pub fn new(ranks: Vec<u16>, now: Instant) -> FirstWave {
+        FirstWave { ranks, started: now }
+    }
+
+    pub fn holds(&self, rank: u16) -> bool {
+        self.ranks.binary_search(&rank).is_ok()
+    }
+
+    pub fn is_over(&self, is_awaited: impl Fn(u16) -> bool, now: Instant) -> bool {
+        let awaited = self.ranks.iter().filter(|&&rank| is_awaited(rank)).count();
+        let waited = now - self.started;
+        awaited == 0 || waited >= LIMIT || waited >= PATIENCE && 2 * awaited <= self.ranks.len()
+    }
+
+    /// When `is_over` may change by time alone.
+    pub fn alarm(&self, now: Instant) -> Instant {
+        self.started + if now < self.started + PATIENCE { PATIENCE } else { LIMIT }
+    }
+}
