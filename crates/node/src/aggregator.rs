@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use directory::{DirectoryClient, Report};
-use net::{Endpoint, Role};
+use net::{Connection, Endpoint, Role};
 use search::{Relay, Route};
 
 use crate::check_in;
@@ -12,6 +12,7 @@ use crate::config::{AggregatorConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 use crate::status::{self, Metrics, Status};
 use crate::switchboard::Switchboard;
+use crate::trunk::{self, Assembly};
 
 pub async fn run(
     node: &NodeConfig,
@@ -20,7 +21,7 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let mut listener = endpoint.listen(&config.listen).await?;
-    let switchboard = Switchboard::start(Relay::new(node.tuning.clone()));
+    let switchboard = Switchboard::start(Relay::new(node.tuning.clone()), &node.tuning);
     let own = Arc::new(Aggregator {
         switchboard: switchboard.clone(),
         is_top_tier: config.parents.is_empty(),
@@ -35,26 +36,38 @@ pub async fn run(
     for parent in &config.parents {
         let switchboard = switchboard.clone();
         tokio::spawn(keep_dialling(endpoint.clone(), parent.clone(), 1, move |mut lanes| {
-            switchboard.clone().serve_parent(lanes.remove(0))
+            switchboard.clone().serve_parent(trunk::plain(lanes.remove(0)))
         }));
     }
 
     tokio::spawn(async move {
+        let assembly = Arc::<Assembly>::default();
         loop {
-            let (connection, switchboard) = (listener.accept().await, switchboard.clone());
-            tokio::spawn(async move {
-                let peer = connection.peer().clone();
-                let outcome = match peer.role {
-                    Role::Gateway => switchboard.serve_parent(connection).await,
-                    _ => switchboard.serve_child(vec![connection]).await,
-                };
-                let error = outcome.err().map(|error| format!("{error:#}"));
-                tracing::info!(%peer, error, "a link ended");
-            });
+            tokio::spawn(welcome(listener.accept().await, switchboard.clone(), assembly.clone()));
         }
     });
     shutdown.await;
     Ok(())
+}
+
+/// Gateways are parents, and dial in trunks. Everyone else who dials is a child.
+async fn welcome(
+    connection: Connection,
+    switchboard: Arc<Switchboard<Relay>>,
+    assembly: Arc<Assembly>,
+) {
+    let peer = connection.peer().clone();
+    let outcome = if peer.role == Role::Gateway {
+        match assembly.add(connection).await {
+            Ok(Some(trunk)) => switchboard.serve_parent(trunk).await,
+            Ok(None) => return,
+            Err(error) => Err(error),
+        }
+    } else {
+        switchboard.serve_child(peer.clone(), trunk::plain(connection)).await
+    };
+    let error = outcome.err().map(|error| format!("{error:#}"));
+    tracing::info!(%peer, error, "a link ended");
 }
 
 struct Aggregator {

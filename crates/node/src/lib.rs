@@ -11,6 +11,7 @@ mod replica;
 
 mod status;
 mod switchboard;
+mod trunk;
 
 use anyhow::Context;
 use net::{Endpoint, Role};

@@ -2,14 +2,16 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use net::{Connection, FrameReceiver, FrameSender};
+use net::Identity;
 use parking_lot::Mutex;
-use search::{ChildId, ChildKind, Command, ParentId, Relay, Route, wire};
+use search::{ChildId, ChildKind, Command, ParentId, Relay, Route, Tuning, wire};
 use spectra::LabId;
 use tokio::sync::Notify;
+
+use crate::trunk::{Trunk, TrunkSender};
 
 /// A state machine with a relay in it.
 pub trait Machine: Send + 'static {
@@ -40,17 +42,16 @@ pub struct Switchboard<M> {
 struct State<M> {
     machine: M,
     children: HashMap<ChildId, Downlink>,
-    parents: HashMap<ParentId, FrameSender>,
+    parents: HashMap<ParentId, TrunkSender>,
+    two_copies_from: Duration,
     alarm: Option<Instant>,
     to_labs: LabTraffic,
 }
 
-/// The connections to one child, used in turn: a lost packet then holds up only its own lane.
 struct Downlink {
     node: String,
     kind: ChildKind,
-    lanes: Vec<FrameSender>,
-    frames: usize,
+    sender: TrunkSender,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,9 +61,11 @@ pub struct LabTraffic {
 }
 
 impl<M: Machine> Switchboard<M> {
-    pub fn start(machine: M) -> Arc<Self> {
+    pub fn start(machine: M, tuning: &Tuning) -> Arc<Self> {
         let (children, parents, to_labs) = Default::default();
-        let state = Mutex::new(State { machine, children, parents, alarm: None, to_labs });
+        let two_copies_from = Duration::from_millis(tuning.two_copies_from_ms);
+        let state =
+            Mutex::new(State { machine, children, parents, two_copies_from, alarm: None, to_labs });
         let switchboard = Arc::new(Switchboard { state, alarm_moved: Notify::new() });
         tokio::spawn(switchboard.clone().keep_time());
         switchboard
@@ -87,60 +90,52 @@ impl<M: Machine> Switchboard<M> {
         self.state.lock().to_labs
     }
 
-    /// Serves the lanes to one child, until any of them fails.
-    pub async fn serve_child(self: Arc<Self>, lanes: Vec<Connection>) -> anyhow::Result<()> {
-        let Some(peer) = lanes.first().map(|lane| lane.peer().clone()) else { return Ok(()) };
+    /// Serves the link to a child until it fails.
+    pub async fn serve_child(self: Arc<Self>, peer: Identity, trunk: Trunk) -> anyhow::Result<()> {
+        let (sender, receiver) = trunk;
         let kind = peer.lab_id().map_or(ChildKind::Aggregator, ChildKind::Lab);
-        let (lanes, receivers): (_, Vec<_>) =
-            lanes.into_iter().map(|lane| lane.split(wire::MAX_FRAME_BYTES)).unzip();
         let child = self.update(|state, now| {
             // A node has one link here: an older one is dead, or is a ploy to use up memory.
             let is_older = |link: &&Downlink| link.node == peer.name && link.kind == kind;
-            state.children.values().filter(is_older).for_each(Downlink::close);
+            state.children.values().filter(is_older).for_each(|link| link.sender.close());
             let child = state.machine.relay().add_child(kind, now);
-            state.children.insert(child, Downlink { node: peer.name, kind, lanes, frames: 0 });
+            state.children.insert(child, Downlink { node: peer.name, kind, sender });
             child
         });
-
-        let readers = receivers.into_iter().map(|lane| Box::pin(self.read_child(child, lane)));
-        let (outcome, ..) = futures::future::select_all(readers).await;
+        let hear = |frame: Bytes| {
+            self.tell(|machine, now| {
+                for message in wire::decode_up(&frame) {
+                    machine.relay().hear_child(child, message?, now);
+                }
+                Ok(())
+            })
+        };
+        let outcome = receiver.read(hear).await;
         self.update(|state, now| {
-            state.children.remove(&child).inspect(Downlink::close);
+            state.children.remove(&child).inspect(|link| link.sender.close());
             state.machine.relay().remove_child(child, now);
         });
         outcome
     }
 
-    async fn read_child(&self, child: ChildId, mut lane: FrameReceiver) -> anyhow::Result<()> {
-        while let Some(frame) = lane.next().await? {
-            self.tell(|machine, now| {
-                wire::decode_up(&frame).try_for_each(|message| {
-                    message.map(|up| machine.relay().hear_child(child, up, now))
-                })
-            })?;
-        }
-        Ok(())
-    }
-
-    pub async fn serve_parent(self: Arc<Self>, connection: Connection) -> anyhow::Result<()> {
-        let (sender, mut receiver) = connection.split(wire::MAX_FRAME_BYTES);
+    /// Serves the link to a parent until it fails.
+    pub async fn serve_parent(self: Arc<Self>, trunk: Trunk) -> anyhow::Result<()> {
+        let (sender, receiver) = trunk;
         let parent = self.update(|state, now| {
             let parent = state.machine.relay().add_parent(now);
             state.parents.insert(parent, sender);
             parent
         });
-        let read = async {
-            while let Some(frame) = receiver.next().await? {
-                let messages = wire::decode_down(&frame)?.into_iter();
-                self.tell(|machine, now| {
-                    messages.for_each(|message| machine.relay().hear_parent(parent, message, now));
-                });
-            }
+        let hear = |frame: Bytes| {
+            let messages = wire::decode_down(&frame)?.into_iter();
+            self.tell(|machine, now| {
+                messages.for_each(|message| machine.relay().hear_parent(parent, message, now));
+            });
             Ok(())
         };
-        let outcome = read.await;
+        let outcome = receiver.read(hear).await;
         self.update(|state, _| {
-            state.parents.remove(&parent).inspect(FrameSender::close);
+            state.parents.remove(&parent).inspect(TrunkSender::close);
             state.machine.relay().remove_parent(parent);
         });
         outcome
@@ -175,43 +170,32 @@ impl<M: Machine> Switchboard<M> {
     }
 }
 
-impl<M> State<M> {
+impl<M: Machine> State<M> {
     fn carry_out(&mut self, command: Command) {
         match command {
             Command::SendDown(child, messages) => {
                 let Some(link) = self.children.get_mut(&child) else { return };
-                let frame = wire::encode_down(&messages);
-                if link.kind != ChildKind::Aggregator {
+                let parts = wire::encode_down(&messages);
+                if link.kind == ChildKind::Aggregator {
+                    let round_trip = self.machine.relay().round_trip(child);
+                    link.sender.set_doubled(round_trip >= Some(self.two_copies_from));
+                } else {
                     self.to_labs.frames += 1;
-                    self.to_labs.bytes += frame.len() as u64;
+                    self.to_labs.bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
                 }
-                link.frames += 1;
-                send_or_close(&link.lanes[link.frames % link.lanes.len()], frame);
+                link.sender.send(parts);
             }
             Command::SendUp(parent, messages) => {
-                if let Some(sender) = self.parents.get(&parent) {
-                    send_or_close(sender, wire::encode_up(&messages));
+                if let Some(sender) = self.parents.get_mut(&parent) {
+                    sender.send(vec![wire::encode_up(&messages)]);
                 }
             }
             Command::Disconnect(child) => {
                 if let Some(link) = self.children.get(&child) {
                     tracing::warn!(node = link.node, "dropped a node that broke the protocol");
-                    link.close();
+                    link.sender.close();
                 }
             }
         }
-    }
-}
-
-impl Downlink {
-    fn close(&self) {
-        self.lanes.iter().for_each(FrameSender::close);
-    }
-}
-
-/// A link never skips a frame: if the peer is too far behind, both ends learn that it is broken.
-pub fn send_or_close(sender: &FrameSender, frame: Bytes) {
-    if sender.try_send(frame).is_err() {
-        sender.close();
     }
 }

@@ -1,44 +1,112 @@
-//! An answer as the JSON of the HTTP API.
+//! An answer as the JSON of [`api::SearchAnswer`], written from borrowed parts: with 2,000 labs and
+//! 2,000 hits in each, building that type first would cost more than the rest of the gateway.
 
-use api::{Coverage, SearchAnswer, SpectrumResult, Status};
-use search::Answer;
+use std::collections::BTreeMap;
+
+use api::Status;
+use search::{Answer, Member};
+use serde::{Serialize, Serializer};
+
+#[derive(Serialize)]
+struct SearchAnswer<'a, Coverage, Results> {
+    status: Status,
+    coverage: Coverage,
+    results: Results,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    contacts: BTreeMap<&'a str, &'a str>,
+}
+
+#[derive(Serialize)]
+struct Coverage<'a, Covered> {
+    covered: Covered,
+    missing: BTreeMap<&'a str, String>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    retired: BTreeMap<&'a str, &'a [u32]>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    stale_members: bool,
+}
+
+#[derive(Serialize)]
+struct SpectrumResult<'a, Hits> {
+    id: &'a str,
+    hits: Hits,
+}
+
+#[derive(Serialize)]
+struct Hit<'a> {
+    score: f64,
+    peptide: &'a str,
+    charge: u8,
+    precursor_mz: f64,
+    matched_peaks: u8,
+    lab: &'a str,
+    deposit: u32,
+    index: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    usi: Option<&'a str>,
+}
+
+struct Array<Items>(Items);
+
+impl<Items: Iterator<Item: Serialize> + Clone> Serialize for Array<Items> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone())
+    }
+}
+
+struct Counts<Members>(Members);
+
+impl<'a, Members: Iterator<Item = &'a Member> + Clone> Serialize for Counts<Members> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.clone().map(|member| (&*member.name, member.deposits)))
+    }
+}
 
 pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> {
-    let mut coverage = Coverage { stale_members, ..Coverage::default() };
-    for (member, rank) in answer.roster.iter().zip(0..=u16::MAX) {
-        let name = member.name.to_string();
-        if let Some(reason) = answer.missing.get(&rank) {
-            coverage.missing.insert(name, reason.to_string());
-            continue;
-        }
-        if !member.retired.is_empty() {
-            coverage.retired.insert(name.clone(), member.retired.to_vec());
-        }
-        coverage.covered.insert(name, member.deposits);
-    }
-    let lab_of = |hit: &spectra::Hit| &answer.roster[usize::from(hit.lab)];
-    let hit = |hit: &spectra::Hit| api::Hit {
-        score: f64::from(hit.score) / 1e6,
-        peptide: hit.peptide.to_string(),
-        charge: hit.charge,
-        precursor_mz: hit.precursor_mz,
-        matched_peaks: hit.matched_peaks.into(),
-        lab: lab_of(hit).name.to_string(),
-        deposit: hit.deposit,
-        index: hit.index,
-        usi: hit.usi.as_deref().map(str::to_owned),
+    let member = |rank: u16| &answer.roster[usize::from(rank)];
+    let members = answer.roster.iter().zip(0..=u16::MAX);
+    let covered =
+        members.filter(|(_, rank)| !answer.missing.contains_key(rank)).map(|(member, _)| member);
+    let coverage = Coverage {
+        covered: Counts(covered.clone()),
+        missing: (answer.missing.iter())
+            .map(|(&rank, reason)| (&*member(rank).name, reason.to_string()))
+            .collect(),
+        retired: (covered.filter(|member| !member.retired.is_empty()))
+            .map(|member| (&*member.name, &*member.retired))
+            .collect(),
+        stale_members,
     };
-    let results = (ids.iter().zip(&answer.hits))
-        .map(|(id, hits)| SpectrumResult { id: id.clone(), hits: hits.iter().map(hit).collect() });
-    let contacts = (answer.hits.iter().flatten().map(lab_of))
-        .filter(|member| !member.contact.is_empty())
-        .map(|member| (member.name.to_string(), member.contact.to_string()));
-    let is_complete = coverage.missing.is_empty() && !stale_members;
-    let answer = SearchAnswer {
-        status: if is_complete { Status::Complete } else { Status::Partial },
-        coverage,
-        results: results.collect(),
-        contacts: contacts.collect(),
-    };
-    serde_json::to_vec(&answer).expect("an answer has only string keys")
+    let results = ids.iter().zip(&answer.hits).map(|(id, hits)| {
+        let hits = hits.iter().map(|hit| Hit {
+            score: f64::from(hit.score) / 1e6,
+            peptide: &hit.peptide,
+            charge: hit.charge,
+            precursor_mz: hit.precursor_mz,
+            matched_peaks: hit.matched_peaks,
+            lab: &member(hit.lab).name,
+            deposit: hit.deposit,
+            index: hit.index,
+            usi: hit.usi.as_deref(),
+        });
+        SpectrumResult { id, hits: Array(hits) }
+    });
+
+    let mut has_hits = vec![false; answer.roster.len()];
+    answer.hits.iter().flatten().for_each(|hit| has_hits[usize::from(hit.lab)] = true);
+    let contacts = (answer.roster.iter().zip(has_hits))
+        .filter(|(member, has_hits)| *has_hits && !member.contact.is_empty())
+        .map(|(member, _)| (&*member.name, &*member.contact))
+        .collect();
+    let is_complete = answer.missing.is_empty() && !stale_members;
+    let status = if is_complete { Status::Complete } else { Status::Partial };
+
+    let hit_count: usize = answer.hits.iter().map(Vec::len).sum();
+    let mut json = Vec::with_capacity(64 * ids.len() + 200 * hit_count + 20 * answer.roster.len());
+    serde_json::to_writer(
+        &mut json,
+        &SearchAnswer { status, coverage, results: Array(results), contacts },
+    )
+    .expect("an answer has only string keys");
+    json
 }

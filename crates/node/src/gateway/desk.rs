@@ -1,29 +1,52 @@
 //! Where batches wait for their answers.
 
 use std::collections::HashMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use api::Problem;
-use search::{Answer, Batch, BatchId, Command, Coordinator, Errand, Relay, Showing, Tuning};
+use search::{
+    Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Refusal, Relay, Showing,
+    Ticket, Tuning,
+};
+use spectra::{PrecursorTolerance, SearchOptions};
 use tokio::sync::oneshot;
 
 use crate::switchboard::Machine;
 
-const MAX_BATCHES: usize = 10_000;
+/// A batch with less time than this may be cut off before it shows how slow the mesh is.
+const TELLING_BUDGET: Duration = Duration::from_millis(800);
+
+struct Waiting {
+    ticket: Ticket,
+    /// Whether its pace says how busy the mesh is.
+    is_telling: bool,
+    client: oneshot::Sender<Answer>,
+}
 
 pub struct Desk {
+    admission: Admission,
     coordinator: Coordinator,
-    waiting: HashMap<BatchId, oneshot::Sender<Answer>>,
+    waiting: HashMap<BatchId, Waiting>,
     errands: HashMap<u64, oneshot::Sender<Showing>>,
 }
 
 impl Desk {
     pub fn new(tuning: &Tuning) -> Desk {
         Desk {
+            admission: Admission::new(tuning.busy_ms, Instant::now()),
             coordinator: Coordinator::new(tuning.clone(), Instant::now()),
             waiting: HashMap::new(),
             errands: HashMap::new(),
         }
+    }
+
+    /// Refuses, before the batch is read, what `submit` would refuse.
+    pub fn check(&self, researcher: &str) -> Result<(), Problem> {
+        self.admission.check(researcher).map_err(explain)
+    }
+
+    pub fn spectra_in_flight(&self) -> usize {
+        self.admission.spectra_in_flight()
     }
 
     pub fn submit(
@@ -32,11 +55,14 @@ impl Desk {
         cut_off: Instant,
         now: Instant,
     ) -> Result<oneshot::Receiver<Answer>, Problem> {
-        if self.waiting.len() >= MAX_BATCHES {
-            return Err(Problem::unavailable("the mesh is at its limit; try again shortly"));
-        }
-        let (sender, receiver) = oneshot::channel();
-        self.waiting.insert(self.coordinator.submit(batch, cut_off, now), sender);
+        let ticket = self
+            .admission
+            .admit(&batch.terms.researcher, batch.pack.len(), now)
+            .map_err(explain)?;
+        let is_telling = cut_off >= now + TELLING_BUDGET && is_narrow(&batch.terms.options);
+        let (client, receiver) = oneshot::channel();
+        let id = self.coordinator.submit(batch, cut_off, now);
+        self.waiting.insert(id, Waiting { ticket, is_telling, client });
         Ok(receiver)
     }
 
@@ -49,6 +75,23 @@ impl Desk {
     }
 }
 
+/// A search with wide windows is slow however idle the mesh, and has lab threads of its own.
+fn is_narrow(options: &SearchOptions) -> bool {
+    match options.precursor {
+        PrecursorTolerance::Ppm(ppm) => ppm <= 200.0,
+        PrecursorTolerance::Da(da) => da <= 0.1,
+    }
+}
+
+fn explain(refusal: Refusal) -> Problem {
+    match refusal {
+        Refusal::Greedy => Problem::too_many_requests(
+            "the mesh is busy and you have more than your share in flight; send fewer batches at once",
+        ),
+        Refusal::Busy => Problem::unavailable("the mesh is at its limit; try again shortly"),
+    }
+}
+
 impl Machine for Desk {
     fn relay(&mut self) -> &mut Relay {
         self.coordinator.relay()
@@ -57,8 +100,10 @@ impl Machine for Desk {
     fn poll(&mut self, now: Instant) -> Vec<Command> {
         let commands = self.coordinator.poll(now);
         for (id, answer) in self.coordinator.take_answers() {
+            let Some(waiting) = self.waiting.remove(&id) else { continue };
+            self.admission.finish(waiting.ticket, waiting.is_telling.then_some(answer.pace), now);
             // The client may have gone.
-            self.waiting.remove(&id).map(|sender| sender.send(answer));
+            let _ = waiting.client.send(answer);
         }
         for (id, showing) in self.coordinator.take_showings() {
             self.errands.remove(&id).map(|sender| sender.send(showing));

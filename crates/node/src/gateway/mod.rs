@@ -28,6 +28,7 @@ use crate::config::{GatewayConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 use crate::status::{self, Metrics, Status};
 use crate::switchboard::Switchboard;
+use crate::trunk;
 
 /// The most request bytes held at once.
 const BODY_BUDGET: usize = 512 << 20;
@@ -53,7 +54,7 @@ pub async fn run(
     }
     let gateway = Arc::new(Gateway {
         knowledge: RwLock::default(),
-        switchboard: Switchboard::start(Desk::new(&node.tuning)),
+        switchboard: Switchboard::start(Desk::new(&node.tuning), &node.tuning),
         body_budget: Semaphore::new(BODY_BUDGET),
         pauses: Pauses::watch(),
         answered: AtomicU64::new(0),
@@ -69,9 +70,14 @@ pub async fn run(
     }));
     for aggregator in &config.aggregators {
         let switchboard = gateway.switchboard.clone();
-        tokio::spawn(keep_dialling(endpoint.clone(), aggregator.clone(), 1, move |lanes| {
-            switchboard.clone().serve_child(lanes)
-        }));
+        tokio::spawn(keep_dialling(
+            endpoint.clone(),
+            aggregator.clone(),
+            node.tuning.lanes.max(1).into(),
+            move |lanes| {
+                switchboard.clone().serve_child(lanes[0].peer().clone(), trunk::dialled(lanes))
+            },
+        ));
     }
 
     let router = Router::new()
@@ -106,6 +112,8 @@ impl Status for Gateway {
             "Labs that answer through this node.",
             self.switchboard.labs_up().len() as u64,
         );
+        let in_flight = self.switchboard.tell(|desk, _| desk.spectra_in_flight());
+        metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight as u64);
         metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
         metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
     }

@@ -48,7 +48,7 @@ pub(super) async fn search(
 async fn answer(gateway: &Gateway, headers: &HeaderMap, body: Body) -> Result<Vec<u8>, Problem> {
     let arrival = gateway.pauses.arrival();
     let researcher = authenticate(gateway, headers)?;
-    let Search { ids, pack, options, deadline } = read(gateway, body).await?;
+    let Search { ids, pack, options, deadline } = read(gateway, &researcher, body).await?;
     let cut_off = arrival + deadline - margin(deadline);
 
     let batch = {
@@ -95,7 +95,7 @@ pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc
     })
 }
 
-async fn read(gateway: &Gateway, body: Body) -> Result<Search, Problem> {
+async fn read(gateway: &Gateway, researcher: &str, body: Body) -> Result<Search, Problem> {
     let too_large = || {
         Problem::too_large(format!(
             "a request may take {MAX_SEARCH_BODY_BYTES} bytes; send fewer spectra in each batch"
@@ -129,6 +129,7 @@ async fn read(gateway: &Gateway, body: Body) -> Result<Search, Problem> {
     timeout(BODY_TIMEOUT, receive)
         .await
         .map_err(|_| Problem::unavailable("the request took too long to arrive; resend it"))??;
+    gateway.switchboard.tell(|desk, _| desk.check(researcher))?;
     if bytes.len() > LARGE_BODY_BYTES {
         tokio::task::block_in_place(|| prepare(&bytes))
     } else {

@@ -10,7 +10,7 @@ use spectra::{Hit, PrecursorTolerance, SearchOptions};
 
 use super::custody::Holdings;
 use super::uplink::Replies;
-use crate::switchboard::send_or_close;
+use crate::trunk::send_or_close;
 
 /// Invariant: all asks have one target, the same pin and the same options.
 pub struct Round {

@@ -15,7 +15,7 @@ use search::{Errand, Showing, Up, wire};
 use tokio::sync::Semaphore;
 
 use super::custody::Holdings;
-use crate::switchboard::send_or_close;
+use crate::trunk::send_or_close;
 
 const PERIOD: Duration = Duration::from_secs(3600);
 /// No researcher gets more than one part in this many of the ration.

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::Lab;
 use super::custody::Holdings;
 use super::round::Round;
-use crate::switchboard::send_or_close;
+use crate::trunk::send_or_close;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
@@ -83,13 +83,16 @@ fn take_on(lab: &Lab, replies: &Replies, messages: Vec<Down>) {
     let holdings = lab.custody.holdings().borrow().clone();
     let (mut at_once, mut groups) = (Vec::new(), Vec::<Vec<Ask>>::new());
     for message in messages {
-        if let Down::Errand(id, errand) = message {
-            lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
-            continue;
-        }
-        let Down::Ask(ask) = message else {
-            at_once.push(Up::Pong);
-            continue;
+        let ask = match message {
+            Down::Ask(ask) => ask,
+            Down::Ping(stamp) => {
+                at_once.push(Up::Pong(stamp));
+                continue;
+            }
+            Down::Errand(id, errand) => {
+                lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
+                continue;
+            }
         };
         if let Some(reason) = objection(lab, &holdings, &ask) {
             at_once.push(Up::Reply(Reply::refusing(&ask, reason)));
