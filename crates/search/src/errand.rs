@@ -95,7 +95,7 @@ mod tests {
         let id = match &relay.poll(now)[..] {
             [Command::SendDown(to, down)]
                 if *to == asked
-                    && let [Down::Errand(id, _)] = down[..] =>
+                    && let [_, Down::Errand(id, _)] = down[..] =>
             {
                 id
             }

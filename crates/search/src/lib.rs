@@ -13,10 +13,12 @@
 //!   withhold whatever lies strictly below it.
 
 mod admission;
+mod allowance;
 mod atlas;
 mod coordinator;
 mod errand;
 mod inquiry;
+mod lag;
 mod message;
 mod outlines;
 mod pack;
@@ -30,6 +32,7 @@ pub use admission::{Admission, Refusal, Ticket};
 pub use coordinator::{BatchId, Coordinator};
 pub use errand::{Errand, Showing};
 pub use inquiry::{Answer, Batch};
+pub use lag::Lag;
 pub use message::{Ask, Down, Outcome, Pin, Reason, Reply, Route, Target, Terms, Up};
 pub use outlines::PairCounts;
 pub use pack::{MAX_PROBES, Pack, Probe, Probes};

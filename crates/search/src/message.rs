@@ -14,8 +14,11 @@ use crate::{Errand, Probes, Showing};
 #[derive(Clone, Debug)]
 pub enum Down {
     Ask(Ask),
-    /// Asks for an [`Up::Pong`] with the same stamp, at once.
-    Ping(u64),
+    /// The parent's stopwatch, first in every frame. A ping asks for it back in an [`Up::Pong`].
+    Stamp {
+        micros: u64,
+        is_ping: bool,
+    },
     /// With a number that [`Up::Shown`] repeats.
     Errand(u64, Errand),
 }

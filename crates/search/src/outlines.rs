@@ -4,8 +4,9 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spectra::{LabId, Outline, Query, Summary};
+use spectra::{LabId, Outline, Query, Summary, score};
 
+use crate::allowance::Allowance;
 use crate::atlas::Atlas;
 use crate::pack::Choice;
 use crate::{Pack, Probes, Target, Terms};
@@ -29,8 +30,9 @@ struct Known {
     summary_through: u32,
 }
 
-#[derive(Default)]
 pub(crate) struct Outlines {
+    /// In ceilings of unheard labs, each of which costs about as much as searching a thin lab.
+    allowance: Allowance,
     labs: FxHashMap<LabId, Known>,
     atlases: Vec<Atlas>,
     pub pairs: PairCounts,
@@ -42,6 +44,13 @@ pub(crate) struct Routing {
     by_seat: Vec<Choice>,
     /// The probes whose ceilings are worth a look: place, threshold and query.
     demanding: Vec<(usize, u32, Query)>,
+}
+
+impl Default for Outlines {
+    fn default() -> Self {
+        let (labs, atlases, pairs) = Default::default();
+        Outlines { allowance: Allowance::new(0.002, 20_000), labs, atlases, pairs }
+    }
 }
 
 impl Outlines {
@@ -101,6 +110,7 @@ impl Outlines {
         target: Target,
     ) -> Probes {
         self.pairs.offered += pack.len() as u64;
+        self.allowance.earn(pack.len(), 0);
         let known = self.labs.get(&target.lab);
         let Some(known) = known.filter(|known| known.bins_through >= target.pin.deposits) else {
             self.pairs.routed += pack.len() as u64;
@@ -121,10 +131,16 @@ impl Outlines {
     }
 
     /// The lab's ceiling for each probe, if it has published a summary that speaks for the pin.
-    pub fn ceilings(&self, pack: &Pack, terms: &Terms, target: Target) -> Option<Vec<u32>> {
+    pub fn ceilings(&mut self, pack: &Pack, terms: &Terms, target: Target) -> Option<Vec<u32>> {
         let known = self.labs.get(&target.lab)?;
-        let ceiling = |query: &Query| known.summary.ceiling(query, &terms.options);
+        let ceilings = pack.iter().map(|probe| {
+            let query = probe.query.unpack();
+            let ceiling =
+                self.allowance.spend(1).then(|| known.summary.ceiling(&query, &terms.options));
+            // No threshold is above a perfect score, so the other probes would be wasted.
+            ceiling.filter(|&ceiling| ceiling < score::PERFECT)
+        });
         (known.summary_through >= target.pin.deposits && !terms.vouch)
-            .then(|| pack.iter().map(|probe| ceiling(&probe.query.unpack())).collect())
+            .then(|| ceilings.collect())?
     }
 }

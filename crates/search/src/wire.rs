@@ -41,7 +41,7 @@ enum Head<Terms, Targets, Errand> {
         targets: Targets,
         probe_bytes: usize,
     },
-    Ping(u64),
+    Stamp(u64, bool),
     Errand(u64, Errand),
 }
 
@@ -70,7 +70,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
                     probe_bytes: parts[place..].iter().map(Bytes::len).sum(),
                 }
             }
-            Down::Ping(stamp) => Head::Ping(*stamp),
+            Down::Stamp { micros, is_ping } => Head::Stamp(*micros, *is_ping),
             Down::Errand(id, errand) => Head::Errand(*id, errand),
         };
         heads = append(heads, &head);
@@ -104,7 +104,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
                 let probes = Probes::all(Arc::new(pack));
                 Down::Ask(Ask { id, budget_ms, is_first_wave, terms, targets, probes })
             }
-            Head::Ping(stamp) => Down::Ping(stamp),
+            Head::Stamp(micros, is_ping) => Down::Stamp { micros, is_ping },
             Head::Errand(id, errand) => Down::Errand(id, errand),
         });
     }

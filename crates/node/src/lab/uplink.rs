@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use net::{Connection, FrameReceiver, FrameSender};
-use search::{Ask, Down, PULSE, Reason, Reply, Route, Up, wire};
+use search::{Ask, Down, Lag, PULSE, Reason, Reply, Route, Up, wire};
 use tokio::time::timeout;
 
 use super::Lab;
@@ -57,7 +57,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, cost: u8) -> anyhow::Result<()
 }
 
 async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> anyhow::Result<()> {
-    let mut last_pulse = Instant::now();
+    let (mut last_pulse, mut lag) = (Instant::now(), Lag::default());
     loop {
         let frame = if Arc::strong_count(&replies) == 1 {
             let frame = receiver.next().await;
@@ -72,21 +72,22 @@ async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> any
             continue;
         };
         let Some(frame) = frame? else { return Ok(()) };
-        take_on(lab, &replies, wire::decode_down(&frame)?);
+        take_on(lab, &replies, &mut lag, wire::decode_down(&frame)?);
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }
 }
 
 /// Searches the asks of one frame together, as far as their options and pins agree.
-fn take_on(lab: &Lab, replies: &Replies, messages: Vec<Down>) {
+fn take_on(lab: &Lab, replies: &Replies, lag: &mut Lag, messages: Vec<Down>) {
     let holdings = lab.custody.holdings().borrow().clone();
     let (mut at_once, mut groups) = (Vec::new(), Vec::<Vec<Ask>>::new());
     for message in messages {
-        let ask = match message {
+        let mut ask = match message {
             Down::Ask(ask) => ask,
-            Down::Ping(stamp) => {
-                at_once.push(Up::Pong(stamp));
+            Down::Stamp { micros, is_ping } => {
+                lag.note_stamp(micros, Instant::now());
+                at_once.extend(is_ping.then_some(Up::Pong(micros)));
                 continue;
             }
             Down::Errand(id, errand) => {
@@ -94,6 +95,7 @@ fn take_on(lab: &Lab, replies: &Replies, messages: Vec<Down>) {
                 continue;
             }
         };
+        lag.discount(&mut ask);
         if let Some(reason) = objection(lab, &holdings, &ask) {
             at_once.push(Up::Reply(Reply::refusing(&ask, reason)));
             continue;

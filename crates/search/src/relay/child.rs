@@ -59,7 +59,7 @@ pub(super) struct Child {
     debts: VecDeque<Debt>,
     round_trip: Option<Duration>,
     last_heard: Instant,
-    /// Pings are stamped with the time since this.
+    /// Frames are stamped with the time since this.
     connected: Instant,
     next_ping: Instant,
     /// When a child that is not live next needs attention.
@@ -93,6 +93,12 @@ impl Child {
         self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP)
     }
 
+    /// How long the child has for an ask that is sent at `sent`, if its reply is to be of use.
+    pub fn budget(&self, sent: Instant, expires: Instant) -> Duration {
+        // Less than the whole trip, which is only an estimate.
+        expires.saturating_duration_since(sent + self.round_trip.unwrap_or_default() * 3 / 4)
+    }
+
     pub fn hear(&mut self, now: Instant) {
         self.last_heard = now;
         self.health = Health::Live;
@@ -103,6 +109,11 @@ impl Child {
         let sample = (now - self.connected).saturating_sub(Duration::from_micros(stamp));
         let highest = self.round_trip.map_or(UNKNOWN_ROUND_TRIP, |known| known + ms(2));
         self.round_trip = Some(sample.min(highest).min(UNKNOWN_ROUND_TRIP));
+        // Links come up when nodes are busy starting, so the first samples run high.
+        if now < self.connected + 2 * PING {
+            self.next_ping = now + PING / 4;
+            self.send_at = earlier(self.send_at, Some(self.next_ping));
+        }
     }
 
     /// Queues a message that must leave by `due`. Whatever else is waiting leaves with it.
@@ -114,10 +125,11 @@ impl Child {
     /// The next frame, if it is due.
     pub fn take_outbox(&mut self, now: Instant) -> Option<Vec<Down>> {
         self.send_at.take_if(|due| *due <= now)?;
-        if self.next_ping <= now {
-            self.outbox.push(Down::Ping((now - self.connected).as_micros() as u64));
+        let (micros, is_ping) = ((now - self.connected).as_micros() as u64, self.next_ping <= now);
+        if is_ping {
             self.next_ping = now + PING;
         }
+        self.outbox.insert(0, Down::Stamp { micros, is_ping });
         Some(std::mem::take(&mut self.outbox))
     }
 

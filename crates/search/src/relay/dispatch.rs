@@ -4,10 +4,11 @@ use std::time::Instant;
 
 use smallvec::{SmallVec, smallvec};
 
-use super::child::ChildId;
+use super::child::{Child, ChildId};
 use super::children::Children;
 use super::gathering::Gathering;
 use super::ticks::Ticks;
+use crate::allowance::Allowance;
 use crate::outlines::Outlines;
 use crate::{Ask, Down, Outcome, Probes, Reason, Target};
 
@@ -19,6 +20,7 @@ pub(super) struct Dispatch<'a> {
     pub children: &'a mut Children,
     pub outlines: &'a mut Outlines,
     pub ticks: &'a mut Ticks,
+    pub hedges: &'a mut Allowance,
     pub ceilings_from: u32,
     pub now: Instant,
 }
@@ -34,8 +36,9 @@ impl Dispatch<'_> {
         self.send(id, gathering, plan);
     }
 
-    /// Asks again for the open labs at `places` that are up on a path not yet tried.
-    pub fn retry(&mut self, id: u64, gathering: &mut Gathering, places: &[usize]) {
+    /// Asks again for the open labs at `places` that are up on a path not yet tried. That is
+    /// free only if the first try `is_lost`, and so cannot be adding to anyone's load.
+    pub fn retry(&mut self, id: u64, gathering: &mut Gathering, places: &[usize], is_lost: bool) {
         let plan = places.iter().filter_map(|&place| {
             let slot = &gathering.slots[place];
             let (child, is_up) = self.children.best(slot.target.lab, |id| !slot.has_tried(id))?;
@@ -44,18 +47,19 @@ impl Dispatch<'_> {
         let mut plan: Vec<_> = plan.collect();
         plan.sort_unstable();
         plan.dedup();
-        if !plan.is_empty() {
+        if !plan.is_empty() && (is_lost || self.hedges.spend(plan.len())) {
             self.send(id, gathering, plan);
         }
     }
 
     fn send(&mut self, id: u64, gathering: &mut Gathering, plan: Vec<(usize, Option<ChildId>)>) {
         let (terms, pack) = (gathering.terms.clone(), gathering.pack.clone());
-        let budget_ms = gathering.expires.saturating_duration_since(self.now).as_millis() as u32;
+        let expires = gathering.expires;
         let is_first_wave = gathering.is_first_wave;
         // A retry has lost time already.
         let is_urgent = is_first_wave || gathering.slots.iter().any(|slot| !slot.tries.is_empty());
-        let ask = |targets, probes| {
+        let ask = |child: &Child, sent, targets, probes| {
+            let budget_ms = child.budget(sent, expires).as_millis() as u32;
             Down::Ask(Ask { id, budget_ms, is_first_wave, terms: terms.clone(), targets, probes })
         };
         let routing = self.outlines.route(&pack, &terms, self.ceilings_from);
@@ -90,7 +94,7 @@ impl Dispatch<'_> {
                         continue;
                     }
                     let tick = self.ticks.next(is_urgent, self.now);
-                    child.post(ask(smallvec![target], probes), tick);
+                    child.post(ask(child, tick, smallvec![target], probes), tick);
                     (child_id, child, tick)
                 }
             };
@@ -99,7 +103,7 @@ impl Dispatch<'_> {
         }
         for (child_id, targets) in by_aggregator {
             if let Some(child) = self.children.by_id.get_mut(&child_id) {
-                child.post(ask(targets, Probes::all(pack.clone())), self.now);
+                child.post(ask(child, self.now, targets, Probes::all(pack.clone())), self.now);
             }
         }
     }

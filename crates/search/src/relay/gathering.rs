@@ -26,7 +26,9 @@ pub(super) struct Slot {
     pub standing: Standing,
     /// Each child that was asked, and whether its outcome is still to come.
     pub tries: SmallVec<[(ChildId, bool); 2]>,
-    pub has_ceilings: bool,
+    /// This node has looked for the lab's ceilings.
+    pub was_weighed: bool,
+    has_ceilings: bool,
 }
 
 impl Slot {
@@ -72,6 +74,7 @@ impl Gathering {
             target,
             standing: Standing::Awaited,
             tries: SmallVec::new(),
+            was_weighed: false,
             has_ceilings: false,
         };
         Gathering {

@@ -19,10 +19,11 @@ use self::children::Children;
 use self::dispatch::Dispatch;
 use self::gathering::{Gathering, SHORT_HOLD, Standing};
 use self::ticks::Ticks;
+use crate::allowance::Allowance;
 use crate::errand::Errands;
 use crate::outlines::{Outlines, PairCounts};
 use crate::tuning::ms;
-use crate::{Ask, Down, Errand, Outcome, Reason, Reply, Route, Showing, Tuning, Up, View};
+use crate::{Ask, Down, Errand, Lag, Outcome, Reason, Reply, Route, Showing, Tuning, Up, View};
 
 /// How often a node at work tells its parents that it is alive.
 pub const PULSE: Duration = ms(50);
@@ -31,8 +32,6 @@ const MAX_GATHERINGS: usize = 50_000;
 const TIMER_GRAIN: Duration = ms(5);
 /// Changes of reach are announced no more often than this.
 const REACH_DELAY: Duration = ms(20);
-/// When more labs than this are slow, load is the cause, and computing ceilings would add to it.
-const MAX_SLOW_CEILINGS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ParentId(u64);
@@ -48,6 +47,7 @@ pub enum Command {
 struct Parent {
     outbox: Vec<Up>,
     gatherings: usize,
+    lag: Lag,
     last_sent: Instant,
 }
 
@@ -62,8 +62,8 @@ pub struct Relay {
     gatherings: FxHashMap<u64, Gathering>,
     errands: Errands,
     next_id: u64,
-    /// How many late labs may still be hedged; see `trouble`.
-    hedges_left: f64,
+    /// In labs asked a second time.
+    hedges: Allowance,
     announce_at: Option<Instant>,
     /// When gatherings and children next need looking over.
     wake_at: Option<Instant>,
@@ -83,7 +83,7 @@ impl Relay {
             gatherings: FxHashMap::default(),
             errands: Errands::default(),
             next_id: 0,
-            hedges_left: trouble::HEDGE_BURST,
+            hedges: Allowance::new(0.05, 500),
             announce_at: None,
             wake_at: None,
             next_frame: None,
@@ -107,7 +107,8 @@ impl Relay {
     pub fn add_parent(&mut self, now: Instant) -> ParentId {
         let id = ParentId(self.fresh_id());
         let outbox = if self.is_root { Vec::new() } else { vec![self.reach_message()] };
-        self.parents.insert(id, Parent { outbox, gatherings: 0, last_sent: now });
+        self.parents
+            .insert(id, Parent { outbox, gatherings: 0, lag: Lag::default(), last_sent: now });
         id
     }
 
@@ -129,12 +130,19 @@ impl Relay {
     pub fn hear_parent(&mut self, id: ParentId, message: Down, now: Instant) {
         let Some(parent) = self.parents.get_mut(&id) else { return };
         match message {
-            Down::Ping(stamp) => parent.outbox.push(Up::Pong(stamp)),
+            Down::Stamp { micros, is_ping } => {
+                parent.lag.note_stamp(micros, now);
+                parent.outbox.extend(is_ping.then_some(Up::Pong(micros)));
+            }
             Down::Errand(number, errand) => self.pass_on((id, number), errand, now),
             Down::Ask(ask) if self.gatherings.len() >= MAX_GATHERINGS => {
                 parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Overloaded)));
             }
-            Down::Ask(ask) => {
+            Down::Ask(mut ask) => {
+                parent.lag.discount(&mut ask);
+                if ask.budget_ms == 0 {
+                    return parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Deadline)));
+                }
                 parent.gatherings += 1;
                 self.start(id, ask, now);
             }
@@ -221,7 +229,8 @@ impl Relay {
 
     fn start(&mut self, parent: ParentId, ask: Ask, now: Instant) {
         let id = self.fresh_id();
-        self.earn_hedges(ask.targets.len());
+        // Enough may be saved up to hedge all that is in flight.
+        self.hedges.earn(ask.targets.len(), ask.targets.len() * self.gatherings.len());
         let mut gathering = Gathering::new(parent, ask, ms(self.tuning.hold_ms), now);
         let (mut dispatch, gatherings) = self.dispatch(now);
         dispatch.start(id, &mut gathering);
@@ -274,7 +283,7 @@ impl Relay {
         let parent = self.parents.get_mut(&gathering.parent);
         let is_wanted = parent.is_some() && now < gathering.expires;
         if gathering.awaited == 0 || gathering.flush_at.is_some_and(|due| due <= now) {
-            add_ceilings(gathering, &self.outlines);
+            add_ceilings(gathering, &mut self.outlines);
             if let (Some(parent), Some(news)) = (parent, gathering.take_news()) {
                 parent.outbox.push(Up::Reply(news));
             }
@@ -310,9 +319,16 @@ impl Relay {
     }
 
     fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Gathering>) {
-        let Relay { children, outlines, ticks, gatherings, tuning, .. } = self;
+        let Relay { children, outlines, ticks, hedges, gatherings, tuning, .. } = self;
         (
-            Dispatch { children, outlines, ticks, ceilings_from: tuning.ceilings_from, now },
+            Dispatch {
+                children,
+                outlines,
+                ticks,
+                hedges,
+                ceilings_from: tuning.ceilings_from,
+                now,
+            },
             gatherings,
         )
     }
@@ -332,17 +348,14 @@ impl Relay {
 }
 
 /// Lets the gateway rule out the labs that have not been heard.
-fn add_ceilings(gathering: &mut Gathering, outlines: &Outlines) {
-    let are_few_slow = !gathering.is_first_wave && gathering.awaited <= MAX_SLOW_CEILINGS;
+fn add_ceilings(gathering: &mut Gathering, outlines: &mut Outlines) {
     for place in 0..gathering.slots.len() {
-        let slot = &gathering.slots[place];
-        let is_unheard = match slot.standing {
-            Standing::Awaited => are_few_slow,
-            Standing::Late | Standing::Missing => true,
-            Standing::Covered => false,
-        };
-        if is_unheard
-            && !slot.has_ceilings
+        let slot = &mut gathering.slots[place];
+        // A first wave's news goes up before most of its labs could have answered.
+        let is_early = gathering.is_first_wave && slot.standing == Standing::Awaited;
+        if slot.standing != Standing::Covered
+            && !is_early
+            && !std::mem::replace(&mut slot.was_weighed, true)
             && let Some(ceilings) =
                 outlines.ceilings(&gathering.pack, &gathering.terms, slot.target)
         {

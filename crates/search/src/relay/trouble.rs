@@ -6,16 +6,7 @@ use super::child::{ChildId, Health};
 use super::{Command, PULSE, REACH_DELAY, Relay};
 use crate::{Outcome, Reason};
 
-/// Under overload every lab is late, and hedging them all would double the load. So hedges of late
-/// labs are earned: this many for each lab that is asked, saved up to the burst.
-const HEDGES_PER_TARGET: f64 = 0.03;
-pub(super) const HEDGE_BURST: f64 = 200.0;
-
 impl Relay {
-    pub(super) fn earn_hedges(&mut self, targets: usize) {
-        self.hedges_left = (self.hedges_left + HEDGES_PER_TARGET * targets as f64).min(HEDGE_BURST);
-    }
-
     /// A child has replied, and said that the labs at these places are late or missing.
     pub(super) fn hear_trouble(
         &mut self,
@@ -33,18 +24,14 @@ impl Relay {
                 _ if from_lab => true,
                 Outcome::Missing(Reason::Unreachable) => true,
                 // The fault may lie in the path between the lab and one of its leaves.
-                Outcome::Missing(Reason::Stalled) => !self.is_root,
-                Outcome::Late if !self.is_root && self.hedges_left >= 1.0 => {
-                    self.hedges_left -= 1.0;
-                    true
-                }
+                Outcome::Late | Outcome::Missing(Reason::Stalled) => !self.is_root,
                 _ => false,
             };
             worth_retrying.extend(retry.then_some(place));
         }
         let (mut dispatch, gatherings) = self.dispatch(now);
         let Some(gathering) = gatherings.get_mut(&id) else { return };
-        dispatch.retry(id, gathering, &worth_retrying);
+        dispatch.retry(id, gathering, &worth_retrying, from_lab);
         for &(place, outcome) in troubled {
             let is_hoped_for = gathering.slots[place].awaits_any();
             match outcome {
@@ -109,7 +96,8 @@ impl Relay {
                 tries.iter().all(|&(tried, awaited)| tried == child || !awaited)
             };
             let unhedged: Vec<usize> = owed.iter().copied().filter(is_unhedged).collect();
-            dispatch.retry(id, gathering, &unhedged);
+            let is_gone = !dispatch.children.by_id.contains_key(&child);
+            dispatch.retry(id, gathering, &unhedged, is_gone);
 
             for place in owed {
                 let tries = &mut gathering.slots[place].tries;

@@ -249,7 +249,8 @@ impl Mesh {
                 }
                 Up::Reply(reply)
             }
-            Down::Ping(stamp) => Up::Pong(stamp),
+            Down::Stamp { micros, is_ping: true } => Up::Pong(micros),
+            Down::Stamp { .. } => return,
             Down::Errand(..) => unreachable!("none is sent"),
         };
         self.send(link, true, wire::encode_up(&[reply]));
