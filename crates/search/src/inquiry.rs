@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use spectra::{Hit, TopK};
-
+use crate::hits::Pile;
 use crate::wave::FirstWave;
-use crate::{Ask, Outcome, Pack, Probes, Reason, Reply, Roster, Target, Terms};
+use crate::{Ask, Hits, Outcome, Pack, Probes, Reason, Reply, Roster, Target, Terms};
 
 /// A batch, pinned to a view. Members that are not among the targets have no bin in its windows.
 pub struct Batch {
@@ -22,8 +21,8 @@ pub struct Answer {
     pub roster: Roster,
     /// By rank. Every other member is covered, at its count in the roster.
     pub missing: BTreeMap<u16, Reason>,
-    /// For each spectrum, the exact top k over the covered labs.
-    pub hits: Vec<Vec<Hit>>,
+    /// The exact top k over the covered labs: by spectrum, and then best first.
+    pub hits: Hits,
     /// How long nine in ten of its labs took, which a stall or a lost packet seldom changes and a
     /// queue does.
     pub pace: Duration,
@@ -45,7 +44,7 @@ pub(crate) struct Inquiry {
     /// By rank.
     standings: Vec<Standing>,
     awaited: usize,
-    tops: Vec<TopK>,
+    hits: Pile,
     /// For unheard labs, by rank: the highest score that each could give each spectrum.
     ceilings: Vec<(u16, Vec<u32>)>,
 }
@@ -71,7 +70,7 @@ impl Inquiry {
             pace: None,
             standings,
             awaited: batch.targets.len(),
-            tops: vec![TopK::default(); batch.pack.len()],
+            hits: Pile::default(),
             ceilings: Vec::new(),
             batch,
         };
@@ -86,8 +85,8 @@ impl Inquiry {
     pub fn second_wave(&mut self, id: u64, now: Instant) -> Option<Ask> {
         let is_awaited = |rank| self.standings[usize::from(rank)] == Standing::Awaited;
         let first_wave = self.first_wave.take_if(|wave| wave.is_over(is_awaited, now))?;
-        let thresholds = self.tops.iter().map(|top| top.threshold(&self.batch.terms.options));
-        let pack = Arc::new(self.batch.pack.with_thresholds(thresholds));
+        let thresholds = self.thresholds();
+        let pack = Arc::new(self.batch.pack.with_thresholds(&thresholds));
         Some(self.ask(id, |rank| !first_wave.holds(rank), pack, now))
     }
 
@@ -115,9 +114,7 @@ impl Inquiry {
 
     /// Takes in a reply that a relay has vetted.
     pub fn merge(&mut self, reply: Reply, now: Instant) {
-        for (number, hit) in reply.hits {
-            self.tops[usize::from(number)].offer(hit, &self.batch.terms.options);
-        }
+        self.hits.add(reply.hits, &self.batch.terms.options);
         for (rank, outcome) in reply.outcomes {
             match outcome {
                 Outcome::Covered => self.stand(rank, Standing::Covered),
@@ -126,7 +123,10 @@ impl Inquiry {
             }
         }
         self.ceilings.extend(reply.ceilings);
-        self.rule_out();
+        // While a lab without ceilings is awaited, the answer could not go yet anyway.
+        if self.awaited <= self.ceilings.len() {
+            self.rule_out();
+        }
         if self.awaited <= self.batch.targets.len() / 10 {
             self.pace.get_or_insert(now - self.started);
         }
@@ -135,14 +135,22 @@ impl Inquiry {
     /// The early stop: covers each unheard lab that cannot beat any spectrum's k-th score. A tie
     /// could win on the lab's name, so only ceilings strictly below count.
     fn rule_out(&mut self) {
+        self.ceilings.retain(|(rank, _)| self.standings[usize::from(*rank)] != Standing::Covered);
+        if self.ceilings.is_empty() {
+            return;
+        }
+        let thresholds = self.thresholds();
         for (rank, ceilings) in std::mem::take(&mut self.ceilings) {
-            let thresholds = self.tops.iter().map(|top| top.threshold(&self.batch.terms.options));
-            if ceilings.iter().zip(thresholds).all(|(&ceiling, threshold)| ceiling < threshold) {
+            if ceilings.iter().zip(&thresholds).all(|(ceiling, threshold)| ceiling < threshold) {
                 self.stand(rank, Standing::Covered);
-            } else if self.standings[usize::from(rank)] != Standing::Covered {
+            } else {
                 self.ceilings.push((rank, ceilings));
             }
         }
+    }
+
+    fn thresholds(&mut self) -> Vec<u32> {
+        self.hits.thresholds(self.batch.pack.len(), &self.batch.terms.options)
     }
 
     fn stand(&mut self, rank: u16, standing: Standing) {
@@ -157,30 +165,20 @@ impl Inquiry {
         self.awaited == 0 || self.cut_off <= now
     }
 
-    pub fn into_answer(self, now: Instant) -> Answer {
+    pub fn into_answer(mut self, now: Instant) -> Answer {
+        self.rule_out();
         let missing =
             self.standings.iter().zip(0..=u16::MAX).filter_map(|(standing, rank)| match standing {
                 Standing::Awaited => Some((rank, Reason::Deadline)),
                 Standing::Missing(reason) => Some((rank, *reason)),
                 Standing::Covered => None,
             });
-        let hits = self.tops.into_iter().map(|top| without_repeats(top.into_hits()));
+        self.hits.merge(&self.batch.terms.options);
         Answer {
             roster: self.batch.roster,
             missing: missing.collect(),
-            hits: hits.collect(),
+            hits: self.hits.take(&self.batch.terms.options),
             pace: self.pace.unwrap_or(now - self.started),
         }
     }
-}
-
-/// A lying lab could give one spectrum twice, under two peptides.
-fn without_repeats(mut hits: Vec<Hit>) -> Vec<Hit> {
-    let identity = |hit: &Hit| (hit.lab, hit.deposit, hit.index);
-    for place in (1..hits.len()).rev() {
-        if hits[..place].iter().any(|better| identity(better) == identity(&hits[place])) {
-            hits.remove(place);
-        }
-    }
-    hits
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use spectra::{Hit, LabId, Outline, SearchOptions};
+use spectra::{LabId, Outline, SearchOptions};
 
-use crate::{Errand, Probes, Showing};
+use crate::{Errand, Hits, Probes, Showing};
 
 /// From a parent to a child.
 #[derive(Clone, Debug)]
@@ -102,8 +102,8 @@ pub struct Ask {
 pub struct Reply {
     pub id: u64,
     pub outcomes: Vec<(u16, Outcome)>,
-    /// For each probe, by its number, the top k over the labs that this reply covers.
-    pub hits: Vec<(u8, Hit)>,
+    /// At most k for each probe, among which is the top k over the labs that this reply covers.
+    pub hits: Hits,
     /// For labs that have not been heard: the highest score that each could give each probe.
     pub ceilings: Vec<(u16, Vec<u32>)>,
 }

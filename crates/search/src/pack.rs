@@ -66,7 +66,7 @@ impl Pack {
     }
 
     /// The same probes, with one new threshold each.
-    pub(crate) fn with_thresholds(&self, thresholds: impl Iterator<Item = u32>) -> Pack {
+    pub(crate) fn with_thresholds(&self, thresholds: &[u32]) -> Pack {
         let mut bytes = self.bytes.to_vec();
         for (&start, threshold) in self.bounds[..self.len()].iter().zip(thresholds) {
             bytes[start as usize + 1..][..3].copy_from_slice(&threshold.to_le_bytes()[..3]);

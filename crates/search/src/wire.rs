@@ -112,7 +112,13 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
 }
 
 pub fn encode_up(messages: &[Up]) -> Bytes {
-    messages.iter().fold(vec![VERSION], append).into()
+    let size = |message: &Up| match message {
+        Up::Reply(reply) => 32 + 4 * reply.outcomes.len() + reply.hits.byte_count(),
+        _ => 16,
+    };
+    let mut frame = Vec::with_capacity(1 + messages.iter().map(size).sum::<usize>());
+    frame.push(VERSION);
+    messages.iter().fold(frame, append).into()
 }
 
 /// One message at a time, since a frame of tiny ones would take far more memory decoded.

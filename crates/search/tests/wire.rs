@@ -44,12 +44,9 @@ fn reply(id: u64) -> Up {
         matched_peaks: 1,
         usi: None,
     };
-    Up::Reply(Reply {
-        id,
-        outcomes: vec![(3, Outcome::Covered)],
-        hits: vec![(0, hit)],
-        ceilings: vec![],
-    })
+    let mut hits = Hits::default();
+    hits.push(0, (&hit).into());
+    Up::Reply(Reply { id, outcomes: vec![(3, Outcome::Covered)], hits, ceilings: vec![] })
 }
 
 fn damaged(frame: &[u8], changes: &[(usize, u8)]) -> bytes::Bytes {
@@ -108,7 +105,7 @@ proptest! {
     fn damaged_frames_do_no_harm(stage in 0usize..3, changes in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
         let mut all: [&[(usize, u8)]; 3] = [&[]; 3];
         all[stage] = &changes;
-        for (_, hit) in replies_of_a_leaf(all).into_iter().flat_map(|reply| reply.hits) {
+        for (_, hit) in replies_of_a_leaf(all).iter().flat_map(|reply| reply.hits.iter()) {
             prop_assert!(hit.lab == 3 && hit.score <= 1_000_000);
         }
     }

@@ -35,6 +35,38 @@ impl Hit {
     }
 }
 
+/// A [`Hit`] whose text stays where it lies, in a segment or a frame.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct HitRef<'a> {
+    pub score: u32,
+    pub lab: u16,
+    pub deposit: u32,
+    pub index: u32,
+    pub peptide: &'a [u8],
+    pub charge: u8,
+    pub precursor_mz: f64,
+    pub matched_peaks: u8,
+    /// Empty if there is none.
+    pub usi: &'a [u8],
+}
+
+impl<'a> From<&'a Hit> for HitRef<'a> {
+    fn from(hit: &'a Hit) -> Self {
+        let Hit { score, lab, deposit, index, charge, precursor_mz, matched_peaks, .. } = *hit;
+        let (peptide, usi) = (hit.peptide.as_bytes(), hit.usi.as_deref().unwrap_or("").as_bytes());
+        HitRef { score, lab, deposit, index, peptide, charge, precursor_mz, matched_peaks, usi }
+    }
+}
+
+impl From<HitRef<'_>> for Hit {
+    fn from(hit: HitRef<'_>) -> Self {
+        let HitRef { score, lab, deposit, index, charge, precursor_mz, matched_peaks, .. } = hit;
+        let peptide = CompactString::from_utf8_lossy(hit.peptide);
+        let usi = (!hit.usi.is_empty()).then(|| String::from_utf8_lossy(hit.usi).into());
+        Hit { score, lab, deposit, index, peptide, charge, precursor_mz, matched_peaks, usi }
+    }
+}
+
 /// The best k hits of one query spectrum so far, best first.
 ///
 /// The result depends neither on the order of offers nor on repeats, so lists can be merged as

@@ -13,7 +13,7 @@ pub mod score;
 mod spectrum;
 
 pub use bins::Bins;
-pub use hit::{Hit, LabId, TopK};
+pub use hit::{Hit, HitRef, LabId, TopK};
 pub use options::{Distinct, FragmentTolerance, PrecursorTolerance, SearchOptions};
 pub use outline::{Outline, Summary};
 pub use packed::{MalformedQuery, PackedQuery};

@@ -1,6 +1,7 @@
 //! An answer as the JSON of [`api::SearchAnswer`], written from borrowed parts: with 2,000 labs and
 //! 2,000 hits in each, building that type first would cost more than the rest of the gateway.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use api::Status;
@@ -35,15 +36,15 @@ struct SpectrumResult<'a, Hits> {
 #[derive(Serialize)]
 struct Hit<'a> {
     score: f64,
-    peptide: &'a str,
+    peptide: Cow<'a, str>,
     charge: u8,
     precursor_mz: f64,
     matched_peaks: u8,
     lab: &'a str,
     deposit: u32,
     index: u32,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    usi: Option<&'a str>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    usi: Cow<'a, str>,
 }
 
 struct Array<Items>(Items);
@@ -77,23 +78,25 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
             .collect(),
         stale_members,
     };
-    let results = ids.iter().zip(&answer.hits).map(|(id, hits)| {
-        let hits = hits.iter().map(|hit| Hit {
+    let hits: Vec<_> = answer.hits.iter().collect();
+    let results = ids.iter().enumerate().map(|(number, id)| {
+        let before = |number| hits.partition_point(|(probe, _)| usize::from(*probe) < number);
+        let hits = hits[before(number)..before(number + 1)].iter().map(|(_, hit)| Hit {
             score: f64::from(hit.score) / 1e6,
-            peptide: &hit.peptide,
+            peptide: String::from_utf8_lossy(hit.peptide),
             charge: hit.charge,
             precursor_mz: hit.precursor_mz,
             matched_peaks: hit.matched_peaks,
             lab: &member(hit.lab).name,
             deposit: hit.deposit,
             index: hit.index,
-            usi: hit.usi.as_deref(),
+            usi: String::from_utf8_lossy(hit.usi),
         });
         SpectrumResult { id, hits: Array(hits) }
     });
 
     let mut has_hits = vec![false; answer.roster.len()];
-    answer.hits.iter().flatten().for_each(|hit| has_hits[usize::from(hit.lab)] = true);
+    hits.iter().for_each(|(_, hit)| has_hits[usize::from(hit.lab)] = true);
     let contacts = (answer.roster.iter().zip(has_hits))
         .filter(|(member, has_hits)| *has_hits && !member.contact.is_empty())
         .map(|(member, _)| (&*member.name, &*member.contact))
@@ -101,8 +104,7 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
     let is_complete = answer.missing.is_empty() && !stale_members;
     let status = if is_complete { Status::Complete } else { Status::Partial };
 
-    let hit_count: usize = answer.hits.iter().map(Vec::len).sum();
-    let mut json = Vec::with_capacity(64 * ids.len() + 200 * hit_count + 20 * answer.roster.len());
+    let mut json = Vec::with_capacity(64 * ids.len() + 200 * hits.len() + 20 * answer.roster.len());
     serde_json::to_writer(
         &mut json,
         &SearchAnswer { status, coverage, results: Array(results), contacts },

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use index::{Probe, Scope, Searcher, Stopped};
 use parking_lot::Mutex;
-use search::{Ask, Outcome, Reason, Reply, Up, wire};
-use spectra::{Hit, PrecursorTolerance, SearchOptions};
+use search::{Ask, Hits, Outcome, Reason, Reply, Up, wire};
+use spectra::{HitRef, PrecursorTolerance, SearchOptions};
 
 use super::custody::Holdings;
 use super::uplink::Replies;
@@ -26,7 +26,7 @@ pub struct Round {
 struct Progress {
     probes_left: usize,
     /// For each ask: its hits so far, or why it will not be finished.
-    results: Vec<Result<Vec<(u8, Hit)>, Reason>>,
+    results: Vec<Result<Hits, Reason>>,
 }
 
 impl Round {
@@ -34,7 +34,7 @@ impl Round {
         let probes: Vec<_> = (asks.iter().zip(0..))
             .flat_map(|(ask, number)| (0..ask.probes.len()).map(move |place| (number, place as u8)))
             .collect();
-        let results = vec![Ok(Vec::new()); asks.len()];
+        let results = vec![Ok(Hits::default()); asks.len()];
         let progress = Mutex::new(Progress { probes_left: probes.len(), results });
         Round { asks, probes, holdings, arrival: Instant::now(), progress, replies }
     }
@@ -88,14 +88,21 @@ impl Round {
         let stop_at = patience.map_or(last_expiry, |patience| last_expiry.min(started + patience));
         let pin = self.asks[0].targets[0].pin;
         let scope = Scope { through: pin.deposits, without: &self.holdings.retired };
-        let mut hits = Vec::new();
+        let mut found = vec![Hits::default(); self.asks.len()];
         let outcome = searcher.search(
             &self.holdings.snapshot,
             scope,
             self.options(),
             &probes,
             &mut || Instant::now() < stop_at,
-            |probe, hit| hits.push((owners[probe], hit)),
+            |probe, hit| {
+                let (owner, number) = owners[probe];
+                let (ask, hits) = (&self.asks[owner], &mut found[owner]);
+                if hits.is_empty() {
+                    *hits = Hits::with_capacity(2 * ask.probes.pack().len());
+                }
+                hits.push(number, HitRef { lab: ask.targets[0].rank, ..HitRef::from(&hit) });
+            },
         );
         if outcome.is_err() && stop_at < last_expiry {
             return outcome;
@@ -107,9 +114,9 @@ impl Round {
                 progress.results[owner as usize] = Err(Reason::Deadline);
             }
         }
-        for ((owner, number), hit) in hits {
-            if let Ok(hits) = &mut progress.results[owner] {
-                hits.push((number, Hit { lab: self.asks[owner].targets[0].rank, ..hit }));
+        for (result, found) in progress.results.iter_mut().zip(found) {
+            if let Ok(hits) = result {
+                hits.append(found);
             }
         }
         progress.probes_left -= part.len();
@@ -123,7 +130,7 @@ impl Round {
         self.reply(vec![Err(reason); self.asks.len()]);
     }
 
-    fn reply(&self, results: Vec<Result<Vec<(u8, Hit)>, Reason>>) {
+    fn reply(&self, results: Vec<Result<Hits, Reason>>) {
         let replies = self.asks.iter().zip(results).map(|(ask, result)| match result {
             Ok(hits) => {
                 let outcomes = vec![(ask.targets[0].rank, Outcome::Covered)];

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
-use spectra::{Entry, TopK, score};
+use spectra::{Entry, score};
 
 use super::{ChildId, ParentId};
+use crate::hits::Pile;
 use crate::{Ask, Outcome, Pack, Reason, Reply, Target, Terms};
 
 /// For news that someone is waiting for: a first wave's, and stragglers'.
@@ -63,8 +64,8 @@ pub(super) struct Gathering {
     pub awaited: usize,
     pub open: usize,
     news: Reply,
-    /// By probe number: the top k over the labs that `news` covers.
-    tops: Vec<TopK>,
+    /// The hits of the labs that `news` covers.
+    hits: Pile,
 }
 
 impl Gathering {
@@ -79,7 +80,7 @@ impl Gathering {
         };
         Gathering {
             parent,
-            tops: vec![TopK::default(); ask.probes.pack().len()],
+            hits: Pile::default(),
             pack: ask.probes.pack().clone(),
             terms: ask.terms,
             expires: now + budget,
@@ -138,16 +139,16 @@ impl Gathering {
         let hits_are_plausible = reply.hits.iter().all(|(number, hit)| {
             let lab = covered.binary_search_by_key(&hit.lab, |target| target.rank);
             lab.is_ok_and(|lab| (1..=covered[lab].pin.deposits).contains(&hit.deposit))
-                && usize::from(*number) < self.tops.len()
+                && usize::from(number) < self.pack.len()
                 && (self.terms.options.floor..=score::PERFECT).contains(&hit.score)
                 && (1..=Entry::MAX_PEPTIDE_BYTES).contains(&hit.peptide.len())
-                && hit.usi.as_ref().is_none_or(|usi| usi.len() <= Entry::MAX_USI_BYTES)
+                && hit.usi.len() <= Entry::MAX_USI_BYTES
                 && hit.precursor_mz.is_finite()
         });
         hits_are_plausible
-            && reply.hits.len() <= self.tops.len() * usize::from(self.terms.options.k)
+            && reply.hits.len() <= self.pack.len() * usize::from(self.terms.options.k)
             && (reply.ceilings.iter())
-                .all(|(rank, ceilings)| asked(*rank).is_some() && ceilings.len() == self.tops.len())
+                .all(|(rank, ceilings)| asked(*rank).is_some() && ceilings.len() == self.pack.len())
     }
 
     /// Takes in a plausible reply's hits, and the coverage that goes with them.
@@ -162,9 +163,7 @@ impl Gathering {
             }
             self.record(place, Outcome::Covered);
         }
-        for (number, hit) in reply.hits.drain(..) {
-            self.tops[usize::from(number)].offer(hit, &self.terms.options);
-        }
+        self.hits.add(std::mem::take(&mut reply.hits), &self.terms.options);
         for (rank, ceilings) in reply.ceilings.drain(..) {
             if let Some(place) = self.place_of(rank) {
                 self.add_ceilings(place, ceilings);
@@ -179,11 +178,7 @@ impl Gathering {
             return None;
         }
         let id = self.news.id;
-        let mut reply = std::mem::replace(&mut self.news, Reply { id, ..Reply::default() });
-        reply.hits.reserve(self.tops.iter().map(|top| top.hits().len()).sum());
-        for (top, number) in self.tops.iter_mut().zip(0..=u8::MAX) {
-            reply.hits.extend(top.drain().map(|hit| (number, hit)));
-        }
-        Some(reply)
+        let reply = std::mem::replace(&mut self.news, Reply { id, ..Reply::default() });
+        Some(Reply { hits: self.hits.take(&self.terms.options), ..reply })
     }
 }

@@ -117,7 +117,7 @@ impl Lab {
             let mut hits =
                 self.hits(&probe.query.unpack(), options, target.pin.deposits, target.rank);
             hits.retain(|hit| hit.score >= probe.threshold);
-            reply.hits.extend(best(hits, options).into_iter().map(|hit| (probe.number, hit)));
+            best(hits, options).iter().for_each(|hit| reply.hits.push(probe.number, hit.into()));
         }
         reply
     }
@@ -155,5 +155,5 @@ pub fn corrupt(reply: &mut Reply, random: &mut StdRng) {
         4 => reply.outcomes.push((rank ^ 1, Outcome::Covered)),
         _ => reply.ceilings.push((rank ^ 1, vec![0])),
     }
-    reply.hits.push((number, hit));
+    reply.hits.push(number, (&hit).into());
 }

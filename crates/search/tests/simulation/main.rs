@@ -94,15 +94,19 @@ fn send_batch(mesh: &mut Mesh, patience: Duration) -> Sent {
 fn check(mesh: &Mesh, sent: &Sent) -> Vec<usize> {
     let (answered, answer) = mesh.answers.get(&sent.id).expect("every batch is answered");
     assert!(*answered <= sent.cut_off, "answered late");
-    assert_eq!((answer.roster.len(), answer.hits.len()), (mesh.labs.len(), sent.queries.len()));
-    for (query, hits) in sent.queries.iter().zip(&answer.hits) {
+    assert_eq!(answer.roster.len(), mesh.labs.len());
+    let mut expected = Hits::default();
+    for (query, number) in sent.queries.iter().zip(0..) {
         let members = answer.roster.iter().zip(0..);
         let covered = members.filter(|(_, rank)| !answer.missing.contains_key(rank));
         let all = covered.flat_map(|(member, rank)| {
             mesh.labs[member.id.0 as usize].hits(query, &sent.options, member.deposits, rank)
         });
-        assert_eq!(*hits, lab::best(all.collect(), &sent.options));
+        lab::best(all.collect(), &sent.options)
+            .iter()
+            .for_each(|hit| expected.push(number, hit.into()));
     }
+    assert_eq!(answer.hits, expected);
     answer.missing.keys().map(|&rank| answer.roster[usize::from(rank)].id.0 as usize).collect()
 }
 

@@ -107,12 +107,14 @@ impl Plan {
                 plan.add(format!("gateway-{region}-{n}"), Duty::Gateway, region, n / 2);
             }
         }
-        let mut leaves_of_region = Vec::new();
+        let (mut leaves_of_region, mut first_choices) = (Vec::new(), Vec::new());
         for region in 0..regions.min(options.labs) {
             for n in 0..options.regionals_per_region {
                 plan.add(format!("regional-{region}-{n}"), Duty::Regional, region, from_the_end(n));
             }
             let labs = (options.labs - region).div_ceil(regions);
+            // Every leaf sends k hits a spectrum upward, so a leaf that is not needed only stands by.
+            first_choices.push(labs.div_ceil(options.fan_out));
             let leaves = (0..labs.div_ceil(options.fan_out).max(2))
                 .map(|n| plan.add(format!("leaf-{region}-{n}"), Duty::Leaf, region, n));
             leaves_of_region.push(leaves.collect::<Vec<_>>());
@@ -124,7 +126,7 @@ impl Plan {
             let name = format!("lab-{lab:04}");
             let region = lab as u32 % regions;
             let leaves = &leaves_of_region[region as usize];
-            let first_leaf = lab / regions as usize % leaves.len();
+            let first_leaf = lab / regions as usize % first_choices[region as usize];
             let replicas =
                 if hot.contains(&lab) { options.hot_lab_replicas } else { options.lab_replicas };
             let first_node = plan.nodes.len();

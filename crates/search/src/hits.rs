@@ -1,0 +1,265 @@
+//! Hits as bytes, from the lab that finds them to the gateway that prints them.
+//!
+//! Most hits are beaten on the way, and decoding each at every tier once took a third of all the
+//! mesh's time. So tiers read them in place, and copy only the winners.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use spectra::{Distinct, HitRef, SearchOptions, score};
+
+use crate::MAX_PROBES;
+
+/// A record is these little-endian fields, and then the peptide and the USI.
+///
+/// ```text
+/// 0 probe | 1 matched peaks | 2 lab | 4 score | 8 deposit | 12 index | 16 precursor m/z |
+/// 24 charge | 25 peptide's length | 27 USI's length
+/// ```
+const HEAD_BYTES: usize = 29;
+
+/// The hits of one ask, each with its probe's number, in any order.
+///
+/// Invariant: `bytes` is exactly `count` records.
+#[derive(Clone, Default, PartialEq)]
+pub struct Hits {
+    bytes: Vec<u8>,
+    count: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Record<'a> {
+    head: &'a [u8; HEAD_BYTES],
+    whole: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    fn split(bytes: &mut &'a [u8]) -> Option<Record<'a>> {
+        let head = Record { head: bytes.first_chunk()?, whole: bytes };
+        let length =
+            HEAD_BYTES + head.peptide_length() + usize::from(u16::from_le_bytes(head.field(27)));
+        Some(Record { whole: bytes.split_off(..length)?, ..head })
+    }
+
+    #[inline]
+    fn field<const BYTES: usize>(self, at: usize) -> [u8; BYTES] {
+        std::array::from_fn(|byte| self.head[at + byte])
+    }
+
+    #[inline]
+    fn probe(self) -> u8 {
+        self.head[0]
+    }
+
+    #[inline]
+    fn peptide_length(self) -> usize {
+        u16::from_le_bytes(self.field(25)).into()
+    }
+
+    #[inline]
+    fn hit(self) -> HitRef<'a> {
+        let (peptide, usi) = self.whole[HEAD_BYTES..].split_at(self.peptide_length());
+        HitRef {
+            matched_peaks: self.head[1],
+            lab: u16::from_le_bytes(self.field(2)),
+            score: u32::from_le_bytes(self.field(4)),
+            deposit: u32::from_le_bytes(self.field(8)),
+            index: u32::from_le_bytes(self.field(12)),
+            precursor_mz: f64::from_le_bytes(self.field(16)),
+            charge: self.head[24],
+            peptide,
+            usi,
+        }
+    }
+}
+
+impl Hits {
+    /// # Panics
+    /// If the peptide or the USI is over 65,535 bytes long, which no deposit's may be.
+    #[inline]
+    pub fn push(&mut self, probe: u8, hit: HitRef) {
+        let length = |text: &[u8]| u16::try_from(text.len()).expect("a short text").to_le_bytes();
+        let mut head = [0; HEAD_BYTES];
+        (head[0], head[1], head[24]) = (probe, hit.matched_peaks, hit.charge);
+        head[2..4].copy_from_slice(&hit.lab.to_le_bytes());
+        head[4..8].copy_from_slice(&hit.score.to_le_bytes());
+        head[8..12].copy_from_slice(&hit.deposit.to_le_bytes());
+        head[12..16].copy_from_slice(&hit.index.to_le_bytes());
+        head[16..24].copy_from_slice(&hit.precursor_mz.to_le_bytes());
+        head[25..27].copy_from_slice(&length(hit.peptide));
+        head[27..29].copy_from_slice(&length(hit.usi));
+        self.bytes.extend_from_slice(&head);
+        self.bytes.extend_from_slice(hit.peptide);
+        if !hit.usi.is_empty() {
+            self.bytes.extend_from_slice(hit.usi);
+        }
+        self.count += 1;
+    }
+
+    /// With room for about so many hits.
+    pub fn with_capacity(hits: usize) -> Hits {
+        Hits { bytes: Vec::with_capacity(hits * (HEAD_BYTES + 19)), count: 0 }
+    }
+
+    pub fn append(&mut self, other: Hits) {
+        if self.is_empty() {
+            *self = other;
+        } else {
+            self.bytes.extend_from_slice(&other.bytes);
+            self.count += other.count;
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub(crate) fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Each hit, with its probe's number.
+    pub fn iter(&self) -> impl Iterator<Item = (u8, HitRef<'_>)> + Clone {
+        self.records().map(|record| (record.probe(), record.hit()))
+    }
+
+    fn records(&self) -> impl Iterator<Item = Record<'_>> + Clone {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || Record::split(&mut rest))
+    }
+}
+
+/// Lists of hits that are waiting to be merged.
+#[derive(Default)]
+pub(crate) struct Pile {
+    lists: Vec<Hits>,
+    count: usize,
+}
+
+/// Below a hit's rank, a sort key has this many bits for the hit's place in its pile.
+const PLACE_BITS: u32 = 28;
+
+impl Pile {
+    /// Scores must not be above [`score::PERFECT`].
+    pub fn add(&mut self, hits: Hits, options: &SearchOptions) {
+        const MAX_UNMERGED: usize = 1 << 17;
+        if self.count > MAX_UNMERGED {
+            self.merge(options);
+        }
+        self.count += hits.len();
+        self.lists.extend((!hits.is_empty()).then_some(hits));
+    }
+
+    /// Empties the pile into a list of at most k hits for each probe. A lone list is that already.
+    pub fn take(&mut self, options: &SearchOptions) -> Hits {
+        if self.lists.len() > 1 {
+            self.merge(options);
+        }
+        self.count = 0;
+        self.lists.pop().unwrap_or_default()
+    }
+
+    /// Leaves the top k of each probe: by probe, and then best first. The result depends neither on
+    /// the order of the lists nor on repeats, so a hedged reply may be among them twice.
+    pub fn merge(&mut self, options: &SearchOptions) -> &Hits {
+        let mut records = Vec::with_capacity(self.count);
+        let mut ends = [0; MAX_PROBES];
+        for record in self.lists.iter().flat_map(Hits::records) {
+            ends[usize::from(record.probe())] += 1;
+            records.push(record);
+        }
+        let (k, mut kept_at_most, mut total) = (usize::from(options.k), 0, 0);
+        for end in &mut ends {
+            kept_at_most += k.min(*end);
+            total += std::mem::replace(end, total);
+        }
+        let mut keys = vec![0u128; total];
+        for (place, record) in records.iter().enumerate() {
+            let end = &mut ends[usize::from(record.probe())];
+            keys[*end] = rank(record.hit()) << PLACE_BITS | place as u128;
+            *end += 1;
+        }
+
+        let (mut merged, mut start) = (Hits::with_capacity(kept_at_most), 0);
+        let mut kept: Vec<(u128, &[u8])> = Vec::with_capacity(k);
+        for end in ends {
+            let keys = &mut keys[std::mem::replace(&mut start, end)..end];
+            keys.sort_unstable();
+            kept.clear();
+            for key in keys {
+                let record = records[(*key % (1 << PLACE_BITS)) as usize];
+                // Without the score: a lying lab could give one spectrum two of them.
+                let (identity, peptide) = ((*key >> PLACE_BITS) % (1 << 80), record.hit().peptide);
+                let is_twin = |&(kept_identity, kept_peptide): &(u128, &[u8])| {
+                    kept_identity == identity
+                        || options.distinct == Distinct::Peptide && is_same(kept_peptide, peptide)
+                };
+                if !kept.iter().any(is_twin) {
+                    merged.bytes.extend_from_slice(record.whole);
+                    merged.count += 1;
+                    kept.push((identity, peptide));
+                    if kept.len() == k {
+                        break;
+                    }
+                }
+            }
+        }
+        self.count = merged.len();
+        self.lists = vec![merged];
+        &self.lists[0]
+    }
+
+    /// For each of so many probes, the score below which no hit can enter its top k, now or later.
+    pub fn thresholds(&mut self, probes: usize, options: &SearchOptions) -> Vec<u32> {
+        let (mut thresholds, mut counts) = (vec![options.floor; probes], vec![0; probes]);
+        for (probe, hit) in self.merge(options).iter() {
+            counts[usize::from(probe)] += 1;
+            if counts[usize::from(probe)] == options.k {
+                thresholds[usize::from(probe)] = hit.score;
+            }
+        }
+        thresholds
+    }
+}
+
+/// 100 bits that order hits as `Hit::rank` does.
+#[inline]
+fn rank(hit: HitRef) -> u128 {
+    let high = u64::from(score::PERFECT - hit.score) << 16 | u64::from(hit.lab);
+    u128::from(high) << 64 | u128::from(hit.deposit) << 32 | u128::from(hit.index)
+}
+
+/// Peptides of one mass are often of one length, and seldom start alike.
+#[inline]
+fn is_same(one: &[u8], other: &[u8]) -> bool {
+    one.first_chunk::<4>() == other.first_chunk::<4>() && one == other
+}
+
+impl Serialize for Hits {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for Hits {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Hits, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        let mut rest = bytes;
+        let count = std::iter::from_fn(|| Record::split(&mut rest)).count();
+        if !rest.is_empty() {
+            return Err(serde::de::Error::custom("a hit is cut off"));
+        }
+        Ok(Hits { bytes: bytes.to_vec(), count })
+    }
+}
+
+impl fmt::Debug for Hits {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
+    }
+}
