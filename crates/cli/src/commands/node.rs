@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use node::config::NodeConfig;
+use node::config::{NodeConfig, RoleConfig};
 
 use crate::logging::Logging;
 
@@ -17,8 +17,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    testbed::mesh::follow_launcher();
+    let config = NodeConfig::load(&arguments.config)?;
+    testbed::mesh::follow_launcher(matches!(config.role, RoleConfig::Lab(_)));
     arguments.logging.start();
-    node::run(&NodeConfig::load(&arguments.config)?)?;
+    node::run(&config)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -12,8 +12,13 @@ use rustix::process::{Pid, Resource, Rlimit, Signal};
 /// again by hand is theirs.
 const LAUNCHER: &str = "SPECTRAMESH_LAUNCHER";
 
+const LAB_NICENESS: i32 = 10;
+
 /// Called by every node as it starts: if a launcher started it, it dies when that launcher does.
-pub fn follow_launcher() {
+///
+/// A launcher's labs also give way to its other nodes. Those would have machines of their own, and
+/// they run the simulated network, which must not queue for a core behind a thousand searches.
+pub fn follow_launcher(is_lab: bool) {
     let Some(launcher) = std::env::var(LAUNCHER).ok().and_then(|pid| pid.parse().ok()) else {
         return;
     };
@@ -21,6 +26,9 @@ pub fn follow_launcher() {
     let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
     if rustix::process::getppid() != Pid::from_raw(launcher) {
         std::process::exit(1);
+    }
+    if is_lab {
+        let _ = rustix::process::nice(LAB_NICENESS);
     }
 }
 
