@@ -114,7 +114,7 @@ impl Plan {
             }
             let labs = (options.labs - region).div_ceil(regions);
             // Every leaf sends k hits a spectrum upward, so a leaf that is not needed only stands by.
-            first_choices.push(labs.div_ceil(options.fan_out));
+            first_choices.push(labs.div_ceil(options.fan_out) as usize);
             let leaves = (0..labs.div_ceil(options.fan_out).max(2))
                 .map(|n| plan.add(format!("leaf-{region}-{n}"), Duty::Leaf, region, n));
             leaves_of_region.push(leaves.collect::<Vec<_>>());
