@@ -1,0 +1,102 @@
+//! One query against many rows: a ceiling for each, and the exact score of the few that need it.
+//!
+//! The ceiling gives each library peak the heaviest query peak that could reach its cell. The
+//! greedy score uses each library peak at most once, so it cannot be higher. Unrelated spectra
+//! share only two or three peaks, so the ceiling is seldom much above the score.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod portable;
+mod reach;
+#[cfg(test)]
+mod tests;
+
+use spectra::score::{self, Match};
+use spectra::{FragmentTolerance, PackedQuery};
+
+use crate::row::Row;
+use reach::Reach;
+
+/// Holds one query at a time. It gives the same scores on every processor.
+pub(crate) struct Matcher {
+    reach: Reach,
+    /// Turns a dot product over the root of a row's norm into millionths, erring upwards.
+    scale: f32,
+    lookup: Lookup,
+}
+
+#[allow(clippy::large_enum_variant, reason = "a matcher is made once, and the tables are hot")]
+enum Lookup {
+    Portable(portable::Table),
+    #[cfg(target_arch = "x86_64")]
+    Avx512(avx512::Tables),
+}
+
+/// Uses the widest instructions that this processor has, unless `SPECTRAMESH_PORTABLE` is set.
+impl Default for Matcher {
+    fn default() -> Matcher {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(tables) = avx512::Tables::detect()
+            && std::env::var_os("SPECTRAMESH_PORTABLE").is_none()
+        {
+            return Matcher::with(Lookup::Avx512(tables));
+        }
+        Matcher::portable()
+    }
+}
+
+impl Matcher {
+    pub fn portable() -> Matcher {
+        Matcher::with(Lookup::Portable(portable::Table::default()))
+    }
+
+    fn with(lookup: Lookup) -> Matcher {
+        Matcher { reach: Reach::default(), scale: 0.0, lookup }
+    }
+
+    #[inline]
+    pub fn load(&mut self, query: PackedQuery<'_>, tolerance: FragmentTolerance) {
+        match &mut self.lookup {
+            Lookup::Portable(table) => table.load(&mut self.reach, query, tolerance),
+            #[cfg(target_arch = "x86_64")]
+            Lookup::Avx512(tables) => tables.load(&mut self.reach, query, tolerance),
+        }
+        // Two parts in a million cover the few roundings of 32-bit arithmetic.
+        self.scale = 1_000_002.0 / (self.reach.squared_norm as f32).sqrt();
+    }
+
+    /// Writes for each row a score that it cannot exceed, which is 0 if no peaks are near.
+    #[inline]
+    pub fn ceilings(&self, rows: &[Row], ceilings: &mut [u32]) {
+        match &self.lookup {
+            Lookup::Portable(table) => {
+                for (row, ceiling) in rows.iter().zip(ceilings) {
+                    *ceiling = in_millionths(table.dot_bound(row), self.scale, row);
+                }
+            }
+            #[cfg(target_arch = "x86_64")]
+            Lookup::Avx512(tables) => tables.ceilings(rows, self.scale, ceilings),
+        }
+    }
+
+    /// The same as [`score::cosine`].
+    #[inline]
+    pub fn score(&self, row: &Row) -> Match {
+        let (dot, matched_peaks) = match &self.lookup {
+            Lookup::Portable(table) => table.pair_up(&self.reach, row),
+            #[cfg(target_arch = "x86_64")]
+            Lookup::Avx512(tables) => tables.pair_up(&self.reach, row),
+        };
+        if matched_peaks == 0 {
+            return Match::default();
+        }
+        let millionths = score::millionths(dot, self.reach.squared_norm, row.squared_norm());
+        Match { millionths, matched_peaks }
+    }
+}
+
+/// A spectrum without peaks makes this NaN, which the cast turns into 0.
+#[inline]
+fn in_millionths(dot: u32, scale: f32, row: &Row) -> u32 {
+    (dot as f32 * scale / (row.squared_norm() as f32).sqrt() + 0.75) as u32
+}

@@ -1,0 +1,69 @@
+use proptest::prelude::*;
+use spectra::{MAX_PEAKS, MAX_POSITION, Peaks, Query};
+
+use super::*;
+
+/// Peaks crowded into `span` positions. Few weights make ties, and a small span makes contests.
+fn peaks(from: u32, span: u32) -> impl Strategy<Value = Peaks> {
+    let weight = prop_oneof![26..=255u8, Just(100), Just(255)];
+    let count = prop_oneof![0..=MAX_PEAKS, Just(MAX_PEAKS)];
+    let peak = (from..=MAX_POSITION.min(from + span), weight);
+    count.prop_flat_map(move |count| prop::collection::vec(peak.clone(), count)).prop_map(
+        |mut all| {
+            all.sort_unstable();
+            all.into_iter().collect()
+        },
+    )
+}
+
+fn two_spectra() -> impl Strategy<Value = (Peaks, Peaks)> {
+    let from = prop_oneof![Just(150_000), 150_000..MAX_POSITION, Just(MAX_POSITION - 300)];
+    let span = prop::sample::select(vec![10, 300, 3_000, 70_000, 1_200_000, MAX_POSITION]);
+    (from, span).prop_flat_map(|(from, span)| (peaks(from, span), peaks(from, span)))
+}
+
+fn tolerance() -> impl Strategy<Value = FragmentTolerance> {
+    let da = prop::sample::select(vec![0.0, 0.001, 0.02, 0.02, 0.064, 0.5, 1.0, 5_000.0]);
+    let ppm = prop::sample::select(vec![1.0, 20.0, 1_000.0, 900_000.0]);
+    prop_oneof![2 => da.prop_map(FragmentTolerance::Da), 1 => ppm.prop_map(FragmentTolerance::Ppm)]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5_000))]
+
+    #[test]
+    fn scores_are_exact_and_ceilings_are_sound(
+        (query, library) in two_spectra(),
+        tolerance in tolerance(),
+    ) {
+        let mut packed = Vec::new();
+        Query { key: 1, charge: 2, peaks: query.clone() }.pack(&mut packed);
+        for mut matcher in [Matcher::default(), Matcher::portable()] {
+            matcher.load(PackedQuery::split(&packed).unwrap().0, tolerance);
+            for library in [&library, &query] {
+                let (row, right) = (Row::pack(library), score::cosine(&query, library, tolerance));
+                prop_assert_eq!(&row.peaks(), library);
+                prop_assert_eq!(matcher.score(&row), right);
+                let mut ceiling = [0];
+                matcher.ceilings(&[row], &mut ceiling);
+                prop_assert!(ceiling[0] >= right.millionths);
+            }
+        }
+    }
+
+    /// A sender may lie about the order of the peaks. Its answer is then worthless, but it comes.
+    #[test]
+    fn scrambled_queries_do_no_harm(
+        (query, library) in two_spectra(),
+        noise in prop::collection::vec(any::<u8>(), 3 * MAX_PEAKS),
+        tolerance in tolerance(),
+    ) {
+        let mut packed = Vec::new();
+        Query { key: 1, charge: 2, peaks: query.clone() }.pack(&mut packed);
+        packed[7..][..3 * query.len()].copy_from_slice(&noise[..3 * query.len()]);
+        for mut matcher in [Matcher::default(), Matcher::portable()] {
+            matcher.load(PackedQuery::split(&packed).unwrap().0, tolerance);
+            prop_assert!(usize::from(matcher.score(&Row::pack(&library)).matched_peaks) <= MAX_PEAKS);
+        }
+    }
+}
