@@ -1,24 +1,19 @@
 //! From a deposit's entries, in file order, to its segment: an external sort.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use spectra::{Bins, Entry};
+use spectra::{Bins, Entry, Query};
 
 use crate::folder::{Draft, Folder};
-use crate::segment::{HeldDeposit, Record, Segment, SegmentWriter};
-use crate::{Error, Result, merge};
-
-/// Past this, the records in memory are sorted and spilled to disk as a run.
-pub(crate) const RUN_BYTES: usize = 64 << 20;
+use crate::row::Row;
+use crate::segment::{Annotation, HeldDeposit, Label, Records, Segment, SegmentWriter};
+use crate::{Error, Result, Tuning, merge};
 
 /// Builds one deposit's segment. Dropping it leaves nothing behind.
 pub struct SegmentBuilder {
     folder: Arc<Folder>,
-    run_bytes: usize,
-    records: Vec<u8>,
-    /// Each record's charge and key, and its place in `records`.
-    rows: Vec<((u8, u32), Range<u32>)>,
+    tuning: Tuning,
+    records: Records,
     runs: Vec<Staged>,
     failure: Option<Error>,
 }
@@ -31,9 +26,9 @@ pub struct Staged {
 }
 
 impl SegmentBuilder {
-    pub(crate) fn new(folder: Arc<Folder>, run_bytes: usize) -> SegmentBuilder {
-        let (records, rows, runs) = Default::default();
-        SegmentBuilder { folder, run_bytes, records, rows, runs, failure: None }
+    pub(crate) fn new(folder: Arc<Folder>, tuning: Tuning) -> SegmentBuilder {
+        let (records, runs) = Default::default();
+        SegmentBuilder { folder, tuning, records, runs, failure: None }
     }
 
     /// Adds an entry whose spectrum is valid. A failure is kept for [`Self::finish`] to report.
@@ -47,37 +42,49 @@ impl SegmentBuilder {
         if let Some(failure) = self.failure {
             return Err(failure);
         }
-        let last_run = self.write_run()?;
+        let rows = self.records.len() as u64 + self.runs.iter().map(Staged::spectra).sum::<u64>();
+        let with_fragment_index = rows >= self.tuning.fragment_index_rows;
+        let last_run = self.write_run(with_fragment_index && self.runs.is_empty())?;
         let SegmentBuilder { folder, mut runs, .. } = self;
         if runs.is_empty() {
             return Ok(last_run);
         }
         runs.push(last_run);
-        let mut writer = SegmentWriter::new(folder.draft()?);
+        let mut writer = SegmentWriter::new(folder.draft()?, with_fragment_index);
         merge::interleave(runs.iter().map(|run| &run.segment), &mut writer)?;
         drop(runs);
         Staged::new(writer)
     }
 
     fn try_push(&mut self, entry: &Entry) -> Result<()> {
-        let start = self.records.len();
-        Record::encode(entry, &mut self.records)?;
-        let place = Record::new(&self.records[start..]).charge_and_key();
-        self.rows.push((place, start as u32..self.records.len() as u32));
-        if self.records.len() >= self.run_bytes {
-            let run = self.write_run()?;
+        let invalid = |fault| Err(Error::InvalidEntry { index: entry.index, fault });
+        let Query { key, charge, peaks } = Query::prepare(&entry.spectrum);
+        let (peptide, usi) = (entry.peptide.as_bytes(), entry.usi.as_ref().map(String::as_bytes));
+        if charge == 0 {
+            return invalid("it has no charge");
+        }
+        if peptide.len() > Entry::MAX_PEPTIDE_BYTES
+            || usi.is_some_and(|usi| usi.len() > Entry::MAX_USI_BYTES)
+        {
+            return invalid("its peptide or its USI is too long");
+        }
+        let precursor_mz = entry.spectrum.precursor_mz;
+        let label = Label { precursor_mz, deposit: 0, index: entry.index, annotation: 0 };
+        self.records.push((charge, key), &Row::pack(&peaks), label, Annotation { peptide, usi });
+        if self.records.bytes() >= self.tuning.run_bytes {
+            let run = self.write_run(false)?;
             self.runs.push(run);
         }
         Ok(())
     }
 
-    fn write_run(&mut self) -> Result<Staged> {
-        self.rows
-            .sort_unstable_by_key(|&((charge, key), _)| u64::from(charge) << 32 | u64::from(key));
-        let mut writer = SegmentWriter::new(self.folder.draft()?);
-        for (_, bytes) in self.rows.drain(..) {
-            writer.push(Record::new(&self.records[bytes.start as usize..bytes.end as usize]), 0)?;
-        }
+    fn write_run(&mut self, with_fragment_index: bool) -> Result<Staged> {
+        let records = &self.records;
+        let mut order: Vec<_> =
+            (0..records.len()).map(|place| (records.get(place).charge_and_key(), place)).collect();
+        order.sort_unstable_by_key(|&((charge, key), _)| u64::from(charge) << 32 | u64::from(key));
+        let mut writer = SegmentWriter::new(self.folder.draft()?, with_fragment_index);
+        order.into_iter().try_for_each(|(_, place)| writer.push(records.get(place), 0))?;
         self.records.clear();
         Staged::new(writer)
     }

@@ -9,7 +9,6 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::builder::RUN_BYTES;
 use crate::folder::{self, Folder};
 use crate::segment::{HeldDeposit, Segment, SegmentWriter};
 use crate::{Error, Result, SegmentBuilder, Snapshot, Staged, merge};
@@ -18,7 +17,24 @@ use crate::{Error, Result, SegmentBuilder, Snapshot, Staged, merge};
 /// rebuild.
 const SYNC_ROWS: u64 = 500_000;
 
+/// Sizes that change speed and never an answer. Tests shrink them, to reach with a few thousand
+/// spectra what a full lab reaches.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// A builder sorts this much in memory, at most 1 GiB, and spills it to disk as a run.
+    pub run_bytes: usize,
+    /// A segment of this many spectra gets a fragment index.
+    pub fragment_index_rows: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning { run_bytes: 64 << 20, fragment_index_rows: 600_000 }
+    }
+}
+
 pub struct Index {
+    tuning: Tuning,
     folder: Arc<Folder>,
     current: Mutex<Arc<Snapshot>>,
     /// Held for the length of a merge.
@@ -29,6 +45,11 @@ impl Index {
     /// Opens or creates the index in `dir`. What is damaged is removed, and is then absent from
     /// [`Self::deposits`].
     pub fn open(dir: impl AsRef<Path>) -> Result<Index> {
+        Index::open_tuned(dir, Tuning::default())
+    }
+
+    pub fn open_tuned(dir: impl AsRef<Path>, tuning: Tuning) -> Result<Index> {
+        assert!(tuning.run_bytes <= 1 << 30, "annotations are found by 32-bit offsets");
         let (folder, paths) = Folder::open(dir.as_ref())?;
         let mut segments = Vec::new();
         for path in paths {
@@ -53,7 +74,7 @@ impl Index {
             !is_superseded
         });
         let current = Mutex::new(Arc::new(Snapshot::new(segments)));
-        Ok(Index { folder: Arc::new(folder), current, merging: Mutex::new(()) })
+        Ok(Index { tuning, folder: Arc::new(folder), current, merging: Mutex::new(()) })
     }
 
     /// The index as it is now. Later changes do not touch it.
@@ -67,12 +88,7 @@ impl Index {
     }
 
     pub fn builder(&self) -> SegmentBuilder {
-        self.builder_with_runs_of(RUN_BYTES)
-    }
-
-    /// A builder that holds at most about `bytes` of records in memory.
-    pub fn builder_with_runs_of(&self, bytes: usize) -> SegmentBuilder {
-        SegmentBuilder::new(self.folder.clone(), bytes.min(1 << 30))
+        SegmentBuilder::new(self.folder.clone(), self.tuning)
     }
 
     /// Makes a staged deposit searchable, as `number` (from 1, in any order). A repeat is ignored.
@@ -125,11 +141,13 @@ impl Index {
         let mut deposits: Vec<_> =
             inputs.iter().flat_map(|input| input.deposits()).copied().collect();
         deposits.sort_unstable_by_key(|deposit| deposit.number);
-        let mut writer = SegmentWriter::new(self.folder.draft()?);
+        let rows: u64 = inputs.iter().map(|input| input.rows()).sum();
+        let with_fragment_index = rows >= self.tuning.fragment_index_rows;
+        let mut writer = SegmentWriter::new(self.folder.draft()?, with_fragment_index);
         merge::interleave(inputs.iter().map(|input| &**input), &mut writer)?;
         let (draft, trailer) = writer.finish(deposits)?;
         let mut merged = Segment::from_draft(&draft, trailer)?;
-        if merged.rows() >= SYNC_ROWS {
+        if rows >= SYNC_ROWS {
             draft.file.sync_data().map_err(Error::at(&draft.path))?;
         }
 

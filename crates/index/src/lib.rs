@@ -8,6 +8,8 @@ mod builder;
 mod catalog;
 mod error;
 mod folder;
+mod fragments;
+mod kernel;
 mod matcher;
 mod merge;
 mod row;
@@ -18,7 +20,7 @@ mod snapshot;
 mod window;
 
 pub use builder::{SegmentBuilder, Staged};
-pub use catalog::Index;
+pub use catalog::{Index, Tuning};
 pub use error::{Error, Result};
 pub use searcher::{Probe, Scope, Searcher, Stopped};
 pub use snapshot::Snapshot;

@@ -35,7 +35,7 @@ impl Scan {
                     if !scope.holds(deposit) {
                         continue;
                     }
-                    let peaks = record.spectrum().peaks();
+                    let peaks = record.row.peaks();
                     let found = score::cosine(&query.peaks, &peaks, options.fragment);
                     if found.millionths >= probe.threshold.max(self.best.threshold(options)) {
                         self.best.offer(record.hit(deposit, found), options);

@@ -3,6 +3,7 @@
 use spectra::{Hit, PackedQuery, SearchOptions};
 
 use crate::Snapshot;
+use crate::kernel::Kernel;
 use crate::scan::Scan;
 
 /// The deposits that a search may use.
@@ -35,15 +36,29 @@ pub struct Probe<'a> {
 pub struct Stopped;
 
 /// One thread's working memory for searches. Keep it from call to call.
-#[derive(Default)]
-pub struct Searcher {
-    scan: Scan,
+pub struct Searcher(Method);
+
+enum Method {
+    Scan(Scan),
+    Kernel(Kernel),
+}
+
+/// The quickest searcher that this processor can run.
+impl Default for Searcher {
+    fn default() -> Searcher {
+        Searcher(Method::Kernel(Kernel::default()))
+    }
 }
 
 impl Searcher {
     /// A searcher that scores every candidate in full.
     pub fn plain() -> Searcher {
-        Searcher::default()
+        Searcher(Method::Scan(Scan::default()))
+    }
+
+    /// The searcher that a processor without AVX-512 gets.
+    pub fn portable() -> Searcher {
+        Searcher(Method::Kernel(Kernel::portable()))
     }
 
     /// For each probe, emits the exact top k among the hits that score at least its threshold and
@@ -62,11 +77,16 @@ impl Searcher {
         mut emit: impl FnMut(usize, Hit),
     ) -> Result<(), Stopped> {
         let mut pace = Pace { keep_going, credit: 0 };
-        for (place, probe) in probes.iter().enumerate() {
-            let hits = self.scan.search(snapshot, scope, options, probe, &mut pace)?;
-            hits.for_each(|hit| emit(place, hit));
+        match &mut self.0 {
+            Method::Kernel(kernel) => {
+                kernel.search(snapshot, scope, options, probes, &mut pace, &mut emit)
+            }
+            Method::Scan(scan) => probes.iter().enumerate().try_for_each(|(place, probe)| {
+                let hits = scan.search(snapshot, scope, options, probe, &mut pace)?;
+                hits.for_each(|hit| emit(place, hit));
+                Ok(())
+            }),
         }
-        Ok(())
     }
 }
 

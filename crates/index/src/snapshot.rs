@@ -58,8 +58,7 @@ impl Snapshot {
             } else if older < deposits.len() {
                 let records = segment.records();
                 for record in records.filter(|&record| segment.deposit_of(record) > after_deposit) {
-                    let spectrum = record.spectrum();
-                    outline.add(spectrum.key(), spectrum.charge(), || spectrum.peaks());
+                    outline.add(*record.key, record.charge, || record.row.peaks());
                 }
             }
         }
@@ -71,8 +70,8 @@ impl Snapshot {
         let segment = self.segments.iter().find(|segment| segment.deposit(deposit).is_some())?;
         let mut records = segment.records();
         records
-            .find(|&record| (segment.deposit_of(record), record.index()) == (deposit, index))
-            .map(|record| record.spectrum().peaks())
+            .find(|&record| (segment.deposit_of(record), record.label.index) == (deposit, index))
+            .map(|record| record.row.peaks())
     }
 
     /// How many spectra lie in a query's windows. `charge` is 0 when unknown.

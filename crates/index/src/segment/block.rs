@@ -1,16 +1,23 @@
-//! A block: up to 1,024 neighbouring spectra of one charge, called its rows, in order of key.
+//! A block: up to 1,024 neighbouring spectra of one charge, in order of key.
 //!
 //! ```text
-//! n keys: u32 | n + 1 record offsets: u32 | records | padding to a cache line
+//! n rows | 32 fences | n keys | n labels | annotations | fragment index, in a large segment
 //! ```
+//! The block and its fragment index each start on a cache line.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable, cast_slice};
+use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, from_bytes};
 
-use super::Record;
+use super::record::{Label, Record, Records};
+use crate::fragments::{self, FragmentIndex};
+use crate::row::Row;
 
-const MAX_ROWS: usize = 1024;
+pub(crate) const BLOCK_ROWS: usize = 1024;
+/// Every 32nd key is repeated as a fence, so that finding a key takes two trips to memory, not six.
+pub(crate) const KEYS_PER_FENCE: usize = 32;
+pub(crate) type Fences = [u32; BLOCK_ROWS / KEYS_PER_FENCE];
 const ALIGNMENT: usize = 64;
 
 /// A block's line in its segment's table.
@@ -18,9 +25,12 @@ const ALIGNMENT: usize = 64;
 #[repr(C)]
 pub(crate) struct BlockEntry {
     pub offset: u64,
-    pub bytes: u32,
+    bytes: u32,
+    /// Where the fragment index starts, which is `bytes` if there is none.
+    fragments: u32,
     pub first_key: u32,
     pub last_key: u32,
+    strips: u32,
     pub rows: u16,
     pub charge: u8,
     padding: u8,
@@ -28,7 +38,7 @@ pub(crate) struct BlockEntry {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Block<'a> {
-    entry: &'a BlockEntry,
+    pub entry: &'a BlockEntry,
     bytes: &'a [u8],
 }
 
@@ -39,7 +49,7 @@ impl<'a> Block<'a> {
     }
 
     #[inline]
-    pub fn rows(self) -> usize {
+    pub fn len(self) -> usize {
         usize::from(self.entry.rows)
     }
 
@@ -49,73 +59,124 @@ impl<'a> Block<'a> {
     }
 
     #[inline]
+    pub fn rows(self) -> &'a [Row] {
+        cast_slice(&self.bytes[..self.fences_start()])
+    }
+
+    #[inline]
+    pub fn fences(self) -> &'a Fences {
+        from_bytes(&self.bytes[self.fences_start()..self.keys_start()])
+    }
+
+    #[inline]
     pub fn keys(self) -> &'a [u32] {
-        cast_slice(&self.bytes[..4 * self.rows()])
+        cast_slice(&self.bytes[self.keys_start()..self.labels_start()])
+    }
+
+    #[inline]
+    pub fn labels(self) -> &'a [Label] {
+        cast_slice(&self.bytes[self.labels_start()..self.annotations_start()])
+    }
+
+    #[inline]
+    pub fn annotations(self) -> &'a [u8] {
+        &self.bytes[self.annotations_start()..]
+    }
+
+    #[inline]
+    pub fn fragment_index(self) -> Option<FragmentIndex<'a>> {
+        let bytes = &self.bytes[self.entry.fragments as usize..];
+        (!bytes.is_empty()).then(|| FragmentIndex::new(bytes, self.entry.strips as usize))
+    }
+
+    #[inline]
+    pub fn record(self, row: usize) -> Record<'a> {
+        Record {
+            charge: self.charge(),
+            key: &self.keys()[row],
+            row: &self.rows()[row],
+            label: &self.labels()[row],
+            annotations: self.annotations(),
+        }
     }
 
     /// The rows whose keys lie between `low` and `high`, both included.
     pub fn rows_between(self, low: u32, high: u32) -> Range<usize> {
         if low <= self.entry.first_key && self.entry.last_key <= high {
-            return 0..self.rows();
+            return 0..self.len();
         }
         let keys = self.keys();
         keys.partition_point(|&key| key < low)..keys.partition_point(|&key| key <= high)
     }
 
     #[inline]
-    pub fn record(self, row: usize) -> Record<'a> {
-        let (offsets, records) = self.bytes[4 * self.rows()..].split_at(4 * (self.rows() + 1));
-        let offsets: &[u32] = cast_slice(offsets);
-        Record::new(&records[offsets[row] as usize..offsets[row + 1] as usize])
+    fn fences_start(self) -> usize {
+        self.len() * size_of::<Row>()
+    }
+
+    #[inline]
+    fn keys_start(self) -> usize {
+        self.fences_start() + size_of::<Fences>()
+    }
+
+    #[inline]
+    fn labels_start(self) -> usize {
+        self.keys_start() + self.len() * size_of::<u32>()
+    }
+
+    #[inline]
+    fn annotations_start(self) -> usize {
+        self.labels_start() + self.len() * size_of::<Label>()
     }
 }
 
-/// The block that a writer is filling.
-#[derive(Default)]
-pub(super) struct OpenBlock {
-    charge: u8,
-    keys: Vec<u32>,
-    offsets: Vec<u32>,
-    records: Vec<u8>,
-}
-
-impl OpenBlock {
-    pub fn is_empty(&self) -> bool {
-        self.keys.is_empty()
-    }
-
-    pub fn has_room_for(&self, charge: u8) -> bool {
-        self.is_empty() || (self.charge == charge && self.keys.len() < MAX_ROWS)
-    }
-
-    pub fn push(&mut self, (charge, key): (u8, u32), record: Record<'_>, deposit: u32) {
-        self.charge = charge;
-        self.keys.push(key);
-        self.offsets.push(self.records.len() as u32);
-        record.copy_to(deposit, &mut self.records);
-    }
-
-    /// Appends the block, which will lie at `offset` in its file, to `out`, and starts afresh.
-    pub fn close(&mut self, offset: u64, out: &mut Vec<u8>) -> BlockEntry {
-        let start = out.len();
-        self.offsets.push(self.records.len() as u32);
-        out.extend(cast_slice(&self.keys));
-        out.extend(cast_slice(&self.offsets));
-        out.extend(&self.records);
+/// Appends `records` to `out` as a block that will lie at `offset` in its file.
+pub(super) fn write(
+    records: &Records,
+    indexer: Option<&mut fragments::Builder>,
+    offset: u64,
+    out: &mut Vec<u8>,
+) -> BlockEntry {
+    let start = out.len();
+    let align = |out: &mut Vec<u8>| {
         let bytes = (out.len() - start).next_multiple_of(ALIGNMENT);
         out.resize(start + bytes, 0);
-        let entry = BlockEntry {
-            offset,
-            bytes: bytes as u32,
-            first_key: self.keys[0],
-            last_key: self.keys[self.keys.len() - 1],
-            rows: self.keys.len() as u16,
-            charge: self.charge,
-            padding: 0,
+        bytes as u32
+    };
+    let keys = &records.keys;
+    let fences: Fences =
+        std::array::from_fn(|fence| keys.get(fence * KEYS_PER_FENCE).copied().unwrap_or(u32::MAX));
+    out.extend_from_slice(cast_slice(&records.rows));
+    out.extend_from_slice(bytes_of(&fences));
+    out.extend_from_slice(cast_slice(keys));
+
+    let (mut annotations, mut peptides) = (Vec::new(), Vec::with_capacity(records.len()));
+    // For each peptide: its number, and its shared annotation if it has one yet.
+    let mut known: HashMap<&[u8], (u16, Option<u32>)> = HashMap::with_capacity(records.len());
+    for record in (0..records.len()).map(|row| records.get(row)) {
+        let (annotation, next_number) = (record.annotation(), known.len() as u16);
+        let (number, shared) = known.entry(annotation.peptide).or_insert((next_number, None));
+        peptides.push(*number);
+        let annotation = match annotation.usi {
+            Some(_) => annotation.write(&mut annotations),
+            None => *shared.get_or_insert_with(|| annotation.write(&mut annotations)),
         };
-        self.keys.clear();
-        self.offsets.clear();
-        self.records.clear();
-        entry
+        out.extend_from_slice(bytes_of(&Label { annotation, ..*record.label }));
+    }
+    out.extend(annotations);
+
+    let fragments = align(out);
+    let indexer = indexer.filter(|_| records.len() >= fragments::MIN_BLOCK_ROWS);
+    let strips = indexer.map_or(0, |indexer| indexer.write(&records.rows, &peptides, out));
+    BlockEntry {
+        offset,
+        bytes: align(out),
+        fragments,
+        first_key: keys[0],
+        last_key: keys[keys.len() - 1],
+        strips: strips as u32,
+        rows: keys.len() as u16,
+        charge: records.charges[0],
+        padding: 0,
     }
 }

@@ -20,8 +20,8 @@ use memmap2::Mmap;
 use spectra::Bins;
 use spectra::bins::bin_of;
 
-pub(crate) use block::{Block, BlockEntry};
-pub(crate) use record::Record;
+pub(crate) use block::{BLOCK_ROWS, Block, BlockEntry, KEYS_PER_FENCE};
+pub(crate) use record::{Annotation, Label, Record, Records};
 pub(crate) use trailer::{HeldDeposit, Trailer};
 pub(crate) use writer::SegmentWriter;
 
@@ -97,7 +97,10 @@ impl Segment {
     /// A deposit's own segment is written before its number is known, so its records hold none.
     #[inline]
     pub fn deposit_of(&self, record: Record<'_>) -> u32 {
-        record.deposit().unwrap_or_else(|| self.trailer.deposits[0].number)
+        match record.label.deposit {
+            0 => self.trailer.deposits[0].number,
+            number => number,
+        }
     }
 
     /// The charges that occur, rising.
@@ -111,7 +114,7 @@ impl Segment {
 
     /// In order of charge and key.
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.blocks().flat_map(|block| (0..block.rows()).map(move |row| block.record(row)))
+        self.blocks().flat_map(|block| (0..block.len()).map(move |row| block.record(row)))
     }
 
     pub fn note_bins(&self, bins: &mut Bins) {
@@ -123,21 +126,29 @@ impl Segment {
         }
     }
 
+    #[inline]
+    pub fn block(&self, place: usize) -> Block<'_> {
+        Block::new(&self.trailer.blocks[place], &self.bytes)
+    }
+
+    /// The places of the blocks of one charge that reach into `keys`.
+    #[inline]
+    pub fn blocks_in(&self, charge: u8, keys: &RangeInclusive<u32>) -> Range<usize> {
+        let (low, high) = ((charge, *keys.start()), (charge, *keys.end()));
+        let blocks = &self.trailer.blocks;
+        let first = blocks.partition_point(|block| (block.charge, block.last_key) < low);
+        let inside =
+            blocks[first..].iter().take_while(|block| (block.charge, block.first_key) <= high);
+        first..first + inside.count()
+    }
+
     /// The rows of one charge whose keys lie in `keys`, block by block.
     pub fn window(
         &self,
         charge: u8,
         keys: RangeInclusive<u32>,
     ) -> impl Iterator<Item = (Block<'_>, Range<usize>)> {
-        let (low, high) = keys.into_inner();
-        let blocks = &self.trailer.blocks;
-        let first = blocks.partition_point(|block| (block.charge, block.last_key) < (charge, low));
-        blocks[first..]
-            .iter()
-            .take_while(move |block| (block.charge, block.first_key) <= (charge, high))
-            .map(move |entry| {
-                let block = Block::new(entry, &self.bytes);
-                (block, block.rows_between(low, high))
-            })
+        let blocks = self.blocks_in(charge, &keys).map(|place| self.block(place));
+        blocks.map(move |block| (block, block.rows_between(*keys.start(), *keys.end())))
     }
 }

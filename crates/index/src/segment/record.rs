@@ -1,119 +1,133 @@
-//! One library spectrum: all that scoring it and reporting it takes, in about three cache lines.
-//!
-//! ```text
-//! header | key, charge and peaks, packed as a query is | peptide | USI
-//! ```
+//! One library spectrum: its peaks, and what a hit says about it.
 
 use bytemuck::{Pod, Zeroable};
+use spectra::Hit;
 use spectra::score::Match;
-use spectra::{Entry, Hit, PackedQuery, Query};
 
-use crate::{Error, Result};
+use crate::row::Row;
 
+/// Which spectrum a row is.
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, packed)]
-struct Header {
-    /// 0 until the record is merged out of its deposit's own segment.
-    deposit: u32,
-    index: u32,
-    precursor_mz: f64,
-    peptide_bytes: u16,
-    packed_bytes: u8,
-    has_usi: u8,
+#[repr(C, packed(4))]
+pub(crate) struct Label {
+    pub precursor_mz: f64,
+    /// 0 until the row is merged out of its deposit's own segment.
+    pub deposit: u32,
+    pub index: u32,
+    /// Where its [`Annotation`] starts. Replicates in one block share theirs.
+    pub annotation: u32,
 }
 
-const HEADER_BYTES: usize = size_of::<Header>();
-
+/// A peptide and a USI, stored as two 16-bit lengths and then the two texts.
 #[derive(Clone, Copy)]
-pub(crate) struct Record<'a>(&'a [u8]);
+pub(crate) struct Annotation<'a> {
+    pub peptide: &'a [u8],
+    pub usi: Option<&'a [u8]>,
+}
+
+const NO_USI: u16 = u16::MAX;
+
+impl<'a> Annotation<'a> {
+    /// Appends this to `out`, and returns where it starts.
+    pub fn write(self, out: &mut Vec<u8>) -> u32 {
+        let start = out.len() as u32;
+        out.extend((self.peptide.len() as u16).to_le_bytes());
+        out.extend(self.usi.map_or(NO_USI, |usi| usi.len() as u16).to_le_bytes());
+        out.extend(self.peptide);
+        out.extend(self.usi.unwrap_or_default());
+        start
+    }
+
+    #[inline]
+    pub fn read(annotations: &'a [u8], start: u32) -> Annotation<'a> {
+        let (lengths, texts) = annotations[start as usize..].split_at(4);
+        let [peptide_bytes, usi_bytes]: [u16; 2] = bytemuck::pod_read_unaligned(lengths);
+        let (peptide, rest) = texts.split_at(usize::from(peptide_bytes));
+        Annotation { peptide, usi: (usi_bytes != NO_USI).then(|| &rest[..usize::from(usi_bytes)]) }
+    }
+}
+
+/// References to a spectrum's parts, none of which is read until it is asked for.
+#[derive(Clone, Copy)]
+pub(crate) struct Record<'a> {
+    pub charge: u8,
+    pub key: &'a u32,
+    pub row: &'a Row,
+    pub label: &'a Label,
+    pub annotations: &'a [u8],
+}
 
 impl<'a> Record<'a> {
-    /// Prepares `entry`, and appends its record to `out`.
-    pub fn encode(entry: &Entry, out: &mut Vec<u8>) -> Result<()> {
-        let invalid = |fault| Err(Error::InvalidEntry { index: entry.index, fault });
-        let usi = entry.usi.as_deref().unwrap_or_default();
-        if entry.spectrum.charge.unwrap_or(0) == 0 {
-            return invalid("it has no charge");
-        }
-        if entry.peptide.len() > Entry::MAX_PEPTIDE_BYTES || usi.len() > Entry::MAX_USI_BYTES {
-            return invalid("its peptide or its USI is too long");
-        }
-        let start = out.len();
-        out.extend([0; HEADER_BYTES]);
-        Query::prepare(&entry.spectrum).pack(out);
-        let header = Header {
-            deposit: 0,
-            index: entry.index,
-            precursor_mz: entry.spectrum.precursor_mz,
-            peptide_bytes: entry.peptide.len() as u16,
-            packed_bytes: (out.len() - start - HEADER_BYTES) as u8,
-            has_usi: entry.usi.is_some().into(),
-        };
-        out[start..][..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
-        out.extend(entry.peptide.as_bytes());
-        out.extend(usi.as_bytes());
-        Ok(())
-    }
-
-    #[inline]
-    pub fn new(bytes: &'a [u8]) -> Record<'a> {
-        Record(bytes)
-    }
-
-    /// Appends this record to `out`, as one of `deposit`.
-    pub fn copy_to(self, deposit: u32, out: &mut Vec<u8>) {
-        out.extend(bytemuck::bytes_of(&Header { deposit, ..*self.header() }));
-        out.extend(&self.0[HEADER_BYTES..]);
-    }
-
-    #[inline]
-    fn header(self) -> &'a Header {
-        bytemuck::from_bytes(&self.0[..HEADER_BYTES])
-    }
-
-    #[inline]
-    pub fn deposit(self) -> Option<u32> {
-        Some(self.header().deposit).filter(|&number| number != 0)
-    }
-
-    #[inline]
-    pub fn index(self) -> u32 {
-        self.header().index
-    }
-
-    #[inline]
-    pub fn spectrum(self) -> PackedQuery<'a> {
-        PackedQuery::split(&self.0[HEADER_BYTES..]).expect("a verified record").0
-    }
-
     /// What records are sorted by.
     #[inline]
     pub fn charge_and_key(self) -> (u8, u32) {
-        let spectrum = self.spectrum();
-        (spectrum.charge(), spectrum.key())
+        (self.charge, *self.key)
     }
 
-    /// The peptide and the USI.
     #[inline]
-    fn texts(self) -> (&'a [u8], &'a [u8]) {
-        let header = self.header();
-        self.0[HEADER_BYTES + usize::from(header.packed_bytes)..]
-            .split_at(usize::from(header.peptide_bytes))
+    pub fn annotation(self) -> Annotation<'a> {
+        Annotation::read(self.annotations, self.label.annotation)
     }
 
+    #[inline]
     pub fn hit(self, deposit: u32, found: Match) -> Hit {
-        let text = |bytes| str::from_utf8(bytes).expect("a verified record");
-        let (header, (peptide, usi)) = (self.header(), self.texts());
+        let text = |bytes| str::from_utf8(bytes).expect("a verified annotation");
+        let Annotation { peptide, usi } = self.annotation();
         Hit {
             score: found.millionths,
             lab: 0,
             deposit,
-            index: header.index,
+            index: self.label.index,
             peptide: text(peptide).into(),
-            charge: self.spectrum().charge(),
-            precursor_mz: header.precursor_mz,
+            charge: self.charge,
+            precursor_mz: self.label.precursor_mz,
             matched_peaks: found.matched_peaks,
-            usi: (header.has_usi != 0).then(|| text(usi).into()),
+            usi: usi.map(|usi| text(usi).into()),
         }
+    }
+}
+
+/// Records in memory, in the order in which they came.
+#[derive(Default)]
+pub(crate) struct Records {
+    pub charges: Vec<u8>,
+    pub keys: Vec<u32>,
+    pub rows: Vec<Row>,
+    pub labels: Vec<Label>,
+    annotations: Vec<u8>,
+}
+
+impl Records {
+    pub fn push(&mut self, place: (u8, u32), row: &Row, label: Label, annotation: Annotation<'_>) {
+        self.charges.push(place.0);
+        self.keys.push(place.1);
+        self.rows.push(*row);
+        self.labels.push(Label { annotation: annotation.write(&mut self.annotations), ..label });
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.len() * (size_of::<(u8, u32, Label)>() + size_of::<Row>()) + self.annotations.len()
+    }
+
+    pub fn get(&self, place: usize) -> Record<'_> {
+        Record {
+            charge: self.charges[place],
+            key: &self.keys[place],
+            row: &self.rows[place],
+            label: &self.labels[place],
+            annotations: &self.annotations,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.charges.clear();
+        self.keys.clear();
+        self.rows.clear();
+        self.labels.clear();
+        self.annotations.clear();
     }
 }

@@ -2,17 +2,17 @@
 
 use std::io::Write;
 
-use super::block::OpenBlock;
-use super::{BlockEntry, HeldDeposit, Record, Trailer};
+use super::{BLOCK_ROWS, BlockEntry, HeldDeposit, Label, Record, Records, Trailer, block};
 use crate::folder::Draft;
-use crate::{Error, Result};
+use crate::{Error, Result, fragments};
 
 /// Aligned writes of this size let Linux cache the file, and later map it, in huge pages.
 const WRITE_BYTES: usize = 2 << 20;
 
 pub(crate) struct SegmentWriter {
     draft: Draft,
-    block: OpenBlock,
+    indexer: Option<fragments::Builder>,
+    block: Records,
     blocks: Vec<BlockEntry>,
     unwritten: Vec<u8>,
     written_bytes: u64,
@@ -21,10 +21,11 @@ pub(crate) struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    pub fn new(draft: Draft) -> SegmentWriter {
+    pub fn new(draft: Draft, with_fragment_index: bool) -> SegmentWriter {
         SegmentWriter {
             draft,
-            block: OpenBlock::default(),
+            indexer: with_fragment_index.then(Default::default),
+            block: Records::default(),
             blocks: Vec::new(),
             unwritten: Vec::new(),
             written_bytes: 0,
@@ -38,16 +39,18 @@ impl SegmentWriter {
         let (charge, key) = record.charge_and_key();
         assert!(self.last_pushed <= (charge, key), "records must come in order");
         self.last_pushed = (charge, key);
-        if !self.block.has_room_for(charge) {
+        let is_new_charge = self.block.charges.last().is_some_and(|&last| last != charge);
+        if is_new_charge || self.block.len() == BLOCK_ROWS {
             self.close_block();
             self.write(self.unwritten.len() / WRITE_BYTES * WRITE_BYTES)?;
         }
-        self.block.push((charge, key), record, deposit);
+        let label = Label { deposit, ..*record.label };
+        self.block.push((charge, key), record.row, label, record.annotation());
         Ok(())
     }
 
     pub fn finish(mut self, deposits: Vec<HeldDeposit>) -> Result<(Draft, Trailer)> {
-        if !self.block.is_empty() {
+        if self.block.len() > 0 {
             self.close_block();
         }
         self.write(self.unwritten.len())?;
@@ -63,7 +66,13 @@ impl SegmentWriter {
 
     fn close_block(&mut self) {
         let offset = self.written_bytes + self.unwritten.len() as u64;
-        self.blocks.push(self.block.close(offset, &mut self.unwritten));
+        self.blocks.push(block::write(
+            &self.block,
+            self.indexer.as_mut(),
+            offset,
+            &mut self.unwritten,
+        ));
+        self.block.clear();
     }
 
     fn write(&mut self, bytes: usize) -> Result<()> {

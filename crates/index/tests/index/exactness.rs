@@ -3,12 +3,12 @@
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 use spectra::{Distinct, FragmentTolerance, PackedQuery, PrecursorTolerance, SearchOptions};
-use spectramesh_index::{Index, Probe, Scope, Searcher, Stopped};
+use spectramesh_index::{Index, Probe, Scope, Searcher, Stopped, Tuning};
 
 use crate::fixture::{BruteForce, Chemistry, install, pack, search};
 
 fn searchers() -> Vec<Searcher> {
-    vec![Searcher::plain()]
+    vec![Searcher::plain(), Searcher::portable(), Searcher::default()]
 }
 
 fn random_options(random: &mut StdRng) -> SearchOptions {
@@ -34,8 +34,10 @@ fn random_options(random: &mut StdRng) -> SearchOptions {
 
 fn check_a_lab(seed: u64) {
     let mut chemistry = Chemistry::new(seed);
+    let fragment_index_rows = *[0, 0, 1000, u64::MAX].choose(&mut chemistry.random).unwrap();
+    let tuning = Tuning { fragment_index_rows, ..Tuning::default() };
     let dir = tempfile::tempdir().unwrap();
-    let index = Index::open(dir.path()).unwrap();
+    let index = Index::open_tuned(dir.path(), tuning).unwrap();
     let mut deposits = Vec::new();
     for _ in 0..4 {
         let entries = *[0, 1, 30, 400, 2500].choose(&mut chemistry.random).unwrap();

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use spectra::{Distinct, Entry, Outline, Query, SearchOptions};
-use spectramesh_index::{Error, Index, Scope, Searcher};
+use spectramesh_index::{Error, Index, Scope, Searcher, Tuning};
 use tempfile::{TempDir, tempdir};
 
 use crate::fixture::{BruteForce, Chemistry, install, search};
@@ -57,9 +57,11 @@ fn a_restart_keeps_what_was_installed_and_nothing_that_was_only_staged() {
 
 #[test]
 fn a_deposit_larger_than_the_builders_memory_is_sorted_on_disk() {
-    let (dir, index, _) = lab(0, 0);
+    let dir = tempdir().unwrap();
+    let tuning = Tuning { run_bytes: 20_000, ..Tuning::default() };
+    let index = Index::open_tuned(dir.path(), tuning).unwrap();
     let deposits = [Chemistry::new(SEED).deposit(3000)];
-    let mut builder = index.builder_with_runs_of(20_000);
+    let mut builder = index.builder();
     deposits[0].iter().for_each(|entry| builder.push(entry));
     assert!(files(dir.path()).len() > 5);
     index.install(1, [1; 32], builder.finish().unwrap()).unwrap();

@@ -1,0 +1,145 @@
+//! Builds a block's fragment index.
+
+use std::cmp::Reverse;
+
+use bytemuck::{Zeroable, bytes_of, cast_slice};
+use spectra::MAX_PEAKS;
+
+use super::{CELLS, Head, MAX_STRIP_SPAN, Posting, STRIP_SLOTS, Strip, UNIT, cell_of};
+use crate::row::Row;
+
+/// From this many peaks on, a strip is quicker to add up than their postings, and hardly larger.
+const MIN_STRIP_PEAKS: usize = 5;
+
+/// Memory that is reused from block to block.
+#[derive(Default)]
+pub(crate) struct Builder {
+    /// One strip's worth of slots: each peak's position, lane and number in its spectrum.
+    peaks: Vec<u32>,
+    /// Each with its cell.
+    strips: Vec<(u16, Strip)>,
+    postings: Vec<(u16, Posting)>,
+}
+
+impl Builder {
+    /// Appends the index of `rows` to `out`, and returns the number of its strips. `peptides`
+    /// numbers each row's peptide, from 0.
+    pub fn write(&mut self, rows: &[Row], peptides: &[u16], out: &mut Vec<u8>) -> usize {
+        let mut head = Head::zeroed();
+        assign_slots(peptides, &mut head);
+        self.strips.clear();
+        self.postings.clear();
+        for (place, slots) in head.rows[..rows.len()].chunks(STRIP_SLOTS).enumerate() {
+            self.add(place, slots.iter().map(|&row| &rows[usize::from(row)]));
+        }
+
+        let (strips, strip_starts) = sort_by_cell(&self.strips);
+        let (postings, posting_starts) = sort_by_cell(&self.postings);
+        for (cell, cursor) in head.directory.iter_mut().enumerate() {
+            (cursor.strip, cursor.posting) = (strip_starts[cell], posting_starts[cell]);
+        }
+        out.extend_from_slice(bytes_of(&head));
+        out.extend_from_slice(cast_slice(&strips));
+        out.extend_from_slice(cast_slice(&postings));
+        strips.len()
+    }
+
+    /// Files the peaks of the 16 slots at `place`.
+    fn add<'a>(&mut self, place: usize, rows: impl Iterator<Item = &'a Row>) {
+        let mut weights = [0; STRIP_SLOTS * 64];
+        let mut peaks = std::mem::take(&mut self.peaks);
+        peaks.clear();
+        for (lane, row) in rows.enumerate() {
+            let spectrum = row.peaks();
+            let scale = f64::from(UNIT) / f64::from(spectrum.squared_norm()).sqrt();
+            for ((position, weight), tag) in spectrum.iter().zip(lane as u32 * 64..) {
+                weights[tag as usize] = (f64::from(weight) * scale) as u16 + 1;
+                peaks.push(position << 10 | tag);
+            }
+        }
+        peaks.sort_unstable();
+
+        let parts =
+            |peak: u32| (peak >> 10, peak as usize / 64 % 16, weights[peak as usize % 1024]);
+        let mut rest = &peaks[..];
+        while let Some(&first) = rest.first() {
+            let (lowest, lane, weight) = parts(first);
+            let Some(cluster) = leading_cluster(rest) else {
+                self.post(place * STRIP_SLOTS + lane, weight, lowest);
+                rest = &rest[1..];
+                continue;
+            };
+            let mut strip =
+                Strip { position: lowest as u16, place: place as u8, ..Strip::default() };
+            for (position, lane, weight) in cluster.iter().copied().map(parts) {
+                let fitting = weight.min(u16::from(u8::MAX - strip.weights[lane]));
+                strip.weights[lane] += fitting as u8;
+                strip.span = (position - lowest) as u8;
+                self.post(place * STRIP_SLOTS + lane, weight - fitting, position);
+            }
+            self.strips.push((cell_of(lowest) as u16, strip));
+            rest = &rest[cluster.len()..];
+        }
+        self.peaks = peaks;
+    }
+
+    #[inline]
+    fn post(&mut self, slot: usize, weight: u16, position: u32) {
+        let mut half_weight = u32::from(weight).div_ceil(2);
+        while half_weight > 0 {
+            let part = half_weight.min(Posting::MAX_HALF_WEIGHT);
+            self.postings
+                .push((cell_of(position) as u16, Posting::new(slot as u32, part, position)));
+            half_weight -= part;
+        }
+    }
+}
+
+// A spectrum has at most four peaks that are heavy enough to need a further posting or two.
+const _: () = assert!(crate::segment::BLOCK_ROWS * (MAX_PEAKS + 8) <= u16::MAX as usize);
+
+/// The first of the sorted `peaks` and its close neighbours, if they should be a strip.
+#[inline]
+fn leading_cluster(peaks: &[u32]) -> Option<&[u32]> {
+    let is_close = |first: u32, other: u32| (other >> 10) - (first >> 10) <= MAX_STRIP_SPAN;
+    if !is_close(peaks[0], *peaks.get(MIN_STRIP_PEAKS - 1)?) {
+        return None;
+    }
+    let length = peaks.iter().take_while(|&&peak| is_close(peaks[0], peak)).count();
+    // A stray peak just below a cluster would cut it in two.
+    let is_stray = peaks.get(length + 1).is_some_and(|&beyond| is_close(peaks[1], beyond));
+    (!is_stray).then(|| &peaks[..length])
+}
+
+/// Large groups come first, where they share strips with no others.
+fn assign_slots(peptides: &[u16], head: &mut Head) {
+    let mut sizes = vec![0u16; peptides.len()];
+    peptides.iter().for_each(|&peptide| sizes[usize::from(peptide)] += 1);
+    let mut order: Vec<usize> = (0..sizes.len()).filter(|&peptide| sizes[peptide] > 0).collect();
+    order.sort_by_key(|&peptide| Reverse(sizes[peptide]));
+
+    let (mut next_slots, mut start) = (vec![0; sizes.len()], 0);
+    for peptide in order {
+        head.group_starts[start / 64] |= 1 << (start % 64);
+        next_slots[peptide] = start;
+        start += usize::from(sizes[peptide]);
+    }
+    for (row, &peptide) in peptides.iter().enumerate() {
+        let slot = &mut next_slots[usize::from(peptide)];
+        head.rows[*slot] = row as u16;
+        *slot += 1;
+    }
+}
+
+/// A counting sort. It also returns where each cell starts, and where the last one ends.
+fn sort_by_cell<T: Copy + Default>(items: &[(u16, T)]) -> (Vec<T>, Vec<u16>) {
+    let mut starts = vec![0u16; CELLS + 1];
+    items.iter().for_each(|&(cell, _)| starts[usize::from(cell)] += 1);
+    (1..=CELLS).for_each(|cell| starts[cell] += starts[cell - 1]);
+    let mut sorted = vec![T::default(); items.len()];
+    for &(cell, item) in items.iter().rev() {
+        starts[usize::from(cell)] -= 1;
+        sorted[usize::from(starts[usize::from(cell)])] = item;
+    }
+    (sorted, starts)
+}

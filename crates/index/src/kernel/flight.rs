@@ -1,0 +1,168 @@
+//! One probe's way through the kernel. Each step reads what the step before asked for.
+
+use std::ops::Range;
+
+use spectra::{Hit, Peaks};
+
+use super::Search;
+use super::lookups::Lookups;
+use super::prefetch::{self, Backlog};
+use super::shortlist::Shortlist;
+use super::stretch::{MAX_SWEPT_ROWS, Stretch};
+use crate::matcher::Matcher;
+use crate::searcher::Pace;
+use crate::window::Windows;
+use crate::{Probe, Stopped};
+
+/// A wide window is searched this many blocks at a time, each leg with the threshold of the last.
+pub(super) const MAX_LEG_BLOCKS: usize = 12;
+
+#[derive(Clone, Copy)]
+enum Step {
+    NextLeg,
+    ReadFences,
+    ReadKeys,
+    ReadDirectories,
+    Bound,
+    Nominate,
+    Score,
+    Rank,
+}
+
+/// Blocks that a window covers and that no leg has taken yet.
+struct Remaining {
+    segment: usize,
+    blocks: Range<usize>,
+    keys: [u32; 2],
+}
+
+pub(super) struct Flight {
+    next_step: Step,
+    windows: Windows,
+    remaining: Vec<Remaining>,
+    leg: Vec<Stretch>,
+    matcher: Matcher,
+    lookups: Lookups,
+    shortlist: Shortlist,
+}
+
+impl Flight {
+    pub fn new(matcher: Matcher) -> Flight {
+        let (windows, remaining, leg, lookups, shortlist) = Default::default();
+        Flight { next_step: Step::NextLeg, windows, remaining, leg, matcher, lookups, shortlist }
+    }
+
+    pub fn start(&mut self, search: &Search<'_>, probe: &Probe<'_>) {
+        let (options, query) = (search.options, probe.query);
+        self.next_step = Step::NextLeg;
+        self.shortlist.start(probe.threshold.max(options.floor));
+        self.remaining.clear();
+        if query.peak_count() == 0 {
+            return;
+        }
+        for (segment, held) in search.snapshot.segments().iter().enumerate() {
+            let windows = self.windows.of(options, query.key(), query.charge(), held.charges());
+            for (charge, keys) in windows {
+                let (blocks, keys) = (held.blocks_in(charge, &keys), [*keys.start(), *keys.end()]);
+                if !blocks.is_empty() {
+                    self.remaining.push(Remaining { segment, blocks, keys });
+                }
+            }
+        }
+        self.matcher.load(query, options.fragment);
+        let peaks: Peaks = query.peaks();
+        search.cpu.load(&mut self.lookups, &peaks, options.fragment);
+    }
+
+    /// Says whether another step follows.
+    #[inline]
+    pub fn step(
+        &mut self,
+        search: &Search<'_>,
+        backlog: &mut Backlog,
+        pace: &mut Pace<'_>,
+    ) -> Result<bool, Stopped> {
+        let Flight { leg, lookups, matcher, shortlist, .. } = self;
+        self.next_step = match self.next_step {
+            Step::NextLeg => return Ok(self.next_leg(search)),
+            Step::ReadFences => {
+                leg.iter_mut().for_each(|stretch| stretch.narrow(search));
+                Step::ReadKeys
+            }
+            Step::ReadKeys => {
+                self.read_keys(search);
+                Step::ReadDirectories
+            }
+            Step::ReadDirectories => {
+                self.read_directories(search, backlog);
+                Step::Bound
+            }
+            Step::Bound => {
+                pace.spend(8 * leg.len() as u32)?;
+                shortlist.bound(search, leg, lookups, matcher, backlog);
+                Step::Nominate
+            }
+            Step::Nominate => {
+                shortlist.nominate(search, leg, lookups);
+                return Ok(self.next_batch(search));
+            }
+            Step::Score => {
+                pace.spend(4)?;
+                shortlist.score(search, leg, matcher);
+                Step::Rank
+            }
+            Step::Rank => {
+                shortlist.rank(search, leg, lookups);
+                return Ok(self.next_batch(search));
+            }
+        };
+        Ok(true)
+    }
+
+    /// Best first, once no step is left.
+    pub fn hits(&mut self) -> impl Iterator<Item = Hit> {
+        self.shortlist.hits()
+    }
+
+    fn next_leg(&mut self, search: &Search<'_>) -> bool {
+        self.leg.clear();
+        while self.leg.len() < MAX_LEG_BLOCKS
+            && let Some(Remaining { segment, blocks, keys }) = self.remaining.last_mut()
+        {
+            match blocks.next() {
+                Some(block) => self.leg.push(Stretch::new(search, *segment, block, *keys)),
+                None => drop(self.remaining.pop()),
+            }
+        }
+        self.next_step = Step::ReadFences;
+        !self.leg.is_empty()
+    }
+
+    fn read_keys(&mut self, search: &Search<'_>) {
+        self.leg.iter_mut().for_each(|stretch| stretch.settle(search));
+        self.leg.retain(|stretch| !stretch.rows.is_empty());
+        for index in self.leg.iter().filter_map(|stretch| stretch.index(search)) {
+            for cells in (0..self.lookups.len).map(|peak| self.lookups.cells(peak)) {
+                prefetch::start(&index.head.directory[cells.start]);
+                prefetch::start(&index.head.directory[cells.end]);
+            }
+        }
+    }
+
+    fn read_directories(&mut self, search: &Search<'_>, backlog: &mut Backlog) {
+        for stretch in &self.leg {
+            if let Some(index) = stretch.index(search) {
+                search.cpu.queue_lists(index, &self.lookups, backlog);
+            } else {
+                // The hardware takes over in a long sweep.
+                let rows = &stretch.block(search).rows()[stretch.rows.clone()];
+                backlog.push(&rows[..rows.len().min(2 * MAX_SWEPT_ROWS)]);
+            }
+        }
+    }
+
+    fn next_batch(&mut self, search: &Search<'_>) -> bool {
+        self.next_step = Step::Score;
+        self.shortlist.next_batch(search, &self.leg, &self.lookups) || self.next_leg(search)
+    }
+}

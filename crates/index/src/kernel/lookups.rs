@@ -1,0 +1,95 @@
+//! What a query asks of every fragment index, worked out once.
+
+use std::ops::Range;
+
+use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
+
+use super::bounds::SLOT_BITS;
+use crate::fragments::{FragmentIndex, MAX_STRIP_SPAN, Posting, Strip, UNIT, cell_of};
+
+/// Peaks, rounded up to whole vectors.
+const LANES: usize = MAX_PEAKS.next_multiple_of(16);
+
+/// One column for each property of the query's peaks, so that filling them is vector code.
+pub(super) struct Lookups {
+    pub len: usize,
+    pub weights: [u32; LANES],
+    /// The lowest position that the peak can match, and how far above that the highest lies.
+    pub lows: [u32; LANES],
+    pub widths: [u32; LANES],
+    /// The cells that may hold a match, the end excluded.
+    pub first_cells: [u32; LANES],
+    pub end_cells: [u32; LANES],
+    /// The sum that stands for a score of one millionth.
+    millionth: f64,
+}
+
+impl Default for Lookups {
+    fn default() -> Lookups {
+        let [weights, lows, widths, first_cells, end_cells] = [[0; LANES]; 5];
+        Lookups { len: 0, weights, lows, widths, first_cells, end_cells, millionth: 0.0 }
+    }
+}
+
+impl Lookups {
+    #[inline(always)]
+    pub fn load(&mut self, query: &Peaks, tolerance: FragmentTolerance) {
+        self.len = query.len();
+        self.millionth = f64::from(UNIT) * f64::from(query.squared_norm()).sqrt() / 1e6;
+        for (peak, (position, weight)) in query.iter().enumerate() {
+            let reach = tolerance.reach(position).min(1 << 22);
+            self.weights[peak] = u32::from(weight);
+            self.lows[peak] = position.saturating_sub(reach);
+            self.widths[peak] = position + reach - self.lows[peak];
+        }
+        for peak in 0..LANES {
+            self.first_cells[peak] = cell_of(self.lows[peak].saturating_sub(MAX_STRIP_SPAN));
+            self.end_cells[peak] = cell_of(self.lows[peak] + self.widths[peak]) + 1;
+        }
+    }
+
+    /// A spectrum whose sum is below this scores below `score`. The millionth that is given away
+    /// covers the score's rounding and ours.
+    #[inline]
+    pub fn least_sum(&self, score: u32) -> u32 {
+        ((f64::from(score.saturating_sub(1)) * self.millionth) as u32).max(1)
+    }
+
+    /// The first of the phases that `peak` can match, and how many more follow, modulo 128.
+    #[inline(always)]
+    pub fn phases(&self, peak: usize) -> (u32, u32) {
+        let low = self.lows[peak];
+        (Posting::phase_of(low), ((low % 4 + self.widths[peak]) / 4).min(127))
+    }
+
+    /// The weight of `peak` if it can match a peak of `strip`, and otherwise 0.
+    #[inline(always)]
+    pub fn weight_for(&self, peak: usize, strip: &Strip) -> u32 {
+        let highest = strip.position.wrapping_add(u16::from(strip.span));
+        let above_low = u32::from(highest.wrapping_sub(self.lows[peak] as u16));
+        let overlaps = above_low <= self.widths[peak] + u32::from(strip.span);
+        std::hint::select_unpredictable(overlaps, self.weights[peak], 0)
+    }
+
+    /// A spectrum with this bound scores no higher.
+    #[inline]
+    pub fn ceiling_of(&self, bound: u32) -> u32 {
+        ((f64::from(bound >> SLOT_BITS) / self.millionth) as u32).saturating_add(1)
+    }
+
+    /// The cells that may hold a match for `peak`.
+    #[inline(always)]
+    pub fn cells(&self, peak: usize) -> Range<usize> {
+        self.first_cells[peak] as usize..self.end_cells[peak] as usize
+    }
+
+    /// The strips in those cells, and the bytes of their postings.
+    #[inline(always)]
+    pub fn lists<'a>(&self, peak: usize, index: FragmentIndex<'a>) -> (&'a [Strip], &'a [u8]) {
+        let cells = self.cells(peak);
+        let (from, to) = (index.head.directory[cells.start], index.head.directory[cells.end]);
+        let bytes = |posting: u16| usize::from(posting) * size_of::<Posting>();
+        let strips = &index.strips[usize::from(from.strip)..usize::from(to.strip)];
+        (strips, &index.posting_bytes[bytes(from.posting)..bytes(to.posting)])
+    }
+}
