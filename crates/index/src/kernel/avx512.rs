@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
+use std::hint::select_unpredictable;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
@@ -80,10 +81,7 @@ pub(super) fn accumulate(
         let factors = _mm512_set1_epi32((lookups.weights[peak] << 17 | 1) as i32);
         loop {
             let bytes = postings.len().min(3 * VECTOR);
-            // SAFETY: the mask lets only the first `bytes` bytes of `postings` be read.
-            let packed =
-                unsafe { _mm512_maskz_loadu_epi8((1 << bytes) - 1, postings.as_ptr().cast()) };
-            let lanes = _mm512_permutexvar_epi8(cast(SPREAD), packed);
+            let lanes = spread(&postings[..bytes]);
             let present = ((1u32 << (bytes * 43 / 128)) - 1) as u16;
             let matching = _mm512_mask_cmple_epu32_mask(
                 present,
@@ -123,6 +121,26 @@ pub(super) fn accumulate(
         vectors |= u64::from(passing != 0) << vector;
     }
     vectors
+}
+
+/// Up to 16 postings, one in each lane.
+///
+/// One unaligned load would wait for the line after them, even if it is masked out.
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vbmi,bmi1,bmi2,lzcnt,popcnt")]
+fn spread(postings: &[u8]) -> __m512i {
+    let start = select_unpredictable(postings.is_empty(), SPREAD.as_ptr().cast(), postings.as_ptr());
+    let (offset, last) = (start.addr() % 64, start.wrapping_add(postings.len().saturating_sub(1)));
+    let present = ((1u128 << postings.len()) - 1) << offset;
+    let line = |byte: *const u8| byte.map_addr(|address| address & !63).cast();
+    // SAFETY: the masks let only the bytes of `postings` be read. The second is empty unless they
+    // reach into a second line, which is then the line of `last`.
+    let (first_line, last_line) = unsafe {
+        let first_line = _mm512_maskz_loadu_epi8(present as u64, line(start));
+        (first_line, _mm512_maskz_loadu_epi8((present >> 64) as u64, line(last)))
+    };
+    let places = _mm512_add_epi8(cast(SPREAD), _mm512_set1_epi8(offset as i8));
+    _mm512_permutex2var_epi8(first_line, places, last_line)
 }
 
 #[inline(always)]

@@ -1,6 +1,6 @@
 //! One probe's way through the kernel. Each step reads what the step before asked for.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use spectra::{Hit, Peaks};
 
@@ -17,9 +17,13 @@ use crate::{Probe, Stopped};
 /// A wide window is searched this many blocks at a time, each leg with the threshold of the last.
 pub(super) const MAX_LEG_BLOCKS: usize = 12;
 
+/// From a signpost to the end of a typical window.
+const ENTRIES_ASKED_FOR: usize = 20;
+
 #[derive(Clone, Copy)]
 enum Step {
-    NextLeg,
+    Start,
+    ReadBlockTables,
     ReadFences,
     ReadKeys,
     ReadDirectories,
@@ -32,8 +36,10 @@ enum Step {
 /// Blocks that a window covers and that no leg has taken yet.
 struct Remaining {
     segment: usize,
+    charge: u8,
+    keys: RangeInclusive<u32>,
+    /// Empty, at a signpost, until the block table has been read.
     blocks: Range<usize>,
-    keys: [u32; 2],
 }
 
 pub(super) struct Flight {
@@ -49,12 +55,12 @@ pub(super) struct Flight {
 impl Flight {
     pub fn new(matcher: Matcher) -> Flight {
         let (windows, remaining, leg, lookups, shortlist) = Default::default();
-        Flight { next_step: Step::NextLeg, windows, remaining, leg, matcher, lookups, shortlist }
+        Flight { next_step: Step::Start, windows, remaining, leg, matcher, lookups, shortlist }
     }
 
     pub fn start(&mut self, search: &Search<'_>, probe: &Probe<'_>) {
         let (options, query) = (search.options, probe.query);
-        self.next_step = Step::NextLeg;
+        self.next_step = Step::Start;
         self.shortlist.start(probe.threshold.max(options.floor));
         self.remaining.clear();
         if query.peak_count() == 0 {
@@ -63,10 +69,10 @@ impl Flight {
         for (segment, held) in search.snapshot.segments().iter().enumerate() {
             let windows = self.windows.of(options, query.key(), query.charge(), held.charges());
             for (charge, keys) in windows {
-                let (blocks, keys) = (held.blocks_in(charge, &keys), [*keys.start(), *keys.end()]);
-                if !blocks.is_empty() {
-                    self.remaining.push(Remaining { segment, blocks, keys });
-                }
+                let signpost = held.signpost(charge, *keys.start());
+                let entries = &held.block_table()[signpost..];
+                prefetch::whole(&entries[..entries.len().min(ENTRIES_ASKED_FOR)]);
+                self.remaining.push(Remaining { segment, charge, keys, blocks: signpost..signpost });
             }
         }
         self.matcher.load(query, options.fragment);
@@ -84,13 +90,20 @@ impl Flight {
     ) -> Result<bool, Stopped> {
         let Flight { leg, lookups, matcher, shortlist, .. } = self;
         self.next_step = match self.next_step {
-            Step::NextLeg => return Ok(self.next_leg(search)),
+            Step::Start => Step::ReadBlockTables,
+            Step::ReadBlockTables => {
+                for Remaining { segment, charge, keys, blocks } in &mut self.remaining {
+                    let segment = &search.snapshot.segments()[*segment];
+                    *blocks = segment.blocks_in(*charge, keys, blocks.start);
+                }
+                return Ok(self.next_leg(search));
+            }
             Step::ReadFences => {
                 leg.iter_mut().for_each(|stretch| stretch.narrow(search));
                 Step::ReadKeys
             }
             Step::ReadKeys => {
-                self.read_keys(search);
+                self.read_keys(search, backlog);
                 Step::ReadDirectories
             }
             Step::ReadDirectories => {
@@ -127,10 +140,10 @@ impl Flight {
     fn next_leg(&mut self, search: &Search<'_>) -> bool {
         self.leg.clear();
         while self.leg.len() < MAX_LEG_BLOCKS
-            && let Some(Remaining { segment, blocks, keys }) = self.remaining.last_mut()
+            && let Some(Remaining { segment, blocks, keys, .. }) = self.remaining.last_mut()
         {
             match blocks.next() {
-                Some(block) => self.leg.push(Stretch::new(search, *segment, block, *keys)),
+                Some(block) => self.leg.push(Stretch::new(search, *segment, block, keys)),
                 None => drop(self.remaining.pop()),
             }
         }
@@ -138,14 +151,11 @@ impl Flight {
         !self.leg.is_empty()
     }
 
-    fn read_keys(&mut self, search: &Search<'_>) {
+    fn read_keys(&mut self, search: &Search<'_>, backlog: &mut Backlog) {
         self.leg.iter_mut().for_each(|stretch| stretch.settle(search));
         self.leg.retain(|stretch| !stretch.rows.is_empty());
         for index in self.leg.iter().filter_map(|stretch| stretch.index(search)) {
-            for cells in (0..self.lookups.len).map(|peak| self.lookups.cells(peak)) {
-                prefetch::start(&index.head.directory[cells.start]);
-                prefetch::start(&index.head.directory[cells.end]);
-            }
+            backlog.push_all(self.lookups.directory_lines(), &index.head.directory);
         }
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
 
 use super::bounds::SLOT_BITS;
-use crate::fragments::{FragmentIndex, MAX_STRIP_SPAN, Posting, Strip, UNIT, cell_of};
+use crate::fragments::{Cursor, FragmentIndex, MAX_STRIP_SPAN, Posting, Strip, UNIT, cell_of};
 
 /// Peaks, rounded up to whole vectors.
 const LANES: usize = MAX_PEAKS.next_multiple_of(16);
@@ -20,6 +20,9 @@ pub(super) struct Lookups {
     /// The cells that may hold a match, the end excluded.
     pub first_cells: [u32; LANES],
     pub end_cells: [u32; LANES],
+    /// Offsets into a directory: one in each line that the cells lie in.
+    directory_lines: [u16; 2 * LANES],
+    directory_line_count: usize,
     /// The sum that stands for a score of one millionth.
     millionth: f64,
 }
@@ -27,7 +30,7 @@ pub(super) struct Lookups {
 impl Default for Lookups {
     fn default() -> Lookups {
         let [weights, lows, widths, first_cells, end_cells] = [[0; LANES]; 5];
-        Lookups { len: 0, weights, lows, widths, first_cells, end_cells, millionth: 0.0 }
+        Lookups { len: 0, weights, lows, widths, first_cells, end_cells, directory_lines: [0; _], directory_line_count: 0, millionth: 0.0 }
     }
 }
 
@@ -36,16 +39,34 @@ impl Lookups {
     pub fn load(&mut self, query: &Peaks, tolerance: FragmentTolerance) {
         self.len = query.len();
         self.millionth = f64::from(UNIT) * f64::from(query.squared_norm()).sqrt() / 1e6;
-        for (peak, (position, weight)) in query.iter().enumerate() {
+        // Shifted by one, between two peaks of no weight.
+        let [mut weights, mut lows, mut ends] = [[0; LANES + 2]; 3];
+        for ((position, weight), peak) in query.iter().zip(1..=MAX_PEAKS) {
             let reach = tolerance.reach(position).min(1 << 22);
-            self.weights[peak] = u32::from(weight);
-            self.lows[peak] = position.saturating_sub(reach);
-            self.widths[peak] = position + reach - self.lows[peak];
+            weights[peak] = u32::from(weight);
+            (lows[peak], ends[peak]) = (position.saturating_sub(reach), position + reach + 1);
         }
+        // A library peak pairs only once, so where two reaches overlap the heavier one will do.
         for peak in 0..LANES {
-            self.first_cells[peak] = cell_of(self.lows[peak].saturating_sub(MAX_STRIP_SPAN));
-            self.end_cells[peak] = cell_of(self.lows[peak] + self.widths[peak]) + 1;
+            let [before, weight, after] = [0, 1, 2].map(|step| weights[peak + step]);
+            let low = lows[peak + 1].max(if before >= weight { ends[peak] } else { 0 });
+            let end = ends[peak + 1].min(if after > weight { lows[peak + 2] } else { u32::MAX });
+            let first_cell = cell_of(low.saturating_sub(MAX_STRIP_SPAN));
+            self.weights[peak] = weight;
+            self.lows[peak] = low;
+            self.widths[peak] = end.saturating_sub(low + 1);
+            self.first_cells[peak] = first_cell;
+            self.end_cells[peak] = if low < end { cell_of(end - 1) + 1 } else { first_cell };
         }
+
+        let (mut count, mut previous) = (0, u32::MAX);
+        for cell in (0..self.len).flat_map(|peak| [self.first_cells[peak], self.end_cells[peak]]) {
+            let line = cell * size_of::<Cursor>() as u32 / 64 * 64;
+            self.directory_lines[count % (2 * LANES)] = line as u16;
+            count += usize::from(line != previous);
+            previous = line;
+        }
+        self.directory_line_count = count;
     }
 
     /// A spectrum whose sum is below this scores below `score`. The millionth that is given away
@@ -75,6 +96,11 @@ impl Lookups {
     #[inline]
     pub fn ceiling_of(&self, bound: u32) -> u32 {
         ((f64::from(bound >> SLOT_BITS) / self.millionth) as u32).saturating_add(1)
+    }
+
+    #[inline]
+    pub fn directory_lines(&self) -> &[u16] {
+        &self.directory_lines[..self.directory_line_count]
     }
 
     /// The cells that may hold a match for `peak`.

@@ -78,6 +78,16 @@ impl Backlog {
         }
     }
 
+    /// Queues the lines at these `offsets` into `value`.
+    #[inline(always)]
+    pub fn push_all<T>(&mut self, offsets: &[u16], value: &T) {
+        let room = &mut self.lines[self.queued..CAPACITY];
+        self.queued += offsets.len().min(room.len());
+        for (line, &offset) in room.iter_mut().zip(offsets) {
+            *line = address_of(value) + usize::from(offset);
+        }
+    }
+
     /// Queues the line in which `value` starts.
     #[inline(always)]
     pub fn push_start<T>(&mut self, value: &T) {

@@ -1,6 +1,6 @@
 //! The part of one block that lies in a query's window, found in two trips to memory.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use super::{Search, prefetch};
 use crate::fragments::FragmentIndex;
@@ -24,8 +24,8 @@ pub(super) struct Stretch {
 impl Stretch {
     /// Asks for the fences.
     #[inline]
-    pub fn new(search: &Search<'_>, segment: usize, block: usize, keys: [u32; 2]) -> Stretch {
-        let [low_key, high_key] = keys;
+    pub fn new(search: &Search<'_>, segment: usize, block: usize, keys: &RangeInclusive<u32>) -> Stretch {
+        let (low_key, high_key) = (*keys.start(), *keys.end());
         let held = search.snapshot.segments()[segment].block(block);
         let cuts = [low_key > held.entry.first_key, high_key < held.entry.last_key];
         if cuts != [false; 2] {

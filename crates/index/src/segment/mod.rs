@@ -28,11 +28,21 @@ pub(crate) use writer::SegmentWriter;
 use crate::folder::Draft;
 use crate::{Error, Result};
 
+const BLOCKS_PER_SIGNPOST: usize = 16;
+
+/// Orders as the pair does.
+#[inline]
+fn place_of(charge: u8, key: u32) -> u64 {
+    u64::from(charge) << 32 | u64::from(key)
+}
+
 pub(crate) struct Segment {
     pub path: PathBuf,
     bytes: Mmap,
     trailer: Trailer,
     charges: Vec<u8>,
+    /// The charge and last key of every 16th block. Unlike the block table, they stay in cache.
+    signposts: Vec<u64>,
     rows: u64,
 }
 
@@ -58,7 +68,10 @@ impl Segment {
         let mut charges: Vec<u8> = trailer.blocks.iter().map(|block| block.charge).collect();
         charges.dedup();
         let rows = trailer.blocks.iter().map(|block| u64::from(block.rows)).sum();
-        Segment { path: path.to_owned(), bytes, trailer, charges, rows }
+        let signposts = (trailer.blocks.chunks_exact(BLOCKS_PER_SIGNPOST).filter_map(<[_]>::last))
+            .map(|block| place_of(block.charge, block.last_key))
+            .collect();
+        Segment { path: path.to_owned(), bytes, trailer, charges, signposts, rows }
     }
 
     pub fn verify(&self) -> Result<()> {
@@ -131,15 +144,26 @@ impl Segment {
         Block::new(&self.trailer.blocks[place], &self.bytes)
     }
 
+    #[inline]
+    pub fn block_table(&self) -> &[BlockEntry] {
+        &self.trailer.blocks
+    }
+
+    /// A place in the block table, at most 16 before the first block that reaches `key`.
+    #[inline]
+    pub fn signpost(&self, charge: u8, key: u32) -> usize {
+        self.signposts.partition_point(|&end| end < place_of(charge, key)) * BLOCKS_PER_SIGNPOST
+    }
+
     /// The places of the blocks of one charge that reach into `keys`.
     #[inline]
-    pub fn blocks_in(&self, charge: u8, keys: &RangeInclusive<u32>) -> Range<usize> {
-        let (low, high) = ((charge, *keys.start()), (charge, *keys.end()));
+    pub fn blocks_in(&self, charge: u8, keys: &RangeInclusive<u32>, signpost: usize) -> Range<usize> {
+        let (low, high) = (place_of(charge, *keys.start()), place_of(charge, *keys.end()));
         let blocks = &self.trailer.blocks;
-        let first = blocks.partition_point(|block| (block.charge, block.last_key) < low);
-        let inside =
-            blocks[first..].iter().take_while(|block| (block.charge, block.first_key) <= high);
-        first..first + inside.count()
+        let near = blocks[signpost..].iter().take(BLOCKS_PER_SIGNPOST);
+        let first = signpost + near.filter(|block| place_of(block.charge, block.last_key) < low).count();
+        let inside = blocks[first..].iter();
+        first..first + inside.take_while(|block| place_of(block.charge, block.first_key) <= high).count()
     }
 
     /// The rows of one charge whose keys lie in `keys`, block by block.
@@ -148,7 +172,8 @@ impl Segment {
         charge: u8,
         keys: RangeInclusive<u32>,
     ) -> impl Iterator<Item = (Block<'_>, Range<usize>)> {
-        let blocks = self.blocks_in(charge, &keys).map(|place| self.block(place));
+        let signpost = self.signpost(charge, *keys.start());
+let blocks = self.blocks_in(charge, &keys, signpost).map(|place| self.block(place));
         blocks.map(move |block| (block, block.rows_between(*keys.start(), *keys.end())))
     }
 }
