@@ -5,7 +5,9 @@ use std::cmp::Reverse;
 use bytemuck::{Zeroable, bytes_of, cast_slice};
 use spectra::MAX_PEAKS;
 
-use super::{CELLS, Head, MAX_STRIP_SPAN, Posting, STRIP_SLOTS, Strip, UNIT, cell_of};
+use super::{
+    CELLS, Head, MAX_STRIP_SPAN, PostingLine, STRIP_SLOTS, StripLine, UNIT, cell_of, phase_of,
+};
 use crate::row::Row;
 
 /// From this many peaks on, a strip is quicker to add up than their postings, and hardly larger.
@@ -16,13 +18,27 @@ const MIN_STRIP_PEAKS: usize = 5;
 pub(crate) struct Builder {
     /// One strip's worth of slots: each peak's position, lane and number in its spectrum.
     peaks: Vec<u32>,
-    /// Each with its cell.
-    strips: Vec<(u16, Strip)>,
-    postings: Vec<(u16, Posting)>,
+    strips: Vec<Strip>,
+    postings: Vec<Posting>,
+}
+
+#[derive(Default)]
+struct Strip {
+    cell: u16,
+    highest: u16,
+    span: u16,
+    place: u8,
+    weights: [u8; STRIP_SLOTS],
+}
+
+struct Posting {
+    cell: u16,
+    tag: u16,
+    weight: u8,
 }
 
 impl Builder {
-    /// Appends the index of `rows` to `out`, and returns the number of its strips. `peptides`
+    /// Appends the index of `rows` to `out`, and returns the number of its strip lines. `peptides`
     /// numbers each row's peptide, from 0.
     pub fn write(&mut self, rows: &[Row], peptides: &[u16], out: &mut Vec<u8>) -> usize {
         let mut head = Head::zeroed();
@@ -33,15 +49,38 @@ impl Builder {
             self.add(place, slots.iter().map(|&row| &rows[usize::from(row)]));
         }
 
-        let (strips, strip_starts) = sort_by_cell(&self.strips);
-        let (postings, posting_starts) = sort_by_cell(&self.postings);
-        for (cell, cursor) in head.directory.iter_mut().enumerate() {
-            (cursor.strip, cursor.posting) = (strip_starts[cell], posting_starts[cell]);
-        }
+        let (strips, postings) = self.sort_by_cell(&mut head);
         out.extend_from_slice(bytes_of(&head));
         out.extend_from_slice(cast_slice(&strips));
         out.extend_from_slice(cast_slice(&postings));
         strips.len()
+    }
+
+    /// A counting sort, whose counts end up as the directory.
+    fn sort_by_cell(&self, head: &mut Head) -> (Vec<StripLine>, Vec<PostingLine>) {
+        let directory = &mut head.directory;
+        self.strips.iter().for_each(|strip| directory[usize::from(strip.cell)].strips += 1);
+        self.postings.iter().for_each(|posting| directory[usize::from(posting.cell)].postings += 1);
+        for cell in 1..=CELLS {
+            directory[cell].strips += directory[cell - 1].strips;
+            directory[cell].postings += directory[cell - 1].postings;
+        }
+
+        let mut strips = vec![StripLine::zeroed(); self.strips.len().div_ceil(StripLine::STRIPS)];
+        for strip in self.strips.iter().rev() {
+            let cursor = &mut directory[usize::from(strip.cell)].strips;
+            let (line, lane) = step_back(cursor, &mut strips, StripLine::STRIPS);
+            (line.highest[lane], line.spans[lane]) = (strip.highest, strip.span);
+            (line.places[lane], line.weights[lane]) = (strip.place, strip.weights);
+        }
+        let lines = self.postings.len().div_ceil(PostingLine::POSTINGS);
+        let mut postings = vec![PostingLine::zeroed(); lines];
+        for posting in self.postings.iter().rev() {
+            let cursor = &mut directory[usize::from(posting.cell)].postings;
+            let (line, lane) = step_back(cursor, &mut postings, PostingLine::POSTINGS);
+            (line.tags[lane], line.weights[lane]) = (posting.tag, posting.weight);
+        }
+        (strips, postings)
     }
 
     /// Files the peaks of the 16 slots at `place`.
@@ -69,28 +108,27 @@ impl Builder {
                 rest = &rest[1..];
                 continue;
             };
-            let mut strip =
-                Strip { position: lowest as u16, place: place as u8, ..Strip::default() };
+            let cell = cell_of(lowest) as u16;
+            let mut strip = Strip { cell, place: place as u8, ..Strip::default() };
             for (position, lane, weight) in cluster.iter().copied().map(parts) {
                 let fitting = weight.min(u16::from(u8::MAX - strip.weights[lane]));
                 strip.weights[lane] += fitting as u8;
-                strip.span = (position - lowest) as u8;
+                (strip.highest, strip.span) = (position as u16, (position - lowest) as u16);
                 self.post(place * STRIP_SLOTS + lane, weight - fitting, position);
             }
-            self.strips.push((cell_of(lowest) as u16, strip));
+            self.strips.push(strip);
             rest = &rest[cluster.len()..];
         }
         self.peaks = peaks;
     }
 
     #[inline]
-    fn post(&mut self, slot: usize, weight: u16, position: u32) {
-        let mut half_weight = u32::from(weight).div_ceil(2);
-        while half_weight > 0 {
-            let part = half_weight.min(Posting::MAX_HALF_WEIGHT);
-            self.postings
-                .push((cell_of(position) as u16, Posting::new(slot as u32, part, position)));
-            half_weight -= part;
+    fn post(&mut self, slot: usize, mut weight: u16, position: u32) {
+        while weight > 0 {
+            let part = weight.min(u8::MAX.into());
+            let (cell, tag) = (cell_of(position) as u16, phase_of(position) | slot as u16);
+            self.postings.push(Posting { cell, tag, weight: part as u8 });
+            weight -= part;
         }
     }
 }
@@ -131,15 +169,9 @@ fn assign_slots(peptides: &[u16], head: &mut Head) {
     }
 }
 
-/// A counting sort. It also returns where each cell starts, and where the last one ends.
-fn sort_by_cell<T: Copy + Default>(items: &[(u16, T)]) -> (Vec<T>, Vec<u16>) {
-    let mut starts = vec![0u16; CELLS + 1];
-    items.iter().for_each(|&(cell, _)| starts[usize::from(cell)] += 1);
-    (1..=CELLS).for_each(|cell| starts[cell] += starts[cell - 1]);
-    let mut sorted = vec![T::default(); items.len()];
-    for &(cell, item) in items.iter().rev() {
-        starts[usize::from(cell)] -= 1;
-        sorted[usize::from(starts[usize::from(cell)])] = item;
-    }
-    (sorted, starts)
+/// Moves `cursor` back by one item, and returns that item's line and its lane there.
+#[inline]
+fn step_back<'a, T>(cursor: &mut u16, lines: &'a mut [T], per_line: usize) -> (&'a mut T, usize) {
+    *cursor -= 1;
+    (&mut lines[usize::from(*cursor) / per_line], usize::from(*cursor) % per_line)
 }

@@ -5,8 +5,8 @@
 //! group starts | slots | directory | strips | postings
 //! ```
 //! The index names a spectrum by its *slot*. Slots put each peptide's replicates side by side, as
-//! a *group*. Replicates share most of their peaks, so half of all peaks fall into [`Strip`]s,
-//! which hold one peak of 16 neighbouring slots; the rest are single [`Posting`]s.
+//! a *group*. Replicates share most of their peaks, so half of all peaks fall into *strips*,
+//! which hold one peak of 16 neighbouring slots; the rest are single *postings*.
 //!
 //! Invariant: what the index holds for a peak is at least [`UNIT`] times its weight over its
 //! spectrum's norm. Summing over every pair of peaks in tolerance thus bounds the greedy cosine.
@@ -33,7 +33,7 @@ pub(crate) const MAX_STRIP_SPAN: u32 = 7;
 pub(crate) type SlotSet = [u64; BLOCK_ROWS / 64];
 
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub(crate) struct Head {
     /// The first slot of each group.
     pub group_starts: SlotSet,
@@ -43,68 +43,80 @@ pub(crate) struct Head {
     pub directory: [Cursor; CELLS + 1],
 }
 
+/// How many strips and postings come before a cell.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, align(4))]
 pub(crate) struct Cursor {
-    pub strip: u16,
-    pub posting: u16,
+    pub strips: u16,
+    pub postings: u16,
 }
 
-#[derive(Clone, Copy, Default, Pod, Zeroable)]
-#[repr(C)]
-pub(crate) struct Strip {
-    /// The low 16 bits of its lowest position.
-    pub position: u16,
-    /// Its highest position less its lowest.
-    pub span: u8,
-    /// Its first slot, divided by 16.
-    pub place: u8,
+impl Cursor {
+    /// The strips in the low half, and the postings in the high.
+    #[inline(always)]
+    pub fn bits(self) -> u32 {
+        bytemuck::cast(self)
+    }
+}
+
+/// Three strips in one cache line.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct StripLine {
     /// 0 where a slot lacks the peak.
-    pub weights: [u8; STRIP_SLOTS],
+    pub weights: [[u8; STRIP_SLOTS]; StripLine::STRIPS],
+    /// The low 16 bits of each strip's highest position, and how far below that its lowest lies.
+    pub highest: [u16; StripLine::STRIPS],
+    pub spans: [u16; StripLine::STRIPS],
+    /// Each strip's first slot, divided by 16.
+    pub places: [u8; StripLine::STRIPS],
+    padding: u8,
 }
 
-/// 24 bits, from the lowest: the slot (10), half the weight (7), and a quarter of the position,
-/// modulo 128 (7). A heavier peak takes several postings.
-#[derive(Clone, Copy, Default, Pod, Zeroable)]
-#[repr(C)]
-pub(crate) struct Posting([u8; 3]);
+impl StripLine {
+    pub const STRIPS: usize = 3;
+}
 
-impl Posting {
-    pub const MAX_HALF_WEIGHT: u32 = 127;
+/// 21 postings in one cache line. A peak too heavy for one takes several.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct PostingLine {
+    /// The [`phase_of`] its position in the top 6 bits, and its slot in the low 10.
+    pub tags: [u16; PostingLine::POSTINGS],
+    pub weights: [u8; PostingLine::POSTINGS],
+    padding: u8,
+}
 
-    pub fn new(slot: u32, half_weight: u32, position: u32) -> Posting {
-        let [bytes @ .., _] =
-            (slot | half_weight << 10 | Self::phase_of(position) << 17).to_le_bytes();
-        Posting(bytes)
-    }
+impl PostingLine {
+    pub const POSTINGS: usize = 21;
+}
 
-    /// What a posting keeps of a position. Within a cell or two, that all but identifies it.
-    #[inline]
-    pub fn phase_of(position: u32) -> u32 {
-        position / 4 % 128
-    }
+/// The positions that share a phase.
+pub(crate) const PHASE_WIDTH: u32 = 4;
 
-    /// The slot, half the weight, and the phase.
-    #[inline]
-    pub fn parts(self) -> (usize, u32, u32) {
-        let bits = u32::from_le_bytes([self.0[0], self.0[1], self.0[2], 0]);
-        (bits as usize % BLOCK_ROWS, bits >> 10 & Self::MAX_HALF_WEIGHT, bits >> 17)
-    }
+/// What a posting keeps of its position, as its tag's top bits. With its cell, that all but
+/// identifies it, and a confusion only loosens a bound.
+#[inline(always)]
+pub(crate) fn phase_of(position: u32) -> u16 {
+    (position / PHASE_WIDTH * BLOCK_ROWS as u32) as u16
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct FragmentIndex<'a> {
     pub head: &'a Head,
-    pub strips: &'a [Strip],
-    /// The postings, and the padding that ends the block.
-    pub posting_bytes: &'a [u8],
+    pub strips: &'a [StripLine],
+    pub postings: &'a [PostingLine],
 }
 
 impl<'a> FragmentIndex<'a> {
     #[inline]
-    pub fn new(bytes: &'a [u8], strips: usize) -> FragmentIndex<'a> {
+    pub fn new(bytes: &'a [u8], strip_lines: usize) -> FragmentIndex<'a> {
         let (head, rest) = bytes.split_at(size_of::<Head>());
-        let (strips, posting_bytes) = rest.split_at(strips * size_of::<Strip>());
-        FragmentIndex { head: from_bytes(head), strips: cast_slice(strips), posting_bytes }
+        let (strips, postings) = rest.split_at(strip_lines * size_of::<StripLine>());
+        FragmentIndex {
+            head: from_bytes(head),
+            strips: cast_slice(strips),
+            postings: cast_slice(postings),
+        }
     }
 }

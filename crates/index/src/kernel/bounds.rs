@@ -9,6 +9,7 @@ use crate::segment::BLOCK_ROWS;
 
 /// The bounds in one vector, which are also the slots in one strip.
 pub(super) const VECTOR: usize = 16;
+pub(super) const VECTORS: usize = BLOCK_ROWS / VECTOR;
 pub(super) const SLOT_BITS: u32 = BLOCK_ROWS.ilog2();
 /// Several times the sum of a perfect match.
 pub(super) const MAX_SUM: u32 = u32::MAX >> SLOT_BITS;
@@ -17,6 +18,12 @@ pub(super) const MAX_SUM: u32 = u32::MAX >> SLOT_BITS;
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(super) struct Bounds(pub [u32; BLOCK_ROWS]);
+
+impl Default for Bounds {
+    fn default() -> Bounds {
+        Bounds::zeroed()
+    }
+}
 
 #[inline(always)]
 pub(super) fn bound_of(sum: u32, slot: usize) -> u32 {

@@ -9,6 +9,7 @@ use spectra::{FragmentTolerance, Peaks};
 
 use super::bounds::{Bounds, VECTOR};
 use super::lookups::Lookups;
+use super::plan::Plan;
 use super::portable;
 use super::prefetch::Backlog;
 use crate::fragments::{FragmentIndex, Head, SlotSet};
@@ -47,10 +48,10 @@ impl Cpu {
 
     dispatch! {
         fn load(lookups: &mut Lookups, query: &Peaks, tolerance: FragmentTolerance) -> ();
-        fn queue_lists(index: FragmentIndex<'_>, lookups: &Lookups, backlog: &mut Backlog) -> ();
+        fn make_plan(plan: &mut Plan, index: FragmentIndex<'_>, lookups: &Lookups, backlog: &mut Backlog) -> ();
         fn accumulate(
             index: FragmentIndex<'_>,
-            lookups: &Lookups,
+            query: (&Lookups, &Plan),
             least: u32,
             bounds: &mut Bounds,
             backlog: &mut Backlog

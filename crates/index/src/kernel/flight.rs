@@ -8,7 +8,7 @@ use super::Search;
 use super::lookups::Lookups;
 use super::prefetch::{self, Backlog};
 use super::shortlist::Shortlist;
-use super::stretch::{MAX_SWEPT_ROWS, Stretch};
+use super::stretch::Stretch;
 use crate::matcher::Matcher;
 use crate::searcher::Pace;
 use crate::window::Windows;
@@ -72,7 +72,12 @@ impl Flight {
                 let signpost = held.signpost(charge, *keys.start());
                 let entries = &held.block_table()[signpost..];
                 prefetch::whole(&entries[..entries.len().min(ENTRIES_ASKED_FOR)]);
-                self.remaining.push(Remaining { segment, charge, keys, blocks: signpost..signpost });
+                self.remaining.push(Remaining {
+                    segment,
+                    charge,
+                    keys,
+                    blocks: signpost..signpost,
+                });
             }
         }
         self.matcher.load(query, options.fragment);
@@ -107,7 +112,7 @@ impl Flight {
                 Step::ReadDirectories
             }
             Step::ReadDirectories => {
-                self.read_directories(search, backlog);
+                shortlist.plan(search, leg, lookups, backlog);
                 Step::Bound
             }
             Step::Bound => {
@@ -155,19 +160,8 @@ impl Flight {
         self.leg.iter_mut().for_each(|stretch| stretch.settle(search));
         self.leg.retain(|stretch| !stretch.rows.is_empty());
         for index in self.leg.iter().filter_map(|stretch| stretch.index(search)) {
-            backlog.push_all(self.lookups.directory_lines(), &index.head.directory);
-        }
-    }
-
-    fn read_directories(&mut self, search: &Search<'_>, backlog: &mut Backlog) {
-        for stretch in &self.leg {
-            if let Some(index) = stretch.index(search) {
-                search.cpu.queue_lists(index, &self.lookups, backlog);
-            } else {
-                // The hardware takes over in a long sweep.
-                let rows = &stretch.block(search).rows()[stretch.rows.clone()];
-                backlog.push(&rows[..rows.len().min(2 * MAX_SWEPT_ROWS)]);
-            }
+            let lines = self.lookups.directory_lines();
+            backlog.push_lines(&index.head.directory, lines, |&line| line.into());
         }
     }
 

@@ -1,26 +1,29 @@
 //! What a query asks of every fragment index, worked out once.
 
-use std::ops::Range;
-
+use bytemuck::Zeroable;
 use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
 
 use super::bounds::SLOT_BITS;
-use crate::fragments::{Cursor, FragmentIndex, MAX_STRIP_SPAN, Posting, Strip, UNIT, cell_of};
+use crate::fragments::{Cursor, MAX_STRIP_SPAN, PHASE_WIDTH, StripLine, UNIT, cell_of, phase_of};
 
 /// Peaks, rounded up to whole vectors.
-const LANES: usize = MAX_PEAKS.next_multiple_of(16);
+pub(super) const LANES: usize = MAX_PEAKS.next_multiple_of(16);
 
 /// One column for each property of the query's peaks, so that filling them is vector code.
+#[derive(Zeroable)]
 pub(super) struct Lookups {
     pub len: usize,
     pub weights: [u32; LANES],
     /// The lowest position that the peak can match, and how far above that the highest lies.
     pub lows: [u32; LANES],
     pub widths: [u32; LANES],
+    /// A posting matches if its tag is at most `tag_widths` above `low_tags`, modulo 2^16.
+    pub low_tags: [u16; LANES],
+    pub tag_widths: [u16; LANES],
     /// The cells that may hold a match, the end excluded.
     pub first_cells: [u32; LANES],
     pub end_cells: [u32; LANES],
-    /// Offsets into a directory: one in each line that the cells lie in.
+    /// The lines of a directory that those cells lie in.
     directory_lines: [u16; 2 * LANES],
     directory_line_count: usize,
     /// The sum that stands for a score of one millionth.
@@ -29,8 +32,7 @@ pub(super) struct Lookups {
 
 impl Default for Lookups {
     fn default() -> Lookups {
-        let [weights, lows, widths, first_cells, end_cells] = [[0; LANES]; 5];
-        Lookups { len: 0, weights, lows, widths, first_cells, end_cells, directory_lines: [0; _], directory_line_count: 0, millionth: 0.0 }
+        Lookups::zeroed()
     }
 }
 
@@ -55,13 +57,16 @@ impl Lookups {
             self.weights[peak] = weight;
             self.lows[peak] = low;
             self.widths[peak] = end.saturating_sub(low + 1);
+            let phases = (low % PHASE_WIDTH + self.widths[peak]) / PHASE_WIDTH + 1;
+            self.low_tags[peak] = phase_of(low);
+            self.tag_widths[peak] = ((phases.min(64) << SLOT_BITS) - 1) as u16;
             self.first_cells[peak] = first_cell;
             self.end_cells[peak] = if low < end { cell_of(end - 1) + 1 } else { first_cell };
         }
 
         let (mut count, mut previous) = (0, u32::MAX);
         for cell in (0..self.len).flat_map(|peak| [self.first_cells[peak], self.end_cells[peak]]) {
-            let line = cell * size_of::<Cursor>() as u32 / 64 * 64;
+            let line = cell * size_of::<Cursor>() as u32 / 64;
             self.directory_lines[count % (2 * LANES)] = line as u16;
             count += usize::from(line != previous);
             previous = line;
@@ -76,19 +81,11 @@ impl Lookups {
         ((f64::from(score.saturating_sub(1)) * self.millionth) as u32).max(1)
     }
 
-    /// The first of the phases that `peak` can match, and how many more follow, modulo 128.
+    /// The weight of `peak` if it can match a peak of a line's `strip`, and otherwise 0.
     #[inline(always)]
-    pub fn phases(&self, peak: usize) -> (u32, u32) {
-        let low = self.lows[peak];
-        (Posting::phase_of(low), ((low % 4 + self.widths[peak]) / 4).min(127))
-    }
-
-    /// The weight of `peak` if it can match a peak of `strip`, and otherwise 0.
-    #[inline(always)]
-    pub fn weight_for(&self, peak: usize, strip: &Strip) -> u32 {
-        let highest = strip.position.wrapping_add(u16::from(strip.span));
-        let above_low = u32::from(highest.wrapping_sub(self.lows[peak] as u16));
-        let overlaps = above_low <= self.widths[peak] + u32::from(strip.span);
+    pub fn weight_for(&self, peak: usize, line: &StripLine, strip: usize) -> u32 {
+        let above_low = u32::from(line.highest[strip].wrapping_sub(self.lows[peak] as u16));
+        let overlaps = above_low <= self.widths[peak] + u32::from(line.spans[strip]);
         std::hint::select_unpredictable(overlaps, self.weights[peak], 0)
     }
 
@@ -101,21 +98,5 @@ impl Lookups {
     #[inline]
     pub fn directory_lines(&self) -> &[u16] {
         &self.directory_lines[..self.directory_line_count]
-    }
-
-    /// The cells that may hold a match for `peak`.
-    #[inline(always)]
-    pub fn cells(&self, peak: usize) -> Range<usize> {
-        self.first_cells[peak] as usize..self.end_cells[peak] as usize
-    }
-
-    /// The strips in those cells, and the bytes of their postings.
-    #[inline(always)]
-    pub fn lists<'a>(&self, peak: usize, index: FragmentIndex<'a>) -> (&'a [Strip], &'a [u8]) {
-        let cells = self.cells(peak);
-        let (from, to) = (index.head.directory[cells.start], index.head.directory[cells.end]);
-        let bytes = |posting: u16| usize::from(posting) * size_of::<Posting>();
-        let strips = &index.strips[usize::from(from.strip)..usize::from(to.strip)];
-        (strips, &index.posting_bytes[bytes(from.posting)..bytes(to.posting)])
     }
 }

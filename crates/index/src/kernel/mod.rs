@@ -12,6 +12,7 @@ mod bounds;
 mod cpu;
 mod flight;
 mod lookups;
+mod plan;
 mod portable;
 mod prefetch;
 mod shortlist;
@@ -95,7 +96,6 @@ impl Kernel {
             }
 
             // Youngest first, so that one probe's lists arrive while the one before adds up its own.
-            backlog.clear();
             let mut turn = 0;
             while let Some((place, flight)) = self.flying.get_mut(turn) {
                 if flight.step(&search, backlog, pace)? {

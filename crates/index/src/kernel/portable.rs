@@ -1,57 +1,62 @@
 //! The kernel's inner loops in safe, plain Rust. [`super::avx512`] is tested against them.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use bytemuck::cast_slice;
 use spectra::{FragmentTolerance, Peaks};
 
-use super::bounds::{Bounds, VECTOR, bound_of};
+use super::bounds::{Bounds, VECTOR, VECTORS, bound_of, ones, slot_of};
 use super::lookups::Lookups;
+use super::plan::Plan;
 use super::prefetch::Backlog;
-use crate::fragments::{FragmentIndex, Head, Posting, SlotSet};
+use crate::fragments::{FragmentIndex, Head, SlotSet};
 
 #[inline(always)]
 pub(super) fn load(lookups: &mut Lookups, query: &Peaks, tolerance: FragmentTolerance) {
     lookups.load(query, tolerance);
 }
 
-/// Reads the directory, and queues what [`accumulate`] will read.
 #[inline(always)]
-pub(super) fn queue_lists(index: FragmentIndex<'_>, lookups: &Lookups, backlog: &mut Backlog) {
-    for peak in 0..lookups.len {
-        let (strips, postings) = lookups.lists(peak, index);
-        backlog.push(strips);
-        backlog.push(postings);
-    }
+pub(super) fn make_plan(
+    plan: &mut Plan,
+    index: FragmentIndex<'_>,
+    lookups: &Lookups,
+    backlog: &mut Backlog,
+) {
+    plan.make(index, lookups, backlog);
 }
 
 /// Fills `bounds`, and returns a bit for each vector of them that has one of at least `least`.
 #[inline(always)]
 pub(super) fn accumulate(
     index: FragmentIndex<'_>,
-    lookups: &Lookups,
+    (lookups, plan): (&Lookups, &Plan),
     least: u32,
     bounds: &mut Bounds,
     backlog: &mut Backlog,
 ) -> u64 {
     bounds.0.fill(0);
-    for peak in 0..lookups.len {
-        backlog.ask::<6>();
-        let (strips, postings) = lookups.lists(peak, index);
-        for strip in strips {
-            let weight = lookups.weight_for(peak, strip) as u16;
-            let sums = &mut bounds.0.as_chunks_mut::<VECTOR>().0[usize::from(strip.place) % 64];
-            for (sum, &held) in sums.iter_mut().zip(&strip.weights) {
-                *sum += u32::from(u16::from(held) * weight);
-            }
+    backlog.ask_during(plan.strip_visits(), |_, visit| {
+        let line = index.strips[visit.line()];
+        for (strip, weights) in line.weights.iter().enumerate() {
+            let weight = lookups.weight_for(visit.peak(), &line, strip) as u16;
+            let products = weights.map(|held| u32::from(u16::from(held) * weight));
+            let place = usize::from(line.places[strip]) % VECTORS;
+            let sums = &mut bounds.0.as_chunks_mut::<VECTOR>().0[place];
+            *sums = std::array::from_fn(|lane| sums[lane] + products[lane]);
         }
-        let (first_phase, more_phases) = lookups.phases(peak);
-        for posting in cast_slice::<u8, Posting>(postings) {
-            let (slot, half_weight, phase) = posting.parts();
-            let matches = phase.wrapping_sub(first_phase) % 128 <= more_phases;
-            bounds.0[slot] += 2 * half_weight * lookups.weights[peak] * u32::from(matches);
+    });
+    let (visits, lanes) = plan.posting_visits();
+    backlog.ask_during(visits, |place, visit| {
+        let (line, peak) = (&index.postings[visit.line()], visit.peak());
+        let (low_tag, tag_width) = (lookups.low_tags[peak], lookups.tag_widths[peak]);
+        let postings = lanes[place].trailing_zeros() as usize..lanes[place].ilog2() as usize + 1;
+        for (&tag, &weight) in line.tags[postings.clone()].iter().zip(&line.weights[postings]) {
+            let matches = tag.wrapping_sub(low_tag) <= tag_width;
+            let product = u32::from(weight) * lookups.weights[peak];
+            bounds.0[slot_of(tag.into())] += select_unpredictable(matches, product, 0);
         }
-    }
+    });
 
     let mut vectors = 0;
     for (vector, sums) in bounds.0.as_chunks_mut::<VECTOR>().0.iter_mut().enumerate() {
@@ -75,7 +80,7 @@ pub(super) fn confine(
     sampled: &SlotSet,
     samples: &mut [u32; VECTOR],
 ) {
-    for vector in super::bounds::ones(vectors) {
+    for vector in ones(vectors) {
         for (lane, sample) in samples.iter_mut().enumerate() {
             let slot = vector * VECTOR + lane;
             bounds.0[slot] *= u32::from(rows.contains(&usize::from(head.rows[slot])));

@@ -2,8 +2,6 @@
 
 const LINE: usize = 64;
 const CAPACITY: usize = 4096;
-/// Addresses are queued eight at a time, which is one vector store, and the surplus is overwritten.
-const BURST: usize = 8;
 
 #[inline(always)]
 fn line(address: usize) {
@@ -28,12 +26,6 @@ fn address_of<T: ?Sized>(value: &T) -> usize {
     std::ptr::from_ref(value).addr()
 }
 
-/// Asks for the line in which `value` starts.
-#[inline(always)]
-pub(super) fn start<T: ?Sized>(value: &T) {
-    line(address_of(value));
-}
-
 /// Asks for all of `value`.
 #[inline(always)]
 pub(super) fn whole<T: ?Sized>(value: &T) {
@@ -45,70 +37,58 @@ pub(super) fn whole<T: ?Sized>(value: &T) {
 /// Lines to ask for a few at a time, in the midst of other work. A core has only 16 requests under
 /// way at once, so asking for hundreds in a row would leave it idle.
 pub(super) struct Backlog {
-    lines: Box<[usize; CAPACITY + BURST]>,
+    lines: Box<[usize; CAPACITY]>,
     asked: usize,
     queued: usize,
 }
 
 impl Default for Backlog {
     fn default() -> Backlog {
-        Backlog { lines: Box::new([0; CAPACITY + BURST]), asked: 0, queued: 0 }
+        Backlog { lines: Box::new([0; CAPACITY]), asked: 0, queued: 0 }
     }
 }
 
 impl Backlog {
-    pub fn clear(&mut self) {
-        (self.asked, self.queued) = (0, 0);
+    /// Queues, for each of `items`, the line of `value` whose number `line_of` gives. What does
+    /// not fit is left to the hardware.
+    #[inline(always)]
+    pub fn push_lines<T: ?Sized, I>(
+        &mut self,
+        value: &T,
+        items: impl IntoIterator<Item = I>,
+        line_of: impl Fn(I) -> usize,
+    ) {
+        let mut queued = self.queued;
+        for (line, item) in self.lines[queued..CAPACITY].iter_mut().zip(items) {
+            *line = address_of(value) + LINE * line_of(item);
+            queued += 1;
+        }
+        self.queued = queued;
     }
 
-    /// Queues the lines of `value`. What does not fit is left to the hardware.
+    /// Queues all of a `value` that starts on a line.
     #[inline(always)]
     pub fn push<T: ?Sized>(&mut self, value: &T) {
-        let (start, bytes) = (address_of(value), size_of_val(value));
-        let lines = (start % LINE + bytes).div_ceil(LINE) * usize::from(bytes > 0);
-        let (mut place, mut address) = (self.queued.min(CAPACITY), start);
-        self.queued = (place + lines).min(CAPACITY);
-        loop {
-            let burst: [usize; BURST] = std::array::from_fn(|step| address + step * LINE);
-            self.lines[place..place + BURST].copy_from_slice(&burst);
-            (place, address) = (place + BURST, address + BURST * LINE);
-            if place >= self.queued {
-                return;
+        self.push_lines(value, 0..size_of_val(value).div_ceil(LINE), |line| line);
+    }
+
+    /// Calls `work` on each of `items`, and with each asks for a line if any is left.
+    #[inline(always)]
+    pub fn ask_during<T>(&mut self, items: &[T], mut work: impl FnMut(usize, &T)) {
+        let lines = &self.lines[self.asked..self.queued];
+        let asked = lines.len().min(items.len());
+        for (place, item) in items.iter().enumerate() {
+            if place < asked {
+                line(lines[place]);
             }
+            work(place, item);
         }
-    }
-
-    /// Queues the lines at these `offsets` into `value`.
-    #[inline(always)]
-    pub fn push_all<T>(&mut self, offsets: &[u16], value: &T) {
-        let room = &mut self.lines[self.queued..CAPACITY];
-        self.queued += offsets.len().min(room.len());
-        for (line, &offset) in room.iter_mut().zip(offsets) {
-            *line = address_of(value) + usize::from(offset);
-        }
-    }
-
-    /// Queues the line in which `value` starts.
-    #[inline(always)]
-    pub fn push_start<T>(&mut self, value: &T) {
-        self.lines[self.queued.min(CAPACITY)] = address_of(value);
-        self.queued = (self.queued + 1).min(CAPACITY);
-    }
-
-    /// Asks for the next `N` lines, if any are left.
-    #[inline(always)]
-    pub fn ask<const N: usize>(&mut self) {
-        if self.asked < self.queued {
-            let lines = &self.lines[self.asked.min(CAPACITY)..][..N];
-            lines.iter().for_each(|&address| line(address));
-            self.asked = (self.asked + N).min(self.queued);
-        }
+        self.asked += asked;
     }
 
     #[inline]
     pub fn ask_for_all(&mut self) {
-        while self.asked < self.queued {
-            self.ask::<2>();
-        }
+        self.lines[self.asked..self.queued].iter().for_each(|&address| line(address));
+        (self.asked, self.queued) = (0, 0);
     }
 }

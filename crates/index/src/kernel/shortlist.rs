@@ -14,8 +14,9 @@ use spectra::{Distinct, Hit, TopK};
 use super::Search;
 use super::bounds::{Bounds, VECTOR, bound_of, group_around, next_in, ones, slot_of};
 use super::lookups::Lookups;
+use super::plan::Plan;
 use super::prefetch::{self, Backlog};
-use super::stretch::Stretch;
+use super::stretch::{MAX_SWEPT_ROWS, Stretch};
 use crate::fragments::{FragmentIndex, SlotSet};
 use crate::matcher::Matcher;
 use crate::segment::BLOCK_ROWS;
@@ -38,8 +39,9 @@ struct Candidate {
 }
 
 /// What is known of one stretch's slots.
-#[derive(Clone)]
+#[derive(Default)]
 struct Sheet {
+    plan: Plan,
     bounds: Bounds,
     /// The vectors of bounds that reached the threshold when they were made.
     live_vectors: u64,
@@ -70,6 +72,28 @@ impl Shortlist {
         self.best.drain()
     }
 
+    /// Reads the directories, and queues all that [`Self::bound`] will read.
+    pub fn plan(
+        &mut self,
+        search: &Search<'_>,
+        leg: &[Stretch],
+        lookups: &Lookups,
+        backlog: &mut Backlog,
+    ) {
+        if self.sheets.len() < leg.len() {
+            self.sheets.resize_with(leg.len(), Sheet::default);
+        }
+        for (stretch, sheet) in leg.iter().zip(&mut self.sheets) {
+            if let Some(index) = stretch.index(search) {
+                search.cpu.make_plan(&mut sheet.plan, index, lookups, backlog);
+            } else {
+                // The hardware takes over in a long sweep.
+                let rows = &stretch.block(search).rows()[stretch.rows.clone()];
+                backlog.push(&rows[..rows.len().min(2 * MAX_SWEPT_ROWS)]);
+            }
+        }
+    }
+
     /// Bounds every row of the leg, and asks for the slots of those that reach the threshold.
     pub fn bound(
         &mut self,
@@ -79,10 +103,6 @@ impl Shortlist {
         matcher: &Matcher,
         backlog: &mut Backlog,
     ) {
-        while self.sheets.len() < leg.len() {
-            let bounds = Bounds([0; BLOCK_ROWS]);
-            self.sheets.push(Sheet { bounds, live_vectors: 0, nominated: SlotSet::default() });
-        }
         let least = bound_of(lookups.least_sum(self.threshold), 0);
         for ((stretch, sheet), place) in leg.iter().zip(&mut self.sheets).zip(0..) {
             sheet.live_vectors = 0;
@@ -97,14 +117,18 @@ impl Shortlist {
                 }
                 continue;
             };
-            sheet.live_vectors =
-                search.cpu.accumulate(index, lookups, least, &mut sheet.bounds, backlog);
+            sheet.live_vectors = search.cpu.accumulate(
+                index,
+                (lookups, &sheet.plan),
+                least,
+                &mut sheet.bounds,
+                backlog,
+            );
             if sheet.live_vectors != 0 {
                 backlog.push(&index.head.group_starts);
                 // Two vectors' rows share a line.
                 let pairs = (sheet.live_vectors | sheet.live_vectors >> 1) & 0x5555_5555_5555_5555;
-                ones(pairs)
-                    .for_each(|vector| backlog.push_start(&index.head.rows[vector * VECTOR]));
+                backlog.push_lines(&index.head.rows, ones(pairs), |vector| vector / 2);
             }
         }
     }
@@ -117,7 +141,7 @@ impl Shortlist {
             if let Some(index) = stretch.index(search).filter(|_| sheet.live_vectors != 0) {
                 let (window, sampled) =
                     ((index.head, stretch.rows.clone()), group_starts(search, index));
-                let Sheet { bounds, live_vectors, nominated } = sheet;
+                let Sheet { bounds, live_vectors, nominated, .. } = sheet;
                 search.cpu.confine(bounds, *live_vectors, window, sampled, &mut samples);
                 *nominated = SlotSet::default();
             }

@@ -24,7 +24,12 @@ pub(super) struct Stretch {
 impl Stretch {
     /// Asks for the fences.
     #[inline]
-    pub fn new(search: &Search<'_>, segment: usize, block: usize, keys: &RangeInclusive<u32>) -> Stretch {
+    pub fn new(
+        search: &Search<'_>,
+        segment: usize,
+        block: usize,
+        keys: &RangeInclusive<u32>,
+    ) -> Stretch {
         let (low_key, high_key) = (*keys.start(), *keys.end());
         let held = search.snapshot.segments()[segment].block(block);
         let cuts = [low_key > held.entry.first_key, high_key < held.entry.last_key];

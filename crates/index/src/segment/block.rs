@@ -30,7 +30,7 @@ pub(crate) struct BlockEntry {
     fragments: u32,
     pub first_key: u32,
     pub last_key: u32,
-    strips: u32,
+    strip_lines: u32,
     pub rows: u16,
     pub charge: u8,
     padding: u8,
@@ -86,7 +86,7 @@ impl<'a> Block<'a> {
     #[inline]
     pub fn fragment_index(self) -> Option<FragmentIndex<'a>> {
         let bytes = &self.bytes[self.entry.fragments as usize..];
-        (!bytes.is_empty()).then(|| FragmentIndex::new(bytes, self.entry.strips as usize))
+        (!bytes.is_empty()).then(|| FragmentIndex::new(bytes, self.entry.strip_lines as usize))
     }
 
     #[inline]
@@ -167,14 +167,14 @@ pub(super) fn write(
 
     let fragments = align(out);
     let indexer = indexer.filter(|_| records.len() >= fragments::MIN_BLOCK_ROWS);
-    let strips = indexer.map_or(0, |indexer| indexer.write(&records.rows, &peptides, out));
+    let strip_lines = indexer.map_or(0, |indexer| indexer.write(&records.rows, &peptides, out));
     BlockEntry {
         offset,
         bytes: align(out),
         fragments,
         first_key: keys[0],
         last_key: keys[keys.len() - 1],
-        strips: strips as u32,
+        strip_lines: strip_lines as u32,
         rows: keys.len() as u16,
         charge: records.charges[0],
         padding: 0,

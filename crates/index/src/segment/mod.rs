@@ -157,13 +157,21 @@ impl Segment {
 
     /// The places of the blocks of one charge that reach into `keys`.
     #[inline]
-    pub fn blocks_in(&self, charge: u8, keys: &RangeInclusive<u32>, signpost: usize) -> Range<usize> {
+    pub fn blocks_in(
+        &self,
+        charge: u8,
+        keys: &RangeInclusive<u32>,
+        signpost: usize,
+    ) -> Range<usize> {
         let (low, high) = (place_of(charge, *keys.start()), place_of(charge, *keys.end()));
         let blocks = &self.trailer.blocks;
         let near = blocks[signpost..].iter().take(BLOCKS_PER_SIGNPOST);
-        let first = signpost + near.filter(|block| place_of(block.charge, block.last_key) < low).count();
+        let first =
+            signpost + near.filter(|block| place_of(block.charge, block.last_key) < low).count();
         let inside = blocks[first..].iter();
-        first..first + inside.take_while(|block| place_of(block.charge, block.first_key) <= high).count()
+        first
+            ..first
+                + inside.take_while(|block| place_of(block.charge, block.first_key) <= high).count()
     }
 
     /// The rows of one charge whose keys lie in `keys`, block by block.
@@ -173,7 +181,7 @@ impl Segment {
         keys: RangeInclusive<u32>,
     ) -> impl Iterator<Item = (Block<'_>, Range<usize>)> {
         let signpost = self.signpost(charge, *keys.start());
-let blocks = self.blocks_in(charge, &keys, signpost).map(|place| self.block(place));
+        let blocks = self.blocks_in(charge, &keys, signpost).map(|place| self.block(place));
         blocks.map(move |block| (block, block.rows_between(*keys.start(), *keys.end())))
     }
 }
