@@ -17,6 +17,7 @@ mod scan;
 mod searcher;
 mod segment;
 mod snapshot;
+mod sweep;
 mod window;
 
 pub use builder::{SegmentBuilder, Staged};

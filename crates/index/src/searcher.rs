@@ -4,7 +4,9 @@ use spectra::{Hit, PackedQuery, SearchOptions};
 
 use crate::Snapshot;
 use crate::kernel::Kernel;
+use crate::matcher::Matcher;
 use crate::scan::Scan;
+use crate::sweep::Sweep;
 
 /// The deposits that a search may use.
 #[derive(Clone, Copy, Debug)]
@@ -41,12 +43,16 @@ pub struct Searcher(Method);
 enum Method {
     Scan(Scan),
     Kernel(Kernel),
+    Sweep(Sweep),
 }
 
 /// The quickest searcher that this processor can run.
 impl Default for Searcher {
     fn default() -> Searcher {
-        Searcher(Method::Kernel(Kernel::default()))
+        match std::env::var("SPECTRAMESH_KERNEL").as_deref() {
+            Ok("sweep") => Searcher::sweep(),
+            _ => Searcher(Method::Kernel(Kernel::default())),
+        }
     }
 }
 
@@ -54,6 +60,11 @@ impl Searcher {
     /// A searcher that scores every candidate in full.
     pub fn plain() -> Searcher {
         Searcher(Method::Scan(Scan::default()))
+    }
+
+    /// A searcher that reads every candidate's row, however many they are.
+    pub fn sweep() -> Searcher {
+        Searcher(Method::Sweep(Sweep::new(Matcher::default)))
     }
 
     /// The searcher that a processor without AVX-512 gets.
@@ -81,6 +92,7 @@ impl Searcher {
             Method::Kernel(kernel) => {
                 kernel.search(snapshot, scope, options, probes, &mut pace, &mut emit)
             }
+            Method::Sweep(sweep) => sweep.search(snapshot, scope, options, probes, &mut pace, emit),
             Method::Scan(scan) => probes.iter().enumerate().try_for_each(|(place, probe)| {
                 let hits = scan.search(snapshot, scope, options, probe, &mut pace)?;
                 hits.for_each(|hit| emit(place, hit));

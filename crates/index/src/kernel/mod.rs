@@ -14,7 +14,7 @@ mod flight;
 mod lookups;
 mod plan;
 mod portable;
-mod prefetch;
+pub(crate) mod prefetch;
 mod shortlist;
 mod stretch;
 

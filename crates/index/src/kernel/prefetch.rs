@@ -26,9 +26,15 @@ fn address_of<T: ?Sized>(value: &T) -> usize {
     std::ptr::from_ref(value).addr()
 }
 
+/// Asks for the line in which `value` starts.
+#[inline(always)]
+pub(crate) fn start<T: ?Sized>(value: &T) {
+    line(address_of(value));
+}
+
 /// Asks for all of `value`.
 #[inline(always)]
-pub(super) fn whole<T: ?Sized>(value: &T) {
+pub(crate) fn whole<T: ?Sized>(value: &T) {
     let (start, bytes) = (address_of(value), size_of_val(value));
     (0..bytes).step_by(LINE).for_each(|offset| line(start + offset));
     line(start + bytes.saturating_sub(1));

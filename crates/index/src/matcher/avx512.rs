@@ -70,9 +70,15 @@ impl Tables {
     }
 
     #[inline]
-    pub fn ceilings(&self, rows: &[Row], scale: f32, ceilings: &mut [u32]) {
+    pub fn ceilings(
+        &self,
+        rows: &[Row],
+        scale: f32,
+        ceilings: &mut [u32],
+        meanwhile: impl FnMut(),
+    ) {
         // SAFETY: `detect` found the instructions.
-        unsafe { self.write_ceilings(rows, scale, ceilings) }
+        unsafe { self.write_ceilings(rows, scale, ceilings, meanwhile) }
     }
 
     #[inline]
@@ -132,9 +138,16 @@ impl Tables {
     }
 
     #[target_feature(enable = "avx512bw,avx512vbmi,avx512vbmi2,bmi1,bmi2,popcnt")]
-    fn write_ceilings(&self, rows: &[Row], scale: f32, ceilings: &mut [u32]) {
+    fn write_ceilings(
+        &self,
+        rows: &[Row],
+        scale: f32,
+        ceilings: &mut [u32],
+        mut meanwhile: impl FnMut(),
+    ) {
         let tables = *self;
         for (row, ceiling) in rows.iter().zip(ceilings) {
+            meanwhile();
             let (cells, weights) = lanes(row);
             let products = |half: usize| {
                 let Found { pairs, is_odd, is_near } = tables.find(cells[half]);

@@ -66,16 +66,18 @@ impl Matcher {
     }
 
     /// Writes for each row a score that it cannot exceed, which is 0 if no peaks are near.
+    /// `meanwhile` is called once a row, to spread requests to memory among the arithmetic.
     #[inline]
-    pub fn ceilings(&self, rows: &[Row], ceilings: &mut [u32]) {
+    pub fn ceilings(&self, rows: &[Row], ceilings: &mut [u32], mut meanwhile: impl FnMut()) {
         match &self.lookup {
             Lookup::Portable(table) => {
                 for (row, ceiling) in rows.iter().zip(ceilings) {
+                    meanwhile();
                     *ceiling = in_millionths(table.dot_bound(row), self.scale, row);
                 }
             }
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx512(tables) => tables.ceilings(rows, self.scale, ceilings),
+            Lookup::Avx512(tables) => tables.ceilings(rows, self.scale, ceilings, meanwhile),
         }
     }
 

@@ -45,7 +45,7 @@ proptest! {
                 prop_assert_eq!(&row.peaks(), library);
                 prop_assert_eq!(matcher.score(&row), right);
                 let mut ceiling = [0];
-                matcher.ceilings(&[row], &mut ceiling);
+                matcher.ceilings(&[row], &mut ceiling, || ());
                 prop_assert!(ceiling[0] >= right.millionths);
             }
         }

@@ -15,6 +15,7 @@ mod writer;
 use std::fs::File;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use memmap2::Mmap;
 use spectra::Bins;
@@ -26,6 +27,7 @@ pub(crate) use trailer::{HeldDeposit, Trailer};
 pub(crate) use writer::SegmentWriter;
 
 use crate::folder::Draft;
+use crate::sweep::KeyTable;
 use crate::{Error, Result};
 
 const BLOCKS_PER_SIGNPOST: usize = 16;
@@ -44,6 +46,7 @@ pub(crate) struct Segment {
     /// The charge and last key of every 16th block. Unlike the block table, they stay in cache.
     signposts: Vec<u64>,
     rows: u64,
+    key_table: OnceLock<KeyTable>,
 }
 
 impl Segment {
@@ -71,7 +74,15 @@ impl Segment {
         let signposts = (trailer.blocks.chunks_exact(BLOCKS_PER_SIGNPOST).filter_map(<[_]>::last))
             .map(|block| place_of(block.charge, block.last_key))
             .collect();
-        Segment { path: path.to_owned(), bytes, trailer, charges, signposts, rows }
+        Segment {
+            path: path.to_owned(),
+            bytes,
+            trailer,
+            charges,
+            signposts,
+            rows,
+            key_table: OnceLock::new(),
+        }
     }
 
     pub fn verify(&self) -> Result<()> {
@@ -128,6 +139,11 @@ impl Segment {
     /// In order of charge and key.
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
         self.blocks().flat_map(|block| (0..block.len()).map(move |row| block.record(row)))
+    }
+
+    #[inline]
+    pub fn key_table(&self) -> &KeyTable {
+        self.key_table.get_or_init(|| KeyTable::new(self))
     }
 
     pub fn note_bins(&self, bins: &mut Bins) {

@@ -8,7 +8,7 @@ use spectramesh_index::{Index, Probe, Scope, Searcher, Stopped, Tuning};
 use crate::fixture::{BruteForce, Chemistry, install, pack, search};
 
 fn searchers() -> Vec<Searcher> {
-    vec![Searcher::plain(), Searcher::portable(), Searcher::default()]
+    vec![Searcher::plain(), Searcher::portable(), Searcher::sweep(), Searcher::default()]
 }
 
 fn random_options(random: &mut StdRng) -> SearchOptions {

@@ -1,0 +1,127 @@
+//! Where a frame's candidates lie, and a reader that runs ahead of the sweep.
+
+use std::ops::Range;
+use std::slice;
+
+use spectra::SearchOptions;
+
+use super::key_table::Keys;
+use crate::kernel::prefetch;
+use crate::row::Row;
+use crate::segment::{BLOCK_ROWS, Block, Segment};
+use crate::window::Windows;
+use crate::{Probe, Snapshot};
+
+/// Rows that have been asked for and not yet read: enough to cover one trip to memory.
+const ROWS_AHEAD: usize = 24;
+
+/// The rows of one segment and one charge that lie in one window of a probe.
+pub(super) struct Span<'a> {
+    pub probe: usize,
+    pub segment: &'a Segment,
+    keys: &'a Keys,
+    /// The window's first key, and the first beyond it.
+    window: [u32; 2],
+    /// Among the segment's rows of this charge.
+    pub places: Range<usize>,
+}
+
+impl<'a> Span<'a> {
+    /// Takes up to `most` rows of one block from the front of `places`.
+    #[inline]
+    pub fn take(&self, places: &mut Range<usize>, most: usize) -> (Block<'a>, Range<usize>) {
+        let (block, first) = (places.start / BLOCK_ROWS, places.start % BLOCK_ROWS);
+        let count = places.len().min(BLOCK_ROWS - first).min(most);
+        places.start += count;
+        (self.segment.block(self.keys.first_block + block), first..first + count)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Locator {
+    windows: Windows,
+    charges: Vec<u8>,
+}
+
+impl Locator {
+    /// Replaces `spans` with those of the probes at `places`, in order of probe. None is empty.
+    pub fn locate<'a>(
+        &mut self,
+        snapshot: &'a Snapshot,
+        options: &SearchOptions,
+        probes: &[Probe<'_>],
+        places: Range<usize>,
+        spans: &mut Vec<Span<'a>>,
+    ) {
+        self.charges.clear();
+        self.charges.extend(snapshot.segments().iter().flat_map(|segment| segment.charges()));
+        self.charges.sort_unstable();
+        self.charges.dedup();
+
+        spans.clear();
+        spans.reserve(places.len() * snapshot.segments().len());
+        for probe in places {
+            let query = probes[probe].query;
+            let windows = self.windows.of(options, query.key(), query.charge(), &self.charges);
+            for (charge, keys) in windows {
+                let window = [*keys.start(), keys.end().saturating_add(1)];
+                for segment in snapshot.segments() {
+                    let Some(keys) = segment.key_table().of_charge(charge) else { continue };
+                    window.into_iter().for_each(|key| keys.ask_for_bucket(key));
+                    spans.push(Span { probe, segment, keys, window, places: 0..0 });
+                }
+            }
+        }
+        for span in &*spans {
+            span.window.into_iter().for_each(|key| span.keys.ask_for_keys(key));
+        }
+        // Whether a span is empty is a coin's toss, so it moves a count and takes no branch.
+        let mut kept = 0;
+        for next in 0..spans.len() {
+            let span = &spans[next];
+            let places = span.keys.rank(span.window[0])..span.keys.rank(span.window[1]);
+            let has_rows = !places.is_empty();
+            spans[kept] = Span { places, ..*span };
+            kept += usize::from(has_rows);
+        }
+        spans.truncate(kept);
+    }
+}
+
+/// Asks for one row whenever the sweep reads one. A core has room for only a few dozen requests, so
+/// asking for a whole window at once would leave it idle.
+pub(super) struct ReadAhead<'a> {
+    spans: &'a [Span<'a>],
+    places: Range<usize>,
+    rows: slice::Iter<'a, Row>,
+}
+
+impl<'a> ReadAhead<'a> {
+    pub fn new(spans: &'a [Span<'a>]) -> ReadAhead<'a> {
+        let places = spans.first().map_or(0..0, |span| span.places.clone());
+        let mut ahead = ReadAhead { spans, places, rows: [].iter() };
+        (0..ROWS_AHEAD).for_each(|_| ahead.advance());
+        ahead
+    }
+
+    #[inline(always)]
+    pub fn advance(&mut self) {
+        if self.rows.len() == 0 {
+            self.take_more();
+        }
+        if let Some(row) = self.rows.next() {
+            let lines: &[[u8; 64]; 3] = bytemuck::cast_ref(row);
+            lines.iter().for_each(prefetch::start);
+        }
+    }
+
+    #[inline(always)]
+    fn take_more(&mut self) {
+        if self.places.is_empty() {
+            let [_, next, ..] = self.spans else { return };
+            (self.spans, self.places) = (&self.spans[1..], next.places.clone());
+        }
+        let (block, rows) = self.spans[0].take(&mut self.places, BLOCK_ROWS);
+        self.rows = block.rows()[rows].iter();
+    }
+}
