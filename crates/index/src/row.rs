@@ -14,7 +14,7 @@ pub(crate) struct Row {
     pub cells: [u16; MAX_PEAKS],
     pub weights: [u8; MAX_PEAKS],
     /// Each peak's place in its cell, six bits apiece. Only an exact score needs them.
-    places: [u8; 38],
+    pub places: [u8; 38],
     /// The squared norm, and above it the number of peaks.
     norm_and_len: u32,
 }
@@ -35,8 +35,12 @@ impl Row {
     }
 
     pub fn peaks(&self) -> Peaks {
-        let len = (self.norm_and_len >> NORM_BITS) as usize;
-        (0..len).map(|slot| (self.position(slot), self.weights[slot])).collect()
+        (0..self.len()).map(|slot| (self.position(slot), self.weights[slot])).collect()
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        (self.norm_and_len >> NORM_BITS) as usize
     }
 
     #[inline]

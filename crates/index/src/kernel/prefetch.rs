@@ -4,7 +4,7 @@ const LINE: usize = 64;
 const CAPACITY: usize = 4096;
 
 #[inline(always)]
-fn line(address: usize) {
+pub(crate) fn line(address: usize) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of x86-64, and a prefetch reads nothing, whatever the address.
     #[allow(unsafe_code, unused_unsafe)]

@@ -108,11 +108,7 @@ impl Shortlist {
             sheet.live_vectors = 0;
             let Some(index) = stretch.index(search) else {
                 let ceilings = &mut sheet.bounds.0[..stretch.rows.len()];
-                matcher.ceilings(
-                    &stretch.block(search).rows()[stretch.rows.clone()],
-                    ceilings,
-                    || (),
-                );
+                matcher.ceilings(&stretch.block(search).rows()[stretch.rows.clone()], ceilings);
                 for (&ceiling, row) in ceilings.iter().zip(stretch.rows.start as u16..) {
                     if ceiling >= self.threshold {
                         let (stretch, group) = (place, [0; 2]);

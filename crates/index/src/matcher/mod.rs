@@ -16,6 +16,17 @@ use spectra::{FragmentTolerance, PackedQuery};
 
 use crate::row::Row;
 use reach::Reach;
+pub(crate) use reach::bits;
+
+pub(crate) const SIFT_ROWS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Sifted {
+    /// For each row a score that it cannot exceed, which is 0 if no peaks are near.
+    pub ceilings: [u32; SIFT_ROWS],
+    /// A bit for each row whose ceiling is high enough.
+    pub passed: u16,
+}
 
 /// Holds one query at a time. It gives the same scores on every processor.
 pub(crate) struct Matcher {
@@ -61,44 +72,41 @@ impl Matcher {
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.load(&mut self.reach, query, tolerance),
         }
-        // Two parts in a million cover the few roundings of 32-bit arithmetic.
-        self.scale = 1_000_002.0 / (self.reach.squared_norm as f32).sqrt();
+        // One part in 10,000 covers 32-bit arithmetic and estimated roots.
+        self.scale = 1_000_100.0 / (self.reach.squared_norm.max(1) as f32).sqrt();
     }
 
-    /// Writes for each row a score that it cannot exceed, which is 0 if no peaks are near.
-    /// `meanwhile` is called once a row, to spread requests to memory among the arithmetic.
+    /// Bounds up to [`SIFT_ROWS`] rows. `meanwhile` is called once for every two, to spread requests
+    /// to memory among the arithmetic.
     #[inline]
-    pub fn ceilings(&self, rows: &[Row], ceilings: &mut [u32], mut meanwhile: impl FnMut()) {
+    pub fn sift(&self, rows: &[Row], at_least: u32, meanwhile: impl FnMut()) -> Sifted {
+        assert!(rows.len() <= SIFT_ROWS);
         match &self.lookup {
-            Lookup::Portable(table) => {
-                for (row, ceiling) in rows.iter().zip(ceilings) {
-                    meanwhile();
-                    *ceiling = in_millionths(table.dot_bound(row), self.scale, row);
-                }
-            }
+            Lookup::Portable(table) => table.sift(rows, self.scale, at_least, meanwhile),
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx512(tables) => tables.ceilings(rows, self.scale, ceilings, meanwhile),
+            Lookup::Avx512(tables) => tables.sift(rows, self.scale, at_least, meanwhile),
+        }
+    }
+
+    /// The ceilings of any number of rows.
+    pub fn ceilings(&self, rows: &[Row], ceilings: &mut [u32]) {
+        for (rows, ceilings) in rows.chunks(SIFT_ROWS).zip(ceilings.chunks_mut(SIFT_ROWS)) {
+            ceilings.copy_from_slice(&self.sift(rows, 0, || ()).ceilings[..ceilings.len()]);
         }
     }
 
     /// The same as [`score::cosine`].
     #[inline]
     pub fn score(&self, row: &Row) -> Match {
-        let (dot, matched_peaks) = match &self.lookup {
+        let (dot, pairs) = match &self.lookup {
             Lookup::Portable(table) => table.pair_up(&self.reach, row),
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.pair_up(&self.reach, row),
         };
-        if matched_peaks == 0 {
+        if pairs == 0 {
             return Match::default();
         }
         let millionths = score::millionths(dot, self.reach.squared_norm, row.squared_norm());
-        Match { millionths, matched_peaks }
+        Match { millionths, matched_peaks: pairs as u8 }
     }
-}
-
-/// A spectrum without peaks makes this NaN, which the cast turns into 0.
-#[inline]
-fn in_millionths(dot: u32, scale: f32, row: &Row) -> u32 {
-    (dot as f32 * scale / (row.squared_norm() as f32).sqrt() + 0.75) as u32
 }

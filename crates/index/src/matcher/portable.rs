@@ -1,8 +1,9 @@
 //! The matcher for any processor: a table from a cell to the heaviest query peak that reaches it.
 
-use spectra::{FragmentTolerance, PackedQuery};
+use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
-use super::reach::Reach;
+use super::Sifted;
+use super::reach::{Reach, bits};
 use crate::row::{CELL_BITS, Row};
 
 /// Cells 1,049 m/z apart share an entry. That can only raise a ceiling, and the table stays in the
@@ -36,17 +37,48 @@ impl Table {
     }
 
     #[inline]
-    pub fn dot_bound(&self, row: &Row) -> u32 {
-        self.products(row).sum()
+    pub fn sift(
+        &self,
+        rows: &[Row],
+        scale: f32,
+        at_least: u32,
+        mut meanwhile: impl FnMut(),
+    ) -> Sifted {
+        let mut sifted = Sifted::default();
+        for (nth, (row, ceiling)) in rows.iter().zip(&mut sifted.ceilings).enumerate() {
+            if nth % 2 == 0 {
+                meanwhile();
+            }
+            let (dot, norm) = (self.products(row).sum::<u32>(), row.squared_norm().max(1));
+            *ceiling = (dot as f32 * scale / (norm as f32).sqrt() + 0.75) as u32;
+            sifted.passed |= u16::from(*ceiling >= at_least) << nth;
+        }
+        sifted
     }
 
-    pub fn pair_up(&self, reach: &Reach, row: &Row) -> (u32, u8) {
+    /// The greedy dot product, and its number of pairs.
+    pub fn pair_up(&self, reach: &Reach, row: &Row) -> (u32, u32) {
         let products = self.products(row).enumerate();
         let near = products.fold(0, |near, (peak, product)| near | u64::from(product != 0) << peak);
-        reach.pair_up(row, near, |peak| {
+        let first_slot = |peak| {
             let position = row.position(peak);
             reach.highs.partition_point(|&high| high < position)
-        })
+        };
+        let (mut products, mut paired, mut contested) = ([0; MAX_PEAKS], 0u64, 0u64);
+        let mut previous = None;
+        reach.visit_pairs(row, near, first_slot, |product, slot, peak| {
+            // The peaks that share a partner are neighbours.
+            if let Some((last_slot, last_peak)) = previous.replace((slot, peak))
+                && (slot <= last_slot || peak == last_peak)
+            {
+                contested |= 1 << peak | 1 << last_peak;
+            }
+            products[peak] = product;
+            paired |= 1 << peak;
+        });
+        let (dot, pairs) = reach.pair_greedily(row, contested, first_slot);
+        let plain = paired & !contested;
+        (dot + bits(plain).map(|peak| products[peak]).sum::<u32>(), pairs + plain.count_ones())
     }
 
     #[inline]

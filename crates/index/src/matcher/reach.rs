@@ -36,70 +36,45 @@ impl Reach {
         }
     }
 
-    /// The greedy dot product with `row`, and its number of pairs.
+    /// The greedy dot product of the library peaks in `peaks`, and its number of pairs.
     ///
-    /// `near` has a bit for every library peak that may pair, and no query peak before
-    /// `first_slot` of such a peak reaches it.
-    #[inline]
-    pub fn pair_up(&self, row: &Row, near: u64, first_slot: impl Fn(usize) -> usize) -> (u32, u8) {
-        let (mut dot, mut pairs, mut ours, mut theirs) = (0, 0, 0u64, 0u64);
-        self.visit_pairs(row, near, &first_slot, |product, slot, peak| {
-            dot += product;
-            pairs += 1;
-            ours |= 1 << slot;
-            theirs |= 1 << peak;
-        });
-        // Nearly always no peak has two partners, and then greed has nothing to decide.
-        if ours.count_ones() == pairs && theirs.count_ones() == pairs {
-            return (dot, pairs as u8);
-        }
-        self.pair_up_contested(row, near, &first_slot)
-    }
-
-    /// Takes the best free pair again and again. It needs no memory, however wide the tolerance.
-    fn pair_up_contested(
+    /// No query peak before `first_slot` of a library peak reaches it. The work is quadratic, so
+    /// this is for *contested* peaks: those with two partners, or with a rival for their partner.
+    /// Greed takes the pairs of all others, whatever becomes of these.
+    pub fn pair_greedily(
         &self,
         row: &Row,
-        mut near: u64,
-        first_slot: &impl Fn(usize) -> usize,
-    ) -> (u32, u8) {
+        mut peaks: u64,
+        first_slot: impl Fn(usize) -> usize,
+    ) -> (u32, u32) {
         let (mut dot, mut taken) = (0, 0u64);
-        while near != 0 {
-            // A pair that is the best of both its peaks is one that greed takes, sooner or later.
-            let (mut best_of_slot, mut best_of_peak) = ([0u32; SLOTS], [0u32; SLOTS]);
-            let mut still_free = 0;
-            self.visit_pairs(row, near, first_slot, |product, slot, peak| {
-                if taken >> slot & 1 == 0 {
-                    // On a tie, the earlier query peak and then the earlier library peak.
-                    let merit = product << 12 | (!(slot << 6 | peak) as u32 & 0xfff);
-                    best_of_slot[slot] = best_of_slot[slot].max(merit);
-                    best_of_peak[peak] = best_of_peak[peak].max(merit);
-                    still_free |= 1 << peak;
-                }
+        while peaks != 0 {
+            // On a tie, the earlier query peak and then the earlier library peak.
+            let mut best = 0;
+            self.visit_pairs(row, peaks, &first_slot, |product, slot, peak| {
+                let merit = product << 12 | (!(slot << 6 | peak) as u32 & 0xfff);
+                best = best.max(if taken >> slot & 1 == 0 { merit } else { 0 });
             });
-            near = still_free;
-            for peak in bits(still_free) {
-                let merit = best_of_peak[peak];
-                let slot = (!merit >> 6) as usize % SLOTS;
-                if best_of_slot[slot] == merit {
-                    dot += merit >> 12;
-                    taken |= 1 << slot;
-                    near &= !(1 << peak);
-                }
+            if best == 0 {
+                break;
             }
+            dot += best >> 12;
+            taken |= 1 << (!best >> 6 & 63);
+            peaks &= !(1 << (!best & 63));
         }
-        (dot, taken.count_ones() as u8)
+        (dot, taken.count_ones())
     }
 
+    /// Visits the product, the query's slot and the library's peak of each pair, in order of peak.
     #[inline]
-    fn visit_pairs(
+    pub fn visit_pairs(
         &self,
         row: &Row,
-        near: u64,
-        first_slot: &impl Fn(usize) -> usize,
+        peaks: u64,
+        first_slot: impl Fn(usize) -> usize,
         mut visit: impl FnMut(u32, usize, usize),
     ) {
-        for peak in bits(near) {
+        for peak in bits(peaks) {
             let (position, weight) = (row.position(peak), u32::from(row.weights[peak]));
             let mut slot = first_slot(peak);
             while slot < SLOTS && self.lows[slot] <= position {
@@ -112,8 +87,9 @@ impl Reach {
     }
 }
 
+/// The places of the set bits, rising.
 #[inline]
-fn bits(mut set: u64) -> impl Iterator<Item = usize> {
+pub(crate) fn bits(mut set: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let lowest = (set != 0).then(|| set.trailing_zeros() as usize);
         set &= set.wrapping_sub(1);

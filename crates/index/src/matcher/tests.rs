@@ -23,7 +23,7 @@ fn two_spectra() -> impl Strategy<Value = (Peaks, Peaks)> {
 }
 
 fn tolerance() -> impl Strategy<Value = FragmentTolerance> {
-    let da = prop::sample::select(vec![0.0, 0.001, 0.02, 0.02, 0.064, 0.5, 1.0, 5_000.0]);
+    let da = prop::sample::select(vec![0.0, 0.001, 0.02, 0.02, 0.064, 0.5, 1.0, 8.0, 5_000.0]);
     let ppm = prop::sample::select(vec![1.0, 20.0, 1_000.0, 900_000.0]);
     prop_oneof![2 => da.prop_map(FragmentTolerance::Da), 1 => ppm.prop_map(FragmentTolerance::Ppm)]
 }
@@ -44,9 +44,10 @@ proptest! {
                 let (row, right) = (Row::pack(library), score::cosine(&query, library, tolerance));
                 prop_assert_eq!(&row.peaks(), library);
                 prop_assert_eq!(matcher.score(&row), right);
-                let mut ceiling = [0];
-                matcher.ceilings(&[row], &mut ceiling, || ());
-                prop_assert!(ceiling[0] >= right.millionths);
+                let rows = [Row::pack(&Peaks::default()), row, row];
+                let Sifted { ceilings, passed } = matcher.sift(&rows, right.millionths, || ());
+                prop_assert!(ceilings[0] == 0 && ceilings[1] >= right.millionths);
+                prop_assert_eq!(passed >> 1, 0b11);
             }
         }
     }

@@ -20,7 +20,7 @@ pub(crate) use key_table::KeyTable;
 use spans::{Locator, ReadAhead, Span};
 
 use crate::kernel::prefetch;
-use crate::matcher::Matcher;
+use crate::matcher::{Matcher, SIFT_ROWS, Sifted, bits};
 use crate::searcher::Pace;
 use crate::segment::{Record, Segment};
 use crate::{Probe, Scope, Snapshot, Stopped};
@@ -29,11 +29,8 @@ const PROBES_AT_ONCE: usize = 256;
 /// Probes between a request to memory and the stage that needs the reply.
 const LAG: usize = 3;
 const IN_FLIGHT: usize = (2 * LAG + 1).next_power_of_two();
-const ROWS_AT_ONCE: usize = 64;
 /// A wide window settles its contenders whenever it has this many, which also raises its threshold.
 const MAX_CONTENDERS: usize = 256;
-/// Ceilings are this many times cheaper than the unit of [`Pace`].
-const CEILINGS_PER_SCORE: usize = 16;
 
 pub(crate) struct Sweep {
     locator: Locator,
@@ -124,19 +121,16 @@ impl<'a> Flight<'a> {
         self.place = spans[0].probe;
         self.threshold = probe.threshold.max(job.options.floor);
         self.matcher.load(probe.query, job.options.fragment);
-        let mut ceilings = [0; ROWS_AT_ONCE];
         for span in spans {
             let mut left = span.places.clone();
             while !left.is_empty() {
-                let (block, rows) = span.take(&mut left, ROWS_AT_ONCE);
-                pace.spend(1 + (rows.len() / CEILINGS_PER_SCORE) as u32)?;
-                let ceilings = &mut ceilings[..rows.len()];
-                self.matcher.ceilings(&block.rows()[rows.clone()], ceilings, || ahead.advance());
-                let reaches = |&ceiling| u64::from(ceiling >= self.threshold);
-                let mut passed = ceilings.iter().rfold(0, |all, one| all << 1 | reaches(one));
-                while passed != 0 {
-                    let nth = passed.trailing_zeros() as usize;
-                    passed &= passed - 1;
+                let (block, rows) = span.take(&mut left, SIFT_ROWS);
+                pace.spend(1)?;
+                ahead.top_up();
+                let Sifted { ceilings, passed } =
+                    self.matcher
+                        .sift(&block.rows()[rows.clone()], self.threshold, || ahead.advance());
+                for nth in bits(passed.into()) {
                     let (ceiling, record) = (ceilings[nth], block.record(rows.start + nth));
                     self.contenders.push(Contender { ceiling, segment: span.segment, record });
                 }

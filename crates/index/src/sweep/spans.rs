@@ -1,12 +1,12 @@
 //! Where a frame's candidates lie, and a reader that runs ahead of the sweep.
 
 use std::ops::Range;
-use std::slice;
 
 use spectra::SearchOptions;
 
 use super::key_table::Keys;
 use crate::kernel::prefetch;
+use crate::matcher::SIFT_ROWS;
 use crate::row::Row;
 use crate::segment::{BLOCK_ROWS, Block, Segment};
 use crate::window::Windows;
@@ -14,6 +14,7 @@ use crate::{Probe, Snapshot};
 
 /// Rows that have been asked for and not yet read: enough to cover one trip to memory.
 const ROWS_AHEAD: usize = 24;
+const QUEUE: usize = 256;
 
 /// The rows of one segment and one charge that lie in one window of a probe.
 pub(super) struct Span<'a> {
@@ -88,40 +89,63 @@ impl Locator {
     }
 }
 
-/// Asks for one row whenever the sweep reads one. A core has room for only a few dozen requests, so
+/// Asks for two rows whenever the sweep reads two. A core has room for only a few dozen requests, so
 /// asking for a whole window at once would leave it idle.
 pub(super) struct ReadAhead<'a> {
+    /// Those that are not yet wholly queued, and what is left of the first.
     spans: &'a [Span<'a>],
     places: Range<usize>,
-    rows: slice::Iter<'a, Row>,
+    /// The addresses of rows, from `asked` to `queued`. Both only rise.
+    queue: [usize; QUEUE],
+    asked: usize,
+    queued: usize,
 }
 
 impl<'a> ReadAhead<'a> {
     pub fn new(spans: &'a [Span<'a>]) -> ReadAhead<'a> {
         let places = spans.first().map_or(0..0, |span| span.places.clone());
-        let mut ahead = ReadAhead { spans, places, rows: [].iter() };
-        (0..ROWS_AHEAD).for_each(|_| ahead.advance());
+        let mut ahead = ReadAhead { spans, places, queue: [0; QUEUE], asked: 0, queued: 0 };
+        for _ in 0..ROWS_AHEAD / 2 {
+            ahead.top_up();
+            ahead.advance();
+        }
         ahead
     }
 
-    #[inline(always)]
-    pub fn advance(&mut self) {
-        if self.rows.len() == 0 {
-            self.take_more();
-        }
-        if let Some(row) = self.rows.next() {
-            let lines: &[[u8; 64]; 3] = bytemuck::cast_ref(row);
-            lines.iter().for_each(prefetch::start);
+    /// Queues enough for one sift, so that [`Self::advance`] needs no branch.
+    #[inline]
+    pub fn top_up(&mut self) {
+        if self.queued < self.asked + SIFT_ROWS {
+            self.refill();
         }
     }
 
-    #[inline(always)]
-    fn take_more(&mut self) {
-        if self.places.is_empty() {
-            let [_, next, ..] = self.spans else { return };
-            (self.spans, self.places) = (&self.spans[1..], next.places.clone());
+    fn refill(&mut self) {
+        while self.queued + SIFT_ROWS < self.asked + QUEUE
+            && let Some(span) = self.spans.first()
+        {
+            let (block, rows) = span.take(&mut self.places, SIFT_ROWS);
+            let first = block.rows()[rows.start..].as_ptr().addr();
+            for nth in 0..SIFT_ROWS {
+                self.queue[(self.queued + nth) % QUEUE] = first + nth * size_of::<Row>();
+            }
+            // A sift takes rows in twos, and this must keep in step.
+            self.queue[(self.queued + rows.len()) % QUEUE] = first;
+            self.queued += rows.len().next_multiple_of(2);
+            if self.places.is_empty() {
+                self.spans = &self.spans[1..];
+                self.places = self.spans.first().map_or(0..0, |span| span.places.clone());
+            }
         }
-        let (block, rows) = self.spans[0].take(&mut self.places, BLOCK_ROWS);
-        self.rows = block.rows()[rows].iter();
+    }
+
+    /// Past the last row it asks again for old ones, which is harmless.
+    #[inline(always)]
+    pub fn advance(&mut self) {
+        for _ in 0..2 {
+            let row = self.queue[self.asked % QUEUE];
+            (0..size_of::<Row>()).step_by(64).for_each(|offset| prefetch::line(row + offset));
+            self.asked += 1;
+        }
     }
 }
