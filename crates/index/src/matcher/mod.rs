@@ -22,7 +22,7 @@ pub(crate) const SIFT_ROWS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Sifted {
-    /// For each row a score that it cannot exceed, which is 0 if no peaks are near.
+    /// For each row a score that it cannot exceed.
     pub ceilings: [u32; SIFT_ROWS],
     /// A bit for each row whose ceiling is high enough.
     pub passed: u16,
@@ -99,6 +99,7 @@ impl Matcher {
     #[inline]
     pub fn score(&self, row: &Row) -> Match {
         let (dot, pairs) = match &self.lookup {
+            _ if row.is_outsize() => self.reach.pair_up(row, (1 << row.len()) - 1),
             Lookup::Portable(table) => table.pair_up(&self.reach, row),
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.pair_up(&self.reach, row),

@@ -1,6 +1,6 @@
 //! The positions that each peak of a query can pair with, and the exact greedy pairing.
 
-use spectra::{FragmentTolerance, PackedQuery};
+use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
 use crate::row::Row;
 
@@ -36,6 +36,29 @@ impl Reach {
         }
     }
 
+    /// The greedy dot product and its number of pairs, given that only the peaks in `near` can pair.
+    pub fn pair_up(&self, row: &Row, near: u64) -> (u32, u32) {
+        let first_slot = |peak| {
+            let position = row.position(peak);
+            self.highs.partition_point(|&high| high < position)
+        };
+        let (mut products, mut paired, mut contested) = ([0; MAX_PEAKS], 0u64, 0u64);
+        let mut previous = None;
+        self.visit_pairs(row, near, first_slot, |product, slot, peak| {
+            // The peaks that share a partner are neighbours.
+            if let Some((last_slot, last_peak)) = previous.replace((slot, peak))
+                && (slot <= last_slot || peak == last_peak)
+            {
+                contested |= 1 << peak | 1 << last_peak;
+            }
+            products[peak] = product;
+            paired |= 1 << peak;
+        });
+        let (dot, pairs) = self.pair_greedily(row, contested, first_slot);
+        let plain = paired & !contested;
+        (dot + bits(plain).map(|peak| products[peak]).sum::<u32>(), pairs + plain.count_ones())
+    }
+
     /// The greedy dot product of the library peaks in `peaks`, and its number of pairs.
     ///
     /// No query peak before `first_slot` of a library peak reaches it. The work is quadratic, so
@@ -67,7 +90,7 @@ impl Reach {
 
     /// Visits the product, the query's slot and the library's peak of each pair, in order of peak.
     #[inline]
-    pub fn visit_pairs(
+    fn visit_pairs(
         &self,
         row: &Row,
         peaks: u64,

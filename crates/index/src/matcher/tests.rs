@@ -17,7 +17,13 @@ fn peaks(from: u32, span: u32) -> impl Strategy<Value = Peaks> {
 }
 
 fn two_spectra() -> impl Strategy<Value = (Peaks, Peaks)> {
-    let from = prop_oneof![Just(150_000), 150_000..MAX_POSITION, Just(MAX_POSITION - 300)];
+    let from = prop_oneof![
+        Just(150_000),
+        Just(819_100),
+        Just(2_336_400),
+        150_000..2_000_000u32,
+        Just(MAX_POSITION - 300)
+    ];
     let span = prop::sample::select(vec![10, 300, 3_000, 70_000, 1_200_000, MAX_POSITION]);
     (from, span).prop_flat_map(|(from, span)| (peaks(from, span), peaks(from, span)))
 }

@@ -7,7 +7,7 @@ use spectra::{FragmentTolerance, MAX_POSITION, PackedQuery};
 
 use super::{Halves, Tables, lanes};
 use crate::matcher::reach::{Reach, SLOTS};
-use crate::row::CELL_BITS;
+use crate::row::{NARROW_BITS, NARROW_SKIPPED, WIDE_BITS, WIDE_OFFSET};
 
 impl Tables {
     #[target_feature(enable = "avx512bw,avx512vbmi,avx512vbmi2,bmi1,bmi2,popcnt")]
@@ -106,13 +106,17 @@ fn load_bytes(bytes: &[u8]) -> __m512i {
     unsafe { _mm512_maskz_loadu_epi8(present, bytes.as_ptr().cast()) }
 }
 
-/// The cells of 64 positions. Those past the last cell become `u16::MAX`.
+/// [`cell_of`](crate::row::cell_of) 64 positions.
 #[inline]
 #[target_feature(enable = "avx512bw")]
 fn cells(positions: &[u32; SLOTS]) -> Halves {
     let mut quarters: [__m512i; 4] = cast(*positions);
     for quarter in &mut quarters {
-        let cells = _mm512_srli_epi32::<CELL_BITS>(*quarter);
+        let skipped = _mm512_set1_epi32(NARROW_SKIPPED as i32);
+        let narrow = _mm512_max_epu32(_mm512_srli_epi32::<NARROW_BITS>(*quarter), skipped);
+        let wide = _mm512_srli_epi32::<WIDE_BITS>(*quarter);
+        let wide = _mm512_add_epi32(wide, _mm512_set1_epi32(WIDE_OFFSET as i32));
+        let cells = _mm512_min_epu32(_mm512_sub_epi32(narrow, skipped), wide);
         *quarter = _mm512_min_epu32(cells, _mm512_set1_epi32(u16::MAX.into()));
     }
     narrowed(quarters)

@@ -15,6 +15,7 @@ use std::arch::x86_64::*;
 use std::mem::offset_of;
 
 use bytemuck::{Pod, Zeroable, cast, cast_ref, pod_read_unaligned};
+use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
 use super::reach::Reach;
@@ -150,21 +151,24 @@ impl Tables {
         mut meanwhile: impl FnMut(),
     ) -> Sifted {
         let tables = *self;
-        let (mut dots, mut norms) = ([[0; 2]; SIFT_ROWS / 2], [[0; 2]; SIFT_ROWS / 2]);
-        for ((two, dots), norms) in rows.chunks(2).zip(&mut dots).zip(&mut norms) {
+        let (mut dots, mut facts) = ([[0; 2]; SIFT_ROWS / 2], [[0; 2]; SIFT_ROWS / 2]);
+        for ((two, dots), facts) in rows.chunks(2).zip(&mut dots).zip(&mut facts) {
             meanwhile();
             // An odd row out is its own partner.
             let (a, b) = (&two[0], &two[two.len() - 1]);
             *dots = tables.dot_bounds([a, b]);
-            *norms = [a.squared_norm(), b.squared_norm()];
+            *facts = [a.facts, b.facts];
         }
         // The estimate of a root is within 2^-14, which `scale` allows for.
-        let norms = _mm512_max_epu32(cast(norms), _mm512_set1_epi32(1));
+        let norms = _mm512_and_si512(cast(facts), _mm512_set1_epi32(Row::NORM_MASK as i32));
+        let norms = _mm512_max_epu32(norms, _mm512_set1_epi32(1));
         let scales =
             _mm512_mul_ps(_mm512_rsqrt14_ps(_mm512_cvtepi32_ps(norms)), _mm512_set1_ps(scale));
         let ceilings =
             _mm512_fmadd_ps(_mm512_cvtepi32_ps(cast(dots)), scales, _mm512_set1_ps(0.75));
-        let ceilings = _mm512_cvttps_epu32(ceilings);
+        let has_ceiling = _mm512_cmpge_epi32_mask(cast(facts), _mm512_setzero_si512());
+        let ceilings =
+            _mm512_mask_cvttps_epu32(_mm512_set1_epi32(PERFECT as i32), has_ceiling, ceilings);
         let is_row = ((1u32 << rows.len()) - 1) as u16;
         let passed =
             _mm512_mask_cmpge_epu32_mask(is_row, ceilings, _mm512_set1_epi32(at_least as i32));

@@ -8,7 +8,7 @@ use spectra::MAX_PEAKS;
 
 use super::{Found, Halves, Tables, cells, lanes, read, weights};
 use crate::matcher::reach::{Reach, SLOTS};
-use crate::row::{CELL_BITS, Row};
+use crate::row::{FIRST_WIDE_CELL, NARROW_BITS, NARROW_SKIPPED, Row, WIDE_BITS, WIDE_OFFSET};
 
 /// The query slots that 32 library peaks can pair with: from `first` to `last`, in the `paired` lanes.
 #[derive(Clone, Copy)]
@@ -22,7 +22,7 @@ impl Tables {
     #[target_feature(enable = "avx512bw,avx512vbmi,avx512vbmi2,bmi1,bmi2,popcnt")]
     pub(super) fn find_and_pair_up(&self, reach: &Reach, row: &Row) -> (u32, u32) {
         if !self.is_narrow {
-            return reach.pair_greedily(row, (1 << row.len()) - 1, |_| 0);
+            return reach.pair_up(row, (1 << row.len()) - 1);
         }
         let [low, high] = self.partners(row);
         let paired = u64::from(low.paired) | u64::from(high.paired) << 32;
@@ -62,7 +62,7 @@ impl Tables {
             positions[half] = low_bits_of_positions(row, half);
         }
         let mut partners = [Partners { paired: 0, first: zero, last: zero }; 2];
-        for round in 0..MAX_PEAKS {
+        for _ in 0..MAX_PEAKS {
             for half in 0..2 {
                 let (slot, position, found) = (slots[half], positions[half], &mut partners[half]);
                 let above_low = _mm512_sub_epi16(position, look_up(self.ends[0], slot));
@@ -76,8 +76,7 @@ impl Tables {
                 let next_low = look_up(self.low_cells, slots[half]);
                 near[half] = _mm512_mask_cmpge_epu16_mask(near[half], cells(row, half), next_low);
             }
-            // A second round is too often needed to be worth a branch.
-            if round >= 1 && near[0] | near[1] == 0 {
+            if near[0] | near[1] == 0 {
                 break;
             }
         }
@@ -90,13 +89,19 @@ impl Tables {
 fn low_bits_of_positions(row: &Row, half: usize) -> __m512i {
     const LAST_LINE: usize = size_of::<Row>() - 64;
     const PLACES: usize = offset_of!(Row, places) - LAST_LINE;
-    const BITS: usize = CELL_BITS as usize;
+    const BITS: usize = WIDE_BITS as usize;
     let two_bytes: Halves = lanes!(u16, |peak| (PLACES + peak * BITS / 8) * 0x101 + 0x100);
     let shifts: Halves = lanes!(u16, |peak| peak * BITS % 8);
     let packed = _mm512_permutexvar_epi8(two_bytes[half], read(row, LAST_LINE));
     let shifted = _mm512_srlv_epi16(packed, shifts[half]);
-    let places = _mm512_and_si512(shifted, _mm512_set1_epi16((1 << CELL_BITS) - 1));
-    _mm512_or_si512(_mm512_slli_epi16::<CELL_BITS>(cells(row, half)), places)
+    let places = _mm512_and_si512(shifted, _mm512_set1_epi16((1 << WIDE_BITS) - 1));
+
+    let cells = cells(row, half);
+    let is_wide = _mm512_cmpge_epu16_mask(cells, _mm512_set1_epi16(FIRST_WIDE_CELL as i16));
+    let narrow = _mm512_add_epi16(cells, _mm512_set1_epi16(NARROW_SKIPPED as i16));
+    let wide = _mm512_sub_epi16(cells, _mm512_set1_epi16(WIDE_OFFSET as i16));
+    let starts = _mm512_slli_epi16::<NARROW_BITS>(narrow);
+    _mm512_or_si512(_mm512_mask_slli_epi16::<WIDE_BITS>(starts, is_wide, wide), places)
 }
 
 #[inline]
