@@ -63,17 +63,28 @@ impl Plan {
         self.strip_visit_count = make_room(&mut self.strip_visits, &strip_counts);
         self.posting_visit_count = make_room(&mut self.posting_visits, &posting_counts);
         make_room(&mut self.posting_lanes, &posting_counts);
-        self.posting_lanes[..self.posting_visit_count + 1].fill(EVERY_LANE);
-        let (mut strip_visits, mut posting_visits) = (0, 0);
+        let Plan { strip_visits, posting_visits, posting_lanes, .. } = self;
+        let (strip_visits, posting_visits) = (&mut strip_visits[..], &mut posting_visits[..]);
+        let posting_lanes = &mut posting_lanes[..self.posting_visit_count + 1];
+        posting_lanes.fill(EVERY_LANE);
+        // Seen as constants, these would be split into odd pieces of a vector.
+        let steps = std::hint::black_box(std::array::from_fn(|step| step as u32));
+        let (mut strip_place, mut posting_place) = (0, 0);
         for peak in 0..lookups.len.min(LANES) {
             let (strips, postings) = (strip_counts[peak] as usize, posting_counts[peak] as usize);
-            list(&mut self.strip_visits[strip_visits..], peak, strip_starts[peak], strips);
-            list(&mut self.posting_visits[posting_visits..], peak, posting_starts[peak], postings);
+            let visit = |line: u32| Visit((peak as u32) << 16 | line);
+            list(&mut strip_visits[strip_place..], &steps, visit(strip_starts[peak]), strips);
+            list(
+                &mut posting_visits[posting_place..],
+                &steps,
+                visit(posting_starts[peak]),
+                postings,
+            );
             // What a peak with no postings writes here, the next peak overwrites.
-            self.posting_lanes[posting_visits] = first_lanes[peak];
-            self.posting_lanes[posting_visits + postings.saturating_sub(1)] &= last_lanes[peak];
-            strip_visits += strips;
-            posting_visits += postings;
+            posting_lanes[posting_place] = first_lanes[peak];
+            posting_lanes[posting_place + postings.saturating_sub(1)] &= last_lanes[peak];
+            strip_place += strips;
+            posting_place += postings;
         }
         backlog.push_lines(index.strips, self.strip_visits(), |visit| visit.line());
         backlog.push_lines(index.postings, self.posting_visits().0, |visit| visit.line());
@@ -95,7 +106,7 @@ impl Plan {
 /// The first of the lines that hold `items`, and how many they are.
 #[inline(always)]
 fn lines(items: Range<u32>, per_line: u32) -> (u32, u32) {
-    let (first, end) = (items.start / per_line, (items.end + per_line - 1) / per_line);
+    let (first, end) = (items.start / per_line, items.end.div_ceil(per_line));
     (first, if items.start < items.end { end - first } else { 0 })
 }
 
@@ -110,11 +121,10 @@ fn make_room<T: Copy + Default>(list: &mut Vec<T>, counts: &[u32; LANES]) -> usi
 }
 
 #[inline(always)]
-fn list(visits: &mut [Visit], peak: usize, first_line: u32, count: usize) {
+fn list(visits: &mut [Visit], steps: &[u32; BURST], first: Visit, count: usize) {
     let mut listed = 0;
     loop {
-        let first = ((peak as u32) << 16 | first_line) + listed as u32;
-        let burst: [Visit; BURST] = std::array::from_fn(|step| Visit(first + step as u32));
+        let burst = steps.map(|step| Visit(first.0 + listed as u32 + step));
         visits[listed..listed + BURST].copy_from_slice(&burst);
         listed += BURST;
         if listed >= count {
