@@ -1,12 +1,11 @@
 //! Builds a block's fragment index.
 
-use std::cmp::Reverse;
-
 use bytemuck::{Zeroable, bytes_of, cast_slice};
 use spectra::MAX_PEAKS;
 
 use super::{
-    CELLS, Head, MAX_STRIP_SPAN, PostingLine, STRIP_SLOTS, StripLine, UNIT, cell_of, phase_of,
+    CELLS, Head, MAX_STRIP_SPAN, PostingLine, STRIP_SLOTS, StripLine, UNIT, cell_of, extent,
+    phase_of,
 };
 use crate::row::Row;
 
@@ -25,8 +24,7 @@ pub(crate) struct Builder {
 #[derive(Default)]
 struct Strip {
     cell: u16,
-    highest: u16,
-    span: u16,
+    extent: u32,
     place: u8,
     weights: [u8; STRIP_SLOTS],
 }
@@ -39,8 +37,8 @@ struct Posting {
 
 impl Builder {
     /// Appends the index of `rows` to `out`, and returns the number of its strip lines. `peptides`
-    /// numbers each row's peptide, from 0.
-    pub fn write(&mut self, rows: &[Row], peptides: &[u16], out: &mut Vec<u8>) -> usize {
+    /// holds each row's peptide.
+    pub fn write(&mut self, rows: &[Row], peptides: &[&[u8]], out: &mut Vec<u8>) -> usize {
         let mut head = Head::zeroed();
         assign_slots(peptides, &mut head);
         self.strips.clear();
@@ -70,7 +68,7 @@ impl Builder {
         for strip in self.strips.iter().rev() {
             let cursor = &mut directory[usize::from(strip.cell)].strips;
             let (line, lane) = step_back(cursor, &mut strips, StripLine::STRIPS);
-            (line.highest[lane], line.spans[lane]) = (strip.highest, strip.span);
+            line.extents[lane] = strip.extent;
             (line.places[lane], line.weights[lane]) = (strip.place, strip.weights);
         }
         let lines = self.postings.len().div_ceil(PostingLine::POSTINGS);
@@ -113,7 +111,7 @@ impl Builder {
             for (position, lane, weight) in cluster.iter().copied().map(parts) {
                 let fitting = weight.min(u16::from(u8::MAX - strip.weights[lane]));
                 strip.weights[lane] += fitting as u8;
-                (strip.highest, strip.span) = (position as u16, (position - lowest) as u16);
+                strip.extent = extent(lowest, position);
                 self.post(place * STRIP_SLOTS + lane, weight - fitting, position);
             }
             self.strips.push(strip);
@@ -149,23 +147,22 @@ fn leading_cluster(peaks: &[u32]) -> Option<&[u32]> {
     (!is_stray).then(|| &peaks[..length])
 }
 
-/// Large groups come first, where they share strips with no others.
-fn assign_slots(peptides: &[u16], head: &mut Head) {
-    let mut sizes = vec![0u16; peptides.len()];
-    peptides.iter().for_each(|&peptide| sizes[usize::from(peptide)] += 1);
-    let mut order: Vec<usize> = (0..sizes.len()).filter(|&peptide| sizes[peptide] > 0).collect();
-    order.sort_by_key(|&peptide| Reverse(sizes[peptide]));
-
-    let (mut next_slots, mut start) = (vec![0; sizes.len()], 0);
-    for peptide in order {
-        head.group_starts[start / 64] |= 1 << (start % 64);
-        next_slots[peptide] = start;
-        start += usize::from(sizes[peptide]);
-    }
-    for (row, &peptide) in peptides.iter().enumerate() {
-        let slot = &mut next_slots[usize::from(peptide)];
-        head.rows[*slot] = row as u16;
-        *slot += 1;
+/// Orders peptides from their ends, so that even different ones in a strip share their y ions.
+fn assign_slots(peptides: &[&[u8]], head: &mut Head) {
+    let ending = |peptide: &[u8]| {
+        let residues = peptide.iter().rev().chain(&[0; 8]).take(8);
+        residues.fold(0u64, |ending, &residue| ending << 8 | u64::from(residue))
+    };
+    let mut order: Vec<_> = peptides
+        .iter()
+        .zip(0u16..)
+        .map(|(&peptide, row)| (ending(peptide), peptide, row))
+        .collect();
+    order.sort_unstable();
+    for (slot, &(_, peptide, row)) in order.iter().enumerate() {
+        let starts_group = slot == 0 || order[slot - 1].1 != peptide;
+        head.group_starts[slot / 64] |= u64::from(starts_group) << (slot % 64);
+        head.rows[slot] = row;
     }
 }
 

@@ -65,9 +65,8 @@ impl Cursor {
 pub(crate) struct StripLine {
     /// 0 where a slot lacks the peak.
     pub weights: [[u8; STRIP_SLOTS]; StripLine::STRIPS],
-    /// The low 16 bits of each strip's highest position, and how far below that its lowest lies.
-    pub highest: [u16; StripLine::STRIPS],
-    pub spans: [u16; StripLine::STRIPS],
+    /// The [`extent`] of each strip's positions.
+    pub extents: [u32; StripLine::STRIPS],
     /// Each strip's first slot, divided by 16.
     pub places: [u8; StripLine::STRIPS],
     padding: u8,
@@ -75,6 +74,15 @@ pub(crate) struct StripLine {
 
 impl StripLine {
     pub const STRIPS: usize = 3;
+}
+
+/// Two positions modulo 2^16: `highest` in the low half, and minus `lowest` in the high half.
+///
+/// Two short ranges overlap if neither half is negative when the extent of one is added, half by
+/// half, to that of the other with its halves swapped.
+#[inline(always)]
+pub(crate) fn extent(lowest: u32, highest: u32) -> u32 {
+    lowest.wrapping_neg() << 16 | highest & 0xffff
 }
 
 /// 21 postings in one cache line. A peak too heavy for one takes several.
@@ -103,6 +111,7 @@ pub(crate) fn phase_of(position: u32) -> u16 {
 
 #[derive(Clone, Copy)]
 pub(crate) struct FragmentIndex<'a> {
+    pub bytes: &'a [u8],
     pub head: &'a Head,
     pub strips: &'a [StripLine],
     pub postings: &'a [PostingLine],
@@ -114,6 +123,7 @@ impl<'a> FragmentIndex<'a> {
         let (head, rest) = bytes.split_at(size_of::<Head>());
         let (strips, postings) = rest.split_at(strip_lines * size_of::<StripLine>());
         FragmentIndex {
+            bytes,
             head: from_bytes(head),
             strips: cast_slice(strips),
             postings: cast_slice(postings),

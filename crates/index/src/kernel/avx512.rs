@@ -29,22 +29,19 @@ pub(super) fn is_available() -> bool {
         && is_x86_feature_detected!("avx512vl")
         && is_x86_feature_detected!("avx512vbmi")
         && is_x86_feature_detected!("avx512vbmi2")
+        && is_x86_feature_detected!("avx512vnni")
         && is_x86_feature_detected!("bmi1")
         && is_x86_feature_detected!("bmi2")
         && is_x86_feature_detected!("lzcnt")
         && is_x86_feature_detected!("popcnt")
 }
 
-#[target_feature(
-    enable = "avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt"
-)]
+#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,bmi1,bmi2,lzcnt,popcnt")]
 pub(super) fn load(lookups: &mut Lookups, query: &Peaks, tolerance: FragmentTolerance) {
     portable::load(lookups, query, tolerance);
 }
 
-#[target_feature(
-    enable = "avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt"
-)]
+#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,bmi1,bmi2,lzcnt,popcnt")]
 pub(super) fn make_plan(
     plan: &mut Plan,
     index: FragmentIndex<'_>,
@@ -54,9 +51,7 @@ pub(super) fn make_plan(
     portable::make_plan(plan, index, lookups, backlog);
 }
 
-#[target_feature(
-    enable = "avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt"
-)]
+#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,bmi1,bmi2,lzcnt,popcnt")]
 pub(super) fn accumulate(
     index: FragmentIndex<'_>,
     (lookups, plan): (&Lookups, &Plan),
@@ -65,13 +60,21 @@ pub(super) fn accumulate(
     backlog: &mut Backlog,
 ) -> u64 {
     bounds.0.fill(0);
+    let signs = _mm512_set1_epi32(lookups.signs as i32);
     backlog.ask_during(plan.strip_visits(), |_, visit| {
         let line = &index.strips[visit.line()];
+        let ours = _mm512_set1_epi32(lookups.swapped_extents[visit.peak()] as i32);
+        let weight = _mm512_set1_epi32(lookups.weights[visit.peak()] as i32);
         for (strip, &weights) in line.weights.iter().enumerate() {
-            let weight = _mm512_set1_epi32(lookups.weight_for(visit.peak(), line, strip) as i32);
-            let products = _mm512_madd_epi16(_mm512_cvtepu8_epi32(cast(weights)), weight);
+            let theirs = _mm512_set1_epi32(line.extents[strip] as i32);
+            let reaches = _mm512_testn_epi32_mask(_mm512_add_epi16(ours, theirs), signs);
             let sums = &mut vectors_of(bounds)[usize::from(line.places[strip]) % VECTORS];
-            *sums = _mm512_add_epi32(*sums, products);
+            *sums = _mm512_mask_dpwssd_epi32(
+                *sums,
+                reaches,
+                _mm512_cvtepu8_epi32(cast(weights)),
+                weight,
+            );
         }
     });
     let (visits, lanes) = plan.posting_visits();
@@ -92,9 +95,7 @@ pub(super) fn accumulate(
 
 /// Gathers the matching postings of some lines, and then adds them up in one loop.
 #[inline]
-#[target_feature(
-    enable = "avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt"
-)]
+#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,bmi1,bmi2,lzcnt,popcnt")]
 fn add_postings(
     lines: &[PostingLine],
     (visits, lanes): (&[Visit], &[u32]),
@@ -147,9 +148,7 @@ fn vectors_of(bounds: &mut Bounds) -> &mut [__m512i; VECTORS] {
     cast_mut(bounds)
 }
 
-#[target_feature(
-    enable = "avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt"
-)]
+#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,bmi1,bmi2,lzcnt,popcnt")]
 pub(super) fn confine(
     bounds: &mut Bounds,
     vectors: u64,
@@ -171,9 +170,7 @@ pub(super) fn confine(
     *samples = cast(highest);
 }
 
-#[target_feature(
-    enable = "avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt"
-)]
+#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,bmi1,bmi2,lzcnt,popcnt")]
 pub(super) fn passing(bounds: &Bounds, least: u32) -> SlotSet {
     let (mut masks, least) = ([0u16; VECTORS], _mm512_set1_epi32(least as i32));
     for (mask, &bounds) in masks.iter_mut().zip(cast_ref::<_, [__m512i; VECTORS]>(bounds)) {
@@ -182,9 +179,7 @@ pub(super) fn passing(bounds: &Bounds, least: u32) -> SlotSet {
     cast(masks)
 }
 
-#[target_feature(
-    enable = "avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt"
-)]
+#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,bmi1,bmi2,lzcnt,popcnt")]
 pub(super) fn highest(bounds: &Bounds, slots: Range<usize>) -> u32 {
     let mut highest = _mm512_setzero_si512();
     for run in bounds.0[slots].chunks(VECTOR) {

@@ -160,6 +160,7 @@ impl Flight {
         self.leg.iter_mut().for_each(|stretch| stretch.settle(search));
         self.leg.retain(|stretch| !stretch.rows.is_empty());
         for index in self.leg.iter().filter_map(|stretch| stretch.index(search)) {
+            prefetch::page_tables(index.bytes);
             let lines = self.lookups.directory_lines();
             backlog.push_lines(&index.head.directory, lines, |&line| line.into());
         }

@@ -4,7 +4,7 @@ use bytemuck::Zeroable;
 use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
 
 use super::bounds::SLOT_BITS;
-use crate::fragments::{Cursor, MAX_STRIP_SPAN, PHASE_WIDTH, StripLine, UNIT, cell_of, phase_of};
+use crate::fragments::{Cursor, MAX_STRIP_SPAN, PHASE_WIDTH, UNIT, cell_of, extent, phase_of};
 
 /// Peaks, rounded up to whole vectors.
 pub(super) const LANES: usize = MAX_PEAKS.next_multiple_of(16);
@@ -14,9 +14,10 @@ pub(super) const LANES: usize = MAX_PEAKS.next_multiple_of(16);
 pub(super) struct Lookups {
     pub len: usize,
     pub weights: [u32; LANES],
-    /// The lowest position that the peak can match, and how far above that the highest lies.
-    pub lows: [u32; LANES],
-    pub widths: [u32; LANES],
+    /// The [`extent`] of the positions that the peak can match, with its halves swapped.
+    pub swapped_extents: [u32; LANES],
+    /// The signs of an extent's halves, or 0 if a reach is too long for 16 bits to judge.
+    pub signs: u32,
     /// A posting matches if its tag is at most `tag_widths` above `low_tags`, modulo 2^16.
     pub low_tags: [u16; LANES],
     pub tag_widths: [u16; LANES],
@@ -48,6 +49,7 @@ impl Lookups {
             weights[peak] = u32::from(weight);
             (lows[peak], ends[peak]) = (position.saturating_sub(reach), position + reach + 1);
         }
+        let mut widest = 0;
         // A library peak pairs only once, so where two reaches overlap the heavier one will do.
         for peak in 0..LANES {
             let [before, weight, after] = [0, 1, 2].map(|step| weights[peak + step]);
@@ -55,14 +57,16 @@ impl Lookups {
             let end = ends[peak + 1].min(if after > weight { lows[peak + 2] } else { u32::MAX });
             let first_cell = cell_of(low.saturating_sub(MAX_STRIP_SPAN));
             self.weights[peak] = weight;
-            self.lows[peak] = low;
-            self.widths[peak] = end.saturating_sub(low + 1);
-            let phases = (low % PHASE_WIDTH + self.widths[peak]) / PHASE_WIDTH + 1;
+            let width = end.saturating_sub(low + 1);
+            widest = widest.max(width);
+            self.swapped_extents[peak] = extent(low, low + width).rotate_left(16);
+            let phases = (low % PHASE_WIDTH + width) / PHASE_WIDTH + 1;
             self.low_tags[peak] = phase_of(low);
             self.tag_widths[peak] = ((phases.min(64) << SLOT_BITS) - 1) as u16;
             self.first_cells[peak] = first_cell;
             self.end_cells[peak] = if low < end { cell_of(end - 1) + 1 } else { first_cell };
         }
+        self.signs = if widest + MAX_STRIP_SPAN < 0x8000 { 0x8000_8000 } else { 0 };
 
         let (mut count, mut previous) = (0, u32::MAX);
         for cell in (0..self.len).flat_map(|peak| [self.first_cells[peak], self.end_cells[peak]]) {
@@ -81,12 +85,13 @@ impl Lookups {
         ((f64::from(score.saturating_sub(1)) * self.millionth) as u32).max(1)
     }
 
-    /// The weight of `peak` if it can match a peak of a line's `strip`, and otherwise 0.
+    /// Whether `peak` can match a peak of a strip with this extent.
     #[inline(always)]
-    pub fn weight_for(&self, peak: usize, line: &StripLine, strip: usize) -> u32 {
-        let above_low = u32::from(line.highest[strip].wrapping_sub(self.lows[peak] as u16));
-        let overlaps = above_low <= self.widths[peak] + u32::from(line.spans[strip]);
-        std::hint::select_unpredictable(overlaps, self.weights[peak], 0)
+    pub fn reaches(&self, peak: usize, extent: u32) -> bool {
+        let ours = self.swapped_extents[peak];
+        let sums =
+            extent.wrapping_add(ours) & 0xffff | (extent >> 16).wrapping_add(ours >> 16) << 16;
+        sums & self.signs == 0
     }
 
     /// A spectrum with this bound scores no higher.

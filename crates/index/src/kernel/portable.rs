@@ -39,7 +39,8 @@ pub(super) fn accumulate(
     backlog.ask_during(plan.strip_visits(), |_, visit| {
         let line = index.strips[visit.line()];
         for (strip, weights) in line.weights.iter().enumerate() {
-            let weight = lookups.weight_for(visit.peak(), &line, strip) as u16;
+            let reaches = lookups.reaches(visit.peak(), line.extents[strip]);
+            let weight = select_unpredictable(reaches, lookups.weights[visit.peak()] as u16, 0);
             let products = weights.map(|held| u32::from(u16::from(held) * weight));
             let place = usize::from(line.places[strip]) % VECTORS;
             let sums = &mut bounds.0.as_chunks_mut::<VECTOR>().0[place];

@@ -40,6 +40,14 @@ pub(crate) fn whole<T: ?Sized>(value: &T) {
     line(start + bytes.saturating_sub(1));
 }
 
+/// Asks for a line in every 32 KB of `value`, for the sake of their page table entries, eight of
+/// which share a line. A virtual machine's host may use small pages whatever its guest does, and a
+/// prefetch that must wait for such an entry stalls the work around it.
+#[inline(always)]
+pub(super) fn page_tables<T: ?Sized>(value: &T) {
+    (0..size_of_val(value)).step_by(8 * 4096).for_each(|offset| line(address_of(value) + offset));
+}
+
 /// Lines to ask for a few at a time, in the midst of other work. A core has only 16 requests under
 /// way at once, so asking for hundreds in a row would leave it idle.
 pub(super) struct Backlog {

@@ -151,15 +151,14 @@ pub(super) fn write(
     out.extend_from_slice(cast_slice(keys));
 
     let (mut annotations, mut peptides) = (Vec::new(), Vec::with_capacity(records.len()));
-    // For each peptide: its number, and its shared annotation if it has one yet.
-    let mut known: HashMap<&[u8], (u16, Option<u32>)> = HashMap::with_capacity(records.len());
+    let mut shared = HashMap::with_capacity(records.len());
     for record in (0..records.len()).map(|row| records.get(row)) {
-        let (annotation, next_number) = (record.annotation(), known.len() as u16);
-        let (number, shared) = known.entry(annotation.peptide).or_insert((next_number, None));
-        peptides.push(*number);
+        let annotation = record.annotation();
+        peptides.push(annotation.peptide);
+        let mut write = || annotation.write(&mut annotations);
         let annotation = match annotation.usi {
-            Some(_) => annotation.write(&mut annotations),
-            None => *shared.get_or_insert_with(|| annotation.write(&mut annotations)),
+            Some(_) => write(),
+            None => *shared.entry(annotation.peptide).or_insert_with(write),
         };
         out.extend_from_slice(bytes_of(&Label { annotation, ..*record.label }));
     }
