@@ -19,7 +19,9 @@ use crate::segment::BLOCK_ROWS;
 
 const LANES: [u32; VECTOR] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 /// The posting lines that are filtered before their products are added.
-const LINES_AT_ONCE: usize = 128;
+const LINES_AT_ONCE: usize = 192;
+/// The visits between drawing a line near and reading it.
+const LOOKAHEAD: usize = 16;
 /// The 16-bit lanes of a vector.
 const WORDS: usize = 32;
 
@@ -55,13 +57,18 @@ pub(super) fn make_plan(
 pub(super) fn accumulate(
     index: FragmentIndex<'_>,
     (lookups, plan): (&Lookups, &Plan),
-    least: u32,
+    least_sum: u32,
     bounds: &mut Bounds,
     backlog: &mut Backlog,
 ) -> u64 {
+    plan.strip_visits()
+        .iter()
+        .take(LOOKAHEAD)
+        .for_each(|visit| draw_near(index.strips, Some(visit)));
     bounds.0.fill(0);
     let signs = _mm512_set1_epi32(lookups.signs as i32);
-    backlog.ask_during(plan.strip_visits(), |_, visit| {
+    backlog.ask_during(plan.strip_visits(), |place, visit| {
+        draw_near(index.strips, plan.strip_visits().get(place + LOOKAHEAD));
         let line = &index.strips[visit.line()];
         let ours = _mm512_set1_epi32(lookups.swapped_extents[visit.peak()] as i32);
         let weight = _mm512_set1_epi32(lookups.weights[visit.peak()] as i32);
@@ -78,17 +85,15 @@ pub(super) fn accumulate(
         }
     });
     let (visits, lanes) = plan.posting_visits();
+    visits.iter().take(LOOKAHEAD).for_each(|visit| draw_near(index.postings, Some(visit)));
     for some in visits.chunks(LINES_AT_ONCE).zip(lanes.chunks(LINES_AT_ONCE)) {
         add_postings(index.postings, some, lookups, bounds, backlog);
     }
 
-    let (mut vectors, mut slots) = (0, cast(LANES));
-    for (vector, sums) in vectors_of(bounds).iter_mut().enumerate() {
-        let capped = _mm512_min_epu32(*sums, _mm512_set1_epi32(MAX_SUM as i32));
-        *sums = _mm512_or_si512(_mm512_slli_epi32::<SLOT_BITS>(capped), slots);
-        slots = _mm512_add_epi32(slots, _mm512_set1_epi32(VECTOR as i32));
-        let passing = _mm512_cmpge_epu32_mask(*sums, _mm512_set1_epi32(least as i32));
-        vectors |= u64::from(passing != 0) << vector;
+    let (mut vectors, least) = (0, _mm512_set1_epi32(least_sum as i32));
+    for (pair, &[first, second]) in vectors_of(bounds).as_chunks().0.iter().enumerate() {
+        let passing = _mm512_cmpge_epu32_mask(_mm512_max_epu32(first, second), least);
+        vectors |= (3 * u64::from(passing != 0)) << (2 * pair);
     }
     vectors
 }
@@ -111,6 +116,7 @@ fn add_postings(
         cast::<[u16; WORDS], _>(from_fn(|lane| (offset_of!(PostingLine, weights) + lane) as u16));
     let mut count = 0;
     backlog.ask_during(visits, |place, visit| {
+        draw_near(lines, visits.get(place + LOOKAHEAD));
         let (line, peak): (__m512i, _) = (cast(lines[visit.line()]), visit.peak());
         let above_low = _mm512_sub_epi16(line, _mm512_set1_epi16(lookups.low_tags[peak] as i16));
         let tag_width = _mm512_set1_epi16(lookups.tag_widths[peak] as i16);
@@ -143,6 +149,16 @@ fn add_postings(
     });
 }
 
+/// Moves a line from the second-level cache to the first. That queues behind the requests to
+/// memory, and takes longer than the processor can look ahead by itself.
+#[inline]
+#[target_feature(enable = "sse")]
+fn draw_near<T>(lines: &[T], visit: Option<&Visit>) {
+    if let Some(visit) = visit {
+        _mm_prefetch::<_MM_HINT_T0>(lines.as_ptr().wrapping_add(visit.line()).cast());
+    }
+}
+
 #[inline(always)]
 fn vectors_of(bounds: &mut Bounds) -> &mut [__m512i; VECTORS] {
     cast_mut(bounds)
@@ -164,7 +180,9 @@ pub(super) fn confine(
         let held: __m256i = cast(head.rows.as_chunks::<VECTOR>().0[vector]);
         let inside = _mm256_cmplt_epu16_mask(_mm256_sub_epi16(held, first), count);
         let bounds = &mut vectors_of(bounds)[vector];
-        *bounds = _mm512_maskz_mov_epi32(inside, *bounds);
+        let slots = _mm512_add_epi32(cast(LANES), _mm512_set1_epi32((vector * VECTOR) as i32));
+        let capped = _mm512_min_epu32(*bounds, _mm512_set1_epi32(MAX_SUM as i32));
+        *bounds = _mm512_maskz_or_epi32(inside, _mm512_slli_epi32::<SLOT_BITS>(capped), slots);
         highest = _mm512_mask_max_epu32(highest, sampled[vector], highest, *bounds);
     }
     *samples = cast(highest);

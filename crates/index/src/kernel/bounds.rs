@@ -14,7 +14,8 @@ pub(super) const SLOT_BITS: u32 = BLOCK_ROWS.ilog2();
 /// Several times the sum of a perfect match.
 pub(super) const MAX_SUM: u32 = u32::MAX >> SLOT_BITS;
 
-/// Each is a sum with its slot in the low bits, so that the highest of several names its slot.
+/// Each is a sum with its slot in the low bits, so that the highest of several names its slot. A
+/// vector that missed the threshold keeps its bare sums, which are below any bound that matters.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(super) struct Bounds(pub [u32; BLOCK_ROWS]);

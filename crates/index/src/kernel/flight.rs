@@ -6,7 +6,7 @@ use spectra::{Hit, Peaks};
 
 use super::Search;
 use super::lookups::Lookups;
-use super::prefetch::{self, Backlog};
+use super::prefetch::Backlog;
 use super::shortlist::Shortlist;
 use super::stretch::Stretch;
 use crate::matcher::Matcher;
@@ -58,7 +58,7 @@ impl Flight {
         Flight { next_step: Step::Start, windows, remaining, leg, matcher, lookups, shortlist }
     }
 
-    pub fn start(&mut self, search: &Search<'_>, probe: &Probe<'_>) {
+    pub fn start(&mut self, search: &Search<'_>, probe: &Probe<'_>, backlog: &mut Backlog) {
         let (options, query) = (search.options, probe.query);
         self.next_step = Step::Start;
         self.shortlist.start(probe.threshold.max(options.floor));
@@ -71,7 +71,7 @@ impl Flight {
             for (charge, keys) in windows {
                 let signpost = held.signpost(charge, *keys.start());
                 let entries = &held.block_table()[signpost..];
-                prefetch::whole(&entries[..entries.len().min(ENTRIES_ASKED_FOR)]);
+                backlog.push_scattered(&entries[..entries.len().min(ENTRIES_ASKED_FOR)]);
                 self.remaining.push(Remaining {
                     segment,
                     charge,
@@ -83,6 +83,12 @@ impl Flight {
         self.matcher.load(query, options.fragment);
         let peaks: Peaks = query.peaks();
         search.cpu.load(&mut self.lookups, &peaks, options.fragment);
+    }
+
+    /// Whether the next step is the long one, during which other probes' memory can arrive.
+    #[inline]
+    pub fn is_due_to_bound(&self) -> bool {
+        matches!(self.next_step, Step::Bound)
     }
 
     /// Says whether another step follows.
@@ -101,10 +107,10 @@ impl Flight {
                     let segment = &search.snapshot.segments()[*segment];
                     *blocks = segment.blocks_in(*charge, keys, blocks.start);
                 }
-                return Ok(self.next_leg(search));
+                return Ok(self.next_leg(search, backlog));
             }
             Step::ReadFences => {
-                leg.iter_mut().for_each(|stretch| stretch.narrow(search));
+                leg.iter_mut().for_each(|stretch| stretch.narrow(search, backlog));
                 Step::ReadKeys
             }
             Step::ReadKeys => {
@@ -122,16 +128,16 @@ impl Flight {
             }
             Step::Nominate => {
                 shortlist.nominate(search, leg, lookups);
-                return Ok(self.next_batch(search));
+                return Ok(self.next_batch(search, backlog));
             }
             Step::Score => {
                 pace.spend(4)?;
-                shortlist.score(search, leg, matcher);
+                shortlist.score(search, leg, matcher, backlog);
                 Step::Rank
             }
             Step::Rank => {
                 shortlist.rank(search, leg, lookups);
-                return Ok(self.next_batch(search));
+                return Ok(self.next_batch(search, backlog));
             }
         };
         Ok(true)
@@ -142,13 +148,13 @@ impl Flight {
         self.shortlist.hits()
     }
 
-    fn next_leg(&mut self, search: &Search<'_>) -> bool {
+    fn next_leg(&mut self, search: &Search<'_>, backlog: &mut Backlog) -> bool {
         self.leg.clear();
         while self.leg.len() < MAX_LEG_BLOCKS
             && let Some(Remaining { segment, blocks, keys, .. }) = self.remaining.last_mut()
         {
             match blocks.next() {
-                Some(block) => self.leg.push(Stretch::new(search, *segment, block, keys)),
+                Some(block) => self.leg.push(Stretch::new(search, *segment, block, keys, backlog)),
                 None => drop(self.remaining.pop()),
             }
         }
@@ -160,14 +166,15 @@ impl Flight {
         self.leg.iter_mut().for_each(|stretch| stretch.settle(search));
         self.leg.retain(|stretch| !stretch.rows.is_empty());
         for index in self.leg.iter().filter_map(|stretch| stretch.index(search)) {
-            prefetch::page_tables(index.bytes);
+            backlog.push_page_tables(index.bytes);
             let lines = self.lookups.directory_lines();
             backlog.push_lines(&index.head.directory, lines, |&line| line.into());
         }
     }
 
-    fn next_batch(&mut self, search: &Search<'_>) -> bool {
+    fn next_batch(&mut self, search: &Search<'_>, backlog: &mut Backlog) -> bool {
         self.next_step = Step::Score;
-        self.shortlist.next_batch(search, &self.leg, &self.lookups) || self.next_leg(search)
+        self.shortlist.next_batch(search, &self.leg, &self.lookups, backlog)
+            || self.next_leg(search, backlog)
     }
 }

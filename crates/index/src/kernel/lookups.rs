@@ -3,7 +3,7 @@
 use bytemuck::Zeroable;
 use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
 
-use super::bounds::SLOT_BITS;
+use super::bounds::{SLOT_BITS, ones};
 use crate::fragments::{Cursor, MAX_STRIP_SPAN, PHASE_WIDTH, UNIT, cell_of, extent, phase_of};
 
 /// Peaks, rounded up to whole vectors.
@@ -68,14 +68,16 @@ impl Lookups {
         }
         self.signs = if widest + MAX_STRIP_SPAN < 0x8000 { 0x8000_8000 } else { 0 };
 
-        let (mut count, mut previous) = (0, u32::MAX);
-        for cell in (0..self.len).flat_map(|peak| [self.first_cells[peak], self.end_cells[peak]]) {
-            let line = cell * size_of::<Cursor>() as u32 / 64;
-            self.directory_lines[count % (2 * LANES)] = line as u16;
-            count += usize::from(line != previous);
-            previous = line;
+        let line_of = |cell: u32| (cell * size_of::<Cursor>() as u32 / 64) as u16;
+        let (first_lines, end_lines) = (self.first_cells.map(line_of), self.end_cells.map(line_of));
+        self.directory_lines[..LANES].copy_from_slice(&first_lines);
+        self.directory_line_count = self.len;
+        let straddling =
+            (0..LANES).map(|peak| u64::from(first_lines[peak] != end_lines[peak]) << peak);
+        for peak in ones(straddling.fold(0, |all, bit| all | bit) & ((1 << self.len) - 1)) {
+            self.directory_lines[self.directory_line_count] = end_lines[peak];
+            self.directory_line_count += 1;
         }
-        self.directory_line_count = count;
     }
 
     /// A spectrum whose sum is below this scores below `score`. The millionth that is given away

@@ -88,22 +88,28 @@ impl Kernel {
                 pace.spend(1)?;
                 let new_flight = || Box::new(Flight::new((self.new_matcher)()));
                 let mut flight = self.idle.pop().unwrap_or_else(new_flight);
-                flight.start(&search, probe);
+                flight.start(&search, probe, backlog);
                 self.flying.push_front((place, flight));
             }
             if self.flying.is_empty() {
                 return Ok(());
             }
 
-            // Youngest first, so that one probe's lists arrive while the one before adds up its own.
-            let mut turn = 0;
+            // The short steps come first, so that what they ask for arrives during the long one.
+            let (mut turn, mut due_to_bound) = (0, 0u32);
             while let Some((place, flight)) = self.flying.get_mut(turn) {
-                if flight.step(&search, backlog, pace)? {
-                    turn += 1;
+                if flight.is_due_to_bound() {
+                    due_to_bound |= 1 << turn;
+                } else if !flight.step(&search, backlog, pace)? {
+                    flight.hits().for_each(|hit| emit(*place, hit));
+                    self.idle.extend(self.flying.remove(turn).map(|(_, flight)| flight));
                     continue;
                 }
-                flight.hits().for_each(|hit| emit(*place, hit));
-                self.idle.extend(self.flying.remove(turn).map(|(_, flight)| flight));
+                turn += 1;
+            }
+            backlog.ask_for_scattered();
+            for turn in bounds::ones(due_to_bound.into()) {
+                self.flying[turn].1.step(&search, backlog, pace)?;
             }
             backlog.ask_for_all();
         }

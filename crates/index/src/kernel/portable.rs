@@ -26,12 +26,13 @@ pub(super) fn make_plan(
     plan.make(index, lookups, backlog);
 }
 
-/// Fills `bounds`, and returns a bit for each vector of them that has one of at least `least`.
+/// Fills `bounds` with bare sums, and returns two bits for each pair of vectors in which one reaches
+/// `least_sum`. The slots of such a pair share a line.
 #[inline(always)]
 pub(super) fn accumulate(
     index: FragmentIndex<'_>,
     (lookups, plan): (&Lookups, &Plan),
-    least: u32,
+    least_sum: u32,
     bounds: &mut Bounds,
     backlog: &mut Backlog,
 ) -> u64 {
@@ -59,19 +60,14 @@ pub(super) fn accumulate(
         }
     });
 
-    let mut vectors = 0;
-    for (vector, sums) in bounds.0.as_chunks_mut::<VECTOR>().0.iter_mut().enumerate() {
-        let mut any_passes = false;
-        for (lane, sum) in sums.iter_mut().enumerate() {
-            *sum = bound_of(*sum, vector * VECTOR + lane);
-            any_passes |= *sum >= least;
-        }
-        vectors |= u64::from(any_passes) << vector;
-    }
-    vectors
+    let pairs = bounds.0.as_chunks::<{ 2 * VECTOR }>().0.iter().enumerate();
+    pairs.fold(0, |vectors, (pair, sums)| {
+        let passes = sums.iter().fold(false, |passes, &sum| passes | (sum >= least_sum));
+        vectors | (3 * u64::from(passes)) << (2 * pair)
+    })
 }
 
-/// In the given `vectors`, clears the bounds of slots whose rows are not among `rows`, and raises
+/// In the given `vectors`, turns sums into bounds, or into 0 for a row not among `rows`, and raises
 /// each of `samples` to the highest bound in its lane among the slots of `sampled`.
 #[inline(always)]
 pub(super) fn confine(
@@ -84,7 +80,8 @@ pub(super) fn confine(
     for vector in ones(vectors) {
         for (lane, sample) in samples.iter_mut().enumerate() {
             let slot = vector * VECTOR + lane;
-            bounds.0[slot] *= u32::from(rows.contains(&usize::from(head.rows[slot])));
+            let is_inside = rows.contains(&usize::from(head.rows[slot]));
+            bounds.0[slot] = bound_of(bounds.0[slot], slot) * u32::from(is_inside);
             *sample =
                 (*sample).max(bounds.0[slot] * (sampled[slot / 64] >> (slot % 64) & 1) as u32);
         }

@@ -40,29 +40,45 @@ pub(crate) fn whole<T: ?Sized>(value: &T) {
     line(start + bytes.saturating_sub(1));
 }
 
-/// Asks for a line in every 32 KB of `value`, for the sake of their page table entries, eight of
-/// which share a line. A virtual machine's host may use small pages whatever its guest does, and a
-/// prefetch that must wait for such an entry stalls the work around it.
-#[inline(always)]
-pub(super) fn page_tables<T: ?Sized>(value: &T) {
-    (0..size_of_val(value)).step_by(8 * 4096).for_each(|offset| line(address_of(value) + offset));
-}
-
 /// Lines to ask for a few at a time, in the midst of other work. A core has only 16 requests under
 /// way at once, so asking for hundreds in a row would leave it idle.
 pub(super) struct Backlog {
     lines: Box<[usize; CAPACITY]>,
     asked: usize,
     queued: usize,
+    scattered: Vec<usize>,
 }
 
 impl Default for Backlog {
     fn default() -> Backlog {
-        Backlog { lines: Box::new([0; CAPACITY]), asked: 0, queued: 0 }
+        Backlog { lines: Box::new([0; CAPACITY]), asked: 0, queued: 0, scattered: Vec::new() }
     }
 }
 
 impl Backlog {
+    /// Queues a small `value` that lies far from any other.
+    #[inline(always)]
+    pub fn push_scattered<T: ?Sized>(&mut self, value: &T) {
+        let (start, bytes) = (address_of(value), size_of_val(value));
+        self.scattered.extend((0..bytes.div_ceil(LINE)).map(|line| start + line * LINE));
+        self.scattered.push(start + bytes.saturating_sub(1));
+    }
+
+    /// Queues a line in every 32 KB of `value`, for the sake of their page table entries, eight of
+    /// which share a line. A virtual machine's host may use small pages whatever its guest does.
+    #[inline(always)]
+    pub fn push_page_tables<T: ?Sized>(&mut self, value: &T) {
+        const STRIDE: usize = 8 * 4096;
+        let strides = 0..size_of_val(value).div_ceil(STRIDE);
+        self.scattered.extend(strides.map(|stride| address_of(value) + stride * STRIDE));
+    }
+
+    /// A request that must walk the page tables stalls the work around it, so those go together.
+    #[inline]
+    pub fn ask_for_scattered(&mut self) {
+        self.scattered.drain(..).for_each(line);
+    }
+
     /// Queues, for each of `items`, the line of `value` whose number `line_of` gives. What does
     /// not fit is left to the hardware.
     #[inline(always)]

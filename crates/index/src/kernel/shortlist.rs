@@ -15,7 +15,7 @@ use super::Search;
 use super::bounds::{Bounds, VECTOR, bound_of, group_around, next_in, ones, slot_of};
 use super::lookups::Lookups;
 use super::plan::Plan;
-use super::prefetch::{self, Backlog};
+use super::prefetch::Backlog;
 use super::stretch::{MAX_SWEPT_ROWS, Stretch};
 use crate::fragments::{FragmentIndex, SlotSet};
 use crate::matcher::Matcher;
@@ -103,7 +103,7 @@ impl Shortlist {
         matcher: &Matcher,
         backlog: &mut Backlog,
     ) {
-        let least = bound_of(lookups.least_sum(self.threshold), 0);
+        let least = lookups.least_sum(self.threshold);
         for ((stretch, sheet), place) in leg.iter().zip(&mut self.sheets).zip(0..) {
             sheet.live_vectors = 0;
             let Some(index) = stretch.index(search) else {
@@ -127,7 +127,7 @@ impl Shortlist {
             if sheet.live_vectors != 0 {
                 backlog.push(&index.head.group_starts);
                 // Two vectors' rows share a line.
-                let pairs = (sheet.live_vectors | sheet.live_vectors >> 1) & 0x5555_5555_5555_5555;
+                let pairs = sheet.live_vectors & 0x5555_5555_5555_5555;
                 backlog.push_lines(&index.head.rows, ones(pairs), |vector| vector / 2);
             }
         }
@@ -188,7 +188,13 @@ impl Shortlist {
     }
 
     /// Takes the most promising candidates and asks for their rows. False if the leg has none left.
-    pub fn next_batch(&mut self, search: &Search<'_>, leg: &[Stretch], lookups: &Lookups) -> bool {
+    pub fn next_batch(
+        &mut self,
+        search: &Search<'_>,
+        leg: &[Stretch],
+        lookups: &Lookups,
+        backlog: &mut Backlog,
+    ) -> bool {
         self.waiting.retain(|candidate| candidate.ceiling >= self.threshold);
         if self.waiting.is_empty() {
             if self.nominated_from > bound_of(lookups.least_sum(self.threshold), 0) {
@@ -207,15 +213,21 @@ impl Shortlist {
         self.batch.clear();
         for candidate in self.waiting.drain(kept..) {
             let (block, row) = (leg[usize::from(candidate.stretch)].block(search), candidate.row);
-            prefetch::whole(&block.rows()[usize::from(row)]);
-            prefetch::whole(&block.labels()[usize::from(row)]);
+            backlog.push_scattered(&block.rows()[usize::from(row)]);
+            backlog.push_scattered(&block.labels()[usize::from(row)]);
             self.batch.push((candidate, Match::default()));
         }
         true
     }
 
     /// Scores the batch, and asks for the annotations of the hits. What is out of scope scores 0.
-    pub fn score(&mut self, search: &Search<'_>, leg: &[Stretch], matcher: &Matcher) {
+    pub fn score(
+        &mut self,
+        search: &Search<'_>,
+        leg: &[Stretch],
+        matcher: &Matcher,
+        backlog: &mut Backlog,
+    ) {
         for (candidate, found) in &mut self.batch {
             let stretch = &leg[usize::from(candidate.stretch)];
             let record = stretch.block(search).record(usize::from(candidate.row));
@@ -224,7 +236,7 @@ impl Shortlist {
             }
             if found.millionths >= self.threshold.max(candidate.bar) {
                 let annotation = &record.annotations[record.label.annotation as usize..];
-                prefetch::whole(&annotation[..annotation.len().min(32)]);
+                backlog.push_scattered(&annotation[..annotation.len().min(32)]);
             }
         }
     }

@@ -2,7 +2,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::{Search, prefetch};
+use super::Search;
+use super::prefetch::Backlog;
 use crate::fragments::FragmentIndex;
 use crate::segment::{Block, KEYS_PER_FENCE, Segment};
 
@@ -29,12 +30,13 @@ impl Stretch {
         segment: usize,
         block: usize,
         keys: &RangeInclusive<u32>,
+        backlog: &mut Backlog,
     ) -> Stretch {
         let (low_key, high_key) = (*keys.start(), *keys.end());
         let held = search.snapshot.segments()[segment].block(block);
         let cuts = [low_key > held.entry.first_key, high_key < held.entry.last_key];
         if cuts != [false; 2] {
-            prefetch::whole(held.fences());
+            backlog.push_scattered(held.fences());
         }
         Stretch { segment, block, low_key, high_key, rows: 0..held.len(), cuts }
     }
@@ -51,18 +53,18 @@ impl Stretch {
 
     /// Reads the fences, and asks for the keys at each edge.
     #[inline]
-    pub fn narrow(&mut self, search: &Search<'_>) {
+    pub fn narrow(&mut self, search: &Search<'_>, backlog: &mut Backlog) {
         let block = self.block(search);
         // The first fence is below the edge, or the block would not be cut or not be in the window.
         if self.cuts[0] {
             let fence = count_below(block.fences(), self.low_key) - 1;
             self.rows.start = fence * KEYS_PER_FENCE;
-            prefetch::whole(keys_at(block, fence));
+            backlog.push_scattered(keys_at(block, fence));
         }
         if self.cuts[1] {
             let fence = count_below(block.fences(), self.high_key + 1) - 1;
             self.rows.end = fence * KEYS_PER_FENCE;
-            prefetch::whole(keys_at(block, fence));
+            backlog.push_scattered(keys_at(block, fence));
         }
     }
 
