@@ -54,6 +54,7 @@ proptest! {
                 let Sifted { ceilings, passed } = matcher.sift(&rows, right.millionths, || ());
                 prop_assert!(ceilings[0] == 0 && ceilings[1] >= right.millionths);
                 prop_assert_eq!(passed >> 1, 0b11);
+ prop_assert_eq!(ceilings[1], ceilings[2]);
             }
         }
     }

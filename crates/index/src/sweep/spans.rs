@@ -1,6 +1,6 @@
 //! Where a frame's candidates lie, and a reader that runs ahead of the sweep.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use spectra::SearchOptions;
 
@@ -13,7 +13,7 @@ use crate::window::Windows;
 use crate::{Probe, Snapshot};
 
 /// Rows that have been asked for and not yet read: enough to cover one trip to memory.
-const ROWS_AHEAD: usize = 24;
+const ROWS_AHEAD: usize = 40;
 const QUEUE: usize = 256;
 
 /// The rows of one segment and one charge that lie in one window of a probe.
@@ -63,14 +63,21 @@ impl Locator {
         spans.reserve(places.len() * snapshot.segments().len());
         for probe in places {
             let query = probes[probe].query;
-            let windows = self.windows.of(options, query.key(), query.charge(), &self.charges);
-            for (charge, keys) in windows {
+            let mut add = |charge, keys: RangeInclusive<u32>| {
                 let window = [*keys.start(), keys.end().saturating_add(1)];
                 for segment in snapshot.segments() {
                     let Some(keys) = segment.key_table().of_charge(charge) else { continue };
                     window.into_iter().for_each(|key| keys.ask_for_bucket(key));
                     spans.push(Span { probe, segment, keys, window, places: 0..0 });
                 }
+            };
+            let (key, charge) = (query.key(), query.charge());
+            if charge != 0 && options.isotope_errors.len() == 1 {
+                // One window overlaps no other.
+                options.windows(key, charge).for_each(|keys| add(charge, keys));
+            } else {
+                let windows = self.windows.of(options, key, charge, &self.charges);
+                windows.for_each(|(charge, keys)| add(charge, keys));
             }
         }
         for span in &*spans {

@@ -22,6 +22,7 @@ use super::reach::Reach;
 use super::{SIFT_ROWS, Sifted};
 use crate::row::Row;
 
+const LAST_LINE: usize = size_of::<Row>() - 64;
 const PEAK_LANES: u64 = (1 << MAX_PEAKS) - 1;
 
 /// Sixty-four lanes of 16 bits.
@@ -125,24 +126,46 @@ impl Tables {
         found
     }
 
-    /// The bounds on two rows' dot products.
+    /// For each two neighbouring peaks, the most that they can add to a dot product.
     #[inline]
     #[target_feature(enable = "avx512bw")]
-    fn dot_bounds(&self, [a, b]: [&Row; 2]) -> [u32; 2] {
-        let found = self.find([cells(a, 0), cells(a, 1), cells(b, 0), cells(b, 1)]);
-        let mut sums = [weights(a, 0), weights(a, 1), weights(b, 0), weights(b, 1)];
-        for (sum, Found { pairs, is_odd, is_near }) in sums.iter_mut().zip(found) {
+    fn products<const N: usize>(
+        &self,
+        cells: [__m512i; N],
+        mut weights: [__m512i; N],
+    ) -> [__m512i; N] {
+        for (weights, Found { pairs, is_odd, is_near }) in weights.iter_mut().zip(self.find(cells))
+        {
             let both = _mm512_maskz_permutexvar_epi16(is_near, pairs, self.heaviest);
             let even = _mm512_and_si512(both, _mm512_set1_epi16(0xff));
-            *sum = _mm512_madd_epi16(_mm512_mask_srli_epi16::<8>(even, is_odd, both), *sum);
+            *weights = _mm512_madd_epi16(_mm512_mask_srli_epi16::<8>(even, is_odd, both), *weights);
         }
-        // One reduction serves both rows, each in its half of a 64-bit lane.
-        let (a, b) = (_mm512_add_epi32(sums[0], sums[1]), _mm512_add_epi32(sums[2], sums[3]));
-        let both = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
-        cast(_mm512_reduce_add_epi64(both))
+        weights
     }
 
-    #[target_feature(enable = "avx512bw,bmi1,bmi2")]
+    /// Bounds the dot products of two rows' first 48 peaks, which fill three vectors exactly.
+    #[inline]
+    #[target_feature(enable = "avx512bw,avx512vbmi")]
+    fn bound_first_48(&self, a: &Row, b: &Row) -> [u32; 2] {
+        // The third vector takes two peaks from each row in turn.
+        const WEIGHT_32: usize = offset_of!(Row, weights) + 32 - LAST_LINE;
+        let [cell_turns, _, _, _]: [__m512i; 4] = lanes!(u32, |two| two / 2 + 16 * (two % 2));
+        let [weight_turns, _]: Halves =
+            lanes!(u16, |n| WEIGHT_32 + n / 4 * 2 + n % 2 + n / 2 % 2 * 64);
+        let shared_cells = _mm512_permutex2var_epi32(cells(a, 1), cell_turns, cells(b, 1));
+        let (last_a, last_b) = (read(a, LAST_LINE), read(b, LAST_LINE));
+        let shared_weights =
+            _mm512_maskz_permutex2var_epi8(u64::MAX / 3, last_a, weight_turns, last_b);
+        let [a, b, shared] = self.products(
+            [cells(a, 0), cells(b, 0), shared_cells],
+            [weights(a, 0), weights(b, 0), shared_weights],
+        );
+        // One reduction serves both rows, each in its half of a 64-bit lane.
+        let both = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+        cast(_mm512_reduce_add_epi64(_mm512_add_epi32(both, shared)))
+    }
+
+    #[target_feature(enable = "avx512bw,avx512vbmi,bmi1,bmi2")]
     fn bound_and_compare(
         &self,
         rows: &[Row],
@@ -151,21 +174,30 @@ impl Tables {
         mut meanwhile: impl FnMut(),
     ) -> Sifted {
         let tables = *self;
-        let (mut dots, mut facts) = ([[0; 2]; SIFT_ROWS / 2], [[0; 2]; SIFT_ROWS / 2]);
-        for ((two, dots), facts) in rows.chunks(2).zip(&mut dots).zip(&mut facts) {
+        // The last two peaks of all the rows together fill one more vector.
+        let (mut last_cells, mut last_weights) = ([0u32; SIFT_ROWS], [0u16; SIFT_ROWS]);
+        let (mut dots, mut facts) = ([[0; 2]; SIFT_ROWS / 2], [0; SIFT_ROWS]);
+        for (turn, two) in rows.chunks(2).take(SIFT_ROWS / 2).enumerate() {
             meanwhile();
             // An odd row out is its own partner.
             let (a, b) = (&two[0], &two[two.len() - 1]);
-            *dots = tables.dot_bounds([a, b]);
-            *facts = [a.facts, b.facts];
+            for (nth, row) in [(2 * turn, a), (2 * turn + 1, b)] {
+                last_cells[nth] = read(row, offset_of!(Row, cells) + 2 * 48);
+                last_weights[nth] = read(row, offset_of!(Row, weights) + 48);
+                facts[nth] = row.facts;
+            }
+            dots[turn] = tables.bound_first_48(a, b);
         }
+        let [last] =
+            tables.products([cast(last_cells)], [_mm512_cvtepu8_epi16(cast(last_weights))]);
+        let dots = _mm512_add_epi32(cast(dots), last);
+
         // The estimate of a root is within 2^-14, which `scale` allows for.
         let norms = _mm512_and_si512(cast(facts), _mm512_set1_epi32(Row::NORM_MASK as i32));
         let norms = _mm512_max_epu32(norms, _mm512_set1_epi32(1));
         let scales =
             _mm512_mul_ps(_mm512_rsqrt14_ps(_mm512_cvtepi32_ps(norms)), _mm512_set1_ps(scale));
-        let ceilings =
-            _mm512_fmadd_ps(_mm512_cvtepi32_ps(cast(dots)), scales, _mm512_set1_ps(0.75));
+        let ceilings = _mm512_fmadd_ps(_mm512_cvtepi32_ps(dots), scales, _mm512_set1_ps(0.75));
         let has_ceiling = _mm512_cmpge_epi32_mask(cast(facts), _mm512_setzero_si512());
         let ceilings =
             _mm512_mask_cvttps_epu32(_mm512_set1_epi32(PERFECT as i32), has_ceiling, ceilings);

@@ -6,7 +6,7 @@ use std::mem::offset_of;
 use bytemuck::cast;
 use spectra::MAX_PEAKS;
 
-use super::{Found, Halves, Tables, cells, lanes, read, weights};
+use super::{Found, Halves, LAST_LINE, Tables, cells, lanes, read, weights};
 use crate::matcher::reach::{Reach, SLOTS};
 use crate::row::{FIRST_WIDE_CELL, NARROW_BITS, NARROW_SKIPPED, Row, WIDE_BITS, WIDE_OFFSET};
 
@@ -87,7 +87,6 @@ impl Tables {
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vbmi")]
 fn low_bits_of_positions(row: &Row, half: usize) -> __m512i {
-    const LAST_LINE: usize = size_of::<Row>() - 64;
     const PLACES: usize = offset_of!(Row, places) - LAST_LINE;
     const BITS: usize = WIDE_BITS as usize;
     let two_bytes: Halves = lanes!(u16, |peak| (PLACES + peak * BITS / 8) * 0x101 + 0x100);
