@@ -59,13 +59,12 @@ impl SegmentBuilder {
     fn try_push(&mut self, entry: &Entry) -> Result<()> {
         let invalid = |fault| Err(Error::InvalidEntry { index: entry.index, fault });
         let Query { key, charge, peaks } = Query::prepare(&entry.spectrum);
-        let (peptide, usi) = (entry.peptide.as_bytes(), entry.usi.as_ref().map(String::as_bytes));
+        let (peptide, usi) =
+            (entry.peptide.as_bytes(), entry.usi.as_deref().unwrap_or("").as_bytes());
         if charge == 0 {
             return invalid("it has no charge");
         }
-        if peptide.len() > Entry::MAX_PEPTIDE_BYTES
-            || usi.is_some_and(|usi| usi.len() > Entry::MAX_USI_BYTES)
-        {
+        if peptide.len() > Entry::MAX_PEPTIDE_BYTES || usi.len() > Entry::MAX_USI_BYTES {
             return invalid("its peptide or its USI is too long");
         }
         let precursor_mz = entry.spectrum.precursor_mz;

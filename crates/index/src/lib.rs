@@ -12,6 +12,7 @@ mod fragments;
 mod kernel;
 mod matcher;
 mod merge;
+mod ranking;
 mod row;
 mod scan;
 mod searcher;

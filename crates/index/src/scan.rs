@@ -38,7 +38,7 @@ impl Scan {
                     let peaks = record.row.peaks();
                     let found = score::cosine(&query.peaks, &peaks, options.fragment);
                     if found.millionths >= probe.threshold.max(self.best.threshold(options)) {
-                        self.best.offer(record.hit(deposit, found), options);
+                        self.best.offer(record.hit(deposit, found).into(), options);
                     }
                 }
             }

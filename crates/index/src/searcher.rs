@@ -1,6 +1,6 @@
 //! The way in for searches.
 
-use spectra::{Hit, PackedQuery, SearchOptions};
+use spectra::{HitRef, PackedQuery, SearchOptions};
 
 use crate::Snapshot;
 use crate::kernel::Kernel;
@@ -40,19 +40,20 @@ pub struct Stopped;
 /// One thread's working memory for searches. Keep it from call to call.
 pub struct Searcher(Method);
 
+#[allow(clippy::large_enum_variant, reason = "a searcher is made once")]
 enum Method {
     Scan(Scan),
-    Kernel(Kernel),
-    Sweep(Sweep),
+    /// The kernel for a lab that has a fragment index, and the sweep for one that has none.
+    Fast {
+        kernel: Kernel,
+        sweep: Sweep,
+    },
 }
 
 /// The quickest searcher that this processor can run.
 impl Default for Searcher {
     fn default() -> Searcher {
-        match std::env::var("SPECTRAMESH_KERNEL").as_deref() {
-            Ok("sweep") => Searcher::sweep(),
-            _ => Searcher(Method::Kernel(Kernel::default())),
-        }
+        Searcher(Method::Fast { kernel: Kernel::default(), sweep: Sweep::new(Matcher::default) })
     }
 }
 
@@ -62,14 +63,9 @@ impl Searcher {
         Searcher(Method::Scan(Scan::default()))
     }
 
-    /// A searcher that reads every candidate's row, however many they are.
-    pub fn sweep() -> Searcher {
-        Searcher(Method::Sweep(Sweep::new(Matcher::default)))
-    }
-
     /// The searcher that a processor without AVX-512 gets.
     pub fn portable() -> Searcher {
-        Searcher(Method::Kernel(Kernel::portable()))
+        Searcher(Method::Fast { kernel: Kernel::portable(), sweep: Sweep::new(Matcher::portable) })
     }
 
     /// For each probe, emits the exact top k among the hits that score at least its threshold and
@@ -85,17 +81,19 @@ impl Searcher {
         options: &SearchOptions,
         probes: &[Probe<'_>],
         keep_going: &mut dyn FnMut() -> bool,
-        mut emit: impl FnMut(usize, Hit),
+        mut emit: impl FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
         let mut pace = Pace { keep_going, credit: 0 };
         match &mut self.0 {
-            Method::Kernel(kernel) => {
+            Method::Fast { kernel, .. } if snapshot.has_fragment_index() => {
                 kernel.search(snapshot, scope, options, probes, &mut pace, &mut emit)
             }
-            Method::Sweep(sweep) => sweep.search(snapshot, scope, options, probes, &mut pace, emit),
+            Method::Fast { sweep, .. } => {
+                sweep.search(snapshot, scope, options, probes, &mut pace, emit)
+            }
             Method::Scan(scan) => probes.iter().enumerate().try_for_each(|(place, probe)| {
                 let hits = scan.search(snapshot, scope, options, probe, &mut pace)?;
-                hits.for_each(|hit| emit(place, hit));
+                hits.for_each(|hit| emit(place, (&hit).into()));
                 Ok(())
             }),
         }

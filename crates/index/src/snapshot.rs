@@ -25,6 +25,10 @@ impl Snapshot {
         &self.segments
     }
 
+    pub(crate) fn has_fragment_index(&self) -> bool {
+        self.segments.iter().any(|segment| segment.has_fragment_index())
+    }
+
     pub fn spectra(&self) -> u64 {
         self.segments.iter().map(|segment| segment.rows()).sum()
     }

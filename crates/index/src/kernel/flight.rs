@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use spectra::{Hit, Peaks};
+use spectra::Peaks;
 
 use super::Search;
 use super::lookups::Lookups;
@@ -10,6 +10,7 @@ use super::prefetch::Backlog;
 use super::shortlist::Shortlist;
 use super::stretch::Stretch;
 use crate::matcher::Matcher;
+use crate::ranking::Ranking;
 use crate::searcher::Pace;
 use crate::window::Windows;
 use crate::{Probe, Stopped};
@@ -93,9 +94,10 @@ impl Flight {
 
     /// Says whether another step follows.
     #[inline]
-    pub fn step(
+    pub fn step<'a>(
         &mut self,
-        search: &Search<'_>,
+        search: &Search<'a>,
+        best: &mut Ranking<'a>,
         backlog: &mut Backlog,
         pace: &mut Pace<'_>,
     ) -> Result<bool, Stopped> {
@@ -136,16 +138,11 @@ impl Flight {
                 Step::Rank
             }
             Step::Rank => {
-                shortlist.rank(search, leg, lookups);
+                shortlist.rank(search, leg, lookups, best);
                 return Ok(self.next_batch(search, backlog));
             }
         };
         Ok(true)
-    }
-
-    /// Best first, once no step is left.
-    pub fn hits(&mut self) -> impl Iterator<Item = Hit> {
-        self.shortlist.hits()
     }
 
     fn next_leg(&mut self, search: &Search<'_>, backlog: &mut Backlog) -> bool {

@@ -18,15 +18,14 @@ pub(crate) mod prefetch;
 mod shortlist;
 mod stretch;
 
-use std::collections::VecDeque;
-
-use spectra::{Hit, SearchOptions};
+use spectra::{HitRef, SearchOptions};
 
 pub(crate) use cpu::Cpu;
 use flight::Flight;
 use prefetch::Backlog;
 
 use crate::matcher::Matcher;
+use crate::ranking::Ranking;
 use crate::searcher::Pace;
 use crate::{Probe, Scope, Snapshot, Stopped};
 
@@ -45,11 +44,16 @@ struct Search<'a> {
 pub(crate) struct Kernel {
     cpu: Cpu,
     new_matcher: fn() -> Matcher,
-    /// Youngest first, each with its probe's place.
-    flying: VecDeque<(usize, Box<Flight>)>,
-    #[allow(clippy::vec_box, reason = "a flight is large, and moves between the two lists")]
-    idle: Vec<Box<Flight>>,
-    backlog: Option<Backlog>,
+    flights: Vec<Flight>,
+    backlog: Backlog,
+}
+
+/// A flight, with what it needs only during one search.
+struct Seat<'a> {
+    flight: &'a mut Flight,
+    /// Its probe's place in the frame.
+    place: usize,
+    best: Ranking<'a>,
 }
 
 impl Default for Kernel {
@@ -64,7 +68,7 @@ impl Kernel {
     }
 
     fn new(cpu: Cpu, new_matcher: fn() -> Matcher) -> Kernel {
-        Kernel { cpu, new_matcher, flying: VecDeque::new(), idle: Vec::new(), backlog: None }
+        Kernel { cpu, new_matcher, flights: Vec::new(), backlog: Backlog::default() }
     }
 
     pub fn search(
@@ -74,44 +78,46 @@ impl Kernel {
         options: &SearchOptions,
         probes: &[Probe<'_>],
         pace: &mut Pace<'_>,
-        emit: &mut dyn FnMut(usize, Hit),
+        emit: &mut dyn FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
-        let search = Search { snapshot, scope, options, cpu: self.cpu };
-        let backlog = self.backlog.get_or_insert_default();
-        // A search that was stopped left its flights behind.
-        self.idle.extend(self.flying.drain(..).map(|(_, flight)| flight));
+        let Kernel { cpu, new_matcher, flights, backlog } = self;
+        let search = Search { snapshot, scope, options, cpu: *cpu };
+        let seats = probes.len().min(MAX_FLIGHTS);
+        flights.resize_with(flights.len().max(seats), || Flight::new(new_matcher()));
+        let seat = |flight| Seat { flight, place: 0, best: Ranking::default() };
+        let mut idle: Vec<_> = flights[..seats].iter_mut().map(seat).collect();
+        // Youngest first, which is the order in which their memory is needed.
+        let mut flying: Vec<Seat<'_>> = Vec::with_capacity(seats);
         let mut waiting = probes.iter().enumerate();
-        loop {
-            if self.flying.len() < MAX_FLIGHTS
+        while !flying.is_empty() || waiting.len() > 0 {
+            if let Some(mut seat) = idle.pop_if(|_| waiting.len() > 0)
                 && let Some((place, probe)) = waiting.next()
             {
                 pace.spend(1)?;
-                let new_flight = || Box::new(Flight::new((self.new_matcher)()));
-                let mut flight = self.idle.pop().unwrap_or_else(new_flight);
-                flight.start(&search, probe, backlog);
-                self.flying.push_front((place, flight));
-            }
-            if self.flying.is_empty() {
-                return Ok(());
+                seat.place = place;
+                seat.flight.start(&search, probe, backlog);
+                flying.insert(0, seat);
             }
 
             // The short steps come first, so that what they ask for arrives during the long one.
-            let (mut turn, mut due_to_bound) = (0, 0u32);
-            while let Some((place, flight)) = self.flying.get_mut(turn) {
+            let (mut turn, mut due_to_bound) = (0, 0);
+            while let Some(Seat { flight, place, best }) = flying.get_mut(turn) {
                 if flight.is_due_to_bound() {
                     due_to_bound |= 1 << turn;
-                } else if !flight.step(&search, backlog, pace)? {
-                    flight.hits().for_each(|hit| emit(*place, hit));
-                    self.idle.extend(self.flying.remove(turn).map(|(_, flight)| flight));
+                } else if !flight.step(&search, best, backlog, pace)? {
+                    best.drain().for_each(|hit| emit(*place, hit));
+                    idle.push(flying.remove(turn));
                     continue;
                 }
                 turn += 1;
             }
             backlog.ask_for_scattered();
-            for turn in bounds::ones(due_to_bound.into()) {
-                self.flying[turn].1.step(&search, backlog, pace)?;
+            for turn in bounds::ones(due_to_bound) {
+                let Seat { flight, best, .. } = &mut flying[turn];
+                flight.step(&search, best, backlog, pace)?;
             }
             backlog.ask_for_all();
         }
+        Ok(())
     }
 }

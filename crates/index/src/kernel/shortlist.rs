@@ -6,10 +6,8 @@
 //! Invariant: a spectrum is passed over only when its bound is strictly below the threshold or
 //! below the score of another spectrum of its peptide, so ties are always settled by rank.
 
-use std::cmp::Reverse;
-
+use spectra::Distinct;
 use spectra::score::Match;
-use spectra::{Distinct, Hit, TopK};
 
 use super::Search;
 use super::bounds::{Bounds, VECTOR, bound_of, group_around, next_in, ones, slot_of};
@@ -19,11 +17,13 @@ use super::prefetch::Backlog;
 use super::stretch::{MAX_SWEPT_ROWS, Stretch};
 use crate::fragments::{FragmentIndex, SlotSet};
 use crate::matcher::Matcher;
+use crate::ranking::Ranking;
 use crate::segment::BLOCK_ROWS;
 
 const EVERY_SLOT: SlotSet = [u64::MAX; _];
 /// The candidates that are fetched together once k hits are held.
 const LATER_BATCH: usize = 6;
+const MAX_SORTED: usize = 48;
 
 #[derive(Clone, Copy)]
 struct Candidate {
@@ -51,7 +51,8 @@ struct Sheet {
 
 #[derive(Default)]
 pub(super) struct Shortlist {
-    best: TopK,
+    /// How many hits are ranked.
+    held: usize,
     /// In millionths. It never falls.
     threshold: u32,
     sheets: Vec<Sheet>,
@@ -63,13 +64,9 @@ pub(super) struct Shortlist {
 
 impl Shortlist {
     pub fn start(&mut self, threshold: u32) {
-        self.hits().for_each(drop);
+        self.held = 0;
         self.waiting.clear();
         self.threshold = threshold.max(1);
-    }
-
-    pub fn hits(&mut self) -> impl Iterator<Item = Hit> {
-        self.best.drain()
     }
 
     /// Reads the directories, and queues all that [`Self::bound`] will read.
@@ -204,14 +201,17 @@ impl Shortlist {
                 return false;
             }
         }
-        let lacking = usize::from(search.options.k).saturating_sub(self.best.hits().len());
+        let lacking = usize::from(search.options.k).saturating_sub(self.held);
         let wanted = if lacking > 0 { lacking } else { LATER_BATCH.max(self.waiting.len() / 32) };
         let kept = self.waiting.len().saturating_sub(wanted);
-        if kept > 0 {
+        if self.waiting.len() > MAX_SORTED && kept > 0 {
             self.waiting.select_nth_unstable_by_key(kept, |candidate| candidate.ceiling);
+        } else {
+            // Then hits come nearly in order, and ranking them moves few.
+            self.waiting.sort_unstable_by_key(|candidate| candidate.ceiling);
         }
         self.batch.clear();
-        for candidate in self.waiting.drain(kept..) {
+        for candidate in self.waiting.drain(kept..).rev() {
             let (block, row) = (leg[usize::from(candidate.stretch)].block(search), candidate.row);
             backlog.push_scattered(&block.rows()[usize::from(row)]);
             backlog.push_scattered(&block.labels()[usize::from(row)]);
@@ -242,18 +242,22 @@ impl Shortlist {
     }
 
     /// Ranks the batch's hits, and finds a new leader for each of its groups that needs one.
-    pub fn rank(&mut self, search: &Search<'_>, leg: &[Stretch], lookups: &Lookups) {
-        // Best first, so that a hit is rarely built only to be pushed out.
-        self.batch.sort_unstable_by_key(|(_, found)| Reverse(found.millionths));
+    pub fn rank<'a>(
+        &mut self,
+        search: &Search<'a>,
+        leg: &[Stretch],
+        lookups: &Lookups,
+        best: &mut Ranking<'a>,
+    ) {
         for &(candidate, found) in &self.batch {
             if found.millionths >= self.threshold.max(candidate.bar) {
                 let stretch = &leg[usize::from(candidate.stretch)];
                 let record = stretch.block(search).record(usize::from(candidate.row));
                 let hit = record.hit(stretch.segment(search).deposit_of(record), found);
-                self.best.offer(hit, search.options);
-                self.threshold = self.threshold.max(self.best.threshold(search.options));
+                self.threshold = self.threshold.max(best.offer(hit, search.options));
             }
         }
+        self.held = best.len();
         for &(candidate, found) in &self.batch {
             let [start, end] = candidate.group.map(usize::from);
             if end - start < 2 {

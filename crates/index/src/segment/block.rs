@@ -36,6 +36,12 @@ pub(crate) struct BlockEntry {
     padding: u8,
 }
 
+impl BlockEntry {
+    pub fn has_fragment_index(&self) -> bool {
+        self.fragments < self.bytes
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Block<'a> {
     pub entry: &'a BlockEntry,
@@ -157,8 +163,8 @@ pub(super) fn write(
         peptides.push(annotation.peptide);
         let mut write = || annotation.write(&mut annotations);
         let annotation = match annotation.usi {
-            Some(_) => write(),
-            None => *shared.entry(annotation.peptide).or_insert_with(write),
+            [] => *shared.entry(annotation.peptide).or_insert_with(write),
+            _ => write(),
         };
         out.extend_from_slice(bytes_of(&Label { annotation, ..*record.label }));
     }

@@ -46,6 +46,7 @@ pub(crate) struct Segment {
     /// The charge and last key of every 16th block. Unlike the block table, they stay in cache.
     signposts: Vec<u64>,
     rows: u64,
+    has_fragment_index: bool,
     key_table: OnceLock<KeyTable>,
 }
 
@@ -71,6 +72,7 @@ impl Segment {
         let mut charges: Vec<u8> = trailer.blocks.iter().map(|block| block.charge).collect();
         charges.dedup();
         let rows = trailer.blocks.iter().map(|block| u64::from(block.rows)).sum();
+        let has_fragment_index = trailer.blocks.iter().any(BlockEntry::has_fragment_index);
         let signposts = (trailer.blocks.chunks_exact(BLOCKS_PER_SIGNPOST).filter_map(<[_]>::last))
             .map(|block| place_of(block.charge, block.last_key))
             .collect();
@@ -81,6 +83,7 @@ impl Segment {
             charges,
             signposts,
             rows,
+            has_fragment_index,
             key_table: OnceLock::new(),
         }
     }
@@ -102,6 +105,10 @@ impl Segment {
 
     pub fn rows(&self) -> u64 {
         self.rows
+    }
+
+    pub fn has_fragment_index(&self) -> bool {
+        self.has_fragment_index
     }
 
     pub fn file_bytes(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! One library spectrum: its peaks, and what a hit says about it.
 
 use bytemuck::{Pod, Zeroable};
-use spectra::Hit;
+use spectra::HitRef;
 use spectra::score::Match;
 
 use crate::row::Row;
@@ -22,19 +22,18 @@ pub(crate) struct Label {
 #[derive(Clone, Copy)]
 pub(crate) struct Annotation<'a> {
     pub peptide: &'a [u8],
-    pub usi: Option<&'a [u8]>,
+    /// Empty if there is none.
+    pub usi: &'a [u8],
 }
-
-const NO_USI: u16 = u16::MAX;
 
 impl<'a> Annotation<'a> {
     /// Appends this to `out`, and returns where it starts.
     pub fn write(self, out: &mut Vec<u8>) -> u32 {
         let start = out.len() as u32;
         out.extend((self.peptide.len() as u16).to_le_bytes());
-        out.extend(self.usi.map_or(NO_USI, |usi| usi.len() as u16).to_le_bytes());
+        out.extend((self.usi.len() as u16).to_le_bytes());
         out.extend(self.peptide);
-        out.extend(self.usi.unwrap_or_default());
+        out.extend(self.usi);
         start
     }
 
@@ -43,7 +42,7 @@ impl<'a> Annotation<'a> {
         let (lengths, texts) = annotations[start as usize..].split_at(4);
         let [peptide_bytes, usi_bytes]: [u16; 2] = bytemuck::pod_read_unaligned(lengths);
         let (peptide, rest) = texts.split_at(usize::from(peptide_bytes));
-        Annotation { peptide, usi: (usi_bytes != NO_USI).then(|| &rest[..usize::from(usi_bytes)]) }
+        Annotation { peptide, usi: &rest[..usize::from(usi_bytes)] }
     }
 }
 
@@ -70,19 +69,18 @@ impl<'a> Record<'a> {
     }
 
     #[inline]
-    pub fn hit(self, deposit: u32, found: Match) -> Hit {
-        let text = |bytes| str::from_utf8(bytes).expect("a verified annotation");
+    pub fn hit(self, deposit: u32, found: Match) -> HitRef<'a> {
         let Annotation { peptide, usi } = self.annotation();
-        Hit {
+        HitRef {
             score: found.millionths,
             lab: 0,
             deposit,
             index: self.label.index,
-            peptide: text(peptide).into(),
+            peptide,
             charge: self.charge,
             precursor_mz: self.label.precursor_mz,
             matched_peaks: found.matched_peaks,
-            usi: usi.map(|usi| text(usi).into()),
+            usi,
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::Error;
 use crate::folder::Draft;
 
 const MAGIC: [u8; 8] = *b"SMESHSEG";
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]

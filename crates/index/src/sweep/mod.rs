@@ -14,13 +14,14 @@ mod spans;
 
 use std::cmp::Reverse;
 
-use spectra::{Hit, SearchOptions, TopK};
+use spectra::{HitRef, SearchOptions};
 
 pub(crate) use key_table::KeyTable;
 use spans::{Locator, ReadAhead, Span};
 
 use crate::kernel::prefetch;
 use crate::matcher::{Matcher, SIFT_ROWS, Sifted, bits};
+use crate::ranking::Ranking;
 use crate::searcher::Pace;
 use crate::segment::{Record, Segment};
 use crate::{Probe, Scope, Snapshot, Stopped};
@@ -35,7 +36,6 @@ const MAX_CONTENDERS: usize = 256;
 pub(crate) struct Sweep {
     locator: Locator,
     matchers: Box<[Matcher; IN_FLIGHT]>,
-    lists: [TopK; IN_FLIGHT],
 }
 
 /// What is the same for all probes of a call.
@@ -50,7 +50,7 @@ struct Flight<'a> {
     place: usize,
     threshold: u32,
     matcher: &'a mut Matcher,
-    best: &'a mut TopK,
+    best: Ranking<'a>,
     contenders: Vec<Contender<'a>>,
 }
 
@@ -64,7 +64,7 @@ struct Contender<'a> {
 impl Sweep {
     pub fn new(new_matcher: fn() -> Matcher) -> Sweep {
         let matchers = Box::new(std::array::from_fn(|_| new_matcher()));
-        Sweep { locator: Locator::default(), matchers, lists: Default::default() }
+        Sweep { locator: Locator::default(), matchers }
     }
 
     pub fn search(
@@ -74,15 +74,15 @@ impl Sweep {
         options: &SearchOptions,
         probes: &[Probe<'_>],
         pace: &mut Pace<'_>,
-        mut emit: impl FnMut(usize, Hit),
+        mut emit: impl FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
         let job = Job { scope, options };
-        let mut parts = self.matchers.iter_mut().zip(&mut self.lists);
-        let mut flights: [Flight<'_>; IN_FLIGHT] = std::array::from_fn(|_| {
-            let (matcher, best) = parts.next().expect("as many parts as flights");
-            // A search that was stopped left its hits behind.
-            best.drain().for_each(drop);
-            Flight { place: 0, threshold: 0, matcher, best, contenders: Vec::new() }
+        let mut flights = self.matchers.each_mut().map(|matcher| Flight {
+            place: 0,
+            threshold: 0,
+            matcher,
+            best: Ranking::default(),
+            contenders: Vec::new(),
         });
         // Counts the probes that have contenders; the others never take a flight.
         let mut launched = 0;
@@ -95,7 +95,7 @@ impl Sweep {
             for spans in spans.chunk_by(|a, b| a.probe == b.probe) {
                 let flight = &mut flights[launched % IN_FLIGHT];
                 flight.sift(job, &probes[spans[0].probe], spans, &mut ahead, pace)?;
-                if flight.contenders.is_empty() && flight.best.hits().is_empty() {
+                if flight.contenders.is_empty() && flight.best.len() == 0 {
                     continue;
                 }
                 flights[(launched + IN_FLIGHT - LAG) % IN_FLIGHT].ask_for_peptides(job);
@@ -174,8 +174,8 @@ impl<'a> Flight<'a> {
             }
             let deposit = segment.deposit_of(record);
             if job.scope.holds(deposit) {
-                self.best.offer(record.hit(deposit, found), job.options);
-                self.threshold = self.threshold.max(self.best.threshold(job.options));
+                let kth_score = self.best.offer(record.hit(deposit, found), job.options);
+                self.threshold = self.threshold.max(kth_score);
             }
         }
         self.contenders.clear();
@@ -187,7 +187,7 @@ impl<'a> Flight<'a> {
         &mut self,
         job: Job<'_>,
         pace: &mut Pace<'_>,
-        emit: &mut impl FnMut(usize, Hit),
+        emit: &mut impl FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
         self.settle(job, pace)?;
         self.best.drain().for_each(|hit| emit(self.place, hit));

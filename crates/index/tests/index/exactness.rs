@@ -2,13 +2,15 @@
 
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
-use spectra::{Distinct, FragmentTolerance, PackedQuery, PrecursorTolerance, SearchOptions};
+use spectra::{
+    Distinct, FragmentTolerance, HitRef, PackedQuery, PrecursorTolerance, SearchOptions,
+};
 use spectramesh_index::{Index, Probe, Scope, Searcher, Stopped, Tuning};
 
 use crate::fixture::{BruteForce, Chemistry, install, pack, search};
 
 fn searchers() -> Vec<Searcher> {
-    vec![Searcher::plain(), Searcher::portable(), Searcher::sweep(), Searcher::default()]
+    vec![Searcher::plain(), Searcher::portable(), Searcher::default()]
 }
 
 fn random_options(random: &mut StdRng) -> SearchOptions {
@@ -104,7 +106,7 @@ fn a_costly_query_stops_when_told_and_leaves_nothing_behind() {
     for mut searcher in searchers() {
         let mut answers = [true, true, false].into_iter();
         let keep_going = &mut || answers.next().expect("no question after a no");
-        let emit = |_, hit| panic!("half a search emitted {hit:?}");
+        let emit = |_, hit: HitRef<'_>| panic!("half a search emitted {hit:?}");
         let outcome =
             searcher.search(&snapshot, Scope::EVERYTHING, &options, &probes, keep_going, emit);
         assert_eq!(outcome, Err(Stopped));

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use rand::prelude::*;
-use spectra::{Distinct, Entry, Hit, PackedQuery, Query, SearchOptions, Spectrum, score};
+use spectra::{Distinct, Entry, Hit, HitRef, PackedQuery, Query, SearchOptions, Spectrum, score};
 use spectramesh_index::{Index, Probe, Scope, Searcher, Snapshot};
 
 /// Few peptides, in a narrow band of precursors, with fragments close enough to compete for a
@@ -114,7 +114,7 @@ pub fn search(
         })
         .collect();
     let mut hits = vec![Vec::new(); queries.len()];
-    let emit = |probe: usize, hit| hits[probe].push(hit);
+    let emit = |probe: usize, hit: HitRef<'_>| hits[probe].push(hit.into());
     searcher.search(snapshot, scope, options, &probes, &mut || true, emit).unwrap();
     hits
 }

@@ -101,7 +101,7 @@ impl Round {
                 if hits.is_empty() {
                     *hits = Hits::with_capacity(2 * ask.probes.pack().len());
                 }
-                hits.push(number, HitRef { lab: ask.targets[0].rank, ..HitRef::from(&hit) });
+                hits.push(number, HitRef { lab: ask.targets[0].rank, ..hit });
             },
         );
         if outcome.is_err() && stop_at < last_expiry {

@@ -52,7 +52,7 @@ pub(super) fn write(
         probes,
         &mut go_on,
         |n, hit| {
-            answers[n].push((hit.peptide, f64::from(hit.score) / 1e6));
+            answers[n].push((spectra::Hit::from(hit).peptide, f64::from(hit.score) / 1e6));
         },
     )?;
     Ok(fs::write(dir.join("answers.json"), serde_json::to_vec(&answers)?)?)

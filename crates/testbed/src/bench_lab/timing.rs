@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use index::{Probe, Scope, Searcher, Snapshot};
 use rayon::prelude::*;
-use spectra::{Hit, SearchOptions};
+use spectra::{Hit, HitRef, SearchOptions};
 
 use super::workload::{Stream, Workload};
 use super::{Options, Report, Scaling};
@@ -39,7 +39,7 @@ impl Stand<'_> {
                 hits.clear();
                 // A lab reads its clock whenever the search asks whether to go on.
                 let mut keep_going = || started.elapsed() < Duration::MAX;
-                let emit = |probe, hit| hits.push((probe, hit));
+                let emit = |probe, hit: HitRef<'_>| hits.push((probe, Hit::from(hit)));
                 searcher
                     .search(lab, Scope::EVERYTHING, self.search, frame, &mut keep_going, emit)
                     .expect("never told to stop");

@@ -1,0 +1,58 @@
+//! One probe's best hits so far: [`spectra::TopK`] for hits whose text stays in its segment.
+
+use std::cmp::Reverse;
+
+use spectra::{Distinct, HitRef, SearchOptions};
+
+#[derive(Default)]
+pub(crate) struct Ranking<'a> {
+    /// Best first, each with its peptide's first bytes, which nearly always tell peptides apart.
+    hits: Vec<(u32, HitRef<'a>)>,
+}
+
+impl<'a> Ranking<'a> {
+    /// Offers a spectrum that has not been offered before, and returns the score below which no
+    /// hit can enter any more.
+    #[inline]
+    pub fn offer(&mut self, hit: HitRef<'a>, options: &SearchOptions) -> u32 {
+        let k = usize::from(options.k);
+        let rank = |hit: &HitRef<'_>| (Reverse(hit.score), hit.deposit, hit.index);
+        let prefix = hit.peptide.first_chunk().map_or(0, |&bytes| u32::from_le_bytes(bytes));
+        let is_twin = |(held_prefix, held): &(u32, HitRef<'_>)| {
+            *held_prefix == prefix && held.peptide == hit.peptide
+        };
+        let twin = match options.distinct {
+            Distinct::Peptide => self.hits.iter().position(is_twin),
+            Distinct::Spectrum => None,
+        };
+        // The place that the hit must win: its twin's, a new one, or the last.
+        let mut place = twin.unwrap_or(self.hits.len().min(k - 1));
+        match self.hits.get(place) {
+            Some((_, held)) if rank(held) < rank(&hit) => return self.threshold(k),
+            Some(_) => {}
+            None => self.hits.push((prefix, hit)),
+        }
+        while place > 0 && rank(&hit) < rank(&self.hits[place - 1].1) {
+            self.hits[place] = self.hits[place - 1];
+            place -= 1;
+        }
+        self.hits[place] = (prefix, hit);
+        self.threshold(k)
+    }
+
+    #[inline]
+    fn threshold(&self, k: usize) -> u32 {
+        self.hits.get(k - 1).map_or(0, |(_, last)| last.score)
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.hits.len()
+    }
+
+    /// Empties the list, best first, and keeps its memory.
+    #[inline]
+    pub fn drain(&mut self) -> impl Iterator<Item = HitRef<'a>> {
+        self.hits.drain(..).map(|(_, hit)| hit)
+    }
+}
