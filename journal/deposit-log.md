@@ -99,6 +99,12 @@ nothing in the log is ever removed.
 Every single flipped bit and every cut of a small file is caught. Mangled blocks with valid checksums, as a
 peer could send, are fuzzed by property tests, which have found nothing.
 
+An independent audit found one bug here. Between reading the records and comparing them with its disk,
+an emptied node listed every deposit and none as to be restored. That lasted under a second, but a script
+that restored what the first list named left the lab damaged for good. Our tests had missed it because they
+*waited* for the right list. The list is now refused until each absent deposit is fetched or known lost,
+and the tests judge the first one that they get.
+
 ## Recovery times
 
 A lab of 2 million prepared spectra (291 MB of log), from the start of the process, three runs each, at df1b179:

@@ -45,8 +45,8 @@ stands still in a suspended machine and the second can be set back.
 One refinement was dropped as unsound: to go on vouching for a second or two after hearing of a deposit
 that is not yet installed. A node that wakes from a long pause hears of old deposits as if they were new.
 
-With the copy to a peer and step 3 removed, and no witness required, five of the six tests in
-`crates/cli/tests/custody/replicas.rs` fail.
+With the copy to a peer and step 3 removed, and no witness required, five of the six tests that
+`crates/cli/tests/custody/replicas.rs` then had failed.
 
 ## Measurements
 

@@ -30,6 +30,10 @@ pub struct DepositReceipt {
 pub struct DepositList {
     pub lab: String,
     pub deposits: Vec<DepositRecord>,
+    /// How many of their files the node has not yet read through since it started. Until this is
+    /// 0, more deposits may turn out to need restoring.
+    #[serde(default)]
+    pub unchecked: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -35,5 +35,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let live = list.deposits.iter().filter(|record| !record.retired);
     let spectra: u64 = live.clone().map(|record| record.spectra).sum();
     println!("{} has {spectra} spectra in {} deposits.", list.lab, live.count());
+    if list.unchecked > 0 {
+        println!("{} are still to be checked for corruption; ask again later.", list.unchecked);
+    }
     Ok(ExitCode::SUCCESS)
 }

@@ -16,14 +16,14 @@ async fn an_empty_disk_is_noticed_reuses_no_number_and_is_mended_in_any_order() 
 
     lab.reboot(LAB, wipe);
     lab.await_missing(&[1, 2, 3], "damaged").await;
-    curator.await_to_restore(&[1, 2, 3]).await;
+    assert_eq!(curator.to_restore().await, [1, 2, 3]);
     let health = curator.get("/healthz").await.unwrap();
     assert!(health.status == 503 && problem(&health).contains("1, 2, 3"));
 
     assert_eq!(curator.deposit(4).await, 4);
     assert_eq!(curator.deposit(3).await, 3);
     assert_eq!(curator.deposit(1).await, 1);
-    curator.await_to_restore(&[2]).await;
+    assert_eq!(curator.to_restore().await, [2]);
     lab.await_missing(&[1, 2, 3, 4], "damaged").await;
     assert_eq!(curator.save("name=renamed.mgf", faulty_file(2)).await.deposit, 2);
     lab.await_covered(&[1, 2, 3, 4]).await;
@@ -40,7 +40,7 @@ async fn a_deposit_that_an_old_disk_lacks_can_be_retired_and_answers_say_so() {
     lab.await_covered(&[1, 2]).await;
 
     lab.reboot(LAB, restore);
-    curator.await_to_restore(&[2]).await;
+    assert_eq!(curator.to_restore().await, [2]);
     assert_eq!(curator.deposit(3).await, 3);
     lab.await_missing(&[1, 2, 3], "damaged").await;
 

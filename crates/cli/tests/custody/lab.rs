@@ -101,13 +101,10 @@ impl Curator {
         .await
     }
 
-    pub async fn await_to_restore(&self, numbers: &[u32]) {
-        eventually(async || {
-            let lost = self.list().await.deposits.into_iter().filter(|one| one.restore.is_some());
-            let lost: Vec<u32> = lost.map(|record| record.deposit).collect();
-            if lost == numbers { Ok(()) } else { Err(format!("to restore: {lost:?}")) }
-        })
-        .await;
+    /// What the first list that the node gives says to restore.
+    pub async fn to_restore(&self) -> Vec<u32> {
+        let lost = self.list().await.deposits.into_iter().filter(|one| one.restore.is_some());
+        lost.map(|record| record.deposit).collect()
     }
 
     /// Waits until this node, and not just its lab, can search deposits 1 to `count`.

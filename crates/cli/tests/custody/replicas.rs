@@ -65,8 +65,14 @@ async fn nodes_mend_each_others_logs_and_a_restored_file_reaches_both() {
         seeds.iter().for_each(|&seed| flip_a_bit(&log_file(&lab.data(node), &file(seed))));
         lab.mesh.restart(node).unwrap();
     }
-    lab.curator(A).await_to_restore(&[3]).await;
-    lab.curator(B).await_to_restore(&[3]).await;
+    // A node may list more for a moment, if it asks before its peer is up.
+    for node in [A, B] {
+        eventually(async || match lab.curator(node).to_restore().await {
+            lost if lost == [3] => Ok(()),
+            lost => Err(format!("to restore: {lost:?}")),
+        })
+        .await;
+    }
     lab.await_missing(&[1, 2, 3], "damaged").await;
 
     assert_eq!(lab.curator(A).deposit(3).await, 3);
@@ -96,4 +102,17 @@ async fn the_second_node_knows_a_number_before_the_curator_does() {
     // Nobody is left who could tell B, and B will vouch for whatever it knows.
     lab.mesh.kill(A);
     lab.await_vouching(&[1]).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_still_asking_its_peer_gives_no_all_clear() {
+    let mut lab = Lab::of_nodes(2).await;
+    lab.curator(A).deposit(1).await;
+    lab.curator(A).deposit(2).await;
+    lab.mesh.pause(B);
+    lab.reboot(A, wipe);
+    assert_eq!(lab.curator(A).to_restore().await, [1, 2]);
+    lab.mesh.resume(B);
+    lab.curator(A).await_holding(2).await;
+    assert!(lab.curator(A).to_restore().await.is_empty());
 }

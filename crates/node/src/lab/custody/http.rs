@@ -128,6 +128,15 @@ async fn list_deposits(
     if !ledger.is_reconciled() {
         return Err(Refusal::NotReconciled.into());
     }
+    // Whoever restores what one list names must have restored everything.
+    let is_decided = |record: &RecordedDeposit| {
+        custody.library.holds(&record.digest) || ledger.lost().contains(&record.number)
+    };
+    if !ledger.unsearchable().iter().all(is_decided) {
+        return Err(Problem::unavailable(
+            "the node is looking for deposits that it lacks; try again",
+        ));
+    }
     let describe = |RecordedDeposit { number, digest, name, spectra }: &RecordedDeposit| {
         let is_lost = ledger.lost().contains(number);
         DepositRecord {
@@ -140,7 +149,9 @@ async fn list_deposits(
         }
     };
     let deposits = ledger.records_after(0).map(describe).collect();
-    Ok(Json(DepositList { lab: custody.lab.clone(), deposits }))
+    let is_unchecked = |record: &&RecordedDeposit| custody.library.is_unchecked(&record.digest);
+    let unchecked = ledger.records_after(0).filter(is_unchecked).count() as u32;
+    Ok(Json(DepositList { lab: custody.lab.clone(), deposits, unchecked }))
 }
 
 #[derive(Deserialize)]
