@@ -12,7 +12,7 @@ mod upkeep;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use net::{Endpoint, Listener};
@@ -113,6 +113,7 @@ impl Replica {
             proposed: Arc::new(Semaphore::new(leader::BYTES_IN_FLIGHT)),
             relayed: Semaphore::new(leader::BYTES_IN_FLIGHT),
             incoming: Mutex::default(),
+            hopeful_until: Mutex::new(Instant::now()),
             notes: Mutex::default(),
             check_ins: CheckIns::default(),
         };
@@ -201,6 +202,7 @@ struct Core {
     proposed: Arc<Semaphore>,
     relayed: Semaphore,
     incoming: Mutex<IncomingSnapshot>,
+    hopeful_until: Mutex<Instant>,
     notes: Mutex<Notes>,
     check_ins: CheckIns,
 }
@@ -280,7 +282,12 @@ impl Core {
         if !leads && !self.is_admitted() {
             return Err(DirectoryError::unavailable("the replica has not caught up yet"));
         }
-        if silence > HOPEFUL {
+        // Raft forgets the last contact when the vote changes. Going by that alone, every caller would
+        // be turned away just as an election ends.
+        let mut hope = self.hopeful_until.lock().expect("comparing times does not panic");
+        let now = Instant::now();
+        *hope = (*hope).max(now + HOPEFUL.saturating_sub(silence));
+        if *hope <= now {
             return Err(DirectoryError::unavailable("the replica is cut off from the majority"));
         }
         Ok(())
