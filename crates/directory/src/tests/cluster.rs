@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
 use std::time::Duration;
 
 use net::{Authority, Endpoint, Identity, Role};
@@ -176,12 +177,11 @@ impl Drop for Cluster {
     }
 }
 
-/// Ports below the ephemeral range, which nothing takes by chance while a replica is down.
+/// On a loopback address of the cluster's own, so that no other mesh on this machine takes a port
+/// while its replica is down.
 fn private_addresses(count: usize) -> Vec<String> {
-    static CLUSTERS: AtomicU8 = AtomicU8::new(0);
-    let block = std::process::id() % 40 * 400 + u32::from(CLUSTERS.fetch_add(1, Relaxed)) * 16;
-    let addresses = (12_000 + block..).map(|port| format!("127.0.0.1:{port}"));
-    addresses.filter(|address| std::net::TcpListener::bind(address).is_ok()).take(count).collect()
+    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
+    (7100..).take(count).map(|port| format!("{host}:{port}")).collect()
 }
 
 async fn relay(ends: [usize; 2], target: String, cuts: watch::Receiver<Vec<usize>>) -> String {
