@@ -96,7 +96,9 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     let deposits =
         curators.zip(options.seed << 32..).map(|(lab, seed)| curators::curate(&stage, lab, seed));
     let searches = researchers::search(&stage, options.seed, options.batches_per_s.into());
-    tokio::try_join!(faults, async { Ok(tokio::join!(searches, join_all(deposits))) })?;
+    tokio::try_join!(faults, nemesis.hiccup(options.seed, until), async {
+        Ok(tokio::join!(searches, join_all(deposits)))
+    })?;
 
     if let Err(lack) = check_healing(&stage).await {
         stage.fail(format!("the mesh did not heal: {lack}"));

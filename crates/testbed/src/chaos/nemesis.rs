@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use api::NodeRole;
 use net::wan::{Cut, Faults, Reset};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -26,6 +27,8 @@ use crate::mesh::Duty;
 const BACKUP_AGE: Duration = Duration::from_secs(2);
 /// A lab with replicas mends itself. Its operator looks only if that has not happened by now.
 const SELF_REPAIR: Duration = Duration::from_secs(15);
+const HICCUP: Duration = Duration::from_millis(200);
+const BETWEEN_HICCUPS: Duration = Duration::from_secs(1);
 
 pub struct Nemesis<'a> {
     stage: &'a Stage,
@@ -58,6 +61,28 @@ impl<'a> Nemesis<'a> {
             if !self.strike(track, fault, &target, &mut random).await? {
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// Holds up an aggregator just long enough to be hedged, and a lab a little longer, so that both
+    /// replies reach a batch that is still open. These are not counted, and excuse nothing.
+    pub async fn hiccup(&self, seed: u64, until: Duration) -> Result<()> {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut held = |role: NodeRole| {
+            let nodes = self.stage.mesh.file.nodes.iter().filter(|node| node.role == role);
+            let node = Vec::from_iter(nodes.choose(&mut random).map(|node| node.name.clone()));
+            cuts(&node, &["*".to_owned()], Direction::Outward)
+        };
+        while self.stage.now() < until {
+            let (lab, aggregator) = (held(NodeRole::Lab), held(NodeRole::Aggregator));
+            let both = async {
+                self.cut_during(aggregator, sleep(HICCUP)).await?;
+                sleep(HICCUP / 2).await;
+                anyhow::Ok(())
+            };
+            self.cut_during(lab, both).await??;
+            sleep(BETWEEN_HICCUPS).await;
         }
         Ok(())
     }
