@@ -38,6 +38,9 @@ def run(options):
         load.start()
         time.sleep(3)
         hostile.harass(mesh, notes, options.seed)
+        if options.surge:
+            hostile.surge(mesh, notes)
+            time.sleep(2 * CALM_SECONDS)
         for number in range(options.rounds):
             faults.round(number)
         # Last, everything crashes at once: what is found afterwards was on a disk.
@@ -97,6 +100,7 @@ def main():
     local.add_argument("--wan", default="lan")
     local.add_argument("--rounds", type=int, default=15)
     local.add_argument("--bulk", type=int, default=3000, help="spectra that two labs start with")
+    local.add_argument("--surge", action="store_true", help="overload the mesh before the faults")
     remote.add_argument("--record", type=Path, required=True, help="on a disk that keeps unsynced writes")
     remote.add_argument("--until", type=float, required=True, help="the Unix time at which load ends")
     check = commands.add_parser("check")

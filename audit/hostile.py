@@ -5,9 +5,10 @@ import json
 import random
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import wire
+from . import spectra, wire
 
 SPECTRUM = {"id": "a", "precursor_mz": 500.0, "charge": 2, "mz": [200.0], "intensity": [1.0]}
 BAD_INPUT, BAD_TOKEN = [400, 413], [401, 403]
@@ -92,3 +93,25 @@ def harass(mesh, record, seed):
     middle = record.now()
     dawdle(mesh, 12)
     record.note("harassment", probes=[start, middle], dawdling=[middle, record.now()])
+
+
+def surge(mesh, record, seconds=6):
+    """Every researcher sends the costliest batches allowed, back to back. Only their timing is checked."""
+    queries = [each for number in range(200) for each in spectra.batch(f"surge {number}", [])["spectra"]]
+    crowd = {"spectra": queries[:200], "k": 100, "precursor_da": 500, "fragment_da": 1}
+    body, gateways, start = json.dumps(crowd).encode(), list(mesh.gateways), record.now()
+
+    def hammer(number):
+        gateway = gateways[number % len(gateways)]
+        request = wire.message("POST", "/v1/search", mesh.file["researchers"][number // 2]["token"], body)
+        while record.now() < start + seconds:
+            outcome = wire.exchange(mesh.gateways[gateway], request, 20, record.now)
+            if outcome["status"] == 200:
+                del outcome["body"]["results"]
+            record.note("surge", gateway=gateway, name="surge", deadline=1, **outcome)
+            time.sleep(0.1)
+
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(hammer, range(32)))
+    record.note("fault", kind="surge", start=start, end=record.now(), firm=[start, start], outage=False,
+                down=list(mesh.nodes), no_disk=[])

@@ -130,7 +130,7 @@ def exact(history):
 
 
 def on_time(history):
-    for search in history.answers:
+    for search in history.answers + [each for each in history["surge"] if each["status"] == 200]:
         late = search["got"] - search["sent"] - search["deadline"]
         if late > 0:
             yield "T1", search["got"], (f"{search['gateway']} {search['name']}: answered {late * 1000:.1f} ms "
@@ -142,14 +142,14 @@ def is_problem(reply):
 
 
 def refusals(history):
-    for reply in history["search"] + history["deposit"]:
+    for reply in history["search"] + history["surge"] + history["deposit"]:
         status, allowed = reply["status"], [None, 200, 429, 503]
         if reply["event"] == "deposit":
             allowed += [400] if spectra.flaw(reply["name"]) == "refuse" else [201]
             allowed += [409] if any(history.names.get(key) == reply["name"] for key in history.retired) else []
         if status not in allowed or (status or 0) >= 400 and not is_problem(reply) \
                 or status in (429, 503) and not reply["retry_after"]:
-            yield "T2", reply["got"], f"{reply['event']} {reply['name']}: {status} {reply['body']}"
+            yield "T2", reply["got"], f"{reply['event']} {reply['name']}: {status} {reply.get('body')}"
     for probe in history["probe"]:
         if probe["status"] not in probe["allowed"] or not is_problem(probe):
             yield "H1", probe["got"], f"{probe['what']}: {probe['status']} {probe.get('body', probe.get('error'))}"

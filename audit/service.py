@@ -90,7 +90,7 @@ class Service:
             role = "+".join(sorted({self.history.nodes[name]["role"] for name in names}))
             times.setdefault(f"{role} {fault['kind']}", []).append(out)
             if out > GRACE:
-                yield "L3", end, f"{fault['kind']} of {names} was still felt {out:.1f} s after its end"
+                yield "L3", end, f"{fault['kind']} of {names[:3]} was still felt {out:.1f} s after its end"
         self.figures["recovery_s_median_max"] = {
             kind: [round(statistics.median(each), 1), round(max(each), 1)] for kind, each in sorted(times.items())}
 

@@ -19,7 +19,7 @@ def judge(events):
             violations[-1].update(
                 second=round(at - origin, 2),
                 stall_ms=max((each["stall_ms"] for each in near), default=None),
-                faults=[f"{fault['kind']} {' '.join(fault['down'] + fault['no_disk'])}"
+                faults=[f"{fault['kind']} {' '.join(fault['down'] + fault['no_disk'])}"[:60]
                         for fault in service.faults(at, at)])
     loads = [each["load"] for each in history["machine"]] or [0]
     results = [result for search in history.answers for result in search["body"]["results"]]
