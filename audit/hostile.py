@@ -2,10 +2,10 @@
 
 import gzip
 import json
+import multiprocessing
 import random
 import re
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from . import spectra, wire
@@ -95,23 +95,30 @@ def harass(mesh, record, seed):
     record.note("harassment", probes=[start, middle], dawdling=[middle, record.now()])
 
 
-def surge(mesh, record, seconds=6):
+def hammer(gateway, url, request, origin, until):
+    outcomes = []
+    while origin + time.monotonic() < until:
+        outcome = wire.exchange(url, request, 20, lambda: origin + time.monotonic())
+        if outcome["status"] == 200:
+            del outcome["body"]["results"]
+        outcomes.append({"gateway": gateway, "name": "surge", "deadline": 1, **outcome})
+        time.sleep(0.1)
+    return outcomes
+
+
+def surge(mesh, record):
     """Every researcher sends the costliest batches allowed, back to back. Only their timing is checked."""
     queries = [each for number in range(200) for each in spectra.batch(f"surge {number}", [])["spectra"]]
-    crowd = {"spectra": queries[:200], "k": 100, "precursor_da": 500, "fragment_da": 1}
-    body, gateways, start = json.dumps(crowd).encode(), list(mesh.gateways), record.now()
-
-    def hammer(number):
-        gateway = gateways[number % len(gateways)]
-        request = wire.message("POST", "/v1/search", mesh.file["researchers"][number // 2]["token"], body)
-        while record.now() < start + seconds:
-            outcome = wire.exchange(mesh.gateways[gateway], request, 20, record.now)
-            if outcome["status"] == 200:
-                del outcome["body"]["results"]
-            record.note("surge", gateway=gateway, name="surge", deadline=1, **outcome)
-            time.sleep(0.1)
-
-    with ThreadPoolExecutor(32) as pool:
-        list(pool.map(hammer, range(32)))
+    body = json.dumps({"spectra": queries[:200], "k": 100, "precursor_da": 500, "fragment_da": 1}).encode()
+    gateways = list(mesh.gateways.items())
+    requests = [wire.message("POST", "/v1/search", each["token"], body) for each in mesh.file["researchers"]] * 2
+    # The answers run to megabytes. As threads, one that parses would keep the others from reading.
+    with multiprocessing.get_context("spawn").Pool(len(requests)) as pool:
+        start = record.now()
+        jobs = [(*gateways[number % len(gateways)], request, record.origin, start + 7)
+                for number, request in enumerate(requests)]
+        for outcomes in pool.starmap(hammer, jobs, 1):
+            for outcome in outcomes:
+                record.note("surge", **outcome)
     record.note("fault", kind="surge", start=start, end=record.now(), firm=[start, start], outage=False,
                 down=list(mesh.nodes), no_disk=[])

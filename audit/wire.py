@@ -24,8 +24,8 @@ def connect(url, timeout):
 
 
 def exchange(url, request, timeout, now):
-    """`began` is before the first byte left, `sent` after the last, `got` when the last came back."""
-    outcome, reply = {"began": now(), "status": None}, b""
+    """The request left from `began` to `sent`, and the reply came from `first` to `got`."""
+    outcome, reply = {"began": now(), "status": None}, bytearray()
     try:
         with connect(url, timeout) as link:
             link.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
@@ -35,7 +35,7 @@ def exchange(url, request, timeout, now):
                 pass  # A refusal may already be waiting.
             outcome["sent"] = now()
             while True:
-                data, stamps, _, _ = link.recvmsg(1 << 20, 64)
+                data, stamps, _, _ = link.recvmsg(1 << 20 if reply else 1, 64)
                 if not data:
                     break
                 reply += data
@@ -44,10 +44,11 @@ def exchange(url, request, timeout, now):
                     seconds, nanoseconds = struct.unpack("qq", stamp)
                     age = max(0, time.time() - seconds - nanoseconds / 1e9)
                 outcome["got"] = max(outcome["sent"], now() - age)
+                outcome.setdefault("first", outcome["got"])
     except OSError as error:
         outcome["error"] = repr(error)
     outcome.setdefault("got", now())
-    return {**outcome, **parse(reply)}
+    return {**outcome, **parse(bytes(reply))}
 
 
 def parse(reply):
