@@ -75,6 +75,9 @@ and 6.8 s, against 4.6 to 6.5 s to rebuild the index alone.
   deposit from its peer. It is three tasks now (ccf43d8).
 - If a record commits, its reply is lost and the directory then loses its majority, gateways may expect a
   deposit whose number the lab does not know. The lab is missing, `behind`, until the directory returns.
-  Seed 7102 showed it for 5 s. Sending the latest digest with each search would cure it, at 32 bytes a lab.
+  Seed 7102 showed it for 5 s, and an independent audit for a whole outage of 13 s. The lab must not guess
+  that the number is its one unsettled file's: a record sent before its last restart, for a file since lost,
+  can commit late. Sending the running hash with each pin while there is no directory would let the lab
+  check the guess. That is not built.
 - A file is parsed once, but every node indexes it, so R nodes cost R times the indexing.
 - The lists of peers are trusted. A node that believes the lab smaller than it is would vouch too readily.
