@@ -83,22 +83,25 @@ first is back, where plain Raft would go on. Deposits wait, and searches do not.
 `cargo run --release -p spectramesh-directory --example full_size -- global 2 4 7`: 2,000 labs with 48 KB
 of bins each, then 35 deposits a second, 64 gateways and 150 aggregators, on the simulated WAN. The replicas
 are 185, 250 and 250 ms apart, about the worst that the profile allows. The 32-core machine was busy with
-other work, at load averages from 20 to over 100, so the figures are rough. Each column is one run, with
+other work, at load averages from 20 to over 400, so the figures are rough. Each column is one run, with
 three cuts, two kills of the leader and three of all.
 
-| | First version, ac7bfc9 | d488fd9 | 37e569c | 37e569c, a snapshot every 1,000 entries |
-|---|---|---|---|---|
-| All 2,000 labs connect and record at once | 12.0 s | 7.6 s | 7.7 s | 8.5 s |
-| Elections during that rush | 0 | 0 | 0 | 0 |
-| A gateway's first read, 98 MB | 10.3 s | 4.9 s | 4.9 s | 9.8 s |
-| A deposit's record, p50 / p99 | 0.49 / 0.86 s | 0.61 / 0.94 s | 0.66 / 1.12 s | 0.62 / 0.88 s |
-| A gateway's poll, p50 / p99 | 0.59 / 0.94 s | 0.55 / 1.01 s | 0.63 / 0.94 s | 0.46 / 0.87 s |
-| A new leader, after a cut or a kill | 2.4-2.8 s | 2.3-2.9 s | 2.4-2.9 s | 2.5-2.9 s |
-| The longest poll across a cut of the leader | 9.7 s | 6.2 s | 6.6 s | 10.5 s |
-| The longest record across it | 14.4 s | 7.7 s | 8.2 s | 9.8 s |
-| A replica is back, on its own disk | 6.0 s | 4.8 s | 5.1 s | 3.5 s |
-| ... on an empty disk | 26.0 s | 12.8 s | 9.5 s | 13.3 s |
-| All killed, until all serve | 7.0-8.3 s | 3.5-4.0 s | 3.5-4.0 s | 3.5-3.9 s |
+| | First version, ac7bfc9 | d488fd9 | 37e569c | 37e569c, a snapshot every 1,000 entries | e95bd56 | e95bd56, replicas 65-135 ms apart |
+|---|---|---|---|---|---|---|
+| All 2,000 labs connect and record at once | 12.0 s | 7.6 s | 7.7 s | 8.5 s | 7.6 s | 3.4 s |
+| Elections during that rush | 0 | 0 | 0 | 0 | 0 | 0 |
+| A gateway's first read, 98 MB | 10.3 s | 4.9 s | 4.9 s | 9.8 s | 6.4 s | 4.6 s |
+| A deposit's record, p50 / p99 | 0.49 / 0.86 s | 0.61 / 0.94 s | 0.66 / 1.12 s | 0.62 / 0.88 s | 0.61 / 0.88 s | 0.28 / 0.46 s |
+| A gateway's poll, p50 / p99 | 0.59 / 0.94 s | 0.55 / 1.01 s | 0.63 / 0.94 s | 0.46 / 0.87 s | 0.63 / 0.95 s | 0.25 / 0.47 s |
+| A new leader, after a cut or a kill | 2.4-2.8 s | 2.3-2.9 s | 2.4-2.9 s | 2.5-2.9 s | 2.3-2.8 s | 2.2-2.3 s |
+| The longest poll across a cut of the leader | 9.7 s | 6.2 s | 6.6 s | 10.5 s | 4.2 s | 3.1 s |
+| The longest record across it | 14.4 s | 7.7 s | 8.2 s | 9.8 s | 6.6 s | 5.5 s |
+| A replica is back, on its own disk | 6.0 s | 4.8 s | 5.1 s | 3.5 s | 5.7 s | 2.2 s |
+| ... on an empty disk | 26.0 s | 12.8 s | 9.5 s | 13.3 s | 11.3 s | 6.5 s |
+| All killed, until all serve | 7.0-8.3 s | 3.5-4.0 s | 3.5-4.0 s | 3.5-3.9 s | 3.3-4.5 s | 2.2-2.4 s |
+
+On a LAN, at 37e569c: the rush took 1.5 s, a record 1.3 ms, a new leader 1.7-2.0 s, a replica's return
+0.7-0.8 s, and the return of all 0.9-1.1 s.
 
 **Wrong guess: that a quick election means a quick change of leader.** The election took 2.5 s from the
 start, and callers waited up to 14. They gave a dead replica the same fixed time-out as a busy one, a
@@ -107,12 +110,18 @@ binary search of each follower's log. d488fd9 changed these together, so their s
 caller pings a slow replica and leaves a silent one; replicas keep both connections to each other open;
 rejections carry openraft's conflict hints; and messages are twice as large.
 
+That left waits of 6 s, which we put down to distance. But they hardly shrank with nearer replicas. A
+trace of each attempt showed every waiting caller turned away in the same instant: openraft forgets its
+last contact with a leader when the vote changes, so a follower took itself for cut off just as the election
+ended, and its callers went to try the dead replica. e95bd56 remembers the contact.
+
 ## Fault tests
 
 The random test kills, cuts off and restarts 3 or 5 replicas, on old, empty and damaged disks and all at
 once, with pauses from 2 ms up so that faults land inside swaps and recoveries. Meanwhile labs check every
 number and every read. At 37e569c, `DIRECTORY_SEEDS=3..99` gave 3,840 faults and 81,929 acknowledged
-deposits, with none lost and no stale read. CI runs seeds 0 to 2.
+deposits, with none lost and no stale read. At 58bc871, seeds `99..195` gave 3,840 and 105,422, likewise.
+CI runs seeds 0 to 2.
 
 **One bug was found** by the scripted tests, and fixed in 6f81f8f. Two of three replicas came back empty,
 and the directory recovered when it should have refused. For a moment the old leader still took itself for
@@ -121,8 +130,8 @@ time, but need not have been. A leader now has a majority confirm it before it a
 
 ## Known weaknesses
 
-- On the worst WAN, callers wait up to twice as long as the election, and a gateway's view can expire
-  briefly. Its answers are then marked partial.
+- A leader is replaced within 3 s, but on the worst WAN a poll across the change takes up to 4.2 s and the
+  unluckiest record 6.6 s.
 - Deposits' records are kept for ever, in memory and in every snapshot. At the target's 35 a second that is
   3 million a day. Snapshots would need to become incremental within weeks at that rate.
 - Replication sends one message at a time, which is what makes an empty disk slow to fill.
