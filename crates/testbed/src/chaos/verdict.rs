@@ -48,12 +48,11 @@ pub fn judge(
     let prolonged = prolong_stranded(&blows);
     let searches = searches.into_iter().map(|(gateway, mut search)| {
         let span = search.sent..search.finished;
-        let touching: Vec<_> = prolonged
-            .iter()
-            .filter(|blow| blow.hit(&gateway) && blow.touches(&span, GATEWAY_GRACE))
-            .collect();
-        if !touching.is_empty() {
-            violations.extend(late_despite(&touching, &search, deadline_slack));
+        let touches = |blow: &&Blow| blow.hit(&gateway) && blow.touches(&span, GATEWAY_GRACE);
+        if prolonged.iter().any(|blow| touches(&blow)) {
+            // A stranded gateway need not answer, but it is running, and must say so in time.
+            let touching: Vec<_> = blows.iter().filter(touches).collect();
+            violations.extend(late_despite(&gateway, &touching, &search, deadline_slack));
             search.gateway_working = false;
         }
         search
@@ -138,7 +137,12 @@ fn prolong_stranded(blows: &[Blow]) -> Vec<Blow> {
 
 /// A gateway that is merely cut off must still answer or refuse in time, and one that wakes from a
 /// pause must not answer a request whose deadline has passed.
-fn late_despite(blows: &[&Blow], search: &SentSearch, slack: Duration) -> Option<Violation> {
+fn late_despite(
+    gateway: &str,
+    blows: &[&Blow],
+    search: &SentSearch,
+    slack: Duration,
+) -> Option<Violation> {
     let took = search.finished - search.sent;
     let is_bound = |blow: &&Blow| match (blow.fault.harm, &search.outcome) {
         (Harm::Pause, Outcome::Answer(_)) => true,
@@ -150,7 +154,7 @@ fn late_despite(blows: &[&Blow], search: &SentSearch, slack: Duration) -> Option
         Outcome::Nothing(_) => true,
     };
     (is_late && blows.iter().all(is_bound)).then(|| {
-        let (gateway, harm) = (&blows[0].victims[0], blows[0].fault.harm);
+        let harm = blows.first().map_or("stranded".into(), |blow| blow.fault.harm.to_string());
         Promise::Timely.broken(format!(
             "{gateway} ({harm}) took {took:.3?} over a search sent at {:.3?}",
             search.sent
@@ -307,6 +311,28 @@ mod tests {
                 Blow { during, ..blow(Track::Directory, Harm::Kill, "replica", is_outage) },
             ];
             assert_eq!(prolong_stranded(&blows)[0].during, seconds(21)..seconds(end));
+        }
+    }
+
+    #[test]
+    fn a_gateway_that_restarted_without_a_directory_must_still_refuse_in_time() {
+        let refusal = Outcome::Refusal { status: 503, retry_after: true };
+        for (outcome, expected) in
+            [(refusal, 0), (answer(true), 1), (Outcome::Nothing("silence".into()), 1)]
+        {
+            let found = violations(|history| {
+                history.searches.push(search("struck", 3, outcome));
+                let restart = blow(Track::Gateways, Harm::Kill, "struck", false);
+                let outage = blow(Track::Directory, Harm::Kill, "replica", true);
+                let (during, recovery) = (seconds(9)..seconds(10), Some(seconds(30)));
+                history.blows.push(Blow { during, recovery, ..restart });
+                history.blows.push(Blow { during: seconds(5)..seconds(19), ..outage });
+                history
+                    .first_attempts
+                    .iter_mut()
+                    .for_each(|attempt| attempt.during = seconds(1)..seconds(2));
+            });
+            assert_eq!(found, expected);
         }
     }
 
