@@ -25,6 +25,8 @@ Peak memory was 3.8 MB for a 5.1 GB MGF of 5.4 million entries, and 3.8 MB for a
   warning. A list counts as cut off only when it is empty, or the file ends inside a line.
   This is a hole in the rule that a truncated file gets an error: those two files *are* truncated, and no reader can both
   accept them and refuse a file cut at another line break. We warn about both.
+  A review narrowed the hole to MSP: the mzSpecLib twin ends in a blank line, which a cut between two peak lines never leaves,
+  and SpectraST does not miscount.
 - **"A last line that parses is whole."** A cut turns the intensity `168869` into `1688`, and the count still agrees. We catch
   it when the entry's other peaks have annotations and this one has none. Without annotations or gzip it cannot be seen.
 - **"One possible charge state is the charge."** Comparing with pyteomics showed one such spectrum. Unknown is the safer reading,

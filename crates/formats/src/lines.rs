@@ -107,6 +107,11 @@ impl<'a> Lines<'a> {
         self.start = self.end - rest.len();
     }
 
+    /// The number of the last line that was read, blank or not.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
     /// Makes `next` repeat the line that it has just given.
     pub fn put_back(&mut self) {
         self.start = self.last_start;

@@ -1,5 +1,6 @@
 //! NIST's MSP and SpectraST's sptxt: `Name:`, other `Key: value` lines, and a counted list of peaks.
 
+use crate::Format;
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with, unquote};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
@@ -13,11 +14,13 @@ pub(crate) struct Msp<'a> {
     lines: Lines<'a>,
     /// One lost `Name:` is one problem, not one for each peak.
     stray_reported: bool,
+    /// SpectraST never miscounts. MSP excerpts that stop inside their last list are in common use.
+    counts_are_exact: bool,
 }
 
 impl<'a> Msp<'a> {
-    pub fn new(lines: Lines<'a>) -> Self {
-        Self { lines, stray_reported: false }
+    pub fn new(lines: Lines<'a>, format: Format) -> Self {
+        Self { lines, stray_reported: false, counts_are_exact: format == Format::Sptxt }
     }
 
     fn seek_entry(&mut self, index: u32) -> Result<Option<Record>, Finding> {
@@ -47,7 +50,10 @@ impl Parser for Msp<'_> {
         let mut header = Header::default();
         loop {
             let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
-                if record.peaks.is_cut_off(header.announced_peaks) {
+                let (peaks, announced) = (&record.peaks, header.announced_peaks);
+                if peaks.is_cut_off(announced)
+                    || self.counts_are_exact && peaks.breaks_off(announced, &self.lines)
+                {
                     return Err(record.finding(Fault::CutOff));
                 }
                 break;

@@ -185,7 +185,9 @@ impl Parser for MzSpecLib<'_> {
         };
         let reached_peaks = open.kind == Section::Peaks;
         self.sets.close(open, &mut entry, &mut record);
-        if at_end_of_file && (!reached_peaks || record.peaks.is_cut_off(entry.announced_peaks)) {
+        let (peaks, announced) = (&record.peaks, entry.announced_peaks);
+        let is_short = peaks.is_cut_off(announced) || peaks.breaks_off(announced, &self.lines);
+        if at_end_of_file && (!reached_peaks || is_short) {
             return Err(record.finding(Fault::CutOff));
         }
         finish(entry, &mut record);

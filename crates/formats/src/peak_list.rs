@@ -18,6 +18,7 @@ pub(crate) struct PeakList {
     /// The file's unterminated last line is a peak that looks shortened.
     ragged: bool,
     unterminated: bool,
+    last_line: u64,
 }
 
 impl PeakList {
@@ -30,7 +31,7 @@ impl PeakList {
     #[inline]
     pub fn push(&mut self, line: &Line<'_>) -> Result<(), Fault> {
         let mut rest = line.text;
-        self.unterminated = !line.terminated;
+        (self.unterminated, self.last_line) = (!line.terminated, line.number);
         loop {
             self.listed += 1;
             let Some((mz, intensity, tail)) = pair(rest) else {
@@ -89,6 +90,12 @@ impl PeakList {
     pub fn is_cut_off(&self, announced: Option<usize>) -> bool {
         let is_short = self.listed < announced.unwrap_or(1);
         self.ragged || (is_short && (self.unterminated || self.listed == 0))
+    }
+
+    /// Whether the list is short, and runs to the end of `lines` without the blank line that would
+    /// show that its writer meant to stop there.
+    pub fn breaks_off(&self, announced: Option<usize>, lines: &Lines<'_>) -> bool {
+        self.listed < announced.unwrap_or(0) && self.last_line == lines.number()
     }
 
     pub fn miscount(&self, announced: Option<usize>) -> Option<Fault> {

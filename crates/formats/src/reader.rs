@@ -79,7 +79,7 @@ impl<'a> Records<'a> {
         let parser: Box<dyn Parser + 'a> = match format {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines.into_input())),
-            Format::Msp | Format::Sptxt => Box::new(msp::Msp::new(lines)),
+            Format::Msp | Format::Sptxt => Box::new(msp::Msp::new(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
         let (file, warnings) = (file.to_owned(), Vec::new());

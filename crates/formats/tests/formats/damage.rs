@@ -48,6 +48,18 @@ fn an_entry_that_is_cut_off_is_named_but_not_counted() {
 }
 
 #[test]
+fn a_cut_between_two_peak_lines_is_a_problem_unless_a_blank_line_closes_the_list() {
+    let sptxt = MSP.replace("PrecursorMZ", "LibID: 1\nPrecursorMZ");
+    for file in [MZSPECLIB.to_owned(), MZSPECLIB.replace('\n', "\r\n"), sptxt] {
+        let cut = &file[..file.trim_end().rfind('\n').unwrap() + 1];
+        let found = Inspection::of(cut.as_bytes(), "file").unwrap();
+        assert_eq!((found.spectra, found.whole, found.problems.len()), (1, false, 1));
+        let found = Inspection::of(format!("{cut}\n").as_bytes(), "file").unwrap();
+        assert_eq!((found.spectra, found.whole, found.warnings.len()), (2, true, 1));
+    }
+}
+
+#[test]
 fn every_member_of_a_gzip_file_is_read() {
     let (front, back) = MGF.as_bytes().split_at(50);
     assert_eq!(spectra([gzip(front), gzip(b""), gzip(back)].concat()), spectra(MGF));
