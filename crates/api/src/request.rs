@@ -5,7 +5,8 @@ use std::fmt::{Debug, Display};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 use spectra::{FragmentTolerance, PrecursorTolerance, Query, SearchOptions, Spectrum};
 use utoipa::ToSchema;
 
@@ -26,7 +27,7 @@ pub struct SearchRequest {
     #[schema(min_items = 1, max_items = 200)]
     pub spectra: Vec<QuerySpectrum>,
     /// How many hits to return for each spectrum.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "whole", skip_serializing_if = "Option::is_none")]
     #[schema(default = 10, minimum = 1, maximum = 100)]
     pub k: Option<i64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -55,7 +56,7 @@ pub struct SearchRequest {
     #[schema(default = 0, minimum = 0, maximum = 1)]
     pub min_score: Option<f64>,
     /// The answer is written within this time of the request's arrival, with the labs heard by then.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "whole", skip_serializing_if = "Option::is_none")]
     #[schema(default = 1000, minimum = 1, maximum = 60000)]
     pub deadline_ms: Option<i64>,
 }
@@ -71,7 +72,7 @@ pub struct QuerySpectrum {
     #[schema(example = 582.3189)]
     pub precursor_mz: f64,
     /// Null or 0 when unknown.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "whole")]
     #[schema(example = 2, minimum = 0)]
     pub charge: Option<i64>,
     /// In any order.
@@ -217,6 +218,16 @@ impl QuerySpectrum {
         spectrum.intensity.clone_from(&self.intensity);
         spectrum.validate().map_err(|fault| Problem::bad_request(fault.to_string()))
     }
+}
+
+/// JSON has one kind of number, and a table's column of charges with a gap in it holds `2.0`.
+fn whole<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<i64>, D::Error> {
+    let Some(number) = Option::<serde_json::Number>::deserialize(deserializer)? else {
+        return Ok(None);
+    };
+    let float = number.as_f64().filter(|float| float.fract() == 0.0);
+    let whole = number.as_i64().or(float.map(|float| float as i64));
+    whole.map(Some).ok_or_else(|| D::Error::custom(format!("{number} is not a whole number")))
 }
 
 fn within<T: PartialOrd + Debug>(

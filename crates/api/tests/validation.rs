@@ -41,12 +41,21 @@ fn the_widest_options_are_accepted() {
 }
 
 #[test]
+fn a_whole_number_may_have_a_decimal_point() {
+    let spectra = [spectrum(json!({"charge": 3.0}))];
+    let (options, queries) =
+        check(json!({"spectra": spectra, "k": 5.0, "deadline_ms": 1e3})).unwrap();
+    assert_eq!((options.k, queries[0].charge), (5, 3));
+}
+
+#[test]
 fn each_fault_is_named() {
     let one = |changes| json!({"spectra": [spectrum(json!({})), spectrum(changes)]});
     let cases = [
         (json!({"top_k": 5}), 400, "unknown field `top_k`"),
         (json!({"k": 0}), 400, "k must be from 1 to 100"),
         (json!({"k": "ten"}), 400, "k: invalid type"),
+        (json!({"k": 2.5}), 400, "2.5 is not a whole number"),
         (json!({"distinct": "protein"}), 400, "expected `peptide` or `spectrum`"),
         (json!({"precursor_ppm": 5, "precursor_da": 1}), 400, "give only one"),
         (json!({"fragment_ppm": 5, "fragment_da": 1}), 400, "give only one"),
