@@ -23,6 +23,9 @@ struct Arguments {
 fn main() -> ExitCode {
     Arguments::parse().command.run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
+        if std::env::args_os().any(|argument| argument == "--json") {
+            println!("{}", serde_json::json!({"error": format!("{error:#}")}));
+        }
         ExitCode::FAILURE
     })
 }

@@ -1,5 +1,6 @@
 //! Serves an axum router: plain on loopback, TLS anywhere else, and proof against slow clients.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -32,6 +33,8 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
 const BODY_PATIENCE: Duration = Duration::from_secs(20);
 /// Bytes a second.
 const SLOWEST_BODY: f64 = 8192.0;
+/// How long the rest of a refused request is read and thrown away.
+const LINGER: Duration = Duration::from_secs(10);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 const CERTIFICATE_REFRESH: Duration = Duration::from_secs(10);
 
@@ -155,14 +158,31 @@ async fn serve_connection(
 
 /// A request body that fails if it trickles. Time that the handler spends on other things is free.
 struct PacedBody {
-    body: Incoming,
+    /// `None` once it has ended or failed.
+    body: Option<Incoming>,
     patience: Duration,
     waiting: Option<Pin<Box<Sleep>>>,
 }
 
 impl PacedBody {
     fn new(body: Incoming) -> Self {
-        Self { body, patience: BODY_PATIENCE, waiting: None }
+        Self { body: Some(body), patience: BODY_PATIENCE, waiting: None }
+    }
+}
+
+/// Many clients send all of a request before they look for an answer. Closing the connection on
+/// them would show a broken pipe in place of the reason for a refusal.
+impl Drop for PacedBody {
+    fn drop(&mut self) {
+        let Some(mut body) = self.body.take().filter(|body| !body.is_end_stream()) else { return };
+        let drain = async move {
+            while let Some(Ok(_)) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await
+            {
+            }
+        };
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async { timeout(LINGER, drain).await });
+        }
     }
 }
 
@@ -174,7 +194,8 @@ impl Body for PacedBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+        let Some(body) = &mut self.body else { return Poll::Ready(None) };
+        let Poll::Ready(frame) = Pin::new(body).poll_frame(context) else {
             let patience = self.patience;
             ready!(
                 self.waiting
@@ -182,6 +203,7 @@ impl Body for PacedBody {
                     .as_mut()
                     .poll(context)
             );
+            self.body = None;
             let error =
                 io::Error::new(io::ErrorKind::TimedOut, "the request's body came too slowly");
             return Poll::Ready(Some(Err(error)));
@@ -193,14 +215,15 @@ impl Body for PacedBody {
             let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BODY);
             self.patience = BODY_PATIENCE.min(self.patience + earned);
         }
+        self.body.take_if(|_| frame.is_none());
         Poll::Ready(frame.map(|frame| frame.map_err(io::Error::other)))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+        self.body.as_ref().is_none_or(Incoming::is_end_stream)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+        self.body.as_ref().map_or_else(SizeHint::default, Incoming::size_hint)
     }
 }

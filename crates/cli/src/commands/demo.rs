@@ -14,6 +14,9 @@ pub struct Arguments {
     /// Exit after the search.
     #[arg(long)]
     once: bool,
+    /// End with one JSON object: the web page, the mesh's folder and its number of labs.
+    #[arg(long)]
+    json: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -22,13 +25,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     runtime.block_on(async {
         let stop = stop_signal()?;
         tokio::select! {
-            shown = show(dir.path(), arguments.once) => shown.map(|()| ExitCode::SUCCESS),
+            shown = show(dir.path(), arguments) => shown.map(|()| ExitCode::SUCCESS),
             () = stop => Ok(ExitCode::SUCCESS),
         }
     })
 }
 
-async fn show(dir: &Path, once: bool) -> anyhow::Result<()> {
+async fn show(dir: &Path, Arguments { once, json }: Arguments) -> anyhow::Result<()> {
     // Generated spectra are no secret, so the web page may draw its mirror plots.
     let set = vec!["lab.peaks_shown_per_hour=10000".to_owned()];
     let options = MeshOptions { labs: 6, spectra_per_lab: 20_000, set, ..Default::default() };
@@ -43,9 +46,14 @@ async fn show(dir: &Path, once: bool) -> anyhow::Result<()> {
     ensure!(search.kill_on_drop(true).status().await?.success(), "the search failed");
 
     let (gateway, token) = (&mesh.file.gateways[0], &mesh.file.researchers[0].token);
-    println!("\nThe web page: {gateway}/#token={token}");
+    let page = format!("{gateway}/#token={token}");
+    if json {
+        println!("{}", serde_json::json!({"page": page, "mesh": dir, "labs": options.labs}));
+    } else {
+        println!("\nThe web page: {page}");
+    }
     if !once {
-        println!("Ctrl-C stops the mesh and deletes it.");
+        eprintln!("Ctrl-C stops the mesh and deletes it.");
         watch(&mut mesh).await;
     }
     mesh.stop().await;

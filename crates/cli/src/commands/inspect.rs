@@ -19,16 +19,16 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let inspection = match formats::inspect(&arguments.file) {
         Ok(inspection) => inspection,
-        Err(error) => {
-            if arguments.json {
-                let problems = [error.to_string()];
-                println!(
-                    "{}",
-                    json!({"spectra": 0, "annotated": 0, "problems": problems, "whole": false})
-                );
-            }
-            return Err(error.into());
+        Err(error) if arguments.json => {
+            eprintln!("error: {error}");
+            let problems = [error.to_string()];
+            println!(
+                "{}",
+                json!({"spectra": 0, "annotated": 0, "problems": problems, "whole": false})
+            );
+            return Ok(ExitCode::FAILURE);
         }
+        Err(error) => return Err(error.into()),
     };
     if arguments.json {
         println!("{}", as_json(&inspection));

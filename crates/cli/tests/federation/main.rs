@@ -7,4 +7,5 @@ mod exactness;
 mod fixture;
 mod launcher;
 mod real_data;
+mod refusals;
 mod routing;

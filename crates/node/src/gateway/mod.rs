@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use api::Problem;
+use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use directory::{DirectoryClient, Report};
@@ -87,6 +88,9 @@ pub async fn run(
         .with_state(gateway.clone())
         .merge(web::router(config.example.as_deref())?)
         .merge(status::router(endpoint, gateway))
+        .method_not_allowed_fallback(async || {
+            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use POST for a search, and GET elsewhere")
+        })
         .fallback(async || Problem::not_found("there is no such path; see /openapi.json"));
     listener.serve_until(router, shutdown).await;
     Ok(())

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use search::{Answer, Pack, Reason, Terms};
 use tokio::time::timeout;
 
-use super::{Gateway, answer};
+use super::{BODY_BUDGET, Gateway, answer};
 
 /// No deadline is longer, so a body that takes longer could never be answered.
 const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
@@ -116,8 +116,12 @@ async fn read(gateway: &Gateway, researcher: &str, body: Body) -> Result<Search,
             if bytes.len() + chunk.len() > MAX_SEARCH_BODY_BYTES {
                 return Err(too_large());
             }
-            let claim = (gateway.body_budget.try_acquire_many(chunk.len() as u32))
-                .map_err(|_| Problem::unavailable("too many requests are arriving; try again"))?;
+            // A few huge bodies that never end must not shut out the ordinary ones.
+            let is_crowding = bytes.len() > LARGE_BODY_BYTES
+                && gateway.body_budget.available_permits() < BODY_BUDGET / 2;
+            let claim = gateway.body_budget.try_acquire_many(chunk.len() as u32).ok();
+            let claim = (claim.filter(|_| !is_crowding))
+                .ok_or_else(|| Problem::unavailable("too many requests are arriving; try again"))?;
             match claims.first_mut() {
                 None => claims.push(claim),
                 Some(first) => first.merge(claim),

@@ -75,19 +75,10 @@ async fn deposit(
     body: Body,
 ) -> Result<(StatusCode, Json<DepositReceipt>), Problem> {
     upload::check_length(body.size_hint().lower())?;
-    let mut body = body.into_data_stream();
-    let saving = async {
-        authorize(&custody, &headers)?;
-        save(custody, parameters(query)?, &mut body).await
-    };
-    match saving.await {
-        Ok(Saved { receipt, is_new: true }) => Ok((StatusCode::CREATED, Json(receipt))),
-        Ok(Saved { receipt, is_new: false }) => Ok((StatusCode::OK, Json(receipt))),
-        Err(problem) => {
-            upload::discard(body).await;
-            Err(problem)
-        }
-    }
+    authorize(&custody, &headers)?;
+    let Saved { receipt, is_new } =
+        save(custody, parameters(query)?, &mut body.into_data_stream()).await?;
+    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(receipt)))
 }
 
 async fn save(

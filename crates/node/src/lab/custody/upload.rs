@@ -5,14 +5,12 @@
 //! ends a body that only trickles.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use api::Problem;
 use axum::body::BodyDataStream;
 use axum::http::StatusCode;
 use futures::StreamExt;
 use library::{Digest, Draft};
-use tokio::time::timeout;
 
 use super::Custody;
 use super::refusal::Refusal;
@@ -64,11 +62,4 @@ async fn next_bytes(body: &mut BodyDataStream) -> Result<Vec<u8>, Problem> {
         })?);
     }
     Ok(bytes)
-}
-
-/// Reads on for a moment in the body of a refused request. Many clients send all of it before they
-/// look for an answer, and would see a reset connection in place of the reason.
-pub async fn discard(mut body: BodyDataStream) {
-    let drain = async { while let Some(Ok(_)) = body.next().await {} };
-    let _ = timeout(Duration::from_secs(1), drain).await;
 }
