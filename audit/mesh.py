@@ -28,9 +28,10 @@ class Mesh:
 
     def spawn(self, argv, name):
         # Python ignores SIGXFSZ. Nodes inherit that, so a file size limit reads as a failed write.
+        # In our process group, the kernel would wake paused nodes if the shell that ran us ended.
         with open(self.folder / f"{name}.log", "ab") as log:
             return subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                    restore_signals=False)
+                                    restore_signals=False, start_new_session=True)
 
     def named(self, role, lab=None):
         return [name for name, node in self.nodes.items()
