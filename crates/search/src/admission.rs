@@ -1,8 +1,9 @@
 //! Refusing at the gateway, before labs drown.
 //!
 //! Nobody knows the mesh's capacity, which changes with every deposit and every fault. What a
-//! gateway can see is its own batches slowing down. It then limits the spectra that it has in
-//! flight: first those of its heaviest researchers, and if that does not help, everybody's.
+//! gateway can see is its own batches slowing down. On a full mesh their time is proportional to the
+//! spectra in flight (Little's law), so it limits those, and steers the limit by that time. While
+//! batches are quick there is no limit at all.
 
 use std::time::{Duration, Instant};
 
@@ -12,17 +13,40 @@ use rustc_hash::FxHashMap;
 use crate::tuning::ms;
 
 /// A verdict on the pace needs this many batches, and this much time.
-const EPOCH_BATCHES: usize = 9;
-const EPOCH: Duration = ms(150);
-/// No limit goes below two full batches.
-const LEAST_LIMIT: f64 = 400.0;
+const EPOCH_BATCHES: usize = 7;
+const EPOCH: Duration = ms(100);
+/// A burst passes by itself.
+const ENGAGE_AFTER: Duration = ms(700);
+/// A limit that has refused nobody for this long is dropped.
+const RELEASE_AFTER: Duration = ms(3000);
+/// The limit takes about this long to follow the pace, which lags by a batch's time.
+const RESPONSE_SECONDS: f64 = 0.9;
+/// Batches end at their cut-off however long the queues are, so beyond this slowness the pace no
+/// longer says how far out the limit is. It is halved, and left until that has had time to tell.
+const FAR_TOO_SLOW: f64 = 1.3;
+const TELLS_AFTER: Duration = ms(1300);
+/// Below this slowness the queues are empty, and the limit may be far too low.
+const FAR_TOO_QUICK: f64 = 0.92;
+/// An engaged limit aims this far below the pace that engaged it.
+const HYSTERESIS: Duration = ms(40);
+/// While one researcher crowds the others, the aim is lower still. This gateway then holds the
+/// mesh's queues short enough that no other gateway has cause to refuse anybody.
+const SPARING: Duration = ms(40);
+/// A researcher crowds the others with this share of all that is in flight, and this much.
+const CROWDING_SHARE: f64 = 0.7;
+const CROWDING_SPECTRA: usize = 1500;
+/// A researcher's own spectra count this many times more against the limit. The heaviest meet it
+/// first, and what they leave unused is room for everybody else.
+const OWN_WEIGHT: usize = 2;
+/// A limit stays within this multiple of what is asked of it.
+const HEADROOM: f64 = 1.5;
+/// No limit goes below this: two full batches for one researcher.
+const LEAST_LIMIT: f64 = 800.0;
+/// Spectra a second added to every limit, which evens out the shares of gateways.
+const CREEP: f64 = 100.0;
 /// Bounds memory, however quick the answers.
 const MAX_SPECTRA: usize = 400_000;
 const MAX_BATCHES: usize = 20_000;
-/// A researcher is heavy with this share of all that is in flight.
-const HEAVY_SHARE: f64 = 0.25;
-/// How much slower than `busy` batches may get before light researchers are refused too.
-const SPARING: Duration = ms(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
@@ -36,85 +60,54 @@ pub enum Refusal {
 pub struct Ticket {
     researcher: CompactString,
     spectra: usize,
-    admitted: Instant,
 }
 
-/// A limit on spectra in flight, which falls quickly while batches are slow and then creeps back.
-struct Limit {
-    spectra: f64,
-    /// Batches admitted before the last cut say nothing about its effect.
-    cut_at: Option<Instant>,
-    /// Epochs in a row in which batches were slow.
-    slow_epochs: u32,
-}
-
-impl Limit {
-    const NONE: Limit = Limit { spectra: f64::INFINITY, cut_at: None, slow_epochs: 0 };
-
-    /// `slowness` is the typical pace over its target.
-    fn adjust(&mut self, slowness: f64, in_flight: usize, epoch: &Epoch, now: Instant) {
-        if slowness <= 1.0 {
-            self.slow_epochs = 0;
-            let is_ample = self.spectra > 2.0 * in_flight as f64;
-            // The more slack, the bolder; and a limit that nobody comes near is soon forgotten.
-            self.spectra *= 1.0 + if is_ample { 0.1 } else { 0.005 + 0.1 * (1.0 - slowness) };
-            return;
-        }
-        self.slow_epochs += 1;
-        let is_news = self.cut_at.is_none_or(|cut_at| epoch.typical_admission > cut_at);
-        // One slow epoch may be a burst, or a lost packet on a busy link.
-        if self.slow_epochs >= 2 && is_news {
-            let share = (0.97 / slowness).max(0.6);
-            self.spectra = (self.spectra.min(in_flight as f64) * share).max(LEAST_LIMIT);
-            self.cut_at = Some(now);
-        }
-    }
-}
-
-struct Epoch {
-    typical_pace: Duration,
-    typical_admission: Instant,
+/// How long a batch took, and how long it may take before the mesh counts as busy.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub taken: Duration,
+    pub busy_from: Duration,
 }
 
 pub struct Admission {
-    /// `None` turns the adaptive limits off.
-    busy: Option<Duration>,
     spectra: usize,
     batches: usize,
     by_researcher: FxHashMap<CompactString, usize>,
-    for_all: Limit,
-    for_each: Limit,
+    limit: Option<f64>,
+    last_refusal: Instant,
+    slow_since: Option<Instant>,
+    /// Until then, slow batches are those from before the last cut.
+    settles: Instant,
     epoch_start: Instant,
-    /// The pace of each batch that finished in this epoch, and when it was admitted.
-    finished: Vec<(Duration, Instant)>,
+    /// How long each batch of this epoch took.
+    times: Vec<Duration>,
 }
 
 impl Admission {
-    pub fn new(busy_ms: u64, now: Instant) -> Admission {
+    pub fn new(now: Instant) -> Admission {
         Admission {
-            busy: (busy_ms > 0).then_some(ms(busy_ms)),
             spectra: 0,
             batches: 0,
             by_researcher: FxHashMap::default(),
-            for_all: Limit::NONE,
-            for_each: Limit::NONE,
+            limit: None,
+            last_refusal: now,
+            slow_since: None,
+            settles: now,
             epoch_start: now,
-            finished: Vec::new(),
+            times: Vec::new(),
         }
     }
 
     /// The batch's size plays no part, so that it need not be read to be refused, and so that large
     /// batches are not starved by small ones.
-    pub fn check(&self, researcher: &str) -> Result<(), Refusal> {
-        let own = self.by_researcher.get(researcher).copied().unwrap_or(0) as f64;
-        if own >= self.for_each.spectra {
-            return Err(Refusal::Greedy);
+    pub fn check(&mut self, researcher: &str, now: Instant) -> Result<(), Refusal> {
+        let own = self.by_researcher.get(researcher).copied().unwrap_or(0);
+        let limit = self.limit.map_or(MAX_SPECTRA, |limit| MAX_SPECTRA.min(limit as usize));
+        if self.demand(own) < limit as f64 && self.batches < MAX_BATCHES {
+            return Ok(());
         }
-        let is_full = self.spectra >= MAX_SPECTRA || self.batches >= MAX_BATCHES;
-        if is_full || self.spectra as f64 >= self.for_all.spectra {
-            return Err(Refusal::Busy);
-        }
-        Ok(())
+        self.last_refusal = now;
+        Err(if own > 0 && self.spectra < limit { Refusal::Greedy } else { Refusal::Busy })
     }
 
     pub fn admit(
@@ -123,15 +116,22 @@ impl Admission {
         spectra: usize,
         now: Instant,
     ) -> Result<Ticket, Refusal> {
-        self.check(researcher)?;
+        self.check(researcher, now)?;
         let spectra = spectra.max(1);
         (self.spectra, self.batches) = (self.spectra + spectra, self.batches + 1);
-        *self.by_researcher.entry(researcher.into()).or_default() += spectra;
-        Ok(Ticket { researcher: researcher.into(), spectra, admitted: now })
+        let own = self.by_researcher.entry(researcher.into()).or_default();
+        *own += spectra;
+        let own = *own;
+        // A flood would show in the pace only a second later, when it has spoilt everyone's batches.
+        // So whoever crowds the others is limited at once, and gets more while batches stay quick.
+        if self.limit.is_none() && self.is_crowding(own) {
+            (self.limit, self.last_refusal) = (Some(HEADROOM * self.demand(own)), now);
+        }
+        Ok(Ticket { researcher: researcher.into(), spectra })
     }
 
-    /// `pace` is absent for a batch that would be slow on an idle mesh too.
-    pub fn finish(&mut self, ticket: Ticket, pace: Option<Duration>, now: Instant) {
+    /// `pace` is absent for a batch that says nothing about the mesh's queues.
+    pub fn finish(&mut self, ticket: Ticket, pace: Option<Pace>, now: Instant) {
         (self.spectra, self.batches) = (self.spectra - ticket.spectra, self.batches - 1);
         if let Some(own) = self.by_researcher.get_mut(&ticket.researcher) {
             *own -= ticket.spectra;
@@ -139,10 +139,13 @@ impl Admission {
                 self.by_researcher.remove(&ticket.researcher);
             }
         }
-        let (Some(busy), Some(pace)) = (self.busy, pace) else { return };
-        self.finished.push((pace, ticket.admitted));
-        if self.finished.len() >= EPOCH_BATCHES && now - self.epoch_start >= EPOCH {
-            self.end_epoch(busy, now);
+        if self.slow_since.is_none() && now - self.last_refusal > RELEASE_AFTER {
+            self.limit = None;
+        }
+        let Some(pace) = pace else { return };
+        self.times.push(pace.taken);
+        if self.times.len() >= EPOCH_BATCHES && now - self.epoch_start >= EPOCH {
+            self.end_epoch(pace.busy_from, now);
         }
     }
 
@@ -150,23 +153,49 @@ impl Admission {
         self.spectra
     }
 
-    fn end_epoch(&mut self, busy: Duration, now: Instant) {
-        let middle = self.finished.len() / 2;
-        let epoch = Epoch {
-            typical_pace: self.finished.select_nth_unstable(middle).1.0,
-            typical_admission: self.finished.select_nth_unstable_by_key(middle, |(_, at)| *at).1.1,
-        };
-        self.finished.clear();
-        self.epoch_start = now;
+    /// The limit at which a researcher with `own` spectra in flight is refused.
+    fn demand(&self, own: usize) -> f64 {
+        (self.spectra + OWN_WEIGHT * own) as f64
+    }
 
-        let slowness = |target: Duration| epoch.typical_pace.div_duration_f64(target);
+    fn is_crowding(&self, own: usize) -> bool {
+        own >= CROWDING_SPECTRA
+            && own < self.spectra
+            && own as f64 >= CROWDING_SHARE * self.spectra as f64
+    }
+
+    fn end_epoch(&mut self, busy_from: Duration, now: Instant) {
+        // The median, which stalls and lost packets do not move.
+        let middle = self.times.len() / 2;
+        let typical = *self.times.select_nth_unstable(middle).1;
+        self.times.clear();
+        let started = std::mem::replace(&mut self.epoch_start, now);
+
         let heaviest = self.by_researcher.values().copied().max().unwrap_or(0);
-        let is_heavy = heaviest as f64 > LEAST_LIMIT.max(HEAVY_SHARE * self.spectra as f64);
-        if is_heavy || slowness(busy - SPARING.min(busy / 2)) <= 1.0 {
-            self.for_each.adjust(slowness(busy - SPARING.min(busy / 2)), heaviest, &epoch, now);
+        let (demand, is_crowded) = (self.demand(heaviest), self.is_crowding(heaviest));
+        let busy_from = busy_from.saturating_sub(if is_crowded { SPARING } else { Duration::ZERO });
+        let slowness = typical.div_duration_f64(busy_from.saturating_sub(HYSTERESIS).max(ms(1)));
+        self.slow_since = (typical > busy_from).then(|| self.slow_since.unwrap_or(now));
+
+        let is_engaged = self.limit.is_some()
+            || self.slow_since.is_some_and(|since| is_crowded || now - since >= ENGAGE_AFTER);
+        if !is_engaged || slowness > 1.0 && now < self.settles {
+            return;
         }
-        if !is_heavy || slowness(busy) <= 1.0 {
-            self.for_all.adjust(slowness(busy), self.spectra, &epoch, now);
-        }
+        let seconds = (now - started).as_secs_f64().min(RESPONSE_SECONDS);
+        let limit = match self.limit {
+            // A limit that nobody meets must not grow, or it would be useless when needed.
+            Some(_) if slowness <= 1.0 && self.last_refusal < started => return,
+            Some(limit) if slowness < FAR_TOO_SLOW => {
+                let gain = if slowness < FAR_TOO_QUICK { 3.0 } else { 1.0 };
+                let step = slowness.max(0.7).powf(gain * seconds / RESPONSE_SECONDS);
+                limit.min(HEADROOM * demand) / step + CREEP * seconds
+            }
+            _ => {
+                (self.last_refusal, self.settles) = (now, now + TELLS_AFTER);
+                demand / if slowness < FAR_TOO_SLOW { slowness } else { 2.0 }
+            }
+        };
+        self.limit = Some(limit.max(LEAST_LIMIT));
     }
 }

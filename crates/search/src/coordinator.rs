@@ -124,7 +124,7 @@ impl Coordinator {
         let inquiry = entry.get_mut();
         if inquiry.is_over(now) {
             self.alarms.remove(&(inquiry.alarm(now), id));
-            return self.answers.push((id, entry.remove().into_answer(now)));
+            return self.answers.push((id, entry.remove().into_answer()));
         }
         if let Some(ask) = inquiry.second_wave(id.0, now) {
             self.relay.hear_parent(self.seat, Down::Ask(ask), now);

@@ -44,6 +44,8 @@ pub(crate) struct Inquiry {
     /// By rank.
     standings: Vec<Standing>,
     awaited: usize,
+    /// Labs that gave up for want of time. They were quick about it, which says nothing good.
+    overloaded: usize,
     hits: Pile,
     /// For unheard labs, by rank: the highest score that each could give each spectrum.
     ceilings: Vec<(u16, Vec<u32>)>,
@@ -67,7 +69,8 @@ impl Inquiry {
             started: now,
             cut_off,
             first_wave: (!first_wave.is_empty()).then(|| FirstWave::new(first_wave, now)),
-            pace: None,
+            pace: batch.targets.is_empty().then_some(Duration::ZERO),
+            overloaded: 0,
             standings,
             awaited: batch.targets.len(),
             hits: Pile::default(),
@@ -127,7 +130,7 @@ impl Inquiry {
         if self.awaited <= self.ceilings.len() {
             self.rule_out();
         }
-        if self.awaited <= self.batch.targets.len() / 10 {
+        if self.awaited + self.overloaded <= self.batch.targets.len() / 10 {
             self.pace.get_or_insert(now - self.started);
         }
     }
@@ -157,6 +160,10 @@ impl Inquiry {
         let held = &mut self.standings[usize::from(rank)];
         if *held != Standing::Covered {
             self.awaited -= usize::from(*held == Standing::Awaited);
+            self.overloaded += usize::from(matches!(
+                standing,
+                Standing::Missing(Reason::Overloaded | Reason::Deadline)
+            ));
             *held = standing;
         }
     }
@@ -165,7 +172,7 @@ impl Inquiry {
         self.awaited == 0 || self.cut_off <= now
     }
 
-    pub fn into_answer(mut self, now: Instant) -> Answer {
+    pub fn into_answer(mut self) -> Answer {
         self.rule_out();
         let missing =
             self.standings.iter().zip(0..=u16::MAX).filter_map(|(standing, rank)| match standing {
@@ -178,7 +185,7 @@ impl Inquiry {
             roster: self.batch.roster,
             missing: missing.collect(),
             hits: self.hits.take(&self.batch.terms.options),
-            pace: self.pace.unwrap_or(now - self.started),
+            pace: self.pace.unwrap_or(self.cut_off - self.started),
         }
     }
 }

@@ -29,7 +29,7 @@ mod view;
 mod wave;
 pub mod wire;
 
-pub use admission::{Admission, Refusal, Ticket};
+pub use admission::{Admission, Pace, Refusal, Ticket};
 pub use coordinator::{BatchId, Coordinator};
 pub use errand::{Errand, Showing};
 pub use hits::Hits;

@@ -17,7 +17,8 @@ pub struct Tuning {
     pub lanes: u8,
     /// Over a round trip of at least this, each frame is sent on two lanes.
     pub two_copies_from_ms: u64,
-    /// A gateway starts to refuse when its batches typically take longer than this. With 0, never.
+    /// A gateway starts to refuse when its batches typically take this much longer than the round
+    /// trip to its farthest aggregator. With 0, never.
     pub busy_ms: u64,
     /// How long an aggregator holds results back for the labs that it has not heard from.
     pub hold_ms: u64,
@@ -38,7 +39,7 @@ impl Default for Tuning {
             labs_per_first_wave_lab: 16,
             lanes: 8,
             two_copies_from_ms: 120,
-            busy_ms: 650,
+            busy_ms: 470,
             hold_ms: 100,
             quiet_ms: 130,
             stalled_ms: 380,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use api::Problem;
 use search::{
-    Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Refusal, Relay, Showing,
+    Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Pace, Refusal, Relay, Showing,
     Ticket, Tuning,
 };
 use spectra::{PrecursorTolerance, SearchOptions};
@@ -25,6 +25,7 @@ struct Waiting {
 
 pub struct Desk {
     admission: Admission,
+    busy: Option<Duration>,
     coordinator: Coordinator,
     waiting: HashMap<BatchId, Waiting>,
     errands: HashMap<u64, oneshot::Sender<Showing>>,
@@ -33,7 +34,8 @@ pub struct Desk {
 impl Desk {
     pub fn new(tuning: &Tuning) -> Desk {
         Desk {
-            admission: Admission::new(tuning.busy_ms, Instant::now()),
+            admission: Admission::new(Instant::now()),
+            busy: (tuning.busy_ms > 0).then_some(Duration::from_millis(tuning.busy_ms)),
             coordinator: Coordinator::new(tuning.clone(), Instant::now()),
             waiting: HashMap::new(),
             errands: HashMap::new(),
@@ -41,8 +43,8 @@ impl Desk {
     }
 
     /// Refuses, before the batch is read, what `submit` would refuse.
-    pub fn check(&self, researcher: &str) -> Result<(), Problem> {
-        self.admission.check(researcher).map_err(explain)
+    pub fn check(&mut self, researcher: &str, now: Instant) -> Result<(), Problem> {
+        self.admission.check(researcher, now).map_err(explain)
     }
 
     pub fn spectra_in_flight(&self) -> usize {
@@ -101,7 +103,11 @@ impl Machine for Desk {
         let commands = self.coordinator.poll(now);
         for (id, answer) in self.coordinator.take_answers() {
             let Some(waiting) = self.waiting.remove(&id) else { continue };
-            self.admission.finish(waiting.ticket, waiting.is_telling.then_some(answer.pace), now);
+            let pace = self.busy.filter(|_| waiting.is_telling).map(|busy| Pace {
+                taken: answer.pace,
+                busy_from: busy + self.coordinator.relay().longest_round_trip(),
+            });
+            self.admission.finish(waiting.ticket, pace, now);
             // The client may have gone.
             let _ = waiting.client.send(answer);
         }

@@ -221,6 +221,10 @@ impl Relay {
         self.children.by_id.get(&child).map(Child::round_trip)
     }
 
+    pub fn longest_round_trip(&self) -> Duration {
+        self.children.by_id.values().map(Child::round_trip).max().unwrap_or_default()
+    }
+
     /// Whether `lab` is up behind a child that is at most `round_trip` away.
     pub(crate) fn is_within(&self, lab: LabId, round_trip: Duration) -> bool {
         let best = self.children.best(lab, |_| true);
