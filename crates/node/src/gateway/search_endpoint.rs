@@ -17,6 +17,8 @@ use super::{BODY_BUDGET, Gateway, answer};
 
 /// No deadline is longer, so a body that takes longer could never be answered.
 const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
+/// An answer is not begun with less than this left: the scheduler alone may take as much.
+const WRITING: Duration = Duration::from_millis(10);
 /// Reading a larger body would hold up the other batches on its thread.
 const LARGE_BODY_BYTES: usize = 2 << 20;
 
@@ -64,7 +66,7 @@ async fn answer(gateway: &Gateway, headers: &HeaderMap, body: Body) -> Result<Ve
     }
 
     let json = answer::to_json(&answer, &ids, is_stale);
-    if arrival.elapsed() + margin(deadline) / 4 >= deadline {
+    if arrival.elapsed() + WRITING.max(margin(deadline) / 4) >= deadline {
         return Err(Problem::unavailable(
             "the deadline passed before the answer was ready; try again, or raise deadline_ms",
         ));
@@ -133,7 +135,7 @@ async fn read(gateway: &Gateway, researcher: &str, body: Body) -> Result<Search,
     timeout(BODY_TIMEOUT, receive)
         .await
         .map_err(|_| Problem::unavailable("the request took too long to arrive; resend it"))??;
-    gateway.switchboard.tell(|desk, _| desk.check(researcher))?;
+    gateway.switchboard.tell(|desk, now| desk.check(researcher, now))?;
     if bytes.len() > LARGE_BODY_BYTES {
         tokio::task::block_in_place(|| prepare(&bytes))
     } else {
