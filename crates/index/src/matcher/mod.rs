@@ -5,6 +5,8 @@
 //! share only two or three peaks, so the ceiling is seldom much above the score.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 mod portable;
 mod reach;
@@ -40,10 +42,12 @@ pub(crate) struct Matcher {
 enum Lookup {
     Portable(portable::Table),
     #[cfg(target_arch = "x86_64")]
+    Avx2(avx2::Table),
+    #[cfg(target_arch = "x86_64")]
     Avx512(avx512::Tables),
 }
 
-/// Uses the widest instructions that this processor has, unless `SPECTRAMESH_PORTABLE` is set.
+/// Uses the widest instructions that this processor has. `SPECTRAMESH_PORTABLE` rules out AVX-512.
 impl Default for Matcher {
     fn default() -> Matcher {
         #[cfg(target_arch = "x86_64")]
@@ -52,13 +56,21 @@ impl Default for Matcher {
         {
             return Matcher::with(Lookup::Avx512(tables));
         }
-        Matcher::portable()
+        Matcher::without_avx512()
     }
 }
 
 impl Matcher {
     pub fn portable() -> Matcher {
         Matcher::with(Lookup::Portable(portable::Table::default()))
+    }
+
+    fn without_avx512() -> Matcher {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(table) = avx2::Table::detect() {
+            return Matcher::with(Lookup::Avx2(table));
+        }
+        Matcher::portable()
     }
 
     fn with(lookup: Lookup) -> Matcher {
@@ -69,6 +81,8 @@ impl Matcher {
     pub fn load(&mut self, query: PackedQuery<'_>, tolerance: FragmentTolerance) {
         match &mut self.lookup {
             Lookup::Portable(table) => table.load(&mut self.reach, query, tolerance),
+            #[cfg(target_arch = "x86_64")]
+            Lookup::Avx2(table) => table.load(&mut self.reach, query, tolerance),
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.load(&mut self.reach, query, tolerance),
         }
@@ -83,6 +97,8 @@ impl Matcher {
         assert!(rows.len() <= SIFT_ROWS);
         match &self.lookup {
             Lookup::Portable(table) => table.sift(rows, self.scale, at_least, meanwhile),
+            #[cfg(target_arch = "x86_64")]
+            Lookup::Avx2(table) => table.sift(rows, self.scale, at_least, meanwhile),
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.sift(rows, self.scale, at_least, meanwhile),
         }
@@ -101,6 +117,8 @@ impl Matcher {
         let (dot, pairs) = match &self.lookup {
             _ if row.is_outsize() => self.reach.pair_up(row, (1 << row.len()) - 1),
             Lookup::Portable(table) => table.pair_up(&self.reach, row),
+            #[cfg(target_arch = "x86_64")]
+            Lookup::Avx2(table) => table.pair_up(&self.reach, row),
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.pair_up(&self.reach, row),
         };

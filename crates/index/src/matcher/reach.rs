@@ -1,5 +1,8 @@
 //! The positions that each peak of a query can pair with, and the exact greedy pairing.
 
+use std::hint::select_unpredictable;
+
+use bytemuck::cast_slice_mut;
 use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
 use crate::row::Row;
@@ -25,38 +28,82 @@ impl Default for Reach {
 }
 
 impl Reach {
+    /// Every loop but the first has a fixed length and no branch, for the compiler to vectorise.
+    #[inline(always)]
     pub fn load(&mut self, query: PackedQuery<'_>, tolerance: FragmentTolerance) {
-        let peaks = query.peaks();
-        *self = Reach { squared_norm: peaks.squared_norm(), ..Reach::default() };
-        for (slot, (position, weight)) in peaks.iter().enumerate() {
-            let reach = tolerance.reach(position);
-            self.lows[slot] = position.saturating_sub(reach);
-            self.highs[slot] = position.saturating_add(reach);
-            self.weights[slot] = weight;
+        // Peak i's high half is the place of the i-th set bit, less i.
+        let (mut places, high_parts) = ([0u8; SLOTS], query.high_parts());
+        let mut peak = 0;
+        for (word, from) in [(high_parts as u64, 0), ((high_parts >> 64) as u64, 64)] {
+            for place in bits(word) {
+                places[peak % SLOTS] = (from + place) as u8;
+                peak += 1;
+            }
+        }
+        let mut low_halves = [0u16; SLOTS];
+        cast_slice_mut(&mut low_halves[..peak]).copy_from_slice(query.low_halves());
+        self.weights = [0; SLOTS];
+        self.weights[..peak].copy_from_slice(query.weights());
+        self.squared_norm = self.weights.iter().map(|&weight| u32::from(weight).pow(2)).sum();
+
+        let mut positions = [0u32; SLOTS];
+        for (slot, position) in positions.iter_mut().enumerate() {
+            let high_half = places[slot].wrapping_sub(slot as u8);
+            *position = u32::from(high_half) << 16 | u32::from(low_halves[slot]);
+        }
+        let distances = match tolerance {
+            FragmentTolerance::Da(_) => [tolerance.reach(0); SLOTS],
+            FragmentTolerance::Ppm(_) => positions.map(|position| tolerance.reach(position)),
+        };
+        for (slot, (position, distance)) in positions.into_iter().zip(distances).enumerate() {
+            let padding = if (slot as u32) < peak as u32 { 0 } else { u32::MAX };
+            self.lows[slot] = position.saturating_sub(distance) | padding;
+            self.highs[slot] = position.saturating_add(distance) | padding;
         }
     }
 
     /// The greedy dot product and its number of pairs, given that only the peaks in `near` can pair.
+    #[inline(always)]
     pub fn pair_up(&self, row: &Row, near: u64) -> (u32, u32) {
-        let first_slot = |peak| {
+        let (mut dot, mut paired, mut contested) = (0, 0u64, 0u64);
+        let mut products = [0; MAX_PEAKS];
+        let (mut last_peak, mut first_free_slot) = (0, 0);
+        // The next slot is always looked at too, so that only a contest costs a wrong guess.
+        for peak in bits(near) {
             let position = row.position(peak);
-            self.highs.partition_point(|&high| high < position)
-        };
-        let (mut products, mut paired, mut contested) = ([0; MAX_PEAKS], 0u64, 0u64);
-        let mut previous = None;
-        self.visit_pairs(row, near, first_slot, |product, slot, peak| {
+            let slot = self.first_slot(position);
+            let pairs = self.lows[slot] <= position;
+            let product = u32::from(self.weights[slot]) * u32::from(row.weights[peak]);
+            products[peak] = product * u32::from(pairs);
+            dot += products[peak];
+            paired |= u64::from(pairs) << peak;
             // The peaks that share a partner are neighbours.
-            if let Some((last_slot, last_peak)) = previous.replace((slot, peak))
-                && (slot <= last_slot || peak == last_peak)
-            {
+            if pairs & (slot < first_free_slot) {
                 contested |= 1 << peak | 1 << last_peak;
             }
-            products[peak] = product;
-            paired |= 1 << peak;
-        });
-        let (dot, pairs) = self.pair_greedily(row, contested, first_slot);
-        let plain = paired & !contested;
-        (dot + bits(plain).map(|peak| products[peak]).sum::<u32>(), pairs + plain.count_ones())
+            let mut end = slot + usize::from(pairs);
+            while self.lows[end % SLOTS] <= position {
+                contested |= 1 << peak;
+                end += 1;
+            }
+            (last_peak, first_free_slot) = (peak, end);
+        }
+        if contested == 0 {
+            return (dot, paired.count_ones());
+        }
+        dot -= bits(contested).map(|peak| products[peak]).sum::<u32>();
+        let (more, pairs) =
+            self.pair_greedily(row, contested, |peak| self.first_slot(row.position(peak)));
+        (dot + more, (paired & !contested).count_ones() + pairs)
+    }
+
+    /// The first slot whose reach does not end before `position`.
+    #[inline(always)]
+    fn first_slot(&self, position: u32) -> usize {
+        let step = |slot: usize, by: usize| {
+            select_unpredictable(self.highs[slot + by - 1] < position, slot + by, slot)
+        };
+        [32, 16, 8, 4, 2, 1].into_iter().fold(0, step)
     }
 
     /// The greedy dot product of the library peaks in `peaks`, and its number of pairs.

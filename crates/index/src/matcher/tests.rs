@@ -19,6 +19,7 @@ fn peaks(from: u32, span: u32) -> impl Strategy<Value = Peaks> {
 fn two_spectra() -> impl Strategy<Value = (Peaks, Peaks)> {
     let from = prop_oneof![
         Just(150_000),
+        Just(674_200),
         Just(819_100),
         Just(2_336_400),
         150_000..2_000_000u32,
@@ -29,7 +30,8 @@ fn two_spectra() -> impl Strategy<Value = (Peaks, Peaks)> {
 }
 
 fn tolerance() -> impl Strategy<Value = FragmentTolerance> {
-    let da = prop::sample::select(vec![0.0, 0.001, 0.02, 0.02, 0.064, 0.5, 1.0, 8.0, 5_000.0]);
+    let da =
+        prop::sample::select(vec![0.0, 0.001, 0.02, 0.02, 0.048, 0.049, 0.5, 1.0, 8.0, 5_000.0]);
     let ppm = prop::sample::select(vec![1.0, 20.0, 1_000.0, 900_000.0]);
     prop_oneof![2 => da.prop_map(FragmentTolerance::Da), 1 => ppm.prop_map(FragmentTolerance::Ppm)]
 }
@@ -40,11 +42,13 @@ proptest! {
     #[test]
     fn scores_are_exact_and_ceilings_are_sound(
         (query, library) in two_spectra(),
-        tolerance in tolerance(),
+        (earlier_tolerance, tolerance) in (tolerance(), tolerance()),
     ) {
-        let mut packed = Vec::new();
+        let (mut earlier, mut packed) = (Vec::new(), Vec::new());
+        Query { key: 1, charge: 2, peaks: library.clone() }.pack(&mut earlier);
         Query { key: 1, charge: 2, peaks: query.clone() }.pack(&mut packed);
-        for mut matcher in [Matcher::default(), Matcher::portable()] {
+        for mut matcher in [Matcher::default(), Matcher::without_avx512(), Matcher::portable()] {
+            matcher.load(PackedQuery::split(&earlier).unwrap().0, earlier_tolerance);
             matcher.load(PackedQuery::split(&packed).unwrap().0, tolerance);
             for library in [&library, &query] {
                 let (row, right) = (Row::pack(library), score::cosine(&query, library, tolerance));
@@ -69,7 +73,7 @@ proptest! {
         let mut packed = Vec::new();
         Query { key: 1, charge: 2, peaks: query.clone() }.pack(&mut packed);
         packed[7..][..3 * query.len()].copy_from_slice(&noise[..3 * query.len()]);
-        for mut matcher in [Matcher::default(), Matcher::portable()] {
+        for mut matcher in [Matcher::default(), Matcher::without_avx512(), Matcher::portable()] {
             matcher.load(PackedQuery::split(&packed).unwrap().0, tolerance);
             prop_assert!(usize::from(matcher.score(&Row::pack(&library)).matched_peaks) <= MAX_PEAKS);
         }

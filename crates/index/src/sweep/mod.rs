@@ -5,15 +5,17 @@
 //! stage asks for what the next will read:
 //!
 //! 1. [`spans`] finds the candidates of a few hundred probes at once.
-//! 2. *Sift*: each row gets a ceiling, and those that reach the threshold become contenders.
+//! 2. *Sift*: each row gets a ceiling, and those that reach the threshold become contenders. The
+//!    best of them are scored at once, while the query is still loaded.
 //! 3. The contenders' labels say where their peptides are.
-//! 4. *Settle*: contenders are scored, highest ceiling first, until none is left that could enter.
+//! 4. *Settle*: contenders are ranked, and further ones scored for as long as they could enter.
 
 mod key_table;
 mod spans;
 
 use std::cmp::Reverse;
 
+use spectra::score::Match;
 use spectra::{HitRef, SearchOptions};
 
 pub(crate) use key_table::KeyTable;
@@ -32,39 +34,44 @@ const LAG: usize = 3;
 const IN_FLIGHT: usize = (2 * LAG + 1).next_power_of_two();
 /// A wide window settles its contenders whenever it has this many, which also raises its threshold.
 const MAX_CONTENDERS: usize = 256;
+const USUAL_ANNOTATION: usize = 23;
 
 pub(crate) struct Sweep {
     locator: Locator,
-    matchers: Box<[Matcher; IN_FLIGHT]>,
+    matcher: Box<Matcher>,
 }
 
-/// What is the same for all probes of a call.
-#[derive(Clone, Copy)]
-struct Job<'a> {
+/// What the probes of one search share.
+struct Job<'a, 'pace> {
     scope: Scope<'a>,
     options: &'a SearchOptions,
+    probes: &'a [Probe<'a>],
+    pace: &'a mut Pace<'pace>,
+    matcher: &'a mut Matcher,
+    /// The place of the probe that the matcher holds.
+    loaded: Option<usize>,
 }
 
 /// One probe on its way through the pipeline.
+#[derive(Default)]
 struct Flight<'a> {
     place: usize,
     threshold: u32,
-    matcher: &'a mut Matcher,
     best: Ranking<'a>,
     contenders: Vec<Contender<'a>>,
 }
 
 #[derive(Clone, Copy)]
 struct Contender<'a> {
-    ceiling: u32,
+    /// A ceiling, until the contender is scored; only then has it matched peaks.
+    found: Match,
     segment: &'a Segment,
     record: Record<'a>,
 }
 
 impl Sweep {
     pub fn new(new_matcher: fn() -> Matcher) -> Sweep {
-        let matchers = Box::new(std::array::from_fn(|_| new_matcher()));
-        Sweep { locator: Locator::default(), matchers }
+        Sweep { locator: Locator::default(), matcher: Box::new(new_matcher()) }
     }
 
     pub fn search(
@@ -76,99 +83,106 @@ impl Sweep {
         pace: &mut Pace<'_>,
         mut emit: impl FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
-        let job = Job { scope, options };
-        let mut flights = self.matchers.each_mut().map(|matcher| Flight {
-            place: 0,
-            threshold: 0,
-            matcher,
-            best: Ranking::default(),
-            contenders: Vec::new(),
-        });
-        // Counts the probes that have contenders; the others never take a flight.
+        let job =
+            &mut Job { scope, options, probes, pace, matcher: &mut self.matcher, loaded: None };
+        let mut flights: [Flight<'_>; IN_FLIGHT] = Default::default();
+        // Counts the probes that may have hits; the others never take a flight.
         let mut launched = 0;
         let mut spans = Vec::new();
         for first in (0..probes.len()).step_by(PROBES_AT_ONCE) {
-            pace.spend(PROBES_AT_ONCE as u32)?;
+            job.pace.spend(PROBES_AT_ONCE as u32)?;
             let places = first..probes.len().min(first + PROBES_AT_ONCE);
             self.locator.locate(snapshot, options, probes, places, &mut spans);
             let mut ahead = ReadAhead::new(&spans);
             for spans in spans.chunk_by(|a, b| a.probe == b.probe) {
                 let flight = &mut flights[launched % IN_FLIGHT];
-                flight.sift(job, &probes[spans[0].probe], spans, &mut ahead, pace)?;
+                flight.sift(job, spans, &mut ahead)?;
                 if flight.contenders.is_empty() && flight.best.len() == 0 {
                     continue;
                 }
-                flights[(launched + IN_FLIGHT - LAG) % IN_FLIGHT].ask_for_peptides(job);
-                flights[(launched + IN_FLIGHT - 2 * LAG) % IN_FLIGHT]
-                    .finish(job, pace, &mut emit)?;
+                flights[(launched + IN_FLIGHT - LAG) % IN_FLIGHT].ask_for_peptides(options);
+                flights[(launched + IN_FLIGHT - 2 * LAG) % IN_FLIGHT].finish(job, &mut emit)?;
                 launched += 1;
             }
         }
-        flights.iter().for_each(|flight| flight.ask_for_peptides(job));
-        flights.iter_mut().try_for_each(|flight| flight.finish(job, pace, &mut emit))
+        flights.iter().for_each(|flight| flight.ask_for_peptides(options));
+        flights.iter_mut().try_for_each(|flight| flight.finish(job, &mut emit))
+    }
+}
+
+impl Job<'_, '_> {
+    #[inline]
+    fn matcher_for(&mut self, place: usize) -> &Matcher {
+        if self.loaded.replace(place) != Some(place) {
+            self.matcher.load(self.probes[place].query, self.options.fragment);
+        }
+        self.matcher
     }
 }
 
 impl<'a> Flight<'a> {
     fn sift(
         &mut self,
-        job: Job<'_>,
-        probe: &Probe<'_>,
+        job: &mut Job<'_, '_>,
         spans: &[Span<'a>],
         ahead: &mut ReadAhead<'_>,
-        pace: &mut Pace<'_>,
     ) -> Result<(), Stopped> {
         self.place = spans[0].probe;
-        self.threshold = probe.threshold.max(job.options.floor);
-        self.matcher.load(probe.query, job.options.fragment);
+        self.threshold = job.probes[self.place].threshold.max(job.options.floor);
         for span in spans {
             let mut left = span.places.clone();
             while !left.is_empty() {
                 let (block, rows) = span.take(&mut left, SIFT_ROWS);
-                pace.spend(1)?;
+                job.pace.spend(1)?;
                 ahead.top_up();
+                let matcher = job.matcher_for(self.place);
                 let Sifted { ceilings, passed } =
-                    self.matcher
-                        .sift(&block.rows()[rows.clone()], self.threshold, || ahead.advance());
+                    matcher.sift(&block.rows()[rows.clone()], self.threshold, || ahead.advance());
                 for nth in bits(passed.into()) {
-                    let (ceiling, record) = (ceilings[nth], block.record(rows.start + nth));
-                    self.contenders.push(Contender { ceiling, segment: span.segment, record });
+                    let found = Match { millionths: ceilings[nth], matched_peaks: 0 };
+                    let record = block.record(rows.start + nth);
+                    self.contenders.push(Contender { found, segment: span.segment, record });
                 }
                 if self.contenders.len() >= MAX_CONTENDERS {
-                    self.ask_for_labels(job);
-                    self.ask_for_peptides(job);
-                    self.settle(job, pace)?;
+                    self.score_the_best(job)?;
+                    self.ask_for_peptides(job.options);
+                    self.settle(job)?;
                 }
             }
         }
-        self.ask_for_labels(job);
+        self.score_the_best(job)
+    }
+
+    /// Scores 2k contenders and asks for the labels of 3k, since replicates share one place.
+    fn score_the_best(&mut self, job: &mut Job<'_, '_>) -> Result<(), Stopped> {
+        let scored = 2 * usize::from(job.options.k);
+        if self.contenders.len() > scored {
+            self.contenders.sort_unstable_by_key(|contender| Reverse(contender.found.millionths));
+        }
+        job.pace.spend(self.contenders.len().min(scored) as u32)?;
+        let (favourites, matcher) = (favourites(job.options), job.matcher_for(self.place));
+        for (nth, contender) in self.contenders.iter_mut().take(favourites).enumerate() {
+            prefetch::whole(contender.record.label);
+            if nth < scored {
+                contender.found = matcher.score(contender.record.row);
+            }
+        }
         Ok(())
     }
 
-    /// Those that will probably be scored. Replicates of one peptide make them more than k.
-    fn favourites(&self, job: Job<'_>) -> &[Contender<'a>] {
-        &self.contenders[..self.contenders.len().min(3 * usize::from(job.options.k))]
-    }
-
-    fn ask_for_labels(&mut self, job: Job<'_>) {
-        self.contenders.sort_unstable_by_key(|contender| Reverse(contender.ceiling));
-        self.favourites(job).iter().for_each(|contender| prefetch::whole(contender.record.label));
-    }
-
-    fn ask_for_peptides(&self, job: Job<'_>) {
-        for Contender { record, .. } in self.favourites(job) {
-            let annotation = &record.annotations[record.label.annotation as usize..];
-            prefetch::whole(&annotation[..annotation.len().min(24)]);
+    fn ask_for_peptides(&self, options: &SearchOptions) {
+        for Contender { record, .. } in self.contenders.iter().take(favourites(options)) {
+            let start = record.annotations.as_ptr().addr() + record.label.annotation as usize;
+            [start, start + USUAL_ANNOTATION].into_iter().for_each(prefetch::line);
         }
     }
 
-    fn settle(&mut self, job: Job<'_>, pace: &mut Pace<'_>) -> Result<(), Stopped> {
-        for &Contender { ceiling, segment, record } in &self.contenders {
-            if ceiling < self.threshold {
-                break;
+    fn settle(&mut self, job: &mut Job<'_, '_>) -> Result<(), Stopped> {
+        for Contender { mut found, segment, record } in self.contenders.drain(..) {
+            if found.matched_peaks == 0 && found.millionths >= self.threshold {
+                job.pace.spend(1)?;
+                found = job.matcher_for(self.place).score(record.row);
             }
-            pace.spend(1)?;
-            let found = self.matcher.score(record.row);
             if found.millionths < self.threshold {
                 continue;
             }
@@ -178,19 +192,21 @@ impl<'a> Flight<'a> {
                 self.threshold = self.threshold.max(kth_score);
             }
         }
-        self.contenders.clear();
         Ok(())
     }
 
     /// Does nothing to a flight that holds no probe.
     fn finish(
         &mut self,
-        job: Job<'_>,
-        pace: &mut Pace<'_>,
+        job: &mut Job<'_, '_>,
         emit: &mut impl FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
-        self.settle(job, pace)?;
+        self.settle(job)?;
         self.best.drain().for_each(|hit| emit(self.place, hit));
         Ok(())
     }
+}
+
+fn favourites(options: &SearchOptions) -> usize {
+    3 * usize::from(options.k)
 }
