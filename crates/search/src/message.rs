@@ -35,10 +35,12 @@ pub enum Up {
         version: u64,
         routes: Vec<Route>,
     },
-    /// A lab's outline of at least its deposits `after + 1` to `through`.
+    /// A lab's outline of at least its deposits `after + 1` to `through`, less the first so many
+    /// that were `retired`.
     Outline {
         after: u32,
         through: u32,
+        retired: u32,
         outline: Box<Outline>,
     },
     Shown(u64, Showing),

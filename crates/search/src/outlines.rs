@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spectra::{LabId, Outline, Query, Summary, score};
+use spectra::{Bins, LabId, Outline, Query, Summary, score};
 
 use crate::allowance::Allowance;
 use crate::atlas::Atlas;
@@ -22,9 +22,13 @@ pub struct PairCounts {
 }
 
 /// Invariant: an outline speaks only for the deposits that it was built from. For a pin beyond
-/// them nothing is ruled out.
+/// them nothing is ruled out, nor for one that still counts a deposit which the lab knew as retired.
+#[derive(Default)]
 struct Known {
     seat: usize,
+    retired: u32,
+    /// Those in the atlas, so that a lab which repeats itself costs little.
+    bins: Bins,
     bins_through: u32,
     summary: Summary,
     summary_through: u32,
@@ -54,15 +58,13 @@ impl Default for Outlines {
 }
 
 impl Outlines {
-    pub fn learn(&mut self, lab: LabId, after: u32, through: u32, outline: &Outline) {
+    pub fn learn(&mut self, lab: LabId, after: u32, through: u32, retired: u32, outline: &Outline) {
         let seat = self.labs.len();
-        let known = self.labs.entry(lab).or_insert_with(|| Known {
-            seat,
-            bins_through: 0,
-            summary: Summary::default(),
-            summary_through: 0,
-        });
-        Atlas::add(&mut self.atlases, known.seat, &outline.bins);
+        let known = self.labs.entry(lab).or_insert_with(|| Known { seat, ..Known::default() });
+        known.retired = known.retired.max(retired);
+        let new_bins = outline.bins.without(&known.bins);
+        known.bins.union_with(&new_bins);
+        Atlas::add(&mut self.atlases, known.seat, &new_bins);
         if after <= known.bins_through {
             known.bins_through = known.bins_through.max(through);
         }
@@ -111,7 +113,7 @@ impl Outlines {
     ) -> Probes {
         self.pairs.offered += pack.len() as u64;
         self.allowance.earn(pack.len(), 0);
-        let known = self.labs.get(&target.lab);
+        let known = self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired);
         let Some(known) = known.filter(|known| known.bins_through >= target.pin.deposits) else {
             self.pairs.routed += pack.len() as u64;
             return Probes::all(pack.clone());
@@ -132,7 +134,8 @@ impl Outlines {
 
     /// The lab's ceiling for each probe, if it has published a summary that speaks for the pin.
     pub fn ceilings(&mut self, pack: &Pack, terms: &Terms, target: Target) -> Option<Vec<u32>> {
-        let known = self.labs.get(&target.lab)?;
+        let known =
+            self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired)?;
         let ceilings = pack.iter().map(|probe| {
             let query = probe.query.unpack();
             let ceiling =

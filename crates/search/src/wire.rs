@@ -8,9 +8,11 @@ use smallvec::SmallVec;
 
 use crate::{Ask, Down, Errand, Pack, Probes, Target, Terms, Up};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// A relay handles a frame in one go, while all its other links wait.
+const MAX_FRAME_MESSAGES: usize = 1 << 17;
 const MAX_BUDGET_MS: u32 = 120_000;
 const MAX_K: u16 = 1000;
 
@@ -121,10 +123,11 @@ pub fn encode_up(messages: &[Up]) -> Bytes {
     messages.iter().fold(frame, append).into()
 }
 
-/// One message at a time, since a frame of tiny ones would take far more memory decoded.
+/// One message at a time, since a frame of tiny ones would take far more memory decoded. An
+/// outline, which is a few bytes to send and much work to take in, can only be a frame's first.
 pub fn decode_up(frame: &[u8]) -> impl Iterator<Item = Result<Up, WireError>> {
     let mut rest = body(frame);
-    std::iter::from_fn(move || match std::mem::replace(&mut rest, Ok(&[])) {
+    let messages = std::iter::from_fn(move || match std::mem::replace(&mut rest, Ok(&[])) {
         Ok([]) => None,
         Ok(bytes) => Some(postcard::take_from_bytes(bytes).map_err(WireError::from).map(
             |(message, after)| {
@@ -133,6 +136,10 @@ pub fn decode_up(frame: &[u8]) -> impl Iterator<Item = Result<Up, WireError>> {
             },
         )),
         Err(error) => Some(Err(error)),
+    });
+    messages.enumerate().map(|(place, message)| match (place, message) {
+        (MAX_FRAME_MESSAGES.., _) | (1.., Ok(Up::Outline { .. })) => Err(WireError::Malformed),
+        (_, message) => message,
     })
 }
 

@@ -29,7 +29,10 @@ fn greeting() -> Vec<Up> {
     let mut outline = Box::new(Outline::new(true));
     outline.add(50_000_000, 2, || query(0).peaks);
     let routes = vec![Route { lab: LabId(7), cost: 0 }];
-    vec![Up::Outline { after: 0, through: 1, outline }, Up::Reach { version: 0, routes }]
+    vec![
+        Up::Outline { after: 0, through: 1, retired: 0, outline },
+        Up::Reach { version: 0, routes },
+    ]
 }
 
 fn reply(id: u64) -> Up {

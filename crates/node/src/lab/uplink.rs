@@ -34,14 +34,14 @@ async fn publish(lab: &Lab, sender: &FrameSender, cost: u8) -> anyhow::Result<()
     let mut holdings = lab.custody.holdings();
     let mut published = None;
     loop {
-        let Holdings { snapshot, through, .. } = holdings.borrow_and_update().clone();
+        let Holdings { snapshot, through, retired, .. } = holdings.borrow_and_update().clone();
         if published.is_none_or(|published| published < through) {
-            let after = published.unwrap_or(0);
+            let (after, retired) = (published.unwrap_or(0), retired.len() as u32);
             let with_summary =
                 lab.publishes_summary && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
             let frame = tokio::task::spawn_blocking(move || {
                 let outline = Box::new(snapshot.outline(after, with_summary));
-                wire::encode_up(&[Up::Outline { after, through, outline }])
+                wire::encode_up(&[Up::Outline { after, through, retired, outline }])
             });
             sender.send(frame.await?).await?;
             if published.replace(through).is_none() {

@@ -158,7 +158,9 @@ impl Gathering {
             let Some(place) = self.place_of(rank) else { continue };
             // A hedge's twin is reported again, so that each reply stands alone: its hits may have
             // displaced others' here, and the reply that first covered it may be overtaken.
-            if self.slots[place].standing == Standing::Covered {
+            if self.slots[place].standing == Standing::Covered
+                && !self.news.outcomes.contains(&(rank, Outcome::Covered))
+            {
                 self.news.outcomes.push((rank, Outcome::Covered));
             }
             self.record(place, Outcome::Covered);

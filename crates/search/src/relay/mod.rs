@@ -171,8 +171,8 @@ impl Relay {
                     self.announce_at.get_or_insert(now + REACH_DELAY);
                 }
             }
-            (Up::Outline { after, through, outline }, ChildKind::Lab(lab)) => {
-                self.outlines.learn(lab, after, through, &outline);
+            (Up::Outline { after, through, retired, outline }, ChildKind::Lab(lab)) => {
+                self.outlines.learn(lab, after, through, retired, &outline);
             }
             (Up::Reach { .. } | Up::Outline { .. }, _) => self.expel(id, now),
         }
@@ -249,9 +249,10 @@ impl Relay {
         // A reply may outlive its gathering.
         let Some(gathering) = self.gatherings.get_mut(&reply.id) else { return };
         let Some(child) = self.children.by_id.get_mut(&child_id) else { return };
-        // A lab's word on its own ceilings would reach the gateway as the leaf's.
-        if !gathering.is_plausible(child_id, &reply) || child.is_lab() && !reply.ceilings.is_empty()
-        {
+        // A lab has one outcome, and its word on its own ceilings would pass for the leaf's.
+        let says_too_much =
+            child.is_lab() && (reply.outcomes.len() > 1 || !reply.ceilings.is_empty());
+        if says_too_much || !gathering.is_plausible(child_id, &reply) {
             return self.expel(child_id, now);
         }
         gathering.merge(&mut reply);

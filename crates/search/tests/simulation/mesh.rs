@@ -121,8 +121,12 @@ impl Mesh {
         let (kind, parent_id, greeting) = match &mut self.nodes[child].brain {
             Brain::Lab(lab) => {
                 let lab = &self.labs[*lab];
-                let outline =
-                    Up::Outline { after: 0, through: lab.deposits, outline: lab.outline(0).into() };
+                let outline = Up::Outline {
+                    after: 0,
+                    through: lab.deposits,
+                    retired: 0,
+                    outline: lab.outline(0).into(),
+                };
                 let reach = Up::Reach { version: 0, routes: vec![Route { lab: lab.id, cost }] };
                 (ChildKind::Lab(lab.id), None, vec![outline, reach])
             }
@@ -153,7 +157,8 @@ impl Mesh {
         self.labs[lab].deposit(&mut self.random);
         let through = self.labs[lab].deposits;
         let outline = self.labs[lab].outline(through - 1).into();
-        let frame = wire::encode_up(&[Up::Outline { after: through - 1, through, outline }]);
+        let frame =
+            wire::encode_up(&[Up::Outline { after: through - 1, through, retired: 0, outline }]);
         for link in 0..self.links.len() {
             if matches!(self.nodes[self.links[link].child].brain, Brain::Lab(own) if own == lab) {
                 self.send(link, true, frame.clone());
