@@ -17,6 +17,7 @@ mod row;
 mod scan;
 mod searcher;
 mod segment;
+mod simd;
 mod snapshot;
 mod sweep;
 mod window;
@@ -25,6 +26,7 @@ pub use builder::{SegmentBuilder, Staged};
 pub use catalog::{Index, Tuning};
 pub use error::{Error, Result};
 pub use searcher::{Probe, Scope, Searcher, Stopped};
+pub use simd::Simd;
 pub use snapshot::Snapshot;
 
 #[cfg(target_endian = "big")]

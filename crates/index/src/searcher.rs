@@ -2,11 +2,11 @@
 
 use spectra::{HitRef, PackedQuery, SearchOptions};
 
-use crate::Snapshot;
 use crate::kernel::Kernel;
 use crate::matcher::Matcher;
 use crate::scan::Scan;
 use crate::sweep::Sweep;
+use crate::{Simd, Snapshot};
 
 /// The deposits that a search may use.
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +53,7 @@ enum Method {
 /// The quickest searcher that this processor can run.
 impl Default for Searcher {
     fn default() -> Searcher {
-        Searcher(Method::Fast { kernel: Kernel::default(), sweep: Sweep::new(Matcher::default) })
+        Searcher::up_to(Simd::from_environment())
     }
 }
 
@@ -63,9 +63,10 @@ impl Searcher {
         Searcher(Method::Scan(Scan::default()))
     }
 
-    /// The searcher that a processor without AVX-512 gets.
-    pub fn portable() -> Searcher {
-        Searcher(Method::Fast { kernel: Kernel::portable(), sweep: Sweep::new(Matcher::portable) })
+    /// The quickest searcher that uses no wider instructions than `limit`.
+    pub fn up_to(limit: Simd) -> Searcher {
+        let (kernel, sweep) = (Kernel::up_to(limit), Sweep::new(Matcher::up_to(limit)));
+        Searcher(Method::Fast { kernel, sweep })
     }
 
     /// For each probe, emits the exact top k among the hits that score at least its threshold and

@@ -1,6 +1,6 @@
 //! Chooses, at run time, which version of each inner loop runs.
 //!
-//! The only unsafe step is calling a function that needs AVX-512, which [`Cpu::has_avx512`] allows.
+//! The only unsafe step is calling a function that needs more instructions, which a [`Cpu`] allows.
 #![allow(unsafe_code)]
 
 use std::ops::Range;
@@ -12,38 +12,49 @@ use super::lookups::Lookups;
 use super::plan::Plan;
 use super::portable;
 use super::prefetch::Backlog;
+use crate::Simd;
 use crate::fragments::{FragmentIndex, Head, SlotSet};
 
-#[derive(Clone, Copy)]
-pub(crate) struct Cpu {
-    #[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
-    has_avx512: bool,
+/// Instructions that this processor is known to have.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cpu(Instructions);
+
+#[derive(Clone, Copy, Debug)]
+enum Instructions {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
 }
 
 macro_rules! dispatch {
     ($(fn $name:ident($($argument:ident: $kind:ty),*) -> $result:ty;)*) => {$(
         #[inline]
         pub(super) fn $name(self, $($argument: $kind),*) -> $result {
-            #[cfg(target_arch = "x86_64")]
-            if self.has_avx512 {
-                // SAFETY: `detect` found the instructions.
-                return unsafe { super::avx512::$name($($argument),*) };
+            match self.0 {
+                Instructions::Portable => portable::$name($($argument),*),
+                #[cfg(target_arch = "x86_64")]
+                // SAFETY: `up_to` found the instructions.
+                Instructions::Avx2 => unsafe { super::avx2::$name($($argument),*) },
+                #[cfg(target_arch = "x86_64")]
+                // SAFETY: `up_to` found the instructions.
+                Instructions::Avx512 => unsafe { super::avx512::$name($($argument),*) },
             }
-            portable::$name($($argument),*)
         }
     )*};
 }
 
 impl Cpu {
-    pub const PORTABLE: Cpu = Cpu { has_avx512: false };
-
-    /// The widest instructions that this processor has, unless `SPECTRAMESH_PORTABLE` is set.
-    pub fn detect() -> Cpu {
+    pub fn up_to(limit: Simd) -> Cpu {
         #[cfg(target_arch = "x86_64")]
-        if super::avx512::is_available() && std::env::var_os("SPECTRAMESH_PORTABLE").is_none() {
-            return Cpu { has_avx512: true };
+        if limit >= Simd::Avx512 && super::avx512::is_available() {
+            return Cpu(Instructions::Avx512);
+        } else if limit >= Simd::Avx2 && super::avx2::is_available() {
+            return Cpu(Instructions::Avx2);
         }
-        Cpu::PORTABLE
+        let _ = limit;
+        Cpu(Instructions::Portable)
     }
 
     dispatch! {
@@ -63,7 +74,7 @@ impl Cpu {
             sampled: &SlotSet,
             samples: &mut [u32; VECTOR]
         ) -> ();
-        fn passing(bounds: &Bounds, least: u32) -> SlotSet;
+        fn passing(bounds: &Bounds, vectors: u64, least: u32) -> SlotSet;
         fn highest(bounds: &Bounds, slots: Range<usize>) -> u32;
     }
 }

@@ -7,6 +7,8 @@
 //! next step will read, and yields.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 mod bounds;
 mod cpu;
@@ -17,17 +19,18 @@ mod portable;
 pub(crate) mod prefetch;
 mod shortlist;
 mod stretch;
+mod walk;
 
 use spectra::{HitRef, SearchOptions};
 
-pub(crate) use cpu::Cpu;
+use cpu::Cpu;
 use flight::Flight;
 use prefetch::Backlog;
 
 use crate::matcher::Matcher;
 use crate::ranking::Ranking;
 use crate::searcher::Pace;
-use crate::{Probe, Scope, Snapshot, Stopped};
+use crate::{Probe, Scope, Simd, Snapshot, Stopped};
 
 /// Enough that a new probe can start at every turn.
 const MAX_FLIGHTS: usize = 16;
@@ -43,7 +46,7 @@ struct Search<'a> {
 
 pub(crate) struct Kernel {
     cpu: Cpu,
-    new_matcher: fn() -> Matcher,
+    limit: Simd,
     flights: Vec<Flight>,
     backlog: Backlog,
 }
@@ -56,19 +59,9 @@ struct Seat<'a> {
     best: Ranking<'a>,
 }
 
-impl Default for Kernel {
-    fn default() -> Kernel {
-        Kernel::new(Cpu::detect(), Matcher::default)
-    }
-}
-
 impl Kernel {
-    pub fn portable() -> Kernel {
-        Kernel::new(Cpu::PORTABLE, Matcher::portable)
-    }
-
-    fn new(cpu: Cpu, new_matcher: fn() -> Matcher) -> Kernel {
-        Kernel { cpu, new_matcher, flights: Vec::new(), backlog: Backlog::default() }
+    pub fn up_to(limit: Simd) -> Kernel {
+        Kernel { limit, cpu: Cpu::up_to(limit), flights: Vec::new(), backlog: Backlog::default() }
     }
 
     pub fn search(
@@ -80,10 +73,10 @@ impl Kernel {
         pace: &mut Pace<'_>,
         emit: &mut dyn FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
-        let Kernel { cpu, new_matcher, flights, backlog } = self;
+        let Kernel { limit, cpu, flights, backlog } = self;
         let search = Search { snapshot, scope, options, cpu: *cpu };
         let seats = probes.len().min(MAX_FLIGHTS);
-        flights.resize_with(flights.len().max(seats), || Flight::new(new_matcher()));
+        flights.resize_with(flights.len().max(seats), || Flight::new(Matcher::up_to(*limit)));
         let seat = |flight| Seat { flight, place: 0, best: Ranking::default() };
         let mut idle: Vec<_> = flights[..seats].iter_mut().map(seat).collect();
         // Youngest first, which is the order in which their memory is needed.

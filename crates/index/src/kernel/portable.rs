@@ -1,15 +1,16 @@
-//! The kernel's inner loops in safe, plain Rust. [`super::avx512`] is tested against them.
+//! The kernel's inner loops in plain Rust, for any processor.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use spectra::{FragmentTolerance, Peaks};
 
-use super::bounds::{Bounds, VECTOR, VECTORS, bound_of, ones, slot_of};
+use super::bounds::{Bounds, VECTOR, VECTORS, bound_of, ones};
 use super::lookups::Lookups;
 use super::plan::Plan;
 use super::prefetch::Backlog;
-use crate::fragments::{FragmentIndex, Head, SlotSet};
+use super::walk::{Matches, walk};
+use crate::fragments::{FragmentIndex, Head, PostingLine, SlotSet, StripLine};
 
 #[inline(always)]
 pub(super) fn load(lookups: &mut Lookups, query: &Peaks, tolerance: FragmentTolerance) {
@@ -36,29 +37,24 @@ pub(super) fn accumulate(
     bounds: &mut Bounds,
     backlog: &mut Backlog,
 ) -> u64 {
-    bounds.0.fill(0);
-    backlog.ask_during(plan.strip_visits(), |_, visit| {
-        let line = index.strips[visit.line()];
+    let add_strips = |line: &StripLine, peak: usize, sums: &mut Bounds| {
         for (strip, weights) in line.weights.iter().enumerate() {
-            let reaches = lookups.reaches(visit.peak(), line.extents[strip]);
-            let weight = select_unpredictable(reaches, lookups.weights[visit.peak()] as u16, 0);
+            let reaches = lookups.reaches(peak, line.extents[strip]);
+            let weight = select_unpredictable(reaches, lookups.weights[peak] as u16, 0);
             let products = weights.map(|held| u32::from(u16::from(held) * weight));
             let place = usize::from(line.places[strip]) % VECTORS;
-            let sums = &mut bounds.0.as_chunks_mut::<VECTOR>().0[place];
+            let sums = &mut sums.0.as_chunks_mut::<VECTOR>().0[place];
             *sums = std::array::from_fn(|lane| sums[lane] + products[lane]);
         }
-    });
-    let (visits, lanes) = plan.posting_visits();
-    backlog.ask_during(visits, |place, visit| {
-        let (line, peak) = (&index.postings[visit.line()], visit.peak());
-        let (low_tag, tag_width) = (lookups.low_tags[peak], lookups.tag_widths[peak]);
-        let postings = lanes[place].trailing_zeros() as usize..lanes[place].ilog2() as usize + 1;
-        for (&tag, &weight) in line.tags[postings.clone()].iter().zip(&line.weights[postings]) {
-            let matches = tag.wrapping_sub(low_tag) <= tag_width;
-            let product = u32::from(weight) * lookups.weights[peak];
-            bounds.0[slot_of(tag.into())] += select_unpredictable(matches, product, 0);
+    };
+    let filter = |line: &PostingLine, peak: usize, lanes: u32, matches: &mut Matches<'_>| {
+        let postings = lanes.trailing_zeros() as usize..lanes.ilog2() as usize + 1;
+        for (&tag, &held) in line.tags[postings.clone()].iter().zip(&line.weights[postings]) {
+            let is_near = tag.wrapping_sub(lookups.low_tags[peak]) <= lookups.tag_widths[peak];
+            matches.push([tag], [u16::from(held) * lookups.weights[peak] as u16], is_near.into());
         }
-    });
+    };
+    walk(index, plan, bounds, backlog, add_strips, filter);
 
     let pairs = bounds.0.as_chunks::<{ 2 * VECTOR }>().0.iter().enumerate();
     pairs.fold(0, |vectors, (pair, sums)| {
@@ -88,13 +84,16 @@ pub(super) fn confine(
     }
 }
 
-/// The slots whose bounds are at least `least`.
+/// The slots of the given `vectors` whose bounds are at least `least`.
 #[inline(always)]
-pub(super) fn passing(bounds: &Bounds, least: u32) -> SlotSet {
-    std::array::from_fn(|word| {
-        let bounds = bounds.0[word * 64..][..64].iter().enumerate();
-        bounds.fold(0, |bits, (bit, &bound)| bits | u64::from(bound >= least) << bit)
-    })
+pub(super) fn passing(bounds: &Bounds, vectors: u64, least: u32) -> SlotSet {
+    let mut masks = [0u16; VECTORS];
+    for vector in ones(vectors) {
+        let lanes = bounds.0.as_chunks::<VECTOR>().0[vector].iter().enumerate();
+        masks[vector] =
+            lanes.fold(0, |mask, (lane, &bound)| mask | u16::from(bound >= least) << lane);
+    }
+    bytemuck::cast(masks)
 }
 
 #[inline(always)]

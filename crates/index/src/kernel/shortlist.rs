@@ -162,7 +162,7 @@ impl Shortlist {
             let Some(index) = stretch.index(search).filter(|_| sheet.live_vectors != 0) else {
                 continue;
             };
-            let passing = search.cpu.passing(&sheet.bounds, least);
+            let passing = search.cpu.passing(&sheet.bounds, sheet.live_vectors, least);
             let mut slot = next_in(&passing, 0);
             while slot < BLOCK_ROWS {
                 let group = group_around(slot, group_starts(search, index));

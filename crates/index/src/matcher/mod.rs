@@ -16,6 +16,7 @@ mod tests;
 use spectra::score::{self, Match};
 use spectra::{FragmentTolerance, PackedQuery};
 
+use crate::Simd;
 use crate::row::Row;
 use reach::Reach;
 pub(crate) use reach::bits;
@@ -47,30 +48,20 @@ enum Lookup {
     Avx512(avx512::Tables),
 }
 
-/// Uses the widest instructions that this processor has. `SPECTRAMESH_PORTABLE` rules out AVX-512.
-impl Default for Matcher {
-    fn default() -> Matcher {
+impl Matcher {
+    pub fn up_to(limit: Simd) -> Matcher {
         #[cfg(target_arch = "x86_64")]
-        if let Some(tables) = avx512::Tables::detect()
-            && std::env::var_os("SPECTRAMESH_PORTABLE").is_none()
+        if limit >= Simd::Avx512
+            && let Some(tables) = avx512::Tables::detect()
         {
             return Matcher::with(Lookup::Avx512(tables));
-        }
-        Matcher::without_avx512()
-    }
-}
-
-impl Matcher {
-    pub fn portable() -> Matcher {
-        Matcher::with(Lookup::Portable(portable::Table::default()))
-    }
-
-    fn without_avx512() -> Matcher {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(table) = avx2::Table::detect() {
+        } else if limit >= Simd::Avx2
+            && let Some(table) = avx2::Table::detect()
+        {
             return Matcher::with(Lookup::Avx2(table));
         }
-        Matcher::portable()
+        let _ = limit;
+        Matcher::with(Lookup::Portable(portable::Table::default()))
     }
 
     fn with(lookup: Lookup) -> Matcher {

@@ -47,7 +47,7 @@ proptest! {
         let (mut earlier, mut packed) = (Vec::new(), Vec::new());
         Query { key: 1, charge: 2, peaks: library.clone() }.pack(&mut earlier);
         Query { key: 1, charge: 2, peaks: query.clone() }.pack(&mut packed);
-        for mut matcher in [Matcher::default(), Matcher::without_avx512(), Matcher::portable()] {
+        for mut matcher in Simd::ALL.map(Matcher::up_to) {
             matcher.load(PackedQuery::split(&earlier).unwrap().0, earlier_tolerance);
             matcher.load(PackedQuery::split(&packed).unwrap().0, tolerance);
             for library in [&library, &query] {
@@ -73,7 +73,7 @@ proptest! {
         let mut packed = Vec::new();
         Query { key: 1, charge: 2, peaks: query.clone() }.pack(&mut packed);
         packed[7..][..3 * query.len()].copy_from_slice(&noise[..3 * query.len()]);
-        for mut matcher in [Matcher::default(), Matcher::without_avx512(), Matcher::portable()] {
+        for mut matcher in Simd::ALL.map(Matcher::up_to) {
             matcher.load(PackedQuery::split(&packed).unwrap().0, tolerance);
             prop_assert!(usize::from(matcher.score(&Row::pack(&library)).matched_peaks) <= MAX_PEAKS);
         }

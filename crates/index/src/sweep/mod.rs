@@ -70,8 +70,8 @@ struct Contender<'a> {
 }
 
 impl Sweep {
-    pub fn new(new_matcher: fn() -> Matcher) -> Sweep {
-        Sweep { locator: Locator::default(), matcher: Box::new(new_matcher()) }
+    pub fn new(matcher: Matcher) -> Sweep {
+        Sweep { locator: Locator::default(), matcher: Box::new(matcher) }
     }
 
     pub fn search(

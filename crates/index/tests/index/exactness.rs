@@ -5,12 +5,12 @@ use rand::prelude::*;
 use spectra::{
     Distinct, FragmentTolerance, HitRef, PackedQuery, PrecursorTolerance, SearchOptions,
 };
-use spectramesh_index::{Index, Probe, Scope, Searcher, Stopped, Tuning};
+use spectramesh_index::{Index, Probe, Scope, Searcher, Simd, Stopped, Tuning};
 
 use crate::fixture::{BruteForce, Chemistry, install, pack, search};
 
 fn searchers() -> Vec<Searcher> {
-    vec![Searcher::plain(), Searcher::portable(), Searcher::default()]
+    Simd::ALL.map(Searcher::up_to).into_iter().chain([Searcher::plain()]).collect()
 }
 
 fn random_options(random: &mut StdRng) -> SearchOptions {
