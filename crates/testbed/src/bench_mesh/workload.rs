@@ -131,7 +131,7 @@ impl Workload {
         // Even a short run sees a stall begin, half a gap after its warm-up.
         let first_end = (self.measured().start + gap / 2).as_nanos() % gap.as_nanos();
         let ends = (0..).map(|n| Duration::from_nanos(first_end as u64) + gap * n);
-        let spans = ends.map(|end| end.saturating_sub(STALL)..end);
+        let spans = ends.filter(|end| !end.is_zero()).map(|end| end.saturating_sub(STALL)..end);
         let stalls =
             turns.into_iter().cycle().zip(spans).map(|(lab, during)| Stall { lab, during });
         stalls.take_while(|stall| stall.during.start < self.measured().end).collect()
@@ -214,8 +214,9 @@ mod tests {
     #[test]
     fn one_lab_in_a_hundred_is_stalled_at_every_moment() {
         let workload = workload("--seconds 180");
-        for (labs, stalled) in [(6, 1), (200, 2), (2000, 20)] {
+        for (labs, stalled) in [(6, 1), (200, 2), (250, 3), (2000, 20)] {
             let stalls = workload.schedule(1, labs, 10).stalls;
+            assert!(stalls.iter().all(|stall| !stall.during.is_empty()), "it would never end");
             for moment in (0..1850).map(|tenths| Duration::from_millis(100 * tenths)) {
                 let now = stalls.iter().filter(|stall| stall.during.contains(&moment));
                 assert_eq!(now.count(), stalled, "{labs} labs at {moment:?}");
