@@ -179,7 +179,7 @@ impl Report {
             violations: all.violations.iter().take(5).cloned().collect(),
             steps: Vec::new(),
             labs: all.options.labs,
-            spectra_per_lab: all.options.spectra_per_lab,
+            spectra_per_lab: all.options.mean_spectra_per_lab(),
             spectra: all.deposits.spectra_before,
             prepared_peaks_only: all.options.prepared_only(),
             candidates_per_query: rounded(ratio(all.candidates as f64, all.checked as f64)),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use generator::{LabProfile, LabSource, QueryMix, World, lab_sizes};
+use generator::{LabProfile, LabSource, QueryMix, World};
 
 use super::MeshOptions;
 use crate::oracle::Deposit;
@@ -23,13 +23,11 @@ impl Collection {
     /// One for each lab.
     pub fn all(options: &MeshOptions) -> Vec<Collection> {
         let world = World::new(options.seed);
-        let sizes = lab_sizes(options.seed, options.labs as usize, options.spectra_per_lab);
+        let sizes = options.spectra_of_labs();
+        let prepared_only = options.prepared_only();
         let specialists = (options.specialists * f64::from(options.labs)).round() as u32;
         let collections = (0..).zip(sizes).map(|(lab, prefilled_spectra)| {
-            let profile = LabProfile {
-                specialist: lab < specialists,
-                prepared_only: options.prepared_only(),
-            };
+            let profile = LabProfile { specialist: lab < specialists, prepared_only };
             Collection { source: Arc::new(world.lab(lab, profile)), prefilled_spectra }
         });
         collections.collect()

@@ -27,6 +27,9 @@ pub struct MeshOptions {
     #[arg(long)]
     pub network_faults: bool,
 
+    /// The spectra of each lab, in place of sizes around --spectra-per-lab.
+    #[arg(long, value_delimiter = ',', value_name = "SPECTRA", help_heading = "Labs")]
+    pub lab_sizes: Vec<u64>,
     /// Which peaks of generated library spectra to store.
     #[arg(long, value_enum, default_value_t = StoredPeaks::Auto, help_heading = "Labs")]
     pub peaks: StoredPeaks,
@@ -98,9 +101,21 @@ impl Default for MeshOptions {
 }
 
 impl MeshOptions {
+    /// How many spectra each lab starts with.
+    pub fn spectra_of_labs(&self) -> Vec<u64> {
+        match self.lab_sizes.as_slice() {
+            [] => generator::lab_sizes(self.seed, self.labs as usize, self.spectra_per_lab),
+            sizes => sizes.to_vec(),
+        }
+    }
+
+    pub fn mean_spectra_per_lab(&self) -> u64 {
+        self.spectra_of_labs().iter().sum::<u64>() / u64::from(self.labs)
+    }
+
     pub fn prepared_only(&self) -> bool {
         match self.peaks {
-            StoredPeaks::Auto => u64::from(self.labs) * self.spectra_per_lab > 1_000_000,
+            StoredPeaks::Auto => self.spectra_of_labs().iter().sum::<u64>() > 1_000_000,
             peaks => peaks == StoredPeaks::Prepared,
         }
     }
@@ -110,6 +125,8 @@ impl MeshOptions {
             "--directory-replicas must be 3 or 5"
         } else if !(0.0..=1.0).contains(&self.specialists) {
             "--specialists must be between 0 and 1"
+        } else if ![0, self.labs as usize].contains(&self.lab_sizes.len()) {
+            "--lab-sizes must give one size for each of the --labs"
         } else if self.machine >= self.hosts.len().max(1) {
             "--machine must be a place in --hosts, from 0"
         } else {
@@ -124,6 +141,7 @@ impl MeshOptions {
             [
                 format!("--labs {}", options.labs),
                 format!("--spectra-per-lab {}", options.spectra_per_lab),
+                format!("--lab-sizes {:?}", options.lab_sizes),
                 format!("--seed {}", options.seed),
                 format!("--peaks {}", if options.prepared_only() { "prepared" } else { "all" }),
                 format!("--specialists {}", options.specialists),

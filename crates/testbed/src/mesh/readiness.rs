@@ -37,7 +37,7 @@ impl<'a> Readiness<'a> {
         let probe = SearchRequest {
             spectra: spectra.collect(),
             // Wide enough to reach each lab with a few candidates. More would swamp a large mesh.
-            precursor_da: Some(200.0 / options.spectra_per_lab.max(10) as f64),
+            precursor_da: Some(200.0 / options.mean_spectra_per_lab().max(10) as f64),
             deadline_ms: Some(TIME_LIMIT.as_millis() as i64 / 2),
             ..Default::default()
         };
