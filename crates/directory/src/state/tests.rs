@@ -1,6 +1,7 @@
 use proptest::prelude::*;
 
 use super::*;
+use crate::protocol::Request;
 use crate::token_hash;
 
 fn with_labs(count: u32) -> State {
@@ -37,6 +38,72 @@ fn event() -> impl Strategy<Value = Event> {
         1 => (0..3u32, 1..20u32).prop_map(|(lab, number)| Event::Retire { lab, number }),
         1 => (0..1500usize).prop_map(|budget| Event::ReadPage { budget }),
     ]
+}
+
+/// One of each request that reads or changes the state.
+fn requests() -> Vec<Vec<u8>> {
+    let (lab, bins) = (|| "lab-1".to_owned(), bins([7, 8, 200_000]));
+    let researcher = NewResearcher { name: "ada".into(), token_hash: token_hash("secret") };
+    let commands = [
+        Command::AddLabs(vec![NewLab { id: LabId(9), name: "new".into(), contact: "a@b".into() }]),
+        Command::AddResearchers(vec![researcher]),
+        Command::RetireDeposit { lab: lab(), number: 1 },
+        Command::RevokeLab(lab()),
+        Command::RevokeResearcher("ada".into()),
+        Command::RevokeCertificate(5),
+    ];
+    let others = [
+        Request::RecordDeposit(NewDeposit {
+            digest: [1; 32],
+            name: "run".into(),
+            spectra: 5,
+            bins,
+        }),
+        Request::Ledger { after: 1 },
+        Request::Changes { revision: 1, page_bytes: 100 },
+    ];
+    let all = others.into_iter().chain(commands.map(Request::Administer));
+    all.map(|request| postcard::to_stdvec(&request).unwrap()).collect()
+}
+
+fn serve(state: &mut State, request: Request) {
+    let command = match request {
+        Request::RecordDeposit(deposit) => Command::RecordDeposit { lab: LabId(1), deposit },
+        Request::Administer(command) => command,
+        Request::Ledger { after } => return drop(state.ledger(LabId(1), after)),
+        Request::Changes { revision, page_bytes } => {
+            return drop(state.changes_since(revision, page_bytes as usize));
+        }
+        _ => return,
+    };
+    let _ = command.validate().and_then(|()| state.apply(command));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    /// A command that panicked when applied would stop every replica, at every boot.
+    #[test]
+    fn damaged_requests_leave_a_state_that_a_gateway_and_a_snapshot_can_hold(
+        calls in prop::collection::vec(
+            (prop::sample::select(requests()), prop::collection::vec(any::<(usize, u8)>(), 0..4)),
+            0..30,
+        ),
+    ) {
+        let mut state = with_labs(3);
+        for (mut bytes, changes) in calls {
+            let length = bytes.len();
+            changes.into_iter().for_each(|(at, byte)| bytes[at % length] = byte);
+            postcard::from_bytes(&bytes).into_iter().for_each(|request| serve(&mut state, request));
+        }
+        for lab in state.changes_since(0, usize::MAX).labs {
+            prop_assert!(lab.new_bins.iter().all(|bin| bin < spectra::bins::COUNT));
+            prop_assert!(lab.retired.iter().all(|number| (1..=lab.deposits).contains(number)));
+        }
+        let mut copy: State = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
+        copy.rebuild_lookups();
+        prop_assert_eq!(copy, state);
+    }
 }
 
 proptest! {

@@ -9,7 +9,7 @@ use spectramesh_index::{Index, Probe, Scope, Searcher, Simd, Stopped, Tuning};
 
 use crate::fixture::{BruteForce, Chemistry, install, pack, search};
 
-fn searchers() -> Vec<Searcher> {
+pub fn searchers() -> Vec<Searcher> {
     Simd::ALL.map(Searcher::up_to).into_iter().chain([Searcher::plain()]).collect()
 }
 

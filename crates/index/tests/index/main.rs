@@ -2,4 +2,5 @@
 
 mod exactness;
 mod fixture;
+mod hostile;
 mod storage;
