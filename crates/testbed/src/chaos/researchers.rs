@@ -31,7 +31,10 @@ pub async fn search(stage: &Stage, seed: u64, batches_per_s: f64) {
     });
     futures::stream::iter(batches)
         .then(async |batch| {
-            tokio::time::sleep(batch.2.saturating_sub(stage.now())).await;
+            // Even an empty sleep yields, and a client that is behind would never catch up.
+            if let Some(wait) = batch.2.checked_sub(stage.now()) {
+                tokio::time::sleep(wait).await;
+            }
             batch
         })
         .for_each_concurrent(MAX_UNDER_WAY, async |(gateway, request, scheduled)| {

@@ -30,6 +30,9 @@ pub struct Report {
     pub judged_batches: u64,
     pub good_share: f64,
     pub shortfalls: BTreeMap<Shortfall, u64>,
+    /// The longest that a batch was sent after its time. It excuses nothing, but a figure near the
+    /// deadline's slack says that the machine was too busy to time answers.
+    pub worst_client_lag_ms: u128,
     pub deposits: usize,
     pub judged_deposits: usize,
     pub acknowledged_share: f64,
@@ -97,6 +100,7 @@ pub fn judge(
         times.extend(blow.recovery.map(|recovery| recovery.as_millis() as u64));
         times.sort();
     }
+    let lags = record.searches.iter().map(|search| search.sent.saturating_sub(search.scheduled));
     Report {
         seed,
         faults: blows.len(),
@@ -111,6 +115,7 @@ pub fn judge(
         judged_batches: verdict.judged,
         good_share: verdict.good_share(),
         shortfalls: verdict.shortfalls,
+        worst_client_lag_ms: lags.max().unwrap_or_default().as_millis(),
         deposits: record.deposits.len(),
         judged_deposits: judged.len(),
         acknowledged_share,
@@ -203,6 +208,7 @@ impl fmt::Display for Report {
             "{acknowledged:.1}% of {} deposits to a healthy lab were acknowledged at once",
             self.judged_deposits
         )?;
+        writeln!(out, "the client itself ran up to {} ms late", self.worst_client_lag_ms)?;
         write!(out, "{} violations", self.violations)?;
         self.details.iter().try_for_each(|detail| write!(out, "\n  {detail}"))
     }
