@@ -133,10 +133,10 @@ impl<'a> MzSpecLib<'a> {
                 self.lines.put_back();
                 return Err(stray);
             }
+            if !terminated && !text.ends_with(b">") && !text.starts_with(b"#") {
+                return Err(here(Fault::CutOff));
+            }
             if text.starts_with(b"<") {
-                if !terminated && !text.ends_with(b">") {
-                    return Err(here(Fault::CutOff));
-                }
                 set = set_heading(text);
             } else if text[0].is_ascii_digit() || text.contains(&0) {
                 stray = stray.or_else(|| Some(here(Fault::Stray(excerpt(text)))));

@@ -60,6 +60,11 @@ fn a_cut_between_two_peak_lines_is_a_problem_unless_a_blank_line_closes_the_list
 }
 
 #[test]
+fn a_cut_inside_a_line_of_a_librarys_header_is_noticed() {
+    assert!(is_noticed(&MZSPECLIB.as_bytes()[..MZSPECLIB.find("origin type").unwrap()]));
+}
+
+#[test]
 fn every_member_of_a_gzip_file_is_read() {
     let (front, back) = MGF.as_bytes().split_at(50);
     assert_eq!(spectra([gzip(front), gzip(b""), gzip(back)].concat()), spectra(MGF));
