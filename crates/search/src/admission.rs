@@ -32,18 +32,19 @@ const HYSTERESIS: Duration = ms(40);
 /// While one researcher crowds the others, the aim is lower still. This gateway then holds the
 /// mesh's queues short enough that no other gateway has cause to refuse anybody.
 const SPARING: Duration = ms(40);
-/// A researcher crowds the others with this share of all that is in flight, and this much.
+/// A researcher crowds the others with this share of all that is in flight, once there are
+/// this many batches.
 const CROWDING_SHARE: f64 = 0.7;
-const CROWDING_SPECTRA: usize = 1500;
+const CROWDING_BATCHES: usize = 20;
 /// A researcher's own spectra count this many times more against the limit. The heaviest meet it
 /// first, and what they leave unused is room for everybody else.
 const OWN_WEIGHT: usize = 2;
 /// A limit stays within this multiple of what is asked of it.
 const HEADROOM: f64 = 1.5;
-/// No limit goes below this: two full batches for one researcher.
-const LEAST_LIMIT: f64 = 800.0;
-/// Spectra a second added to every limit, which evens out the shares of gateways.
-const CREEP: f64 = 100.0;
+/// So many batches are always let in: their pace is how a limit learns to rise again.
+const LEAST_BATCHES: usize = 4;
+/// Typical batches a second added to every limit, which evens out the shares of gateways.
+const CREEP: f64 = 1.0;
 /// Bounds memory, however quick the answers.
 const MAX_SPECTRA: usize = 400_000;
 const MAX_BATCHES: usize = 20_000;
@@ -103,7 +104,8 @@ impl Admission {
     pub fn check(&mut self, researcher: &str, now: Instant) -> Result<(), Refusal> {
         let own = self.by_researcher.get(researcher).copied().unwrap_or(0);
         let limit = self.limit.map_or(MAX_SPECTRA, |limit| MAX_SPECTRA.min(limit as usize));
-        if self.demand(own) < limit as f64 && self.batches < MAX_BATCHES {
+        let has_room = self.demand(own) < limit as f64 && self.batches < MAX_BATCHES;
+        if has_room || self.batches < LEAST_BATCHES {
             return Ok(());
         }
         self.last_refusal = now;
@@ -159,7 +161,7 @@ impl Admission {
     }
 
     fn is_crowding(&self, own: usize) -> bool {
-        own >= CROWDING_SPECTRA
+        self.batches >= CROWDING_BATCHES
             && own < self.spectra
             && own as f64 >= CROWDING_SHARE * self.spectra as f64
     }
@@ -183,19 +185,20 @@ impl Admission {
             return;
         }
         let seconds = (now - started).as_secs_f64().min(RESPONSE_SECONDS);
+        let typical_batch = self.spectra.max(1) as f64 / self.batches.max(1) as f64;
         let limit = match self.limit {
             // A limit that nobody meets must not grow, or it would be useless when needed.
             Some(_) if slowness <= 1.0 && self.last_refusal < started => return,
             Some(limit) if slowness < FAR_TOO_SLOW => {
                 let gain = if slowness < FAR_TOO_QUICK { 3.0 } else { 1.0 };
                 let step = slowness.max(0.7).powf(gain * seconds / RESPONSE_SECONDS);
-                limit.min(HEADROOM * demand) / step + CREEP * seconds
+                limit.min(HEADROOM * demand) / step + CREEP * seconds * typical_batch
             }
             _ => {
                 (self.last_refusal, self.settles) = (now, now + TELLS_AFTER);
                 demand / if slowness < FAR_TOO_SLOW { slowness } else { 2.0 }
             }
         };
-        self.limit = Some(limit.max(LEAST_LIMIT));
+        self.limit = Some(limit.max(LEAST_BATCHES as f64 * typical_batch));
     }
 }
