@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::child::{ChildId, Health};
+use super::gathering::Standing;
 use super::{Command, PULSE, REACH_DELAY, Relay};
 use crate::{Outcome, Reason};
 
@@ -31,6 +32,15 @@ impl Relay {
         }
         let (mut dispatch, gatherings) = self.dispatch(now);
         let Some(gathering) = gatherings.get_mut(&id) else { return };
+        // A lab that was hedged when it went quiet has had its chance on the other path by now.
+        for &(place, outcome) in troubled {
+            if outcome == Outcome::Missing(Reason::Stalled)
+                && gathering.slots[place].standing == Standing::Late
+                && gathering.slots[place].tries.len() > 1
+            {
+                gathering.record(place, outcome);
+            }
+        }
         dispatch.retry(id, gathering, &worth_retrying, from_lab);
         for &(place, outcome) in troubled {
             let is_hoped_for = gathering.slots[place].awaits_any();
