@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use node::config::{NodeConfig, RoleConfig};
+use node::config::NodeConfig;
 
 use crate::logging::Logging;
 
@@ -18,7 +18,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = NodeConfig::load(&arguments.config)?;
-    testbed::mesh::follow_launcher(matches!(config.role, RoleConfig::Lab(_)));
+    testbed::mesh::follow_launcher();
     arguments.logging.start();
     node::run(&config)?;
     Ok(ExitCode::SUCCESS)

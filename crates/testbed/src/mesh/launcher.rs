@@ -115,10 +115,12 @@ impl Mesh {
 
     fn spawn(&mut self, name: &str) -> Result<(), LaunchError> {
         let log = self.folder.log(name);
+        let labs = self.file.nodes.iter().filter(|node| node.lab.is_some()).count();
         let node = self.local.file.nodes.iter_mut().find(|node| node.name == name);
         let node = node.unwrap_or_else(|| panic!("there is no node {name} here"));
-        let child =
-            process::spawn(&node.argv, &log).map_err(LaunchError::at(node.argv[0].as_ref()))?;
+        let niceness = if node.lab.is_some() { process::lab_niceness(labs) } else { 0 };
+        let child = process::spawn(&node.argv, &log, niceness)
+            .map_err(LaunchError::at(node.argv[0].as_ref()))?;
         node.pid = child.id();
         self.running.insert(name.to_owned(), child);
         Ok(())

@@ -12,13 +12,11 @@ use rustix::process::{Pid, Resource, Rlimit, Signal};
 /// again by hand is theirs.
 const LAUNCHER: &str = "SPECTRAMESH_LAUNCHER";
 
-const LAB_NICENESS: i32 = 10;
+/// Holds how far the node should lower its priority.
+const NICENESS: &str = "SPECTRAMESH_NICENESS";
 
 /// Called by every node as it starts: if a launcher started it, it dies when that launcher does.
-///
-/// A launcher's labs also give way to its other nodes. Those would have machines of their own, and
-/// they run the simulated network, which must not queue for a core behind a thousand searches.
-pub fn follow_launcher(is_lab: bool) {
+pub fn follow_launcher() {
     let Some(launcher) = std::env::var(LAUNCHER).ok().and_then(|pid| pid.parse().ok()) else {
         return;
     };
@@ -27,12 +25,22 @@ pub fn follow_launcher(is_lab: bool) {
     if rustix::process::getppid() != Pid::from_raw(launcher) {
         std::process::exit(1);
     }
-    if is_lab {
-        let _ = rustix::process::nice(LAB_NICENESS);
+    if let Some(niceness) = std::env::var(NICENESS).ok().and_then(|text| text.parse().ok()) {
+        let _ = rustix::process::nice(niceness);
     }
 }
 
-pub(super) fn spawn(argv: &[String], log: &Path) -> io::Result<Child> {
+/// Many labs on one machine give way to its other nodes. Those would have machines of their own,
+/// and they run the simulated network, which must not queue for a core behind a thousand searches.
+pub(super) fn lab_niceness(labs: usize) -> i32 {
+    match labs {
+        0..=24 => 0,
+        25..=400 => 12,
+        _ => 19,
+    }
+}
+
+pub(super) fn spawn(argv: &[String], log: &Path, niceness: i32) -> io::Result<Child> {
     // The kernel signals a child when the *thread* that started it ends, so one that never ends
     // starts them all.
     type Order = (Command, mpsc::SyncSender<io::Result<Child>>);
@@ -49,6 +57,7 @@ pub(super) fn spawn(argv: &[String], log: &Path) -> io::Result<Child> {
     let log = File::options().create(true).append(true).open(log)?;
     let mut command = Command::new(&argv[0]);
     command.args(&argv[1..]).env(LAUNCHER, std::process::id().to_string());
+    command.env(NICENESS, niceness.to_string());
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let (reply, child) = mpsc::sync_channel(1);
     PARENT.send((command, reply)).expect("the thread never ends");

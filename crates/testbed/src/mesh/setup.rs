@@ -7,7 +7,7 @@ use api::{MeshFile, MeshLab, MeshNode, MeshResearcher};
 use generator::{QueryMix, World};
 use net::{Authority, Identity, NetConfig, Role, WanConfig};
 use node::config::{
-    AggregatorConfig, DirectoryConfig, GatewayConfig, LabConfig, NodeConfig, RoleConfig,
+    AggregatorConfig, DirectoryConfig, GatewayConfig, LabConfig, NodeConfig, RoleConfig, Tuning,
 };
 use rayon::prelude::*;
 use spectra::LabId;
@@ -164,8 +164,20 @@ impl<'a> Setup<'a> {
                 ..self.certify(&self.folder.node(&node.name), identity)?
             },
             role,
-            tuning: Default::default(),
+            tuning: self.tuning(),
         })
+    }
+
+    /// The more labs share a core, the colder each finds its caches and the more a frame costs. So
+    /// a crowded machine sends fewer.
+    fn tuning(&self) -> Tuning {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let labs_per_core = self.plan.labs.len() / (cores * self.plan.options.hosts.len().max(1));
+        let usual = Tuning::default();
+        Tuning {
+            tick_ms: (20 + labs_per_core as u64).clamp(usual.tick_ms, 2 * usual.tick_ms),
+            ..usual
+        }
     }
 
     fn wan(&self, node: &PlannedNode) -> Result<Option<WanConfig>, LaunchError> {
