@@ -12,6 +12,11 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// Nodes allocate several small buffers for each batch and lab, with cold caches, which took a
+/// tenth of a large mesh's time with the system's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Search MS/MS spectra across many labs, while each lab's data stays where it is.
 #[derive(Parser)]
 #[command(name = "spectramesh", version)]

@@ -103,7 +103,7 @@ pub struct Ask {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
     pub id: u64,
-    pub outcomes: Vec<(u16, Outcome)>,
+    pub outcomes: SmallVec<[(u16, Outcome); 1]>,
     /// At most k for each probe, among which is the top k over the labs that this reply covers.
     pub hits: Hits,
     /// For labs that have not been heard: the highest score that each could give each probe.

@@ -78,9 +78,14 @@ impl Outlines {
         }
     }
 
+    /// As above the leaves.
+    pub fn is_empty(&self) -> bool {
+        self.labs.is_empty()
+    }
+
     pub fn route(&self, pack: &Pack, terms: &Terms, ceilings_from: u32) -> Routing {
         let mut routing = Routing::default();
-        if self.labs.is_empty() {
+        if self.is_empty() {
             return routing;
         }
         routing.by_seat.resize(self.labs.len(), Choice::default());

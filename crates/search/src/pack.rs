@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::{SmallVec, smallvec};
 use spectra::{MalformedQuery, PackedQuery, Query};
 
 /// A probe's number is one byte.
@@ -34,7 +35,7 @@ impl<'a> Probe<'a> {
 pub struct Pack {
     bytes: Bytes,
     /// Where each probe starts, and where the last one ends.
-    bounds: Vec<u32>,
+    bounds: SmallVec<[u32; 16]>,
 }
 
 impl Pack {
@@ -42,7 +43,7 @@ impl Pack {
     /// With more than [`MAX_PROBES`] queries.
     pub fn new(queries: &[Query]) -> Pack {
         assert!(queries.len() <= MAX_PROBES, "a batch is limited before it is packed");
-        let (mut bytes, mut bounds) = (Vec::with_capacity(queries.len() * 176), vec![0]);
+        let (mut bytes, mut bounds) = (Vec::with_capacity(queries.len() * 176), smallvec![0]);
         for (number, query) in queries.iter().enumerate() {
             bytes.extend([number as u8, 0, 0, 0]);
             query.pack(&mut bytes);
@@ -52,7 +53,7 @@ impl Pack {
     }
 
     pub fn parse(bytes: Bytes) -> Result<Pack, MalformedQuery> {
-        let mut bounds = Vec::with_capacity(2 + (bytes.len() / 128).min(MAX_PROBES));
+        let mut bounds = SmallVec::with_capacity(2 + (bytes.len() / 128).min(MAX_PROBES));
         bounds.push(0);
         let mut rest = &bytes[..];
         while !rest.is_empty() {

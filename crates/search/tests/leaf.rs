@@ -59,8 +59,11 @@ impl Leaf {
     /// What goes up about the first lab, after it has sent these outcomes in so many replies.
     fn passes_up(&mut self, outcomes: usize, replies: usize) -> Vec<Outcome> {
         let id = self.ask(Pin { deposits: 3, retired: 0 }).unwrap();
-        let reply =
-            Reply { id, outcomes: vec![(0, Outcome::Covered); outcomes], ..Reply::default() };
+        let reply = Reply {
+            id,
+            outcomes: vec![(0, Outcome::Covered); outcomes].into(),
+            ..Reply::default()
+        };
         (0..replies)
             .for_each(|_| self.relay.hear_child(self.lab, Up::Reply(reply.clone()), self.now));
         let mut passed = Vec::new();

@@ -59,7 +59,13 @@ impl Round {
         };
         let share = (2.0 * reach * options.isotope_errors.len() as f64 / CROWDED_BAND).min(1.0);
         let candidates = share * self.holdings.snapshot.spectra() as f64;
-        Duration::from_nanos((500.0 + 300.0 * candidates) as u64)
+        // A thin lab's candidates are swept one by one; a large lab's go through an index.
+        let nanos = if options.fragment.reach(600_000) <= 50 {
+            500.0 + (60.0 * candidates).min(5000.0 + 12.0 * candidates)
+        } else {
+            500.0 + 150.0 * candidates
+        };
+        Duration::from_nanos(nanos as u64)
     }
 
     /// Searches some of the probes, and sends the replies if they were the last. If `patience`
@@ -133,7 +139,7 @@ impl Round {
     fn reply(&self, results: Vec<Result<Hits, Reason>>) {
         let replies = self.asks.iter().zip(results).map(|(ask, result)| match result {
             Ok(hits) => {
-                let outcomes = vec![(ask.targets[0].rank, Outcome::Covered)];
+                let outcomes = [(ask.targets[0].rank, Outcome::Covered)].into();
                 Reply { id: ask.id, outcomes, hits, ceilings: Vec::new() }
             }
             Err(reason) => Reply::refusing(ask, reason),

@@ -1,6 +1,6 @@
 //! Sending an ask's labs down the best paths, and down others when those fail.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use smallvec::{SmallVec, smallvec};
 
@@ -14,6 +14,9 @@ use crate::{Ask, Down, Outcome, Probes, Reason, Target};
 
 /// A child that owes this many (probe, lab) pairs is seconds behind, and gets no more.
 const MAX_LAB_LOAD: usize = 200_000;
+
+/// An ask with less time than this cannot afford a whole tick.
+const SHORT_BUDGET: Duration = Duration::from_millis(150);
 
 /// What dispatching needs of a relay, borrowed apart from its gatherings.
 pub(super) struct Dispatch<'a> {
@@ -57,7 +60,9 @@ impl Dispatch<'_> {
         let expires = gathering.expires;
         let is_first_wave = gathering.is_first_wave;
         // A retry has lost time already.
-        let is_urgent = is_first_wave || gathering.slots.iter().any(|slot| !slot.tries.is_empty());
+        let is_urgent = is_first_wave
+            || expires < self.now + SHORT_BUDGET
+            || gathering.slots.iter().any(|slot| !slot.tries.is_empty());
         let ask = |child: &Child, sent, targets, probes| {
             let budget_ms = child.budget(sent, expires).as_millis() as u32;
             Down::Ask(Ask { id, budget_ms, is_first_wave, terms: terms.clone(), targets, probes })

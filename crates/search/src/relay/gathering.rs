@@ -61,6 +61,8 @@ pub(super) struct Gathering {
     pub flush_at: Option<Instant>,
     /// In order of rank.
     pub slots: Vec<Slot>,
+    /// The slots' ranks again, in a few cache lines.
+    ranks: Vec<u16>,
     pub awaited: usize,
     pub open: usize,
     news: Reply,
@@ -88,6 +90,7 @@ impl Gathering {
             hold: hold.min(if ask.is_first_wave { SHORT_HOLD } else { budget / 6 }),
             flush_at: Some(now + budget / 2),
             slots: ask.targets.iter().map(slot).collect(),
+            ranks: ask.targets.iter().map(|target| target.rank).collect(),
             awaited: ask.targets.len(),
             open: ask.targets.len(),
             news: Reply { id: ask.id, ..Reply::default() },
@@ -95,7 +98,7 @@ impl Gathering {
     }
 
     pub fn place_of(&self, rank: u16) -> Option<usize> {
-        self.slots.binary_search_by_key(&rank, |slot| slot.target.rank).ok()
+        self.ranks.binary_search(&rank).ok()
     }
 
     /// A lab only moves forward: from awaited to late, to missing, to covered. The last step is

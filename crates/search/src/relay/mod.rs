@@ -354,6 +354,9 @@ impl Relay {
 
 /// Lets the gateway rule out the labs that have not been heard.
 fn add_ceilings(gathering: &mut Gathering, outlines: &mut Outlines) {
+    if outlines.is_empty() {
+        return;
+    }
     for place in 0..gathering.slots.len() {
         let slot = &mut gathering.slots[place];
         // A first wave's news goes up before most of its labs could have answered.

@@ -111,7 +111,7 @@ impl Lab {
     pub fn answer(&self, ask: &Ask) -> Reply {
         let (target, options) = (ask.targets[0], &ask.terms.options);
         assert_eq!(target.lab, self.id);
-        let outcomes = vec![(target.rank, Outcome::Covered)];
+        let outcomes = [(target.rank, Outcome::Covered)].into();
         let mut reply = Reply { id: ask.id, outcomes, ..Reply::default() };
         for probe in ask.probes.pack().iter() {
             let mut hits =
