@@ -23,8 +23,7 @@ pub struct Answer {
     pub missing: BTreeMap<u16, Reason>,
     /// The exact top k over the covered labs: by spectrum, and then best first.
     pub hits: Hits,
-    /// How long nine in ten of its labs took, which a stall or a lost packet seldom changes and a
-    /// queue does.
+    /// How long all its labs but a few stragglers took.
     pub pace: Duration,
 }
 
@@ -130,7 +129,7 @@ impl Inquiry {
         if self.awaited <= self.ceilings.len() {
             self.rule_out();
         }
-        if self.awaited + self.overloaded <= self.batch.targets.len() / 10 {
+        if self.awaited + self.overloaded <= stragglers(self.batch.targets.len()) {
             self.pace.get_or_insert(now - self.started);
         }
     }
@@ -188,4 +187,10 @@ impl Inquiry {
             pace: self.pace.unwrap_or(self.cut_off - self.started),
         }
     }
+}
+
+/// How many slow labs say nothing of the mesh's load. One stalled or hostile lab must not make the
+/// gateways refuse everybody, and one saturated machine of labs must.
+fn stragglers(labs: usize) -> usize {
+    if labs < 16 { 0 } else { (labs / 100).max(1) }
 }
