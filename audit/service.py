@@ -79,24 +79,9 @@ class Service:
             yield search["began"], bool(coverage) and labs <= set(coverage["covered"]) and not (
                 fault["outage"] and coverage.get("stale_members"))
 
-    def held_behind_until(self, fault):
-        """A lab whose record went unanswered as an outage began is `behind` until that ends (promises, 2)."""
-        history = self.history
-        labs = {history.nodes[name]["lab"] for name in fault["down"]}
-        for outage in history["fault"]:
-            first, last = outage["firm"]
-            unanswered = {each["lab"] for each in history["deposit"] if each["lab"] in labs
-                          and each["began"] < first < each["got"] and each["status"] in (None, 503)}
-            if outage["outage"] and outage["start"] <= fault["end"] <= outage["end"] and any(
-                    search["body"]["coverage"]["missing"].get(lab) == "behind"
-                    for search in history.answers if last - 2 < search["began"] < last for lab in unanswered):
-                return outage["end"]
-        return 0
-
     def recovery(self):
         times = {}
         for _, end, fault in self.spans:
-            end = max(end, self.held_behind_until(fault))
             names = fault["down"] + fault["no_disk"]
             signs = sorted(sign for sign in self.signs_of_life(fault) if sign[0] >= end)
             back = next((began for began, is_over in signs if is_over), float("inf"))
