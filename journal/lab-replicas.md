@@ -73,11 +73,13 @@ and 6.8 s, against 4.6 to 6.5 s to rebuild the index alone.
 - The upkeep was one loop: read the directory, catch up, settle. Reading the code again showed that a node
   cut off from the directory would sit in a 5 s call while it had both the file and the record of a new
   deposit from its peer. It is three tasks now (ccf43d8).
-- If a record commits, its reply is lost and the directory then loses its majority, gateways may expect a
-  deposit whose number the lab does not know. The lab is missing, `behind`, until the directory returns.
-  Seed 7102 showed it for 5 s, and an independent audit for a whole outage of 13 s. The lab must not guess
-  that the number is its one unsettled file's: a record sent before its last restart, for a file since lost,
-  can commit late. Sending the running hash with each pin while there is no directory would let the lab
-  check the guess. That is not built.
+- If a record committed, its reply was lost and the directory then lost its majority, gateways expected a
+  deposit whose number the lab did not know, and the lab was `behind` for the whole outage: 5 s in seed 7102,
+  13 s in an independent audit. We first wrote that down as an exception to the promise, which was wrong, for
+  it can be cured. The lab must not guess that the number is its one unsettled file's: a record sent before
+  its last restart, for a file since lost, can commit late. Digests in every pin would cost every batch. So
+  gateways keep half the digest of each lab's 64 latest deposits (1.3 KB a lab), and send them, with the
+  retirements, at most once a second to a lab that an answer lists as behind or damaged. The answer that
+  prompts a reminder still lacks the lab.
 - A file is parsed once, but every node indexes it, so R nodes cost R times the indexing.
 - The lists of peers are trusted. A node that believes the lab smaller than it is would vouch too readily.

@@ -88,6 +88,9 @@ pub struct LabUpdate {
     pub deposits: u32,
     /// The whole list, in order of retirement.
     pub retired: Vec<u32>,
+    /// The numbers of the latest deposits, each with the first half of its digest. With these a
+    /// gateway can remind a lab of records whose replies it missed.
+    pub latest: Vec<(u32, [u8; 16])>,
     /// To be added to the bins already known, which it may repeat.
     pub new_bins: Bins,
     pub revoked: bool,

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
+use spectra::LabId;
 
 use crate::inquiry::Inquiry;
 use crate::relay::earlier;
 use crate::wave::FirstWave;
-use crate::{Answer, Batch, Command, Down, Errand, ParentId, Relay, Showing, Tuning, Up};
+use crate::{Answer, Batch, Command, Down, Errand, ParentId, Relay, Reminder, Showing, Tuning, Up};
+
+const REMIND_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BatchId(u64);
@@ -27,6 +30,8 @@ pub struct Coordinator {
     next_id: u64,
     answers: Vec<(BatchId, Answer)>,
     showings: Vec<(u64, Showing)>,
+    /// When each lab may be reminded again.
+    next_reminders: FxHashMap<LabId, Instant>,
 }
 
 impl Coordinator {
@@ -44,6 +49,7 @@ impl Coordinator {
             next_id: 0,
             answers,
             showings: Vec::new(),
+            next_reminders: FxHashMap::default(),
         }
     }
 
@@ -101,6 +107,15 @@ impl Coordinator {
         self.next_id += 1;
         self.relay.hear_parent(self.seat, Down::Errand(self.next_id, errand), now);
         self.next_id
+    }
+
+    /// Does nothing if the lab has just been reminded. One that gets lost is not sent again.
+    pub fn remind(&mut self, reminder: Reminder, now: Instant) {
+        let next = self.next_reminders.entry(reminder.lab).or_insert(now);
+        if *next <= now {
+            *next = now + REMIND_EVERY;
+            self.relay.hear_parent(self.seat, Down::Reminder(reminder), now);
+        }
     }
 
     pub fn take_showings(&mut self) -> Vec<(u64, Showing)> {

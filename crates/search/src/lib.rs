@@ -24,6 +24,7 @@ mod message;
 mod outlines;
 mod pack;
 mod relay;
+mod reminder;
 mod tuning;
 mod view;
 mod wave;
@@ -39,5 +40,6 @@ pub use message::{Ask, Down, Outcome, Pin, Reason, Reply, Route, Target, Terms, 
 pub use outlines::PairCounts;
 pub use pack::{MAX_PROBES, Pack, Probe, Probes};
 pub use relay::{ChildId, ChildKind, Command, PULSE, ParentId, Relay};
+pub use reminder::Reminder;
 pub use tuning::Tuning;
 pub use view::{Member, Roster, View};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{LabId, Outline, SearchOptions};
 
-use crate::{Errand, Hits, Probes, Showing};
+use crate::{Errand, Hits, Probes, Reminder, Showing};
 
 /// From a parent to a child.
 #[derive(Clone, Debug)]
@@ -21,6 +21,7 @@ pub enum Down {
     },
     /// With a number that [`Up::Shown`] repeats.
     Errand(u64, Errand),
+    Reminder(Reminder),
 }
 
 /// From a child to a parent.

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use spectra::{Bins, LabId};
 
 use crate::atlas::Atlas;
-use crate::{Batch, Pack, Pin, Target, Terms};
+use crate::{Batch, Pack, Pin, Reminder, Target, Terms};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -16,6 +16,14 @@ pub struct Member {
     pub deposits: u32,
     /// In order of retirement.
     pub retired: Arc<[u32]>,
+    /// As in a [`Reminder`].
+    pub latest: Arc<[(u32, [u8; 16])]>,
+}
+
+impl Member {
+    pub fn reminder(&self) -> Reminder {
+        Reminder { lab: self.id, latest: self.latest.clone(), retired: self.retired.clone() }
+    }
 }
 
 /// The member labs in bytewise order of name. A lab's place here is its rank.

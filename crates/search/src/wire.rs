@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Ask, Down, Errand, Pack, Probes, Target, Terms, Up};
+use crate::{Ask, Down, Errand, Pack, Probes, Reminder, Target, Terms, Up};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay handles a frame in one go, while all its other links wait.
@@ -45,6 +45,7 @@ enum Head<Terms, Targets, Errand> {
     },
     Stamp(u64, bool),
     Errand(u64, Errand),
+    Reminder(Reminder),
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -74,6 +75,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             }
             Down::Stamp { micros, is_ping } => Head::Stamp(*micros, *is_ping),
             Down::Errand(id, errand) => Head::Errand(*id, errand),
+            Down::Reminder(reminder) => Head::Reminder(reminder.clone()),
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -108,6 +110,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             }
             Head::Stamp(micros, is_ping) => Down::Stamp { micros, is_ping },
             Head::Errand(id, errand) => Down::Errand(id, errand),
+            Head::Reminder(reminder) => Down::Reminder(reminder),
         });
     }
     Ok(messages)

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use api::SearchLog;
 use futures::future::join_all;
+use net::wan::{Cut, Faults};
+use testbed::mesh::MeshOptions;
 
 use crate::lab::*;
 
@@ -95,4 +97,28 @@ async fn a_curator_sees_who_searched() {
     let log: SearchLog = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
     assert_eq!(log.searchers[0].researcher, lab.mesh.file.researchers[0].name);
     assert!(log.searchers.iter().map(|row| row.spectra).sum::<u64>() >= 3);
+}
+
+#[tokio::test]
+async fn a_lab_that_missed_the_directorys_last_words_hears_them_from_a_gateway() {
+    let mut lab = Lab::with(MeshOptions { network_faults: true, ..MeshOptions::default() }).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    lab.await_covered(&[1]).await;
+
+    // Records still get there, and no reply gets back. Nodes take up to 50 ms to notice the cut.
+    let cut = Cut { from: DIRECTORY.map(String::from).into(), to: vec![LAB.into()] };
+    Faults { cuts: vec![cut], ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let directory = lab.mesh.directory().unwrap();
+    directory.retire_deposit(LAB, 1).await.unwrap();
+    let second = async {
+        while directory.roster().await.unwrap().labs[0].deposits < 2 {}
+        curator.is_refused(3).await
+    };
+    tokio::join!(curator.is_refused(2), second);
+    assert_eq!(directory.roster().await.unwrap().labs[0].deposits, 3);
+
+    lab.await_vouching(&[1, 2, 3]).await;
+    assert!(curator.list().await.deposits[0].retired);
 }

@@ -126,8 +126,12 @@ pub struct Lab {
 
 impl Lab {
     pub async fn of_nodes(lab_replicas: u32) -> Lab {
+        Lab::with(MeshOptions { lab_replicas, ..MeshOptions::default() }).await
+    }
+
+    pub async fn with(options: MeshOptions) -> Lab {
         let folder = tempfile::tempdir().unwrap();
-        let options = MeshOptions { labs: 1, lab_replicas, ..MeshOptions::default() };
+        let options = MeshOptions { labs: 1, ..options };
         let binary = Path::new(env!("CARGO_BIN_EXE_spectramesh"));
         let mesh = Mesh::start(&folder.path().join("mesh"), &options, binary).await.unwrap();
         Lab { mesh, folder }

@@ -9,6 +9,8 @@ use crate::{LabSummary, LabUpdate, Ledger, NewDeposit, RecordedDeposit, extend_r
 
 /// A follower that misses more changes of a lab than this gets all of the lab's bins again.
 const RECENT_STEPS: usize = 8;
+/// As many as a lab lets go unanswered before it refuses further deposits.
+const LATEST_DEPOSITS: usize = 64;
 const DEPOSITS_PER_PAGE: usize = 1024;
 
 /// One change to a lab, or for the oldest step, all changes up to it.
@@ -92,12 +94,15 @@ impl Lab {
 
     /// The counts are the step's and not the latest, whose bins may belong to a later page.
     pub fn update_at(&self, id: LabId, step: &Step) -> LabUpdate {
+        let latest = self.deposits[..step.deposits as usize].iter().rev().take(LATEST_DEPOSITS);
+        let latest = latest.filter_map(|each| Some((each.number, *each.digest.first_chunk()?)));
         LabUpdate {
             id,
             name: self.name.clone(),
             contact: self.contact.clone(),
             deposits: step.deposits,
             retired: self.retired[..step.retired as usize].to_vec(),
+            latest: latest.collect(),
             new_bins: step.bins.clone(),
             revoked: self.revoked,
         }

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use api::Problem;
 use search::{
-    Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Pace, Refusal, Relay, Showing,
-    Ticket, Tuning,
+    Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Pace, Refusal, Relay,
+    Reminder, Showing, Ticket, Tuning,
 };
 use spectra::{PrecursorTolerance, SearchOptions};
 use tokio::sync::oneshot;
@@ -66,6 +66,10 @@ impl Desk {
         let id = self.coordinator.submit(batch, cut_off, now);
         self.waiting.insert(id, Waiting { ticket, is_telling, client });
         Ok(receiver)
+    }
+
+    pub fn remind(&mut self, reminder: Reminder, now: Instant) {
+        self.coordinator.remind(reminder, now);
     }
 
     /// An errand may get lost, so its sender must stop waiting in time.

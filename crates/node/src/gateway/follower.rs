@@ -78,7 +78,8 @@ impl Knowledge {
             self.view.add_bins(lab.id, &lab.new_bins);
             let (name, contact, retired) =
                 (lab.name.into(), lab.contact.into(), lab.retired.into());
-            (Member { id: lab.id, name, contact, deposits: lab.deposits, retired }, lab.revoked)
+            let (deposits, latest) = (lab.deposits, lab.latest.into());
+            (Member { id: lab.id, name, contact, deposits, retired, latest }, lab.revoked)
         });
         labs.collect()
     }

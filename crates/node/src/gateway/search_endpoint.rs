@@ -64,6 +64,7 @@ async fn answer(gateway: &Gateway, headers: &HeaderMap, body: Body) -> Result<Ve
     if is_stale {
         note_vouched(gateway, &answer);
     }
+    remind_laggards(gateway, &answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
     if arrival.elapsed() + WRITING.max(margin(deadline) / 4) >= deadline {
@@ -157,6 +158,16 @@ fn note_vouched(gateway: &Gateway, answer: &Answer) {
         if let Reason::Ahead(deposits) = reason {
             let lab = answer.roster[usize::from(rank)].id;
             gateway.knowledge.write().view.note_vouched(lab, deposits);
+        }
+    }
+}
+
+/// A lab that is short of its pin may be unable to ask the directory why.
+fn remind_laggards(gateway: &Gateway, answer: &Answer) {
+    for (&rank, reason) in &answer.missing {
+        if matches!(reason, Reason::Behind | Reason::Damaged) {
+            let reminder = answer.roster[usize::from(rank)].reminder();
+            gateway.switchboard.tell(|desk, now| desk.remind(reminder, now));
         }
     }
 }

@@ -90,6 +90,12 @@ fn take_on(lab: &Lab, replies: &Replies, lag: &mut Lag, messages: Vec<Down>) {
                 at_once.extend(is_ping.then_some(Up::Pong(micros)));
                 continue;
             }
+            Down::Reminder(reminder) => {
+                if reminder.lab == lab.id {
+                    lab.custody.remind(reminder);
+                }
+                continue;
+            }
             Down::Errand(id, errand) => {
                 lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
                 continue;

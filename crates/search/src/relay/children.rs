@@ -1,11 +1,13 @@
 //! All links downward, and which of them is the best way to each lab.
 
+use std::time::Instant;
+
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use spectra::LabId;
 
 use super::child::{Child, ChildId, Health};
-use crate::Route;
+use crate::{Down, Reminder, Route};
 
 /// A quiet child is worse than any path that is up, and better than none.
 const QUIET_COST: u8 = Route::DOWN - 1;
@@ -42,6 +44,14 @@ impl Children {
             }
         });
         rated.min().map(|(cost, _, id)| (id, cost < QUIET_COST))
+    }
+
+    /// Goes down every path, since each of the lab's nodes may be behind.
+    pub fn remind(&mut self, reminder: &Reminder, now: Instant) {
+        for (id, _) in self.paths.get(&reminder.lab).into_iter().flatten() {
+            let child = self.by_id.get_mut(id).filter(|child| child.health != Health::Stalled);
+            child.into_iter().for_each(|child| child.post(Down::Reminder(reminder.clone()), now));
+        }
     }
 
     /// Whether one of the lab's own nodes is connected here.

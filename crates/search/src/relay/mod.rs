@@ -135,6 +135,7 @@ impl Relay {
                 parent.outbox.extend(is_ping.then_some(Up::Pong(micros)));
             }
             Down::Errand(number, errand) => self.pass_on((id, number), errand, now),
+            Down::Reminder(reminder) => self.children.remind(&reminder, now),
             Down::Ask(ask) if self.gatherings.len() >= MAX_GATHERINGS => {
                 parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Overloaded)));
             }

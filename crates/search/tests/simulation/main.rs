@@ -68,7 +68,7 @@ fn send_batch(mesh: &mut Mesh, patience: Duration) -> Sent {
         view.add_bins(lab.id, &lab.outline(0).bins);
         let deposits = lab.deposits.saturating_sub(mesh.random.random_bool(0.2).into());
         let (name, contact, retired) = (lab.name.as_str().into(), "".into(), [].into());
-        view.set_member(Member { id: lab.id, name, contact, deposits, retired });
+        view.set_member(Member { id: lab.id, name, contact, deposits, retired, latest: [].into() });
     }
     let random = &mut mesh.random;
     let queries: Vec<Query> = (0..random.random_range(0..4))

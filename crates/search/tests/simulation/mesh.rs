@@ -256,7 +256,7 @@ impl Mesh {
             }
             Down::Stamp { micros, is_ping: true } => Up::Pong(micros),
             Down::Stamp { .. } => return,
-            Down::Errand(..) => unreachable!("none is sent"),
+            Down::Errand(..) | Down::Reminder(_) => unreachable!("none is sent"),
         };
         self.send(link, true, wire::encode_up(&[reply]));
     }

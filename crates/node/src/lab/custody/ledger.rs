@@ -1,6 +1,6 @@
 //! What this node knows of its lab's deposits, and which of them it can search. No I/O, no clock.
 //!
-//! Invariant: every record here was made by the directory, whoever passed it on. So nothing is kept
+//! Invariant: every number here was given by the directory, whoever passed it on. So nothing is kept
 //! across a restart, and an old disk cannot bring an old opinion with it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -50,14 +50,19 @@ impl Ledger {
 
     /// Takes in the rest of a directory page, after its records.
     pub fn reconcile(&mut self, count: u32, retired: Vec<u32>) {
-        for number in &retired {
-            self.unsearchable.remove(number);
-            self.lost.remove(number);
-        }
-        if *self.retired != retired {
+        self.learn_retired(&retired);
+        self.reconciled |= self.listed >= count;
+    }
+
+    /// The directory's list only grows, so a shorter one is merely older.
+    pub fn learn_retired(&mut self, retired: &[u32]) {
+        if let Some(news @ [_, ..]) = retired.strip_prefix(&self.retired[..]) {
+            for number in news {
+                self.unsearchable.remove(number);
+                self.lost.remove(number);
+            }
             self.retired = retired.into();
         }
-        self.reconciled |= self.listed >= count;
     }
 
     pub fn mark_searchable(&mut self, record: &RecordedDeposit) {
@@ -181,6 +186,7 @@ mod tests {
         assert!(ledger.set_lost(2, true) && !ledger.set_lost(3, true));
         assert_eq!(ledger.through(), 1);
         ledger.reconcile(3, vec![2]);
+        ledger.learn_retired(&[]);
         ledger.mark_unsearchable(2);
         assert!(ledger.is_current() && ledger.lost().is_empty());
     }

@@ -30,6 +30,7 @@ use library::{Digest, Library};
 use net::Endpoint;
 use net::http::HttpListener;
 use peers::Peer;
+use search::Reminder;
 use search_log::SearchLog;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
@@ -70,6 +71,8 @@ pub struct Custody {
     /// The directory has been read since boot, and has recorded all that earlier boots left.
     is_open: watch::Sender<bool>,
     is_nudged: Notify,
+    /// Only the latest is kept, for gateways repeat them.
+    reminder: watch::Sender<Option<Reminder>>,
     has_gaps: Notify,
     has_unsettled: Notify,
     has_merges: Notify,
@@ -167,6 +170,7 @@ impl Custody {
             is_open: watch::Sender::new(false),
             queries_received: AtomicU64::new(0),
             is_nudged: Notify::new(),
+            reminder: watch::Sender::new(None),
             has_gaps: Notify::new(),
             has_unsettled: Notify::new(),
             has_merges: Notify::new(),
@@ -184,6 +188,11 @@ impl Custody {
     /// Someone expects more than the holdings: the directory will be read soon. Cheap to repeat.
     pub fn nudge(&self) {
         self.is_nudged.notify_one();
+    }
+
+    /// A gateway says what the directory recorded lately.
+    pub fn remind(&self, reminder: Reminder) {
+        self.reminder.send_replace(Some(reminder));
     }
 
     /// `Some(n)`: deposits 1 to `n` are recorded and in the holdings, and no other was acknowledged

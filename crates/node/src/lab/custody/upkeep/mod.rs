@@ -19,6 +19,7 @@ pub async fn run(custody: Arc<Custody>) {
     scrub::check_at_boot(&custody).await;
     reconciling::read_directory(&custody).await;
     tokio::spawn(reconciling::when_nudged(custody.clone()));
+    tokio::spawn(reconciling::when_reminded(custody.clone()));
     tokio::spawn(catching_up::run(custody.clone()));
 
     // Before any new deposit, for a prefilled index expects these to get the first numbers.
