@@ -166,6 +166,7 @@ impl Flight {
             backlog.push_page_tables(index.bytes);
             let lines = self.lookups.directory_lines();
             backlog.push_lines(&index.head.directory, lines, |&line| line.into());
+            backlog.mark_due();
         }
     }
 

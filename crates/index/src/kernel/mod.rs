@@ -109,7 +109,8 @@ impl Kernel {
                 let Seat { flight, best, .. } = &mut flying[turn];
                 flight.step(&search, best, backlog, pace)?;
             }
-            backlog.ask_for_all();
+            backlog.ask_for_scattered();
+            backlog.end_turn();
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 const LINE: usize = 64;
 const CAPACITY: usize = 4096;
+const HEAD_START: usize = 128;
 
 #[inline(always)]
 pub(crate) fn line(address: usize) {
@@ -58,13 +59,20 @@ pub(crate) fn whole<T: ?Sized>(value: &T) {
 pub(super) struct Backlog {
     lines: Box<[usize; CAPACITY]>,
     asked: usize,
+    due: usize,
     queued: usize,
     scattered: Vec<usize>,
 }
 
 impl Default for Backlog {
     fn default() -> Backlog {
-        Backlog { lines: Box::new([0; CAPACITY]), asked: 0, queued: 0, scattered: Vec::new() }
+        Backlog {
+            lines: Box::new([0; CAPACITY]),
+            asked: 0,
+            due: 0,
+            queued: 0,
+            scattered: Vec::new(),
+        }
     }
 }
 
@@ -75,6 +83,12 @@ impl Backlog {
         let (start, bytes) = (address_of(value), size_of_val(value));
         self.scattered.extend((0..bytes.div_ceil(LINE)).map(|line| start + line * LINE));
         self.scattered.push(start + bytes.saturating_sub(1));
+    }
+
+    /// Queues the one line in which such a `value` starts.
+    #[inline(always)]
+    pub fn push_scattered_start<T>(&mut self, value: &T) {
+        self.scattered.push(address_of(value));
     }
 
     /// Queues a line in every 32 KB of `value`, for the sake of their page table entries, eight of
@@ -129,9 +143,20 @@ impl Backlog {
         self.asked += asked;
     }
 
+    /// What is queued so far will be read at the next turn's start.
     #[inline]
-    pub fn ask_for_all(&mut self) {
-        self.lines[self.asked..self.queued].iter().for_each(|&address| line(address));
-        (self.asked, self.queued) = (0, 0);
+    pub fn mark_due(&mut self) {
+        self.due = self.queued;
+    }
+
+    /// Asks for what is due, and for a head start on the rest. A walk asks for lines faster than
+    /// it reads them, so the next turn's walk keeps ahead of itself.
+    #[inline]
+    pub fn end_turn(&mut self) {
+        let until = (self.due + HEAD_START).clamp(self.asked, self.queued);
+        self.lines[self.asked..until].iter().for_each(|&address| line(address));
+        self.lines.copy_within(until..self.queued, 0);
+        (self.asked, self.queued) = (0, self.queued - until);
+        self.mark_due();
     }
 }

@@ -122,10 +122,11 @@ impl Shortlist {
                 backlog,
             );
             if sheet.live_vectors != 0 {
-                backlog.push(&index.head.group_starts);
+                backlog.push_scattered(&index.head.group_starts);
                 // Two vectors' rows share a line.
-                let pairs = sheet.live_vectors & 0x5555_5555_5555_5555;
-                backlog.push_lines(&index.head.rows, ones(pairs), |vector| vector / 2);
+                for vector in ones(sheet.live_vectors & 0x5555_5555_5555_5555) {
+                    backlog.push_scattered_start(&index.head.rows[vector * VECTOR]);
+                }
             }
         }
     }
