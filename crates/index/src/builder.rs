@@ -93,6 +93,7 @@ impl Staged {
     fn new(writer: SegmentWriter) -> Result<Staged> {
         let (draft, trailer) = writer.finish(vec![HeldDeposit::default()])?;
         let segment = Segment::from_draft(&draft, trailer)?;
+        segment.read_in()?;
         let mut bins = Bins::default();
         segment.note_bins(&mut bins);
         Ok(Staged { draft, segment, bins })

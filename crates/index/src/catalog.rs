@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::folder::{self, Folder};
 use crate::segment::{HeldDeposit, Segment, SegmentWriter};
@@ -37,8 +37,8 @@ pub struct Index {
     tuning: Tuning,
     folder: Arc<Folder>,
     current: Mutex<Arc<Snapshot>>,
-    /// Held for the length of a merge.
-    merging: Mutex<()>,
+    /// Held for the length of a merge. It names the last merge's output until that is resident.
+    merging: Mutex<Weak<Segment>>,
 }
 
 impl Index {
@@ -74,7 +74,7 @@ impl Index {
             !is_superseded
         });
         let current = Mutex::new(Arc::new(Snapshot::new(segments)));
-        Ok(Index { tuning, folder: Arc::new(folder), current, merging: Mutex::new(()) })
+        Ok(Index { tuning, folder: Arc::new(folder), current, merging: Mutex::default() })
     }
 
     /// The index as it is now. Later changes do not touch it.
@@ -121,23 +121,30 @@ impl Index {
 
     /// Does one merge if one is due, and says whether it did. It blocks, for seconds in a large
     /// lab, while searches and installs go on. After an error the index is as it was.
+    ///
+    /// Call it until it says no, and drop older snapshots in between.
     pub fn merge_step(&self) -> Result<bool> {
         self.merge(merge::first_to_merge)
     }
 
     /// Merges everything into one segment.
     pub fn merge_all(&self) -> Result<()> {
-        self.merge(|rows| (rows.len() > 1).then_some(0)).map(drop)
+        while self.merge(|rows| (rows.len() > 1).then_some(0))? {}
+        Ok(())
     }
 
     fn merge(&self, first_to_merge: impl FnOnce(&[u64]) -> Option<usize>) -> Result<bool> {
-        let _merging = lock(&self.merging);
+        let mut last_output = lock(&self.merging);
+        // Only now, when its inputs are gone, so that a lab never needs the memory for both.
+        if let Some(segment) = std::mem::take(&mut *last_output).upgrade() {
+            segment.read_in()?;
+        }
         let before = self.snapshot();
         let Some(first) = first_to_merge(&before.segment_rows()) else { return Ok(false) };
         let inputs = &before.segments()[first..];
 
         // Damage since the start must not gain a fresh checksum.
-        inputs.iter().try_for_each(|input| input.verify())?;
+        inputs.iter().try_for_each(|input| input.read_in().and_then(|()| input.verify()))?;
         let mut deposits: Vec<_> =
             inputs.iter().flat_map(|input| input.deposits()).copied().collect();
         deposits.sort_unstable_by_key(|deposit| deposit.number);
@@ -160,7 +167,9 @@ impl Index {
             return Ok(true);
         }
         merged.path = draft.publish()?;
-        segments.push(Arc::new(merged));
+        let merged = Arc::new(merged);
+        *last_output = Arc::downgrade(&merged);
+        segments.push(merged);
         *current = Arc::new(Snapshot::new(segments));
         // Quick, as the files are still mapped; and under the lock, so that no `clear` misses them.
         inputs.iter().for_each(|input| folder::remove(&input.path));

@@ -7,9 +7,12 @@ use std::collections::binary_heap::PeekMut;
 use crate::Result;
 use crate::segment::{Segment, SegmentWriter};
 
-/// A segment is rewritten once those smaller than it add up to this fraction of it. Every query
-/// pays for every segment, so few segments matter more than few rewrites.
+/// A segment is rewritten once those smaller than it add up to this fraction of it.
 const GROWTH: u64 = 6;
+/// The same for a large one. A query pays for a block too many in each segment that has a fragment
+/// index, so a second such segment costs far more than a second small one.
+const LARGE_GROWTH: u64 = 16;
+const LARGE_ROWS: u64 = 2_000_000;
 /// A segment this small is rewritten for any newcomer: it takes a few milliseconds.
 const SMALL_ROWS: u64 = 4096;
 
@@ -18,7 +21,8 @@ pub(crate) fn first_to_merge(rows: &[u64]) -> Option<usize> {
     let mut smaller_rows: u64 = rows.iter().sum();
     rows[..rows.len().saturating_sub(1)].iter().position(|&own_rows| {
         smaller_rows -= own_rows;
-        own_rows <= SMALL_ROWS || own_rows <= smaller_rows * GROWTH
+        let growth = if own_rows < LARGE_ROWS { GROWTH } else { LARGE_GROWTH };
+        own_rows <= SMALL_ROWS || own_rows <= smaller_rows * growth
     })
 }
 
@@ -76,6 +80,6 @@ mod tests {
     #[test]
     fn a_full_lab_keeps_few_segments_at_a_bounded_cost() {
         let (segments, writes) = simulate(20_000_000, 50_000, 1000);
-        assert!(segments <= 4 && writes <= 20, "{segments} segments, {writes} writes a row");
+        assert!(segments <= 4 && writes <= 30, "{segments} segments, {writes} writes a row");
     }
 }

@@ -55,6 +55,7 @@ impl Segment {
     pub fn open(path: &Path) -> Result<Segment> {
         let file = File::open(path).map_err(Error::at(path))?;
         let bytes = mapping::map(&file).map_err(Error::at(path))?;
+        mapping::read_in(&bytes).map_err(Error::at(path))?;
         let trailer = Trailer::decode(&bytes)
             .map_err(|fault| Error::Damaged { path: path.to_owned(), fault })?;
         let segment = Segment::new(path, bytes, trailer);
@@ -62,7 +63,7 @@ impl Segment {
         Ok(segment)
     }
 
-    /// Maps a file that this process has just written.
+    /// Maps a file that this process has just written, without making it resident.
     pub fn from_draft(draft: &Draft, trailer: Trailer) -> Result<Segment> {
         let bytes = mapping::map(&draft.file).map_err(Error::at(&draft.path))?;
         Ok(Segment::new(&draft.path, bytes, trailer))
@@ -86,6 +87,10 @@ impl Segment {
             has_fragment_index,
             key_table: OnceLock::new(),
         }
+    }
+
+    pub fn read_in(&self) -> Result<()> {
+        mapping::read_in(&self.bytes).map_err(Error::at(&self.path))
     }
 
     pub fn verify(&self) -> Result<()> {

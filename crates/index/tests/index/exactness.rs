@@ -28,7 +28,7 @@ fn random_options(random: &mut StdRng) -> SearchOptions {
         isotope_errors: isotope_errors.choose(random).unwrap().to_vec(),
         fragment: match random.random_bool(0.8) {
             true => *fragments.choose(random).unwrap(),
-            false => Fragment::Ppm(*[20.0, 1000.0].choose(random).unwrap()),
+            false => Fragment::Ppm(*[20.0, 1000.0, 50_000.0].choose(random).unwrap()),
         },
         floor: *[1, 1, 1, 300_000, 700_000, 1_000_000].choose(random).unwrap(),
     }
@@ -54,13 +54,14 @@ fn check_a_lab(seed: u64) {
 
     let (snapshot, brute_force, mut searchers) =
         (index.snapshot(), BruteForce::new(&deposits), searchers());
-    for _ in 0..4 {
+    // The last frame may hold more probes than can be in flight at once.
+    for max_probes in [4, 4, 24] {
         let options = random_options(&mut chemistry.random);
         let scopes = [(4, &[][..]), (4, &[]), (3, &[]), (4, &[3, 1])];
         let &(through, without) = scopes.choose(&mut chemistry.random).unwrap();
         let scope = Scope { through, without };
         let (mut queries, mut expected) = (Vec::new(), Vec::new());
-        for _ in 0..chemistry.random.random_range(1..8) {
+        for _ in 0..chemistry.random.random_range(1..max_probes) {
             let query = chemistry.query();
             let candidates = brute_force.candidates(&options, &query).count() as u64;
             assert_eq!(snapshot.candidates(&options, query.key, query.charge), candidates);
@@ -88,14 +89,45 @@ proptest! {
     }
 }
 
+/// A gateway is trusted with the order of a query's peaks, but a lab must not crash on its word.
+#[test]
+fn a_query_with_peaks_out_of_order_does_no_harm() {
+    let mut chemistry = Chemistry::new(1);
+    let entries = chemistry.deposit(3000);
+    for fragment_index_rows in [0, u64::MAX] {
+        let dir = tempfile::tempdir().unwrap();
+        let tuning = Tuning { fragment_index_rows, ..Tuning::default() };
+        let index = Index::open_tuned(dir.path(), tuning).unwrap();
+        install(&index, 1, &entries);
+        let mut searchers = searchers();
+        for _ in 0..100 {
+            let (query, options) = (chemistry.query(), random_options(&mut chemistry.random));
+            let mut bytes = pack(&query);
+            // The low halves of the positions, and the weights.
+            chemistry.random.fill(&mut bytes[7..][..3 * query.peaks.len()]);
+            let probes = [Probe { query: PackedQuery::split(&bytes).unwrap().0, threshold: 0 }];
+            for searcher in &mut searchers {
+                let (snapshot, mut hits) = (index.snapshot(), 0);
+                let count = |_, _: HitRef<'_>| hits += 1;
+                let scope = Scope::EVERYTHING;
+                searcher.search(&snapshot, scope, &options, &probes, &mut || true, count).unwrap();
+                assert!(hits <= options.k);
+            }
+        }
+    }
+}
+
 #[test]
 fn a_costly_query_stops_when_told_and_leaves_nothing_behind() {
     let mut chemistry = Chemistry::new(1);
-    let dir = tempfile::tempdir().unwrap();
-    let index = Index::open(dir.path()).unwrap();
-    let deposits = [chemistry.deposit(40_000)];
-    install(&index, 1, &deposits[0]);
-    let snapshot = index.snapshot();
+    let deposits = [chemistry.deposit(80_000)];
+    let snapshots = [0, u64::MAX].map(|fragment_index_rows| {
+        let dir = tempfile::tempdir().unwrap();
+        let tuning = Tuning { fragment_index_rows, ..Tuning::default() };
+        let index = Index::open_tuned(dir.path(), tuning).unwrap();
+        install(&index, 1, &deposits[0]);
+        index.snapshot()
+    });
     let options = SearchOptions { precursor: PrecursorTolerance::Da(500.0), ..Default::default() };
     let mut queries = std::iter::repeat_with(|| chemistry.query())
         .filter(|query| query.charge == 0 && query.peaks.len() > 20);
@@ -103,15 +135,16 @@ fn a_costly_query_stops_when_told_and_leaves_nothing_behind() {
     let probes = [Probe { query: PackedQuery::split(&packed).unwrap().0, threshold: 0 }];
     let expected = BruteForce::new(&deposits).search(Scope::EVERYTHING, &options, &next_query);
 
-    for mut searcher in searchers() {
+    let pairings = |snapshot| searchers().into_iter().map(move |searcher| (snapshot, searcher));
+    for (snapshot, mut searcher) in snapshots.iter().flat_map(pairings) {
         let mut answers = [true, true, false].into_iter();
         let keep_going = &mut || answers.next().expect("no question after a no");
         let emit = |_, hit: HitRef<'_>| panic!("half a search emitted {hit:?}");
         let outcome =
-            searcher.search(&snapshot, Scope::EVERYTHING, &options, &probes, keep_going, emit);
+            searcher.search(snapshot, Scope::EVERYTHING, &options, &probes, keep_going, emit);
         assert_eq!(outcome, Err(Stopped));
         let queries = [(next_query.clone(), 0)];
-        let hits = search(&mut searcher, &snapshot, Scope::EVERYTHING, &options, &queries);
+        let hits = search(&mut searcher, snapshot, Scope::EVERYTHING, &options, &queries);
         assert_eq!(hits[0], expected);
     }
 }
