@@ -35,6 +35,12 @@ pub(super) fn near(address: usize) {
     let _ = address;
 }
 
+/// The same for all of a `value` that starts on a line.
+#[inline(always)]
+pub(super) fn all_near<T: ?Sized>(value: &T) {
+    (0..size_of_val(value) / LINE).for_each(|line| near(address_of(value) + line * LINE));
+}
+
 #[inline(always)]
 fn address_of<T: ?Sized>(value: &T) -> usize {
     std::ptr::from_ref(value).addr()
@@ -129,6 +135,14 @@ impl Backlog {
         self.push_lines(value, 0..size_of_val(value).div_ceil(LINE), |line| line);
     }
 
+    /// Asks for the next few lines.
+    #[inline(always)]
+    pub fn ask(&mut self, lines: usize) {
+        let until = (self.asked + lines).min(self.queued);
+        self.lines[self.asked..until].iter().for_each(|&address| line(address));
+        self.asked = until;
+    }
+
     /// Calls `work` on each of `items`, and with each asks for a line if any is left.
     #[inline(always)]
     pub fn ask_during<T>(&mut self, items: &[T], mut work: impl FnMut(usize, &T)) {
@@ -153,10 +167,9 @@ impl Backlog {
     /// it reads them, so the next turn's walk keeps ahead of itself.
     #[inline]
     pub fn end_turn(&mut self) {
-        let until = (self.due + HEAD_START).clamp(self.asked, self.queued);
-        self.lines[self.asked..until].iter().for_each(|&address| line(address));
-        self.lines.copy_within(until..self.queued, 0);
-        (self.asked, self.queued) = (0, self.queued - until);
+        self.ask((self.due + HEAD_START).saturating_sub(self.asked));
+        self.lines.copy_within(self.asked..self.queued, 0);
+        (self.asked, self.queued) = (0, self.queued - self.asked);
         self.mark_due();
     }
 }

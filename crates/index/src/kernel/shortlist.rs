@@ -13,11 +13,12 @@ use super::Search;
 use super::bounds::{Bounds, VECTOR, bound_of, group_around, next_in, ones, slot_of};
 use super::lookups::Lookups;
 use super::plan::Plan;
-use super::prefetch::Backlog;
+use super::prefetch::{self, Backlog};
 use super::stretch::{MAX_SWEPT_ROWS, Stretch};
 use crate::fragments::{FragmentIndex, SlotSet};
-use crate::matcher::Matcher;
+use crate::matcher::{Matcher, SIFT_ROWS, Sifted};
 use crate::ranking::Ranking;
+use crate::row::Row;
 use crate::segment::BLOCK_ROWS;
 
 const EVERY_SLOT: SlotSet = [u64::MAX; _];
@@ -86,6 +87,7 @@ impl Shortlist {
             } else {
                 // The hardware takes over in a long sweep.
                 let rows = &stretch.block(search).rows()[stretch.rows.clone()];
+                backlog.push_page_tables(rows);
                 backlog.push(&rows[..rows.len().min(2 * MAX_SWEPT_ROWS)]);
             }
         }
@@ -104,14 +106,11 @@ impl Shortlist {
         for ((stretch, sheet), place) in leg.iter().zip(&mut self.sheets).zip(0..) {
             sheet.live_vectors = 0;
             let Some(index) = stretch.index(search) else {
-                let ceilings = &mut sheet.bounds.0[..stretch.rows.len()];
-                matcher.ceilings(&stretch.block(search).rows()[stretch.rows.clone()], ceilings);
-                for (&ceiling, row) in ceilings.iter().zip(stretch.rows.start as u16..) {
-                    if ceiling >= self.threshold {
-                        let (stretch, group) = (place, [0; 2]);
-                        self.waiting.push(Candidate { ceiling, bar: 0, stretch, row, group });
-                    }
-                }
+                let rows = &stretch.block(search).rows()[stretch.rows.clone()];
+                sweep(rows, matcher, self.threshold, backlog, |row, ceiling| {
+                    let (row, group) = ((stretch.rows.start + row) as u16, [0; 2]);
+                    self.waiting.push(Candidate { ceiling, bar: 0, stretch: place, row, group });
+                });
                 continue;
             };
             sheet.live_vectors = search.cpu.accumulate(
@@ -275,6 +274,28 @@ impl Shortlist {
                 self.waiting.push(Candidate { ceiling, bar, row, ..candidate });
             }
         }
+    }
+}
+
+/// Calls `pass` with the place and the ceiling of each row that may reach `threshold`.
+#[inline]
+fn sweep(
+    rows: &[Row],
+    matcher: &Matcher,
+    threshold: u32,
+    backlog: &mut Backlog,
+    mut pass: impl FnMut(usize, u32),
+) {
+    const PAIRS_AHEAD: usize = 3;
+    let mut pairs = rows.chunks(2);
+    pairs.by_ref().take(PAIRS_AHEAD).for_each(prefetch::all_near);
+    for (run, rows) in rows.chunks(SIFT_ROWS).enumerate() {
+        let meanwhile = || {
+            backlog.ask(2 * size_of::<Row>() / 64 + 1);
+            prefetch::all_near(pairs.next().unwrap_or_default());
+        };
+        let Sifted { ceilings, passed } = matcher.sift(rows, threshold, meanwhile);
+        ones(passed.into()).for_each(|row| pass(run * SIFT_ROWS + row, ceilings[row]));
     }
 }
 

@@ -95,13 +95,6 @@ impl Matcher {
         }
     }
 
-    /// The ceilings of any number of rows.
-    pub fn ceilings(&self, rows: &[Row], ceilings: &mut [u32]) {
-        for (rows, ceilings) in rows.chunks(SIFT_ROWS).zip(ceilings.chunks_mut(SIFT_ROWS)) {
-            ceilings.copy_from_slice(&self.sift(rows, 0, || ()).ceilings[..ceilings.len()]);
-        }
-    }
-
     /// The same as [`score::cosine`].
     #[inline]
     pub fn score(&self, row: &Row) -> Match {
