@@ -1,0 +1,98 @@
+# An independent audit
+
+**The problem.** `spectramesh chaos` shares its authors, its scorer and its assumptions with the mesh.
+So [audit/](../audit) was written from the documents and public interfaces alone, with its own spectra,
+scorer, faults and checker. [audit/promises.md](../audit/promises.md) lists the promises, and those
+that it does not check.
+
+**The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, no hit was
+wrong, no answer was stale or silently incomplete, and no acknowledged deposit was lost or renumbered.
+It found four breaches of other promises. **Two are open, so the audit is not clean.**
+
+## Findings
+
+1. **A false all-clear** (fixed, c0d78ea). Just after a start on an empty or old disk, a lab listed all
+   its deposits and marked none to restore. The audit's operator believed it, two labs stayed `damaged`,
+   and 28% of the batches were good. The same seed then gave 97%.
+2. **A deadline of 1 ms was answered, up to 9 ms late** (fixed, 89e0e35), even on idle machines. A gateway
+   now refuses when under 10 ms are left.
+3. **A lab stays `behind` for a whole directory outage** (open) if its last deposit was recorded and the
+   reply lost. In seed 3 a lab was missing 14 s after its own fault, against a promise of 5. Answers
+   said so. The promise and the check were first narrowed to excuse it; a review called that what it was,
+   and the check was put back (714bea8). Whether a run meets the case depends on timing: seed 3 has since
+   passed without a cure, so a pass proves nothing here.
+4. **A gateway that is starved of CPU answers late instead of refusing** (open, seen at 89e0e35). With a
+   load average of 600 on 32 cores, 11 batches of the surge came 10 to 159 ms after their 1 s, and four
+   small ones 4 to 19 ms after their 30 ms. It is not the client: the times are the kernel's, ten of the
+   eleven had a late *first* byte, and the audit's own threads woke at most 31 ms late. The same binary and
+   surge at a load of 20 gave none. Our guess is that time spent waiting in the socket is not counted. One
+   earlier batch, 6 ms past 300 ms, may be the same thing.
+
+Within the promises, but worth knowing:
+
+- Around a directory outage, healthy labs are briefly `unproven`: as the view expires, and for under a
+  second as the directory returns. With finding 3, that is all of the shortfall below.
+- Under the surge, a quarter to a half of the batches are refused, many only when their second is up,
+  although the documents say "at once".
+
+## On one machine
+
+Twelve labs, four of them replicated; 10 batches a second with every option; a deposit at each lab every
+1.6 s; hostile clients; 15 rounds of 6 or 7 simultaneous faults; then everything crashes at once. The machine
+was shared, with load averages up to 737. `audit/all` at 89e0e35:
+
+| Seed | Mesh | Faults | Spectra checked | Good batches | Deposits saved | Violations |
+|---|---|---|---|---|---|---|
+| 1 | `lan`, 2 nodes a replicated lab | 98 | 34,186 | 99.6% | 1,399 of 1,399 | 0 |
+| 2 | `global`, 3 nodes | 98 | 35,948 | 97.0% | 1,679 of 1,679 | 0 |
+| 3 | `global`, 2 nodes, ceilings always on | 98 | 36,062 | 95.1% | 1,553 of 1,553 | 0 |
+| 4 | `lan`, 3 nodes, two labs of 150,000, a surge | 99 | 36,593 | 99.7% | 1,621 of 1,621 | 15 (finding 4) |
+| 5, apart | `lan`, two labs of 700,000, 3 rounds | 20 | 10,649 | 99.7% | 459 of 459 | 0 |
+
+Earlier code gave findings 1 to 3, in five such runs of seeds 1 to 4. A seed fixes the faults, but deposits
+are named by the clock, so no two runs are alike.
+
+Recovery, from a fault's end to the last batch that still showed it; the worst of the runs above. Batches
+are about 0.1 s apart, and 0.8 s at any one gateway of `global`, which is the resolution.
+
+| After | `lan` | `global` |
+|---|---|---|
+| Every node crashed | under 0.5 s | 1.7 s |
+| A directory majority crashed, paused or split | 0.7 s | 2.1 s |
+| A replica forgot its log while the other witness was cut off | under 0.5 s | 1.3 s |
+| A lab crashed, was cut off, or had its index damaged | 1.0 s | 1.5 s |
+| A gateway crashed | under 0.5 s | 1.4 s |
+| A lone lab's lost deposits were sent again | under 0.5 s | under 0.5 s |
+
+## On seven machines of 2 cores
+
+Power losses dropped unsynced writes, of one machine, of two directory machines, and of all at once.
+Partitions were real, both ways and one way, for 7 to 28 s. Clocks jumped by up to two hours and stayed up to
+two hours apart, through further power losses and a directory outage.
+
+| Code | Nodes a replicated lab | Power losses | Partitions | Spectra checked | Good batches | Deposits saved | Slowest recovery |
+|---|---|---|---|---|---|---|---|
+| 0c4ca9e | 3 | 9 | 7 | 42,605 | 99.8% | 3,876 of 3,876 | 2.1 s |
+| c0d78ea | 2 | 8 | 4 | 20,772 | 98.4% | 1,438 of 1,438 | 1.9 s |
+
+The only violations by the mesh were four of finding 2. The second run lacks its closing searches: we moved
+the records away too early, which stopped the aggregators' machines, and those 21 batches are its whole
+shortfall. Its closing lists of deposits were taken, and are whole. Clocks that leave a certificate's
+validity were not tried.
+
+## The checker can fail
+
+`audit.forgeries` plants 22 breaches in a real record, at least one for each promise, down to a score's last
+digit, a tie in the wrong order and one millisecond. All are caught. The scorer reproduces 60 worked scores
+from the specification.
+
+## Where the audit itself was wrong
+
+Each change was checked by someone who did not write it.
+
+- It called a directory replica's exit on a full disk a death. That exit is documented.
+- The surge's clients were threads, which kept one another from reading, so 66 answers looked late and
+  could not be judged. They are processes now.
+- It once reported 74 deposits acknowledged without a majority. The shell that had started it ended at that
+  instant, and the kernel woke the two paused replicas 0.4 s early, as it does for an orphaned process
+  group. The replicas' logs show them running. Nodes now get a process group of their own.
