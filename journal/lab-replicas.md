@@ -80,6 +80,8 @@ and 6.8 s, against 4.6 to 6.5 s to rebuild the index alone.
   its last restart, for a file since lost, can commit late. Digests in every pin would cost every batch. So
   gateways keep half the digest of each lab's 64 latest deposits (1.3 KB a lab), and send them, with the
   retirements, at most once a second to a lab that an answer lists as behind or damaged. The answer that
-  prompts a reminder still lacks the lab.
+  prompts a reminder still lacks the lab. With this (de7adaa), seed 7102 had 8 batches that lacked a healthy
+  lab where it had 56, though on a quieter machine and with other changes between; it and seeds 7104 and 7105
+  gave 356 faults and no violation.
 - A file is parsed once, but every node indexes it, so R nodes cost R times the indexing.
 - The lists of peers are trusted. A node that believes the lab smaller than it is would vouch too readily.
