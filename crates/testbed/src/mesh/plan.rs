@@ -1,6 +1,7 @@
 //! Which nodes a mesh has, where they run, and who dials whom. Every machine of a mesh works out
 //! the same plan from the same options.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use api::NodeRole;
@@ -51,6 +52,13 @@ pub struct PlannedLab {
     /// The first choice, then the second.
     pub leaves: [NodeId; 2],
     pub collection: Collection,
+}
+
+/// Where a lab runs, and the leaves that it dials.
+#[derive(Clone, Copy, Default)]
+struct Seat {
+    shelf: u32,
+    leaves: [NodeId; 2],
 }
 
 impl Duty {
@@ -107,32 +115,35 @@ impl Plan {
                 plan.add(format!("gateway-{region}-{n}"), Duty::Gateway, region, n / 2);
             }
         }
-        let (mut leaves_of_region, mut first_choices) = (Vec::new(), Vec::new());
+        let collections = Collection::all(options);
+        let mut seats = vec![Seat::default(); collections.len()];
         for region in 0..regions.min(options.labs) {
             for n in 0..options.regionals_per_region {
                 plan.add(format!("regional-{region}-{n}"), Duty::Regional, region, from_the_end(n));
             }
-            let labs = (options.labs - region).div_ceil(regions);
-            // Every leaf sends k hits a spectrum upward, so a leaf that is not needed only stands by.
-            first_choices.push(labs.div_ceil(options.fan_out) as usize);
-            let leaves = (0..labs.div_ceil(options.fan_out).max(2))
-                .map(|n| plan.add(format!("leaf-{region}-{n}"), Duty::Leaf, region, n));
-            leaves_of_region.push(leaves.collect::<Vec<_>>());
+            let mut labs: Vec<usize> =
+                (region as usize..seats.len()).step_by(regions as usize).collect();
+            let leaves = plan.add_leaves(region, labs.len() as u32, last_shelf + 1);
+            // The fullest machine sets the pace, so labs are dealt by size, there and back again.
+            labs.sort_by_key(|&lab| Reverse(collections[lab].prefilled_spectra));
+            for (lab, seat) in
+                labs.into_iter().zip(leaves.iter().chain(leaves.iter().rev()).cycle())
+            {
+                seats[lab] = *seat;
+            }
         }
 
-        let collections = Collection::all(options);
         let hot = hottest(options, &collections);
         for (lab, collection) in collections.into_iter().enumerate() {
             let name = format!("lab-{lab:04}");
             let region = lab as u32 % regions;
-            let leaves = &leaves_of_region[region as usize];
-            let first_leaf = lab / regions as usize % first_choices[region as usize];
+            let Seat { shelf, leaves } = seats[lab];
             let replicas =
                 if hot.contains(&lab) { options.hot_lab_replicas } else { options.lab_replicas };
             let first_node = plan.nodes.len();
             for replica in 0..replicas {
                 let node = if replica == 0 { name.clone() } else { format!("{name}-{replica}") };
-                let id = plan.add(node, Duty::Lab { lab }, region, first_leaf as u32 + replica);
+                let id = plan.add(node, Duty::Lab { lab }, region, shelf + replica);
                 if replicas > 1 {
                     plan.nodes[id].mesh_port = Some(plan.take_port(plan.nodes[id].machine));
                 }
@@ -140,12 +151,31 @@ impl Plan {
             plan.labs.push(PlannedLab {
                 name,
                 nodes: first_node..plan.nodes.len(),
-                leaves: [leaves[first_leaf], leaves[(first_leaf + 1) % leaves.len()]],
+                leaves,
                 collection,
             });
         }
         plan.separate_ports();
         Ok(plan)
+    }
+
+    /// Returns a seat at each leaf that is some lab's first choice.
+    ///
+    /// Every leaf in use sends k hits a spectrum upward, so one that is not needed only stands by.
+    /// Where a region has several machines, each gets such a leaf: labs that lose their first leaf
+    /// would otherwise pull a copy of every query for each of them over one machine's link.
+    fn add_leaves(&mut self, region: u32, labs: u32, shelves: u32) -> Vec<Seat> {
+        let in_use = labs.div_ceil(self.options.fan_out);
+        let standing_by = if shelves > 1 || in_use == 1 { shelves.min(in_use) } else { 0 };
+        let leaves: Vec<NodeId> = ((0..in_use).chain(0..standing_by).enumerate())
+            .map(|(n, shelf)| self.add(format!("leaf-{region}-{n}"), Duty::Leaf, region, shelf))
+            .collect();
+        let seats = (0..in_use).map(|shelf| {
+            let second =
+                if standing_by > 0 { in_use + shelf % shelves } else { (shelf + 1) % in_use };
+            Seat { shelf, leaves: [shelf, second].map(|n| leaves[n as usize]) }
+        });
+        seats.collect()
     }
 
     fn separate_ports(&mut self) {
@@ -234,7 +264,13 @@ mod tests {
     #[test]
     fn a_large_mesh_spreads_evenly_and_keeps_labs_beside_their_leaves() {
         let hosts = (0..64).map(|machine| format!("host{machine}")).collect();
-        let options = MeshOptions { labs: 2000, hosts, wan: "global".into(), ..Default::default() };
+        let options = MeshOptions {
+            labs: 2000,
+            spectra_per_lab: 32_000,
+            hosts,
+            wan: "global".into(),
+            ..Default::default()
+        };
         let plan = Plan::new(&options).unwrap();
 
         let ports = plan.nodes.iter().flat_map(|node| {
@@ -242,14 +278,17 @@ mod tests {
         });
         assert_eq!(ports.clone().count(), ports.collect::<HashSet<_>>().len());
         assert!(plan.nodes.iter().all(|node| node.machine % 8 == node.region as usize));
-        let mut labs_on_machine = [0; 64];
+        let (mut labs_on_machine, mut spectra_on_machine) = ([0; 64], [0; 64]);
         for lab in &plan.labs {
             let machine = plan.nodes[lab.nodes.start].machine;
             assert_eq!(plan.nodes[lab.leaves[0]].machine, machine);
-            assert_ne!(plan.nodes[lab.leaves[1]].machine, machine);
+            assert_eq!(plan.nodes[lab.leaves[1]].machine, machine);
+            assert_ne!(lab.leaves[0], lab.leaves[1]);
             labs_on_machine[machine] += 1;
+            spectra_on_machine[machine] += lab.collection.prefilled_spectra;
         }
         assert!(labs_on_machine.iter().all(|labs| (31..=32).contains(labs)));
+        assert!(spectra_on_machine.iter().all(|&spectra| spectra < 1_100_000));
     }
 
     #[test]
