@@ -15,6 +15,7 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
@@ -24,6 +25,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
+pub use crate::arrival::Arrival;
+use crate::arrival::{DatedStream, date_packets};
 use crate::{Endpoint, Result, socket, tls};
 
 const MAX_CONNECTIONS: u32 = 8192;
@@ -64,6 +67,7 @@ impl HttpListener {
         let config = endpoint.config();
         let files = TlsFiles { certificate: config.certificate.clone(), key: config.key.clone() };
         let socket = socket::listen(address, socket::Patience::CLIENT).await?;
+        date_packets(&socket)?;
         let address = socket.local_addr()?;
         let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
         Ok(Self { socket, address, https })
@@ -82,7 +86,7 @@ impl HttpListener {
         format!("{}://{}", if self.https.is_some() { "https" } else { "http" }, self.address)
     }
 
-    /// Handlers can extract `ConnectInfo<SocketAddr>`.
+    /// Handlers can extract `ConnectInfo<SocketAddr>` and `Extension<Arrival>`.
     pub async fn serve(self, router: Router) {
         self.serve_until(router, std::future::pending()).await;
     }
@@ -101,12 +105,13 @@ impl HttpListener {
             let acceptor = self.https.as_mut().map(Https::acceptor);
             let (router, stopping) = (router.clone(), stopping.child_token());
             tokio::spawn(async move {
+                let (socket, arrival) = DatedStream::new(socket);
                 match acceptor {
-                    None => serve_connection(socket, from, router, stopping).await,
+                    None => serve_connection(socket, from, arrival, router, stopping).await,
                     Some(acceptor) => {
                         if let Ok(Ok(stream)) = timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await
                         {
-                            serve_connection(stream, from, router, stopping).await;
+                            serve_connection(stream, from, arrival, router, stopping).await;
                         }
                     }
                 }
@@ -140,11 +145,13 @@ impl Https {
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     from: SocketAddr,
+    arrival: Arc<Mutex<Arrival>>,
     router: Router,
     stopping: CancellationToken,
 ) {
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(ConnectInfo(from));
+        request.extensions_mut().insert(*arrival.lock());
         router.clone().call(request.map(PacedBody::new))
     });
     let mut builder = http1::Builder::new();

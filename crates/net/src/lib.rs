@@ -3,6 +3,7 @@
 //! An [`Endpoint`] dials and listens. Either way the result is a [`Connection`] whose peer has
 //! proved an [`Identity`], and which splits into a [`FrameSender`] and a [`FrameReceiver`].
 
+mod arrival;
 mod authority;
 mod connection;
 mod endpoint;

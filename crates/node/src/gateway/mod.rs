@@ -3,7 +3,6 @@
 mod answer;
 mod desk;
 mod follower;
-mod pauses;
 mod peaks_endpoint;
 mod search_endpoint;
 mod web;
@@ -23,7 +22,6 @@ use tokio::sync::Semaphore;
 
 use self::desk::Desk;
 use self::follower::Knowledge;
-use self::pauses::Pauses;
 use crate::check_in;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::dialer::keep_dialling;
@@ -38,7 +36,6 @@ struct Gateway {
     knowledge: RwLock<Knowledge>,
     switchboard: Arc<Switchboard<Desk>>,
     body_budget: Semaphore,
-    pauses: Pauses,
     answered: AtomicU64,
     refused: AtomicU64,
 }
@@ -57,7 +54,6 @@ pub async fn run(
         knowledge: RwLock::default(),
         switchboard: Switchboard::start(Desk::new(&node.tuning), &node.tuning),
         body_budget: Semaphore::new(BODY_BUDGET),
-        pauses: Pauses::watch(),
         answered: AtomicU64::new(0),
         refused: AtomicU64::new(0),
     });

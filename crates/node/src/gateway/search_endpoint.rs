@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use api::{MAX_SEARCH_BODY_BYTES, Problem};
+use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
+use net::http::Arrival;
 use search::{Answer, Pack, Reason, Terms};
 use tokio::time::timeout;
 
@@ -32,10 +34,11 @@ struct Search {
 
 pub(super) async fn search(
     State(gateway): State<Arc<Gateway>>,
+    Extension(Arrival(arrival)): Extension<Arrival>,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    match answer(&gateway, &headers, body).await {
+    match answer(&gateway, arrival, &headers, body).await {
         Ok(json) => {
             gateway.answered.fetch_add(1, Relaxed);
             ([(header::CONTENT_TYPE, "application/json")], json).into_response()
@@ -47,11 +50,16 @@ pub(super) async fn search(
     }
 }
 
-async fn answer(gateway: &Gateway, headers: &HeaderMap, body: Body) -> Result<Vec<u8>, Problem> {
-    let arrival = gateway.pauses.arrival();
+async fn answer(
+    gateway: &Gateway,
+    arrival: Instant,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
     let researcher = authenticate(gateway, headers)?;
     let Search { ids, pack, options, deadline } = read(gateway, &researcher, body).await?;
     let cut_off = arrival + deadline - margin(deadline);
+    in_time(arrival, deadline)?;
 
     let batch = {
         let knowledge = gateway.knowledge.read();
@@ -67,12 +75,16 @@ async fn answer(gateway: &Gateway, headers: &HeaderMap, body: Body) -> Result<Ve
     remind_laggards(gateway, &answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
-    if arrival.elapsed() + WRITING.max(margin(deadline) / 4) >= deadline {
-        return Err(Problem::unavailable(
-            "the deadline passed before the answer was ready; try again, or raise deadline_ms",
-        ));
+    in_time(arrival, deadline).map(|()| json)
+}
+
+fn in_time(arrival: Instant, deadline: Duration) -> Result<(), Problem> {
+    if arrival.elapsed() + WRITING.max(margin(deadline) / 4) < deadline {
+        return Ok(());
     }
-    Ok(json)
+    Err(Problem::unavailable(
+        "the deadline passed before the answer was ready; try again, or raise deadline_ms",
+    ))
 }
 
 /// The end of the deadline, kept for writing the answer and for its way to the researcher.
