@@ -89,6 +89,14 @@ impl Row {
         self.facts & Row::NORM_MASK
     }
 
+    /// Any of its bytes, whichever fields they belong to.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub fn read<T: Pod>(&self, offset: usize) -> T {
+        let bytes: &[u8; size_of::<Row>()] = bytemuck::cast_ref(self);
+        bytemuck::pod_read_unaligned(&bytes[offset..][..size_of::<T>()])
+    }
+
     #[inline]
     fn place_of(slot: usize) -> (usize, usize) {
         let bit = slot * WIDE_BITS as usize;

@@ -43,7 +43,7 @@ pub(crate) struct Matcher {
 enum Lookup {
     Portable(portable::Table),
     #[cfg(target_arch = "x86_64")]
-    Avx2(avx2::Table),
+    Avx2(avx2::Tables),
     #[cfg(target_arch = "x86_64")]
     Avx512(avx512::Tables),
 }
@@ -56,9 +56,9 @@ impl Matcher {
         {
             return Matcher::with(Lookup::Avx512(tables));
         } else if limit >= Simd::Avx2
-            && let Some(table) = avx2::Table::detect()
+            && let Some(tables) = avx2::Tables::detect()
         {
-            return Matcher::with(Lookup::Avx2(table));
+            return Matcher::with(Lookup::Avx2(tables));
         }
         let _ = limit;
         Matcher::with(Lookup::Portable(portable::Table::default()))
@@ -73,7 +73,7 @@ impl Matcher {
         match &mut self.lookup {
             Lookup::Portable(table) => table.load(&mut self.reach, query, tolerance),
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx2(table) => table.load(&mut self.reach, query, tolerance),
+            Lookup::Avx2(tables) => tables.load(&mut self.reach, query, tolerance),
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.load(&mut self.reach, query, tolerance),
         }
@@ -89,7 +89,7 @@ impl Matcher {
         match &self.lookup {
             Lookup::Portable(table) => table.sift(rows, self.scale, at_least, meanwhile),
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx2(table) => table.sift(rows, self.scale, at_least, meanwhile),
+            Lookup::Avx2(tables) => tables.sift(rows, self.scale, at_least, meanwhile),
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.sift(rows, self.scale, at_least, meanwhile),
         }
@@ -102,7 +102,7 @@ impl Matcher {
             _ if row.is_outsize() => self.reach.pair_up(row, (1 << row.len()) - 1),
             Lookup::Portable(table) => table.pair_up(&self.reach, row),
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx2(table) => table.pair_up(&self.reach, row),
+            Lookup::Avx2(tables) => tables.pair_up(&self.reach, row),
             #[cfg(target_arch = "x86_64")]
             Lookup::Avx512(tables) => tables.pair_up(&self.reach, row),
         };

@@ -1,6 +1,4 @@
 //! The matcher for any processor: a table from a cell to the query peaks that reach it.
-//!
-//! Everything here is inlined, so that [`super::avx2`] compiles the same code with wider vectors.
 
 use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, MAX_PEAKS, MAX_POSITION, PackedQuery};

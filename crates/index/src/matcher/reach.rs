@@ -65,13 +65,37 @@ impl Reach {
     /// The greedy dot product and its number of pairs, given that only the peaks in `near` can pair.
     #[inline(always)]
     pub fn pair_up(&self, row: &Row, near: u64) -> (u32, u32) {
+        self.pair_up_by(row, near, |_, position| self.first_slot(position))
+    }
+
+    /// The same, given for each peak a slot that is not past its first, and seldom far before it.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub fn pair_up_from(&self, row: &Row, near: u64, slots: &[u8; SLOTS]) -> (u32, u32) {
+        self.pair_up_by(row, near, |peak, position| {
+            let mut slot = usize::from(slots[peak]) % SLOTS;
+            slot += usize::from(self.highs[slot] < position);
+            while self.highs[slot % SLOTS] < position {
+                slot += 1;
+            }
+            slot % SLOTS
+        })
+    }
+
+    #[inline(always)]
+    fn pair_up_by(
+        &self,
+        row: &Row,
+        near: u64,
+        first_slot: impl Fn(usize, u32) -> usize,
+    ) -> (u32, u32) {
         let (mut dot, mut paired, mut contested) = (0, 0u64, 0u64);
         let mut products = [0; MAX_PEAKS];
         let (mut last_peak, mut first_free_slot) = (0, 0);
         // The next slot is always looked at too, so that only a contest costs a wrong guess.
         for peak in bits(near) {
             let position = row.position(peak);
-            let slot = self.first_slot(position);
+            let slot = first_slot(peak, position);
             let pairs = self.lows[slot] <= position;
             let product = u32::from(self.weights[slot]) * u32::from(row.weights[peak]);
             products[peak] = product * u32::from(pairs);
@@ -93,7 +117,7 @@ impl Reach {
         }
         dot -= bits(contested).map(|peak| products[peak]).sum::<u32>();
         let (more, pairs) =
-            self.pair_greedily(row, contested, |peak| self.first_slot(row.position(peak)));
+            self.pair_greedily(row, contested, |peak| first_slot(peak, row.position(peak)));
         (dot + more, (paired & !contested).count_ones() + pairs)
     }
 

@@ -14,7 +14,7 @@ mod pair;
 use std::arch::x86_64::*;
 use std::mem::offset_of;
 
-use bytemuck::{Pod, Zeroable, cast, cast_ref, pod_read_unaligned};
+use bytemuck::{Zeroable, cast};
 use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
@@ -153,7 +153,7 @@ impl Tables {
         let [weight_turns, _]: Halves =
             lanes!(u16, |n| WEIGHT_32 + n / 4 * 2 + n % 2 + n / 2 % 2 * 64);
         let shared_cells = _mm512_permutex2var_epi32(cells(a, 1), cell_turns, cells(b, 1));
-        let (last_a, last_b) = (read(a, LAST_LINE), read(b, LAST_LINE));
+        let (last_a, last_b) = (a.read(LAST_LINE), b.read(LAST_LINE));
         let shared_weights =
             _mm512_maskz_permutex2var_epi8(u64::MAX / 3, last_a, weight_turns, last_b);
         let [a, b, shared] = self.products(
@@ -182,8 +182,8 @@ impl Tables {
             // An odd row out is its own partner.
             let (a, b) = (&two[0], &two[two.len() - 1]);
             for (nth, row) in [(2 * turn, a), (2 * turn + 1, b)] {
-                last_cells[nth] = read(row, offset_of!(Row, cells) + 2 * 48);
-                last_weights[nth] = read(row, offset_of!(Row, weights) + 48);
+                last_cells[nth] = row.read(offset_of!(Row, cells) + 2 * 48);
+                last_weights[nth] = row.read(offset_of!(Row, weights) + 48);
                 facts[nth] = row.facts;
             }
             dots[turn] = tables.bound_first_48(a, b);
@@ -211,21 +211,15 @@ impl Tables {
 /// Half of a row's cells. Lanes past its peaks hold rubbish.
 #[inline(always)]
 fn cells(row: &Row, half: usize) -> __m512i {
-    read(row, offset_of!(Row, cells) + 64 * half)
+    row.read(offset_of!(Row, cells) + 64 * half)
 }
 
 /// Half of a row's weights, in 16-bit lanes. Lanes past its peaks hold zero.
 #[inline]
 #[target_feature(enable = "avx512bw")]
 fn weights(row: &Row, half: usize) -> __m512i {
-    let narrow = read(row, offset_of!(Row, weights) + 32 * half);
+    let narrow = row.read(offset_of!(Row, weights) + 32 * half);
     _mm512_maskz_cvtepu8_epi16((PEAK_LANES >> (32 * half)) as u32, narrow)
-}
-
-#[inline(always)]
-fn read<T: Pod>(row: &Row, offset: usize) -> T {
-    let bytes: &[u8; size_of::<Row>()] = cast_ref(row);
-    pod_read_unaligned(&bytes[offset..][..size_of::<T>()])
 }
 
 /// A constant of 64 lanes, each a function of its number.

@@ -6,7 +6,7 @@ use std::mem::offset_of;
 use bytemuck::cast;
 use spectra::MAX_PEAKS;
 
-use super::{Found, Halves, LAST_LINE, Tables, cells, lanes, read, weights};
+use super::{Found, Halves, LAST_LINE, Tables, cells, lanes, weights};
 use crate::matcher::reach::{Reach, SLOTS};
 use crate::row::{FIRST_WIDE_CELL, NARROW_BITS, NARROW_SKIPPED, Row, WIDE_BITS, WIDE_OFFSET};
 
@@ -91,7 +91,7 @@ fn low_bits_of_positions(row: &Row, half: usize) -> __m512i {
     const BITS: usize = WIDE_BITS as usize;
     let two_bytes: Halves = lanes!(u16, |peak| (PLACES + peak * BITS / 8) * 0x101 + 0x100);
     let shifts: Halves = lanes!(u16, |peak| peak * BITS % 8);
-    let packed = _mm512_permutexvar_epi8(two_bytes[half], read(row, LAST_LINE));
+    let packed = _mm512_permutexvar_epi8(two_bytes[half], row.read(LAST_LINE));
     let shifted = _mm512_srlv_epi16(packed, shifts[half]);
     let places = _mm512_and_si512(shifted, _mm512_set1_epi16((1 << WIDE_BITS) - 1));
 
