@@ -1,0 +1,114 @@
+# Faults: what `chaos` found
+
+## The problem
+
+The four promises must hold through any crash, pause, partition or lost disk. Unit tests and the seeded
+simulation see only the faults that their authors thought of, one part at a time. `spectramesh chaos`
+strikes every role of a real mesh at once and judges only what clients saw.
+[docs/chaos.md](../docs/chaos.md) says what it does and what fails a run.
+
+## Results
+
+At c93a4d2, on one 32-core machine, nine or ten runs side by side:
+
+| Seeds | Seconds each | Flags | Faults | Good batches, worst run | Violations |
+|---|---|---|---|---|---|
+| 1-6 | 60 | | 502 | 98.6% | 0 |
+| 7, 8 | 60 | `--wan global` | 158 | 98.5% | 0 |
+| 9, 10 | 60 | `--directory-replicas 5` | 178 | 98.7% | 0 |
+| 11-14 | 240 | `--set leaf.ceilings_from=0` | 1,402 | 99.4% | 0 |
+| 15, 16 | 240 | `--wan global` | 590 | 98.7% | 0 |
+| 17, 18 | 240 | `--labs 6 --directory-replicas 5` | 658 | 99.7% | 0 |
+| 19 | 120 | `--labs 30 --batches-per-s 200` | 142 | 99.3% | 0 |
+
+That is **3,630 faults over 19 seeds and no violation**, with 93,007 answers, 797,864 query spectra checked
+against the oracle, and 28,584 deposits. In every run at least 99.8% of the deposits to a healthy lab were
+acknowledged at the first try. Seeds 1 to 10 at d0980d2, after a change to how requests are dated: 836
+faults, no violation, at least 98.9% good.
+
+Two earlier rounds failed while the machine was overloaded; they are under "Runs that failed on time alone".
+
+### Recovery
+
+Seconds from a fault's end until its victims are healthy and, for a lab or gateway, an answer shows it:
+median / worst (number of faults), over the 19 runs. Health is polled every 50 ms. For a lone lab that lost
+data, the clock starts when its files have been sent again.
+
+| | Directory | Gateway | Aggregator | Lab |
+|---|---|---|---|---|
+| Kill | 0.21 / 3.7 (82) | 0.62 / 10.3 (112) | 0.10 / 0.6 (245) | 0.21 / 15.4 (278) |
+| Crash loop | 1.69 / 2.4 (18) | 0.74 / 8.7 (26) | 0.10 / 0.6 (55) | 0.46 / 12.6 (64) |
+| Pause | 0.10 / 2.3 (87) | 0.42 / 2.9 (93) | 0.10 / 0.5 (234) | 0.10 / 0.6 (228) |
+| Partition | 0.10 / 0.5 (52) | 0.21 / 6.2 (95) | 0.06 / 0.7 (197) | 0.10 / 0.6 (184) |
+| One-way cut | 0.10 / 0.6 (62) | 0.21 / 4.9 (76) | 0.10 / 0.6 (185) | 0.10 / 0.7 (206) |
+| Reset | 0.11 / 0.4 (16) | 0.16 / 0.9 (21) | 0.12 / 0.9 (63) | 0.11 / 1.0 (63) |
+| Old disk | 0.21 / 4.1 (64) | 0.31 / 6.9 (33) | 0.10 / 0.6 (41) | 0.20 / 10.5 (200) |
+| Empty disk | 0.21 / 4.0 (60) | 0.21 / 7.2 (30) | 0.10 / 0.6 (62) | 0.21 / 7.8 (194) |
+| Corrupt disk | 0.21 / 2.9 (40) |  |  | 0.10 / 12.4 (126) |
+| Old disk, leader cut off | 0.21 / 3.5 (38) |  |  |  |
+
+The worst cases are labs and gateways waiting for a directory that had no majority at the time: all but
+two of the recoveries over 5 s, and those two took 5.0 and 5.7 s on `global`. The disks here are a few
+megabytes, so a full-size lab will take longer to refill.
+
+## Bugs found
+
+No unplanted bug gave a wrong hit, a stale answer or a lost deposit.
+
+1. **A paused gateway answered after the deadline** (92 answers in 7 of 10 runs). It dated a request when its
+   handler began, so one that had sat in the socket through a `SIGSTOP` looked new and got a 200, seconds late.
+   The first `chaos` excused this, on the wrong guess that a gateway cannot know; five runs and 634 faults
+   passed. It showed when the check was tightened (3f8c650). fb94710 had a thread notice pauses, and d0980d2
+   replaced that with the kernel's receive time, which also covers a gateway that is short of CPU.
+2. **A lab with three nodes, two of them healthy, stayed missing through a directory outage** (seed 9). The
+   healthy nodes said "I vouch for a higher count", which the gateway needs to hear. The leaf took that for a
+   failure, tried the node that had just restarted, and passed up its "behind" instead. Fixed in 27411a0.
+
+The [independent audit](audit.md) and [review](review.md) found more, among them a lab that stayed behind
+through an outage because the reply with its deposit's number was lost (fixed in de7adaa).
+
+## Can it fail?
+
+The first runs were clean, which proves nothing. So five bugs were planted in a scratch copy of the real
+nodes, at 7b44a02 with the hiccups added, and each was given seeds 1 and 2 for 60 s.
+
+| Planted | Violations | Seen as |
+|---|---|---|
+| A crash loses the last 5 s of deposits, as if they had not been synced | 61, 140 | A lab asks for a deposit that no fault destroyed |
+| A gateway's view never expires | 15, 15 | A deposit is left out 10 s after its receipt |
+| A threshold is taken from a list of fewer than k hits | 357, 365 | Hits missing |
+| Merging does not recognise a hedge's twin | 2, 2 | A hit twice |
+| A replica boots under its old identity, as in plain Raft | 285, 528 | Numbers reused, wrong hits, no healing |
+
+**The hedge bug survived at first**, in four runs of four. Both twins must arrive while the batch is still open,
+and with faults that last seconds the first copy comes long after the answer has gone. `chaos` had no fault that
+is merely slow. Hiccups (229838e) hold an aggregator for 200 ms and a lab for 300. Two catches in a minute is
+still thin; the seeded simulation is the stronger check here.
+
+`crates/testbed/tests/planted_bugs.rs` keeps the five, in a toy mesh, as tests of the checker.
+
+## Where the test itself was wrong
+
+**It demanded the impossible of a node that restarts without a directory.** Seed 9 had 83% good batches, before
+and after the second fix, because a lone lab restarted early in a 15 s outage. It may have an old disk and
+cannot find out, so the promises oblige it to stay missing, yet the floor counted it healthy after 5 s.
+ad526ab excuses such a node until the majority is back. An independent review agreed for labs, and found that
+for gateways the change had also switched off the deadline check; 2a55bf0 restored that. No limit, workload or
+seed was changed.
+
+## Runs that failed on time alone
+
+| Commit | Load average, 32 cores | Outcome of seeds 1 to 10 |
+|---|---|---|
+| da05b1a | not recorded; other builds and tests were running | 2 runs had one answer each at 1.15 s |
+| c4e4b0c | 260, beside a mesh of 2,000 labs | 9 runs failed: 67 late answers, and 7 runs under the floor (worst 76%) |
+
+Nothing in them was wrong, stale or lost. The late answers of separate meshes fell in the same few seconds of the
+clock, and in the first round the client's own log shows it standing still for up to 0.7 s. So the machine is the
+likely cause, but these records cannot say how much of the delay was the client's and how much the gateway's. The
+audit later showed that a starved gateway could indeed answer late, which d0980d2 addresses; `chaos` has not been
+run under such load since.
+
+Two things in the client made it worse, and were mended without touching a limit: it wrote files on the task that
+times answers (22b23de), and once behind it sent only one batch each time it was scheduled (7134a1c). It now
+reports its own lag, which excuses nothing: at most 27 ms in the runs of the first table.
