@@ -28,6 +28,10 @@ impl Lag {
         }
     }
 
+    pub fn of_latest_frame(&self) -> Duration {
+        self.of_latest_frame
+    }
+
     /// Takes the time that its frame waited off an ask's budget.
     pub fn discount(&self, ask: &mut Ask) {
         let lag_ms = u32::try_from(self.of_latest_frame.as_millis()).unwrap_or(u32::MAX);

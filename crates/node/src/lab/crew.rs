@@ -18,6 +18,12 @@ use super::round::Round;
 const CHEAP_ROUND: Duration = Duration::from_millis(8);
 /// The guess of a round's cost may be far out, and the arriving thread must stay responsive.
 const CHEAP_ROUND_PATIENCE: Duration = Duration::from_millis(40);
+/// On a busy machine each thread gets an equal share, so a burst's backlog gathers at the largest
+/// labs. A lab whose frames have waited this long therefore takes a few more threads,
+const BEHIND: Duration = Duration::from_millis(45);
+const CATCHING_UP_THREADS: usize = 3;
+/// unless its rounds are too small to share.
+const WORTH_SHARING: Duration = Duration::from_millis(1);
 const COSTLY_PROBE: Duration = Duration::from_millis(2);
 const PART: Duration = Duration::from_millis(3);
 /// A round that would wait longer could not be answered in time.
@@ -28,6 +34,7 @@ const IDLE_THREAD: Duration = Duration::from_secs(10);
 
 pub struct Crew {
     searcher: Mutex<Searcher>,
+    catching_up: Arc<Shift>,
     ordinary: Arc<Shift>,
     costly: Arc<Shift>,
 }
@@ -36,22 +43,32 @@ impl Crew {
     pub fn new(threads: usize) -> Crew {
         Crew {
             searcher: Mutex::default(),
+            catching_up: Shift::new(threads.clamp(1, CATCHING_UP_THREADS), Order::OldestFirst),
             ordinary: Shift::new(threads.max(1), Order::OldestFirst),
             costly: Shift::new(threads.div_ceil(4).max(1), Order::InTurns),
         }
     }
 
-    pub fn search(&self, round: Round) {
+    /// `lag` is how long the round's frame waited before it was read.
+    pub fn search(&self, round: Round, lag: Duration) {
         let (probes, cost) = (round.probe_count(), round.cost_per_probe());
-        let is_done = cost * probes as u32 <= CHEAP_ROUND
-            && round
-                .search(&mut self.searcher.lock(), 0..probes, Some(CHEAP_ROUND_PATIENCE))
-                .is_ok();
-        if !is_done {
-            let shift = if cost < COSTLY_PROBE { &self.ordinary } else { &self.costly };
-            let part = (PART.as_nanos() / cost.as_nanos()).max(1) as usize;
-            shift.add(Job { round: Arc::new(round), left: 0..probes, part });
-        }
+        let total = cost * probes as u32;
+        let is_behind =
+            (lag >= BEHIND || self.catching_up.has_jobs()) && self.catching_up.max_threads > 1;
+        let shift = if total > CHEAP_ROUND {
+            if cost < COSTLY_PROBE { &self.ordinary } else { &self.costly }
+        } else if is_behind && total >= WORTH_SHARING {
+            &self.catching_up
+        } else if round
+            .search(&mut self.searcher.lock(), 0..probes, Some(CHEAP_ROUND_PATIENCE))
+            .is_ok()
+        {
+            return;
+        } else {
+            &self.ordinary
+        };
+        let part = (PART.as_nanos() / cost.as_nanos()).max(1) as usize;
+        shift.add(Job { round: Arc::new(round), left: 0..probes, part });
     }
 }
 
@@ -85,6 +102,10 @@ struct Job {
 impl Shift {
     fn new(max_threads: usize, order: Order) -> Arc<Shift> {
         Arc::new(Shift { max_threads, order, queue: Mutex::default(), has_work: Condvar::new() })
+    }
+
+    fn has_jobs(&self) -> bool {
+        !self.queue.lock().jobs.is_empty()
     }
 
     fn add(self: &Arc<Self>, job: Job) {

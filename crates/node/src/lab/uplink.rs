@@ -120,7 +120,7 @@ fn take_on(lab: &Lab, replies: &Replies, lag: &mut Lag, messages: Vec<Down>) {
         send_or_close(replies, wire::encode_up(&at_once));
     }
     for asks in groups {
-        lab.crew.search(Round::new(asks, holdings.clone(), replies.clone()));
+        lab.crew.search(Round::new(asks, holdings.clone(), replies.clone()), lag.of_latest_frame());
     }
 }
 
