@@ -13,6 +13,8 @@ mod status;
 mod switchboard;
 mod trunk;
 
+use std::time::Duration;
+
 use anyhow::Context;
 use net::{Endpoint, Role};
 use tokio::runtime::Builder;
@@ -21,7 +23,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::config::{NodeConfig, RoleConfig};
 
 /// Runs a node until SIGINT or SIGTERM.
-pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
+///
+/// `release_memory` hands what the allocator holds unused back to the system.
+pub fn run(config: &NodeConfig, release_memory: fn()) -> anyhow::Result<()> {
     // Labs and aggregators come in thousands, so they scale by number and keep to one thread.
     let (role, threads) = match &config.role {
         RoleConfig::Directory(_) => (Role::Directory, cores().min(4)),
@@ -30,7 +34,13 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         RoleConfig::Lab(_) => (Role::Lab, 0),
     };
     let runtime = match threads {
-        0 => Builder::new_current_thread().enable_all().build(),
+        // A blocking thread stops once a start or a deposit is over. An idle node would otherwise
+        // keep their garbage, since an allocator tidies up only when it is called.
+        0 => Builder::new_current_thread()
+            .thread_keep_alive(Duration::from_secs(2))
+            .on_thread_stop(release_memory)
+            .enable_all()
+            .build(),
         _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     };
     let runtime = runtime.context("cannot start the node's threads")?;

@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     if !arguments.no_start {
         arguments.logging.start();
-        node::run(&NodeConfig::load(&config)?)?;
+        node::run(&NodeConfig::load(&config)?, || mimalloc::collect(true))?;
     }
     Ok(ExitCode::SUCCESS)
 }

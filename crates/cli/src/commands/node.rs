@@ -20,6 +20,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = NodeConfig::load(&arguments.config)?;
     testbed::mesh::follow_launcher();
     arguments.logging.start();
-    node::run(&config)?;
+    node::run(&config, || mimalloc::collect(true))?;
     Ok(ExitCode::SUCCESS)
 }
