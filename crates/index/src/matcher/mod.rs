@@ -113,3 +113,23 @@ impl Matcher {
         Match { millionths, matched_peaks: pairs as u8 }
     }
 }
+
+/// A constant of 64 lanes, each a function of its number.
+#[cfg(target_arch = "x86_64")]
+macro_rules! lanes {
+    ($lane:ty, |$number:ident| $value:expr) => {
+        bytemuck::cast(
+            const {
+                let mut lanes: [$lane; 64] = [0; 64];
+                let mut $number = 0;
+                while $number < 64 {
+                    lanes[$number] = ($value) as $lane;
+                    $number += 1;
+                }
+                lanes
+            },
+        )
+    };
+}
+#[cfg(target_arch = "x86_64")]
+use lanes;

@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable;
 
 use bytemuck::cast_slice_mut;
-use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
+use spectra::{FragmentTolerance, MAX_PEAKS, MAX_POSITION, PackedQuery};
 
 use crate::row::Row;
 
@@ -28,37 +28,37 @@ impl Default for Reach {
 }
 
 impl Reach {
-    /// Every loop but the first has a fixed length and no branch, for the compiler to vectorise.
+    /// Every loop has a fixed length and no branch, for the compiler to unroll or vectorise.
     #[inline(always)]
     pub fn load(&mut self, query: PackedQuery<'_>, tolerance: FragmentTolerance) {
-        // Peak i's high half is the place of the i-th set bit, less i.
-        let (mut places, high_parts) = ([0u8; SLOTS], query.high_parts());
-        let mut peak = 0;
-        for (word, from) in [(high_parts as u64, 0), ((high_parts >> 64) as u64, 64)] {
-            for place in bits(word) {
-                places[peak % SLOTS] = (from + place) as u8;
-                peak += 1;
-            }
-        }
         let mut low_halves = [0u16; SLOTS];
-        cast_slice_mut(&mut low_halves[..peak]).copy_from_slice(query.low_halves());
         self.weights = [0; SLOTS];
-        self.weights[..peak].copy_from_slice(query.weights());
+        let mut copy = |peaks: usize| {
+            cast_slice_mut(&mut low_halves[..peaks]).copy_from_slice(query.low_halves());
+            self.weights[..peaks].copy_from_slice(query.weights());
+        };
+        // The usual count needs no call to copy it.
+        let peaks = query.peak_count();
+        if peaks == MAX_PEAKS {
+            copy(MAX_PEAKS)
+        } else {
+            copy(peaks)
+        }
+        let high_halves = high_halves(query.high_parts());
         self.squared_norm = self.weights.iter().map(|&weight| u32::from(weight).pow(2)).sum();
 
-        let mut positions = [0u32; SLOTS];
-        for (slot, position) in positions.iter_mut().enumerate() {
-            let high_half = places[slot].wrapping_sub(slot as u8);
-            *position = u32::from(high_half) << 16 | u32::from(low_halves[slot]);
-        }
-        let distances = match tolerance {
-            FragmentTolerance::Da(_) => [tolerance.reach(0); SLOTS],
-            FragmentTolerance::Ppm(_) => positions.map(|position| tolerance.reach(position)),
-        };
-        for (slot, (position, distance)) in positions.into_iter().zip(distances).enumerate() {
-            let padding = if (slot as u32) < peak as u32 { 0 } else { u32::MAX };
+        let mut set = |slot: usize, tolerance: FragmentTolerance| {
+            let position = u32::from(high_halves[slot]) << 16 | u32::from(low_halves[slot]);
+            let distance = tolerance.reach(position).min(2 * MAX_POSITION);
+            let padding = if (slot as i32) < peaks as i32 { 0 } else { u32::MAX };
             self.lows[slot] = position.saturating_sub(distance) | padding;
-            self.highs[slot] = position.saturating_add(distance) | padding;
+            self.highs[slot] = (position + distance) | padding;
+        };
+        // The last slots are always padding.
+        let slots = 0..MAX_PEAKS.next_multiple_of(8);
+        match tolerance {
+            FragmentTolerance::Da(_) => slots.for_each(|slot| set(slot, tolerance)),
+            FragmentTolerance::Ppm(_) => slots.for_each(|slot| set(slot, tolerance)),
         }
     }
 
@@ -179,6 +179,30 @@ impl Reach {
             }
         }
     }
+}
+
+/// A peak's high half is the number of clear bits below its set one.
+#[inline(always)]
+fn high_halves(high_parts: u128) -> [u8; SLOTS + 8] {
+    /// For each set bit of a byte, a byte that counts the clear bits below it.
+    static CLEAR_BELOW: [u64; 256] = {
+        let (mut table, mut byte) = ([0; 256], 1usize);
+        while byte < 256 {
+            let (rest, clear) = (byte >> 1 >> byte.trailing_zeros(), byte.trailing_zeros() as u64);
+            table[byte] = (table[rest] << 8) + clear * EVERY_BYTE;
+            byte += 1;
+        }
+        table
+    };
+    const EVERY_BYTE: u64 = u64::from_le_bytes([1; 8]);
+
+    let (mut halves, mut peak) = ([0; SLOTS + 8], 0);
+    for (nth, byte) in high_parts.to_le_bytes().into_iter().enumerate() {
+        let eight = CLEAR_BELOW[usize::from(byte)] + (8 * nth - peak) as u64 * EVERY_BYTE;
+        halves[peak % SLOTS..][..8].copy_from_slice(&eight.to_le_bytes());
+        peak += byte.count_ones() as usize;
+    }
+    halves
 }
 
 /// The places of the set bits, rising.

@@ -21,23 +21,39 @@ fn two_spectra() -> impl Strategy<Value = (Peaks, Peaks)> {
         Just(150_000),
         Just(674_200),
         Just(819_100),
+        Just(2_320_000),
         Just(2_336_400),
         150_000..2_000_000u32,
         Just(MAX_POSITION - 300)
     ];
     let span = prop::sample::select(vec![10, 300, 3_000, 70_000, 1_200_000, MAX_POSITION]);
-    (from, span).prop_flat_map(|(from, span)| (peaks(from, span), peaks(from, span)))
+    let unrelated =
+        (from, span).prop_flat_map(|(from, span)| (peaks(from, span), peaks(from, span)));
+    prop_oneof![2 => unrelated.clone(), 1 => unrelated.prop_flat_map(|(peaks, _)| with_replicate(peaks))]
+}
+
+/// The replicate's peaks fall on either side of the usual tolerances, however sparse they are.
+fn with_replicate(peaks: Peaks) -> impl Strategy<Value = (Peaks, Peaks)> {
+    prop::collection::vec(prop_oneof![-25..=25, -170..=170], MAX_PEAKS).prop_map(move |errors| {
+        let moved = peaks.iter().zip(errors).map(|((position, weight), error)| {
+            (position.saturating_add_signed(error).min(MAX_POSITION), weight)
+        });
+        let mut moved: Vec<_> = moved.collect();
+        moved.sort_unstable();
+        (peaks.clone(), moved.into_iter().collect())
+    })
 }
 
 fn tolerance() -> impl Strategy<Value = FragmentTolerance> {
-    let da =
-        prop::sample::select(vec![0.0, 0.001, 0.02, 0.02, 0.048, 0.049, 0.5, 1.0, 8.0, 5_000.0]);
+    let da = prop::sample::select(vec![
+        0.0, 0.001, 0.02, 0.02, 0.048, 0.049, 0.096, 0.1, 0.5, 1.0, 8.0, 5_000.0,
+    ]);
     let ppm = prop::sample::select(vec![1.0, 20.0, 1_000.0, 900_000.0]);
     prop_oneof![2 => da.prop_map(FragmentTolerance::Da), 1 => ppm.prop_map(FragmentTolerance::Ppm)]
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(5_000))]
+    #![proptest_config(ProptestConfig::with_cases(8_000))]
 
     #[test]
     fn scores_are_exact_and_ceilings_are_sound(
@@ -58,7 +74,7 @@ proptest! {
                 let Sifted { ceilings, passed } = matcher.sift(&rows, right.millionths, || ());
                 prop_assert!(ceilings[0] == 0 && ceilings[1] >= right.millionths);
                 prop_assert_eq!(passed >> 1, 0b11);
- prop_assert_eq!(ceilings[1], ceilings[2]);
+                prop_assert_eq!(ceilings[1], ceilings[2]);
             }
         }
     }

@@ -10,6 +10,7 @@
 #![allow(unsafe_code)]
 
 mod load;
+mod pair;
 mod search;
 
 use std::arch::x86_64::*;
@@ -19,10 +20,13 @@ use bytemuck::{Zeroable, cast};
 use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, PackedQuery};
 
-use super::reach::{Reach, SLOTS};
+use super::reach::Reach;
 use super::{SIFT_ROWS, Sifted};
 use crate::row::Row;
 use search::{BySlot, Split};
+
+/// A byte for each slot or peak, in order.
+type Bytes = [__m256i; 2];
 
 pub(super) struct Tables {
     /// For the steps of 8, 4, 2 and 1 quads: by quad, the last cell that the step would pass.
@@ -35,6 +39,9 @@ pub(super) struct Tables {
     lows: Split<BySlot>,
     /// The heaviest of a slot and the later slots that it overlaps.
     heaviest: BySlot,
+    /// The low byte of the first position that a slot reaches, and how many more it reaches.
+    starts: BySlot,
+    widths: BySlot,
 }
 
 impl Tables {
@@ -49,6 +56,8 @@ impl Tables {
             even_highs: Zeroable::zeroed(),
             lows: Zeroable::zeroed(),
             heaviest: Zeroable::zeroed(),
+            starts: Zeroable::zeroed(),
+            widths: Zeroable::zeroed(),
         })
     }
 
@@ -133,20 +142,6 @@ impl Tables {
         }
         Sifted { ceilings: cast(ceilings), passed: (!failed & ((1 << rows.len()) - 1)) as u16 }
     }
-
-    /// The search finds the few peaks that are near the query's, and those are paired one by one.
-    #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-    fn find_and_pair_up(&self, reach: &Reach, row: &Row) -> (u32, u32) {
-        let found = self.find([[cells(row, 0), cells(row, 1)], [cells(row, 2), cells(row, 3)]]);
-        let (mut slots, mut far) = ([_mm256_setzero_si256(); 2], 0);
-        for (half, found) in found.into_iter().enumerate() {
-            slots[half] = in_order(found.slots());
-            far |=
-                u64::from(_mm256_movemask_epi8(in_order(self.is_far(found))) as u32) << (32 * half);
-        }
-        let slots: [u8; SLOTS] = cast(slots);
-        reach.pair_up_from(row, !far & ((1 << row.len()) - 1), &slots)
-    }
 }
 
 #[inline]
@@ -168,6 +163,23 @@ fn ceilings_of(dots: __m256i, facts: __m256i, scale: f32) -> __m256i {
 #[target_feature(enable = "avx2")]
 fn in_order(packed: __m256i) -> __m256i {
     _mm256_permute4x64_epi64::<0b11_01_10_00>(packed)
+}
+
+/// For each slot, the byte of the one after it.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn next([first, second]: Bytes) -> Bytes {
+    [
+        _mm256_alignr_epi8::<1>(_mm256_permute2x128_si256::<0x21>(first, second), first),
+        _mm256_alignr_epi8::<1>(_mm256_permute2x128_si256::<0x21>(second, second), second),
+    ]
+}
+
+/// A bit for each byte that is set.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn mask([first, second]: Bytes) -> u64 {
+    cast([_mm256_movemask_epi8(first), _mm256_movemask_epi8(second)])
 }
 
 /// Sixteen of a row's cells. Lanes past its peaks hold rubbish.

@@ -74,13 +74,19 @@ impl Tables {
     #[inline]
     #[target_feature(enable = "avx2")]
     pub(super) fn products(&self, found: Found, weights: [__m128i; 2]) -> [__m256i; 2] {
-        let ours = _mm256_andnot_si256(self.is_far(found), self.heaviest.at(found));
-        let zero = _mm256_setzero_si256();
-        [
-            _mm256_madd_epi16(_mm256_unpacklo_epi8(ours, zero), _mm256_cvtepu8_epi16(weights[0])),
-            _mm256_madd_epi16(_mm256_unpackhi_epi8(ours, zero), _mm256_cvtepu8_epi16(weights[1])),
-        ]
+        weigh(_mm256_andnot_si256(self.is_far(found), self.heaviest.at(found)), weights)
     }
+}
+
+/// Multiplies packed weights of the query with the library's, and adds neighbours.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn weigh(ours: __m256i, weights: [__m128i; 2]) -> [__m256i; 2] {
+    let zero = _mm256_setzero_si256();
+    [
+        _mm256_madd_epi16(_mm256_unpacklo_epi8(ours, zero), _mm256_cvtepu8_epi16(weights[0])),
+        _mm256_madd_epi16(_mm256_unpackhi_epi8(ours, zero), _mm256_cvtepu8_epi16(weights[1])),
+    ]
 }
 
 impl Found {
@@ -136,7 +142,7 @@ impl BySlot {
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn at(self, Found { quads, is_late, is_odd, .. }: Found) -> __m256i {
+    pub fn at(self, Found { quads, is_late, is_odd, .. }: Found) -> __m256i {
         let [last, if_even, if_early, if_both] = self.0;
         let (even, early) = (_mm256_or_si256(quads, is_odd), _mm256_or_si256(quads, is_late));
         let both = _mm256_or_si256(even, early);

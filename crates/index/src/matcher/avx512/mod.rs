@@ -19,7 +19,7 @@ use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
 use super::reach::Reach;
-use super::{SIFT_ROWS, Sifted};
+use super::{SIFT_ROWS, Sifted, lanes};
 use crate::row::Row;
 
 const LAST_LINE: usize = size_of::<Row>() - 64;
@@ -221,21 +221,3 @@ fn weights(row: &Row, half: usize) -> __m512i {
     let narrow = row.read(offset_of!(Row, weights) + 32 * half);
     _mm512_maskz_cvtepu8_epi16((PEAK_LANES >> (32 * half)) as u32, narrow)
 }
-
-/// A constant of 64 lanes, each a function of its number.
-macro_rules! lanes {
-    ($lane:ty, |$number:ident| $value:expr) => {
-        bytemuck::cast(
-            const {
-                let mut lanes: [$lane; 64] = [0; 64];
-                let mut $number = 0;
-                while $number < 64 {
-                    lanes[$number] = ($value) as $lane;
-                    $number += 1;
-                }
-                lanes
-            },
-        )
-    };
-}
-use lanes;
