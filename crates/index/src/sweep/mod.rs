@@ -97,6 +97,7 @@ impl Sweep {
             for spans in spans.chunk_by(|a, b| a.probe == b.probe) {
                 let flight = &mut flights[launched % IN_FLIGHT];
                 flight.sift(job, spans, &mut ahead)?;
+                ahead.gain();
                 if flight.contenders.is_empty() && flight.best.len() == 0 {
                     continue;
                 }
@@ -128,6 +129,7 @@ impl<'a> Flight<'a> {
         ahead: &mut ReadAhead<'_>,
     ) -> Result<(), Stopped> {
         self.place = spans[0].probe;
+        ahead.gain();
         self.threshold = job.probes[self.place].threshold.max(job.options.floor);
         for span in spans {
             let mut left = span.places.clone();
@@ -144,17 +146,21 @@ impl<'a> Flight<'a> {
                     self.contenders.push(Contender { found, segment: span.segment, record });
                 }
                 if self.contenders.len() >= MAX_CONTENDERS {
-                    self.score_the_best(job)?;
+                    self.score_the_best(job, ahead)?;
                     self.ask_for_peptides(job.options);
                     self.settle(job)?;
                 }
             }
         }
-        self.score_the_best(job)
+        self.score_the_best(job, ahead)
     }
 
     /// Scores 2k contenders and asks for the labels of 3k, since replicates share one place.
-    fn score_the_best(&mut self, job: &mut Job<'_, '_>) -> Result<(), Stopped> {
+    fn score_the_best(
+        &mut self,
+        job: &mut Job<'_, '_>,
+        ahead: &mut ReadAhead<'_>,
+    ) -> Result<(), Stopped> {
         let scored = 2 * usize::from(job.options.k);
         if self.contenders.len() > scored {
             self.contenders.sort_unstable_by_key(|contender| Reverse(contender.found.millionths));
@@ -164,6 +170,7 @@ impl<'a> Flight<'a> {
         for (nth, contender) in self.contenders.iter_mut().take(favourites).enumerate() {
             prefetch::whole(contender.record.label);
             if nth < scored {
+                ahead.gain();
                 contender.found = matcher.score(contender.record.row);
             }
         }

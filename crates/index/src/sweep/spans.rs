@@ -104,6 +104,7 @@ pub(super) struct ReadAhead<'a> {
     places: Range<usize>,
     /// The addresses of rows, from `asked` to `queued`. Both only rise.
     queue: [usize; QUEUE],
+    read: usize,
     asked: usize,
     queued: usize,
 }
@@ -111,10 +112,11 @@ pub(super) struct ReadAhead<'a> {
 impl<'a> ReadAhead<'a> {
     pub fn new(spans: &'a [Span<'a>]) -> ReadAhead<'a> {
         let places = spans.first().map_or(0..0, |span| span.places.clone());
-        let mut ahead = ReadAhead { spans, places, queue: [0; QUEUE], asked: 0, queued: 0 };
+        let mut ahead =
+            ReadAhead { spans, places, queue: [0; QUEUE], read: 0, asked: 0, queued: 0 };
         for _ in 0..ROWS_AHEAD / 2 {
             ahead.top_up();
-            ahead.advance();
+            ahead.gain();
         }
         ahead
     }
@@ -146,13 +148,27 @@ impl<'a> ReadAhead<'a> {
         }
     }
 
-    /// Past the last row it asks again for old ones, which is harmless.
+    /// The sweep reads two rows. This asks for one, and for another if the lead is short.
     #[inline(always)]
     pub fn advance(&mut self) {
-        for _ in 0..2 {
-            let row = self.queue[self.asked % QUEUE];
-            (0..size_of::<Row>()).step_by(64).for_each(|offset| prefetch::line(row + offset));
-            self.asked += 1;
-        }
+        self.read += 2;
+        self.ask(true);
+        self.ask(self.asked < self.read + ROWS_AHEAD);
+    }
+
+    /// The sweep does other work, in which the lead can grow.
+    #[inline(always)]
+    pub fn gain(&mut self) {
+        let has_room = self.asked + 2 <= self.queued.min(self.read + 2 * ROWS_AHEAD);
+        self.ask(has_room);
+        self.ask(has_room);
+    }
+
+    /// Asking again for an old row is harmless, and cheaper than a branch.
+    #[inline(always)]
+    fn ask(&mut self, for_next: bool) {
+        self.asked += usize::from(for_next);
+        let row = self.queue[self.asked.wrapping_sub(1) % QUEUE];
+        (0..size_of::<Row>()).step_by(64).for_each(|offset| prefetch::line(row + offset));
     }
 }
