@@ -10,8 +10,10 @@ use super::{ChildId, ParentId};
 use crate::hits::Pile;
 use crate::{Ask, Outcome, Pack, Reason, Reply, Target, Terms};
 
-/// For news that someone is waiting for: a first wave's, and stragglers'.
-pub(super) const SHORT_HOLD: Duration = Duration::from_millis(15);
+/// The second wave waits for the first, so its news is held no longer than this.
+const FIRST_WAVE_HOLD: Duration = Duration::from_millis(65);
+/// Once the hold is over, time is short and news goes up within this long.
+const STRAGGLER_HOLD: Duration = Duration::from_millis(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
@@ -56,8 +58,10 @@ pub(super) struct Gathering {
     pub pack: Arc<Pack>,
     pub is_first_wave: bool,
     pub expires: Instant,
-    pub hold: Duration,
-    /// When news goes up even though labs are still awaited.
+    /// How long news waits for more, once the first `flush_at` has passed.
+    pub straggler_hold: Duration,
+    /// When news goes up even though labs are still awaited. Each reply carries up to k hits for
+    /// each probe, so an impatient relay would multiply its parent's work just when labs are slow.
     pub flush_at: Option<Instant>,
     /// In order of rank.
     pub slots: Vec<Slot>,
@@ -73,6 +77,7 @@ pub(super) struct Gathering {
 impl Gathering {
     pub fn new(parent: ParentId, ask: Ask, hold: Duration, now: Instant) -> Gathering {
         let budget = Duration::from_millis(ask.budget_ms.into());
+        let hold = hold.min(if ask.is_first_wave { FIRST_WAVE_HOLD } else { budget / 2 });
         let slot = |&target| Slot {
             target,
             standing: Standing::Awaited,
@@ -87,8 +92,8 @@ impl Gathering {
             terms: ask.terms,
             expires: now + budget,
             is_first_wave: ask.is_first_wave,
-            hold: hold.min(if ask.is_first_wave { SHORT_HOLD } else { budget / 6 }),
-            flush_at: Some(now + budget / 2),
+            straggler_hold: hold.min(STRAGGLER_HOLD),
+            flush_at: Some(now + hold),
             slots: ask.targets.iter().map(slot).collect(),
             ranks: ask.targets.iter().map(|target| target.rank).collect(),
             awaited: ask.targets.len(),

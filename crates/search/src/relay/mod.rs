@@ -17,7 +17,7 @@ use self::child::{Child, Health};
 pub use self::child::{ChildId, ChildKind};
 use self::children::Children;
 use self::dispatch::Dispatch;
-use self::gathering::{Gathering, SHORT_HOLD, Standing};
+use self::gathering::{Gathering, Standing};
 use self::ticks::Ticks;
 use crate::allowance::Allowance;
 use crate::errand::Errands;
@@ -239,9 +239,6 @@ impl Relay {
         let mut gathering = Gathering::new(parent, ask, ms(self.tuning.hold_ms), now);
         let (mut dispatch, gatherings) = self.dispatch(now);
         dispatch.start(id, &mut gathering);
-        if gathering.hold.is_zero() {
-            gathering.flush_at = Some(now);
-        }
         gatherings.insert(id, gathering);
         self.advance(id, now);
     }
@@ -275,10 +272,10 @@ impl Relay {
         self.hear_trouble(reply.id, is_lab, &troubled, now);
     }
 
-    /// Starts the gathering's hold, since it has news.
+    /// Sees to it that the gathering's news goes up.
     fn note_news(&mut self, id: u64, now: Instant) {
         if let Some(gathering) = self.gatherings.get_mut(&id) {
-            gathering.flush_at = earlier(gathering.flush_at, Some(now + gathering.hold));
+            gathering.flush_at.get_or_insert(now + gathering.straggler_hold);
         }
         self.advance(id, now);
     }
@@ -293,8 +290,6 @@ impl Relay {
             if let (Some(parent), Some(news)) = (parent, gathering.take_news()) {
                 parent.outbox.push(Up::Reply(news));
             }
-            // Stragglers go up promptly: time is short by now, and they are few.
-            gathering.hold = gathering.hold.min(SHORT_HOLD);
         }
         if is_wanted && gathering.open > 0 {
             let next = earlier(gathering.flush_at, Some(gathering.expires));

@@ -7,6 +7,9 @@ use super::gathering::Standing;
 use super::{Command, PULSE, REACH_DELAY, Relay};
 use crate::{Outcome, Reason};
 
+/// When more labs than this are late at once, load is the likely cause, and hedges would add to it.
+const MAX_LATE_TOGETHER: usize = 3;
+
 impl Relay {
     /// A child has replied, and said that the labs at these places are late or missing.
     pub(super) fn hear_trouble(
@@ -25,7 +28,8 @@ impl Relay {
                 _ if from_lab => true,
                 Outcome::Missing(Reason::Unreachable) => true,
                 // The fault may lie in the path between the lab and one of its leaves.
-                Outcome::Late | Outcome::Missing(Reason::Stalled) => !self.is_root,
+                Outcome::Missing(Reason::Stalled) => !self.is_root,
+                Outcome::Late => !self.is_root && troubled.len() <= MAX_LATE_TOGETHER,
                 _ => false,
             };
             worth_retrying.extend(retry.then_some(place));
