@@ -13,10 +13,11 @@ mod status;
 mod switchboard;
 mod trunk;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use net::{Endpoint, Role};
+use parking_lot::Mutex;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -33,12 +34,15 @@ pub fn run(config: &NodeConfig, release_memory: fn()) -> anyhow::Result<()> {
         RoleConfig::Aggregator(_) => (Role::Aggregator, 0),
         RoleConfig::Lab(_) => (Role::Lab, 0),
     };
+    let nap =
+        Duration::from_millis(if role == Role::Aggregator { config.tuning.nap_ms } else { 0 });
     let runtime = match threads {
         // A blocking thread stops once a start or a deposit is over. An idle node would otherwise
         // keep their garbage, since an allocator tidies up only when it is called.
         0 => Builder::new_current_thread()
             .thread_keep_alive(Duration::from_secs(2))
             .on_thread_stop(release_memory)
+            .on_thread_park(wake_at_most_every(nap))
             .enable_all()
             .build(),
         _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
@@ -80,6 +84,17 @@ pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
         }
         tracing::info!("stopping");
     })
+}
+
+/// Lets events gather while a busy aggregator sleeps. Each of its wake-ups starts on cold caches,
+/// and costs more than the frame that caused it.
+fn wake_at_most_every(nap: Duration) -> impl Fn() + Send + Sync + 'static {
+    let last_nap = Mutex::new(Instant::now());
+    move || {
+        let mut last_nap = last_nap.lock();
+        std::thread::sleep(nap.saturating_sub(last_nap.elapsed()));
+        *last_nap = Instant::now();
+    }
 }
 
 fn cores() -> usize {

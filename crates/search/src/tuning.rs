@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// The shortest time between two frames to a lab, first waves aside.
     pub tick_ms: u64,
+    /// The shortest time between two wake-ups of an aggregator.
+    pub nap_ms: u64,
     /// The most labs in a batch's first wave. With 0, all labs are asked at once.
     pub first_wave: usize,
     /// A first wave has one lab for every so many that the batch concerns.
@@ -35,12 +37,13 @@ impl Default for Tuning {
     fn default() -> Self {
         Tuning {
             tick_ms: 40,
+            nap_ms: 2,
             first_wave: 32,
             labs_per_first_wave_lab: 16,
             lanes: 8,
             two_copies_from_ms: 120,
             busy_ms: 470,
-            hold_ms: 100,
+            hold_ms: 300,
             quiet_ms: 130,
             stalled_ms: 380,
             ceilings_from: 500_000,

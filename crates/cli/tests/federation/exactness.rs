@@ -8,7 +8,8 @@ use crate::fixture::Federation;
 
 #[tokio::test]
 async fn every_option_gives_the_oracles_answer() {
-    let options = MeshOptions { labs: 5, spectra_per_lab: 2000, fan_out: 2, ..Default::default() };
+    let options =
+        MeshOptions { labs: 5, spectra_per_lab: 2000, fan_out: Some(2), ..Default::default() };
     let federation = Federation::with(options).await;
     let mut oracle = Oracle::default();
     for lab in &federation.mesh.plan.labs {

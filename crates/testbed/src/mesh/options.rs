@@ -52,9 +52,10 @@ pub struct MeshOptions {
     /// 3 or 5.
     #[arg(long, default_value_t = 3, help_heading = "Tiers")]
     pub directory_replicas: u32,
-    /// The most labs that have one leaf aggregator as their first choice.
-    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Tiers")]
-    pub fan_out: u32,
+    /// The most labs that have one leaf aggregator as their first choice. [default: 32, or 128
+    /// with over 1,000 labs on one machine]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Tiers")]
+    pub fan_out: Option<u32>,
     /// Gateways in each region. A mesh has at least two in all.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=64), help_heading = "Tiers")]
     pub gateways_per_region: u32,
@@ -101,6 +102,20 @@ impl Default for MeshOptions {
 }
 
 impl MeshOptions {
+    /// From 0 at up to 20 labs for each of this machine's cores, to 1 at 60.
+    pub(super) fn crowding(&self) -> f64 {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let labs_per_core = f64::from(self.labs) / (cores * self.hosts.len().max(1)) as f64;
+        ((labs_per_core - 20.0) / 40.0).clamp(0.0, 1.0)
+    }
+
+    /// Every leaf wakes for every batch, which is dear on a crowded machine. The plan must come out
+    /// the same for whoever reads the options, so this does not count cores.
+    pub(super) fn fan_out(&self) -> u32 {
+        let is_crowded = self.hosts.is_empty() && self.labs > 1000;
+        self.fan_out.unwrap_or(if is_crowded { 128 } else { 32 })
+    }
+
     /// How many spectra each lab starts with.
     pub fn spectra_of_labs(&self) -> Vec<u64> {
         match self.lab_sizes.as_slice() {

@@ -165,7 +165,7 @@ impl Plan {
     /// Where a region has several machines, each gets such a leaf: labs that lose their first leaf
     /// would otherwise pull a copy of every query for each of them over one machine's link.
     fn add_leaves(&mut self, region: u32, labs: u32, shelves: u32) -> Vec<Seat> {
-        let in_use = labs.div_ceil(self.options.fan_out);
+        let in_use = labs.div_ceil(self.options.fan_out());
         let standing_by = if shelves > 1 || in_use == 1 { shelves.min(in_use) } else { 0 };
         let leaves: Vec<NodeId> = ((0..in_use).chain(0..standing_by).enumerate())
             .map(|(n, shelf)| self.add(format!("leaf-{region}-{n}"), Duty::Leaf, region, shelf))

@@ -168,14 +168,16 @@ impl<'a> Setup<'a> {
         })
     }
 
-    /// The more labs share a core, the colder each finds its caches and the more a frame costs. So
-    /// a crowded machine sends fewer.
+    /// The more labs share a core, the colder each finds its caches, the more a frame costs, and the
+    /// longer a lab may wait for its turn. So a crowded machine sends fewer frames, and is patient.
     fn tuning(&self) -> Tuning {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let labs_per_core = self.plan.labs.len() / (cores * self.plan.options.hosts.len().max(1));
-        let usual = Tuning::default();
+        let (usual, crowding) = (Tuning::default(), self.plan.options.crowding());
+        let up_to = |least: u64, most: u64| least + ((most - least) as f64 * crowding) as u64;
         Tuning {
-            tick_ms: (20 + labs_per_core as u64).clamp(usual.tick_ms, 2 * usual.tick_ms),
+            tick_ms: up_to(usual.tick_ms, 100),
+            nap_ms: up_to(usual.nap_ms, 4),
+            quiet_ms: up_to(usual.quiet_ms, 200),
+            stalled_ms: up_to(usual.stalled_ms, 450),
             ..usual
         }
     }
