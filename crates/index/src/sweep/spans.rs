@@ -12,7 +12,8 @@ use crate::segment::{BLOCK_ROWS, Block, Segment};
 use crate::window::Windows;
 use crate::{Probe, Snapshot};
 
-/// Rows that have been asked for and not yet read: enough to cover one trip to memory.
+/// Rows that have been asked for and not yet read: enough to cover one trip to memory, and at
+/// most twice this.
 const ROWS_AHEAD: usize = 40;
 const QUEUE: usize = 256;
 
@@ -96,13 +97,13 @@ impl Locator {
     }
 }
 
-/// Asks for two rows whenever the sweep reads two. A core has room for only a few dozen requests, so
-/// asking for a whole window at once would leave it idle.
+/// Asks for a row or two at a time, throughout the sweep's work. A core has room for only a few dozen
+/// requests, so asking for a whole window at once would leave it idle.
 pub(super) struct ReadAhead<'a> {
     /// Those that are not yet wholly queued, and what is left of the first.
     spans: &'a [Span<'a>],
     places: Range<usize>,
-    /// The addresses of rows, from `asked` to `queued`. Both only rise.
+    /// The addresses of rows, from `asked` to `queued`. The counts only rise.
     queue: [usize; QUEUE],
     read: usize,
     asked: usize,
