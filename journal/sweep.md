@@ -62,6 +62,47 @@ index's kernel had no index to use.
 repay its look-ups in a thin one. They cross at about a million spectra, which is where a segment now gets its index.
 A thin lab also saves the index's memory. To time either outside its range, change `Tuning::fragment_index_rows`.
 
+## A real matcher for AVX2
+
+Inside a mesh of 200 labs of 100,000 spectra, the labs took 17 of 25 busy cores on an EPYC without AVX-512, at 2.25 us a query
+and lab. Its matcher was the portable one compiled again: 50 scalar look-ups a row, in a table as large as the first-level cache.
+
+AVX2 can permute only 16 bytes quickly, but that is enough for the same binary search: cells are split into two bytes, and
+the 64 slots into 16 quads. Two rows take about 345 instructions, and the query's tables 544 bytes.
+
+These are from a throwaway loop over the same 24 labs, with a threshold of 0.09 for all (1.7 hits, 2.9 exact scores) and the
+median frame. Versions ran alternately, three to five times, **on the Xeon with AVX-512 turned off. No EPYC has timed them.**
+
+| Change | Commit | us | What the profile had shown |
+|---|---|---|---|
+| Before | | 1.26 to 1.38 | |
+| Binary search in byte lanes | 8c9527d | 0.97 to 1.01 | |
+| Uncontested pairs summed in lanes; the query unpacked by table | 262edeb | 0.90 to 0.94 | Pairing one by one was 18%, and loading 10% |
+| Read ahead during loads and scores too | 72f6e0d | 0.84 to 0.89 | The sift waited for room to ask for more lines |
+
+The last step also helps AVX-512 (0.70 to 0.67). The portable path is unchanged at 1.45. `bench lab` with AVX2, before and
+after, gave no wrong answer; each figure is the median of three alternating runs:
+
+| Lab | Before | After | Worst run after |
+|---|---|---|---|
+| 24 of 20,000 | 0.85 / 0.56 | 0.71 / 0.44 | 0.71 / 0.44 |
+| 24 of 100,000 | 3.10 / 1.34 | 2.58 / 0.99 | 2.82 / 1.02 |
+| 100,000, low resolution, first wave of 2 | 122 / 60 | 98 / 40 | 98 / 40 |
+| 2 million (the fragment index), first wave of 2 | 12.1 / 9.3 | 11.1 / 8.5 | 11.6 / 8.8 |
+
+The crossover with the fragment index was not measured again. Four bugs were planted in the new special cases. The property
+test caught three, and the fourth (a query peak below 150 m/z) now has a test of its own.
+
+Tried and dropped:
+
+- **Scoring late, to skip replicates.** 0.7 of the 2.9 scores are of rows whose ceiling is below a replicate's score. Giving each
+  flight its own matcher and scoring only once the peptide had arrived gained nothing with contenders sorted, and 3% without.
+  That is about the noise, and the portable path would be back to eight tables.
+- **Huge pages for the key table**, through the allocator: 0.84 either way. Rows are in huge pages already.
+- **Aligning the stack**, so that no spilled vector straddles two lines: 1%, within the noise.
+- **One search at a time**, which needs fewer registers than three side by side: 6% slower.
+- **Scoring without sifting** was not built: a score costs about 50 ns and a ceiling 20, and only a quarter of the rows pass.
+
 ## Wrong guesses
 
 - **"Cells of 0.064 m/z are fine, since the tolerance is 0.02."** Below 400 m/z, common fragments of one nominal mass lie 0.036
@@ -71,6 +112,7 @@ A thin lab also saves the index's memory. To time either outside its range, chan
   matcher cleared a 16 KB table for each query, and the sweep kept eight of them. Now one table is cleared by undoing 50 words,
   and the same code is compiled a second time for AVX2: from 1.8 to 1.05 us in the throwaway loop, and 2.9 / 1.2 in
   `bench lab` (c3a80ae, on the Xeon with AVX-512 turned off). Tables of 16 and 64 KB were not clearly better than 32.
+  AVX2 has since got a matcher of its own, above.
 - **"The compiler will fold these constants."** A closure written in a function with target features is not inlined into
   `array::from_fn`, which lacks them. The lane numbers were computed for every query, and one attempt came out slower than
   the code that it replaced. They are `const` blocks now.

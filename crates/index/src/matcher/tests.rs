@@ -95,3 +95,18 @@ proptest! {
         }
     }
 }
+
+/// All that lies below 150 m/z shares the first cell, however far below.
+#[test]
+fn a_query_peak_below_the_cells_pairs_only_within_its_reach() {
+    let (library, tolerance) = (Peaks::from_iter([(150_005, 200)]), FragmentTolerance::Da(0.02));
+    for mut matcher in Simd::ALL.map(Matcher::up_to) {
+        for position in 149_000..150_100 {
+            let (query, mut packed) = (Peaks::from_iter([(position, 100)]), Vec::new());
+            let right = score::cosine(&query, &library, tolerance);
+            Query { key: 1, charge: 2, peaks: query }.pack(&mut packed);
+            matcher.load(PackedQuery::split(&packed).unwrap().0, tolerance);
+            assert_eq!(matcher.score(&Row::pack(&library)), right, "at {position}");
+        }
+    }
+}
