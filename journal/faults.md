@@ -24,7 +24,8 @@ At c93a4d2, on one 32-core machine, nine or ten runs side by side:
 That is **3,630 faults over 19 seeds and no violation**, with 93,007 answers, 797,864 query spectra checked
 against the oracle, and 28,584 deposits. In every run at least 99.8% of the deposits to a healthy lab were
 acknowledged at the first try. Seeds 1 to 10 at d0980d2, after a change to how requests are dated: 836
-faults, no violation, at least 98.9% good.
+faults, no violation, at least 98.9% good. Again at 892626c, after changes to scheduling and hedging: 835 faults,
+no violation, at least 98.5% good and 97.2% acknowledged.
 
 Two earlier rounds failed while the machine was overloaded; they are under "Runs that failed on time alone".
 
