@@ -29,6 +29,7 @@ pub struct Report {
     pub counters_per_s: Counters,
     pub good_share_by_second: Vec<f64>,
     pub machine_busy: Vec<f64>,
+    pub machine_stolen: Vec<f64>,
     pub usage: BTreeMap<String, DutyUsage>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub killed: Vec<String>,
@@ -143,7 +144,8 @@ impl Report {
     /// Takes one share from each machine of the mesh.
     pub fn new(mut shares: Vec<Share>) -> anyhow::Result<Report> {
         shares.sort_by_key(|share| share.options.machine);
-        let machine_busy = shares.iter().map(|share| rounded(share.machine_busy)).collect();
+        let machine_busy = shares.iter().map(|share| rounded(share.machine.busy)).collect();
+        let machine_stolen = shares.iter().map(|share| rounded(share.machine.stolen)).collect();
         let first = shares.first().context("there is no machine's share")?;
         let plan = Plan::new(&first.options)?;
         let machines = shares.iter().map(|share| share.options.machine);
@@ -175,6 +177,7 @@ impl Report {
             counters_per_s: counters_per_s(&all),
             good_share_by_second: by_second.collect(),
             machine_busy,
+            machine_stolen,
             greedy: (greedy.offered_batches > 0).then_some(greedy),
             violations: all.violations.iter().take(5).cloned().collect(),
             steps: Vec::new(),

@@ -15,7 +15,9 @@ use super::curators::{Curator, SentFile};
 use super::faults::{Staller, kill_at};
 use super::researchers::Researchers;
 use super::tally::{BatchTally, Waits};
-use super::usage::{CounterReading, Counters, CpuReading, DutyUsage, available_memory};
+use super::usage::{
+    CounterReading, Counters, CpuReading, DutyUsage, MachineUsage, available_memory,
+};
 use super::{Clock, Workload};
 use crate::checker::{Freshness, Promise, Violation};
 use crate::http::Http;
@@ -52,7 +54,7 @@ pub struct Share {
     pub(super) violations: Vec<Violation>,
     pub(super) killed: Vec<String>,
     pub(super) usage: BTreeMap<String, DutyUsage>,
-    pub(super) machine_busy: f64,
+    pub(super) machine: MachineUsage,
     pub(super) counters: Counters,
 }
 
@@ -124,7 +126,7 @@ pub async fn run(
         end_run.send_replace(true);
         ran
     };
-    let (files, (observations, ran_for, (usage, machine_busy), killed)) =
+    let (files, (observations, ran_for, (usage, machine), killed)) =
         tokio::join!(futures::future::join_all(depositing), searching);
     let mut observations = observations?;
     let counters = CounterReading::take(mesh).await.since(&counters_before);
@@ -153,7 +155,7 @@ pub async fn run(
         violations: observations.violations,
         killed,
         usage,
-        machine_busy,
+        machine,
         counters,
     })
 }

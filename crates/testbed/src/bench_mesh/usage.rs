@@ -35,8 +35,22 @@ pub struct CpuReading {
     taken: Instant,
     /// By process id: its duty, its clock ticks and its resident pages.
     processes: BTreeMap<u32, (&'static str, u64, u64)>,
-    /// The ticks of the whole machine: busy, and in all.
-    machine: (u64, u64),
+    machine: MachineTicks,
+}
+
+struct MachineTicks {
+    busy: u64,
+    stolen: u64,
+    all: u64,
+}
+
+/// Shares of a machine's time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MachineUsage {
+    /// With anything at all.
+    pub busy: f64,
+    /// The part of that in which a virtual machine waited for its host.
+    pub stolen: f64,
 }
 
 impl CpuReading {
@@ -56,12 +70,16 @@ impl CpuReading {
         CpuReading {
             taken: Instant::now(),
             processes: processes.collect(),
-            machine: (all - idle, all),
+            machine: MachineTicks {
+                busy: all - idle,
+                stolen: ticks.get(7).copied().unwrap_or(0),
+                all,
+            },
         }
     }
 
-    /// The use by each duty, and the share of the machine that was busy with anything.
-    pub fn since(&self, earlier: &CpuReading) -> (BTreeMap<String, DutyUsage>, f64) {
+    /// The use by each duty, and of the whole machine.
+    pub fn since(&self, earlier: &CpuReading) -> (BTreeMap<String, DutyUsage>, MachineUsage) {
         let ticks_per_core = (self.taken - earlier.taken).as_secs_f64()
             * rustix::param::clock_ticks_per_second() as f64;
         let mut by_duty = BTreeMap::new();
@@ -74,8 +92,15 @@ impl CpuReading {
             ))
         });
         add_all(&mut by_duty, used);
-        let busy = self.machine.0.saturating_sub(earlier.machine.0);
-        (by_duty, busy as f64 / self.machine.1.saturating_sub(earlier.machine.1).max(1) as f64)
+        let ticks = |kind: fn(&MachineTicks) -> u64| {
+            kind(&self.machine).saturating_sub(kind(&earlier.machine)) as f64
+        };
+        let all = ticks(|machine| machine.all).max(1.0);
+        let machine = MachineUsage {
+            busy: ticks(|machine| machine.busy) / all,
+            stolen: ticks(|machine| machine.stolen) / all,
+        };
+        (by_duty, machine)
     }
 }
 
