@@ -75,6 +75,7 @@ pub struct Report {
 pub struct Batches {
     pub not_good: BTreeMap<Shortfall, u64>,
     pub reasons: BTreeMap<String, u64>,
+    pub missed_by_machine: BTreeMap<usize, u64>,
     pub send_delay_p99_ms: u32,
     pub refusal_p99_ms: u32,
     pub p50_ms: u32,
@@ -111,6 +112,7 @@ impl Batches {
             good_share: ratio(good, offered_batches as f64),
             not_good: tally.shortfalls,
             reasons: tally.reasons,
+            missed_by_machine: tally.missed_by_machine,
         }
     }
 }

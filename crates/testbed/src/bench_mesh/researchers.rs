@@ -1,5 +1,6 @@
 //! Sends each batch at its time, whatever became of earlier ones, and judges what comes back.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tokio::task::JoinSet;
 
 use super::bodies::Supply;
 use super::sample::Sample;
-use super::tally::BatchTally;
+use super::tally::{BatchTally, add_all};
 use super::workload::{Batch, Schedule, Workload};
 use super::{Clock, skim};
 use crate::checker::{Freshness, GOOD_WAIT, LabFaults, Members, Promise, Shortfall, Violation};
@@ -39,6 +40,7 @@ pub struct Researchers {
     researchers: Vec<Researcher>,
     workload: Workload,
     members: Members,
+    machine_of_lab: Vec<usize>,
     faults: LabFaults,
     http: Http,
     observations: Mutex<Observations>,
@@ -57,6 +59,9 @@ impl Researchers {
             researchers: researchers.collect(),
             workload: workload.clone(),
             members: Members::new(mesh.plan.lab_names()),
+            machine_of_lab: (0..mesh.plan.labs.len())
+                .map(|lab| mesh.plan.nodes_of(lab)[0].machine)
+                .collect(),
             faults,
             http: Http::default(),
             observations: Mutex::new(Observations {
@@ -111,6 +116,7 @@ impl Researchers {
         };
 
         let mut seen = self.observations.lock().expect("judging a batch does not panic");
+        let mut missed = Vec::new();
         let shortfall = match (&reply, &listing) {
             (Err(error), _) => Some((Shortfall::NoAnswer, error.to_string())),
             (Ok(Reply { status: 429 | 503, retry_after: true, body }), _) => {
@@ -128,10 +134,11 @@ impl Researchers {
             (Ok(reply), Some(Ok(listing))) => {
                 seen.freshness.answered(listing, during.clone());
                 seen.sample.offer(&batch, &reply.body);
+                missed.extend(listing.healthy_but_missing(&self.faults, during));
                 if wait > GOOD_WAIT {
                     Some((Shortfall::Late, "answered late".to_owned()))
                 } else {
-                    listing.healthy_but_missing(&self.faults, during).next().map(|lab| {
+                    missed.first().map(|&lab| {
                         let reason = skim::reason(&reply.body, &self.members.names()[lab]);
                         (Shortfall::HealthyLabMissing, format!("a healthy lab was {reason}"))
                     })
@@ -147,6 +154,8 @@ impl Researchers {
         if let Some(since_warm_up) = batch.scheduled.checked_sub(self.workload.measured().start) {
             let tally = if batch.greedy { &mut seen.greedy } else { &mut seen.batches };
             tally.count(since_warm_up.as_secs(), batch.spectra as u64, shortfall);
+            let machines = BTreeSet::from_iter(missed.iter().map(|&lab| self.machine_of_lab[lab]));
+            add_all(&mut tally.missed_by_machine, machines.into_iter().map(|machine| (machine, 1)));
             tally.send_delays.record(sent.saturating_sub(batch.scheduled));
             match reply {
                 Ok(Reply { status: 200, .. }) => tally.answers.record(wait),

@@ -56,6 +56,8 @@ pub struct BatchTally {
     pub shortfalls: BTreeMap<Shortfall, u64>,
     /// What the mesh said, or the connection did, for a batch that was not good.
     pub reasons: BTreeMap<String, u64>,
+    /// For each machine, the batches that lacked a healthy lab of its.
+    pub missed_by_machine: BTreeMap<usize, u64>,
     pub answers: Waits,
     pub refusals: Waits,
     /// How long after its time a batch was sent: the load's own fault, but part of the wait.
@@ -92,6 +94,7 @@ impl BatchTally {
         add_all(&mut self.good, other.good);
         add_all(&mut self.shortfalls, other.shortfalls);
         add_all(&mut self.reasons, other.reasons);
+        add_all(&mut self.missed_by_machine, other.missed_by_machine);
         self.answers.absorb(other.answers);
         self.refusals.absorb(other.refusals);
         self.send_delays.absorb(other.send_delays);
