@@ -25,13 +25,15 @@ const RESPONSE_SECONDS: f64 = 0.9;
 /// longer says how far out the limit is. It is halved, and left until that has had time to tell.
 const FAR_TOO_SLOW: f64 = 1.3;
 const TELLS_AFTER: Duration = ms(1300);
-/// Below this slowness the queues are empty, and the limit may be far too low.
+/// Below this slowness the queues are empty. A limit that has never found the mesh's capacity from
+/// below may be far too low then, and rises faster. One that has must not: it would overshoot, be
+/// halved, and swing for ever.
 const FAR_TOO_QUICK: f64 = 0.92;
 /// An engaged limit aims this far below the pace that engaged it.
-const HYSTERESIS: Duration = ms(40);
+const HYSTERESIS: Duration = ms(55);
 /// While one researcher crowds the others, the aim is lower still. This gateway then holds the
 /// mesh's queues short enough that no other gateway has cause to refuse anybody.
-const SPARING: Duration = ms(40);
+const SPARING: Duration = ms(25);
 /// A researcher crowds the others with this share of all that is in flight, once there are
 /// this many batches.
 const CROWDING_SHARE: f64 = 0.7;
@@ -70,11 +72,20 @@ pub struct Pace {
     pub busy_from: Duration,
 }
 
+/// How far a limit has come in its search for the mesh's capacity.
+#[derive(Clone, Copy, PartialEq)]
+enum Course {
+    Falling,
+    Rising,
+    Found,
+}
+
 pub struct Admission {
     spectra: usize,
     batches: usize,
     by_researcher: FxHashMap<CompactString, usize>,
     limit: Option<f64>,
+    course: Course,
     last_refusal: Instant,
     slow_since: Option<Instant>,
     /// Until then, slow batches are those from before the last cut.
@@ -91,6 +102,7 @@ impl Admission {
             batches: 0,
             by_researcher: FxHashMap::default(),
             limit: None,
+            course: Course::Falling,
             last_refusal: now,
             slow_since: None,
             settles: now,
@@ -142,7 +154,7 @@ impl Admission {
             }
         }
         if self.slow_since.is_none() && now - self.last_refusal > RELEASE_AFTER {
-            self.limit = None;
+            (self.limit, self.course) = (None, Course::Falling);
         }
         let Some(pace) = pace else { return };
         self.times.push(pace.taken);
@@ -186,17 +198,23 @@ impl Admission {
         }
         let seconds = (now - started).as_secs_f64().min(RESPONSE_SECONDS);
         let typical_batch = self.spectra.max(1) as f64 / self.batches.max(1) as f64;
+        self.course = match self.course {
+            Course::Falling if slowness < 1.0 => Course::Rising,
+            Course::Rising if slowness > 1.0 => Course::Found,
+            course => course,
+        };
+        let is_seeking = self.course != Course::Found;
         let limit = match self.limit {
             // A limit that nobody meets must not grow, or it would be useless when needed.
             Some(_) if slowness <= 1.0 && self.last_refusal < started => return,
             Some(limit) if slowness < FAR_TOO_SLOW => {
-                let gain = if slowness < FAR_TOO_QUICK { 3.0 } else { 1.0 };
+                let gain = if is_seeking && slowness < FAR_TOO_QUICK { 2.0 } else { 0.7 };
                 let step = slowness.max(0.7).powf(gain * seconds / RESPONSE_SECONDS);
                 limit.min(HEADROOM * demand) / step + CREEP * seconds * typical_batch
             }
             _ => {
                 (self.last_refusal, self.settles) = (now, now + TELLS_AFTER);
-                demand / if slowness < FAR_TOO_SLOW { slowness } else { 2.0 }
+                demand / if is_seeking && slowness >= FAR_TOO_SLOW { 2.0 } else { slowness }
             }
         };
         self.limit = Some(limit.max(LEAST_BATCHES as f64 * typical_batch));
