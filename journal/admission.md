@@ -10,7 +10,7 @@ before. A profile of a collapsed mesh showed three loops, each a cure for one sl
 | Loop | Cure (41f202a) |
 |---|---|
 | Leaves computed ceilings for every unheard lab: a fifth of all CPU. | Ceilings are earned, at 0.2% of the ordinary work. |
-| Every quiet node was hedged, which doubled the load. | Hedges are earned, at 5%. Nor is a crowd of late labs hedged (884f1a2). |
+| Every quiet node was hedged, which adds to the load. | Hedges are earned, at 5%. Nor is a crowd of late labs hedged (884f1a2). |
 | A lab timed an ask from when it read it, so a backlog in its socket never expired. | Frames carry the sender's stopwatch, and the time they waited comes off the budget. |
 
 ## Refusing
@@ -21,10 +21,10 @@ batch.
 
 | Controller | At twice the peak | Why it was dropped |
 |---|---|---|
-| Cut and creep, one limit for all and one for each (78938cf) | 42% good | With a greedy researcher, the others had 93%: other gateways cut too, and crept back for seconds. |
+| Cut and creep, one limit for all and one for each (78938cf) | 250 good batches/s of 600 | With a greedy researcher, the others had 93%: other gateways cut too, and crept back for seconds. |
 | One limit, steered by the median time of 90% of the labs (8f0dd27) | 55% of the peak | The largest labs missed the deadline while nine in ten looked fine. And its floor of 800 spectra was more than a mesh of 2,000 labs could carry, so it never refused there. |
-| The same on 99% of the labs, with floors in batches (1cbdfef) | 82% of the peak, swinging every 4 s | It rose fast after each cut, overshot and was halved again. |
-| **The same, rising fast only until it has found the capacity once (b767fe3)** | 108% of the peak | |
+| The same on 99% of the labs, with floors in batches (1cbdfef) | 236 of 600, swinging every 4 s | It rose fast after each cut, overshot and was halved again. |
+| **The same, rising fast only until it has found the capacity once (b767fe3)** | 313 of 600; the peak was about 290 | |
 
 The second row is from a quiet 32-core machine, the others from 16 cores of a busy one. Goodput can pass
 the peak because the peak is where 99% are good, with the machine about 80% busy.

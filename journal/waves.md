@@ -7,7 +7,7 @@ run of 15 to 25 s on 16 cores of a machine that was busy with other work. They s
 ## The problem
 
 A lab that knows nothing of the others returns its own top 10 for every spectrum. With 200 labs that
-is some 1,400 hits a spectrum, of which 10 survive.
+is about a thousand hits a spectrum, of which 10 survive.
 
 ## One wave or two
 
