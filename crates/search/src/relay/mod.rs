@@ -4,6 +4,7 @@
 mod child;
 mod children;
 mod dispatch;
+mod errands;
 mod gathering;
 mod ticks;
 mod trouble;
@@ -17,13 +18,13 @@ use self::child::{Child, Health};
 pub use self::child::{ChildId, ChildKind};
 use self::children::Children;
 use self::dispatch::Dispatch;
+use self::errands::Errands;
 use self::gathering::{Gathering, Standing};
 use self::ticks::Ticks;
 use crate::allowance::Allowance;
-use crate::errand::Errands;
 use crate::outlines::{Outlines, PairCounts};
 use crate::tuning::ms;
-use crate::{Ask, Down, Errand, Lag, Outcome, Reason, Reply, Route, Showing, Tuning, Up, View};
+use crate::{Ask, Down, Lag, Outcome, Reason, Reply, Route, Tuning, Up, View};
 
 /// How often a node at work tells its parents that it is alive.
 pub const PULSE: Duration = ms(50);
@@ -159,11 +160,7 @@ impl Relay {
         match (message, child.kind) {
             (Up::Pulse, _) => {}
             (Up::Pong(stamp), _) => child.hear_pong(stamp, now),
-            (Up::Shown(number, showing), _) => {
-                if let Some((sender, showing)) = self.errands.hear(number, id, showing) {
-                    self.show(sender, showing);
-                }
-            }
+            (Up::Shown(number, showing), _) => self.pass_back(id, number, showing),
             (Up::Reply(reply), _) => self.hear_reply(id, reply, now),
             (Up::Reach { version, routes }, kind) if is_plausible_reach(kind, &routes) => {
                 if version >= child.reach_version {
@@ -302,21 +299,6 @@ impl Relay {
         }
         self.parents.entry(gathering.parent).and_modify(|parent| parent.gatherings -= 1);
         self.gatherings.remove(&id);
-    }
-
-    fn pass_on(&mut self, sender: (ParentId, u64), errand: Errand, now: Instant) {
-        let id = self.fresh_id();
-        match self.children.best(errand.lab, |_| true) {
-            Some((child, _)) if self.errands.send(id, sender, child, now) => {
-                let errand = Down::Errand(id, errand);
-                self.children.by_id.entry(child).and_modify(|child| child.post(errand, now));
-            }
-            _ => self.show(sender, Showing::Unavailable),
-        }
-    }
-
-    fn show(&mut self, (parent, id): (ParentId, u64), showing: Showing) {
-        self.parents.entry(parent).and_modify(|parent| parent.outbox.push(Up::Shown(id, showing)));
     }
 
     fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Gathering>) {
