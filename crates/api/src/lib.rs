@@ -2,6 +2,7 @@
 //! where to say it. `docs/api.md` describes the same in prose.
 
 mod answer;
+mod body;
 mod deposit;
 mod mesh_file;
 mod openapi;
@@ -12,6 +13,7 @@ mod scanner;
 mod search_log;
 
 pub use answer::{Coverage, Hit, SearchAnswer, SpectrumResult, Status};
+pub use body::parse_search;
 pub use deposit::{DepositList, DepositReceipt, DepositRecord};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
@@ -19,6 +21,6 @@ pub use peaks::{HitPeaks, PeaksRequest};
 pub use problem::Problem;
 pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
-    MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest, parse_search,
+    MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest,
 };
 pub use search_log::{SearchLog, Searcher};
