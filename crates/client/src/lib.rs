@@ -18,6 +18,7 @@ mod lab;
 pub mod report;
 mod run;
 mod summary;
+mod text;
 mod union;
 
 pub use access::{Access, RetryListener};

@@ -6,7 +6,7 @@ use std::fmt;
 use api::{Coverage, SearchAnswer, Status};
 use serde::Serialize;
 
-use crate::report::printable;
+use crate::text::printable;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct RunSummary {

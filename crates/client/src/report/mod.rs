@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 use api::SearchRequest;
 
+pub use crate::text::printable;
 use crate::{AnsweredBatch, RunSummary};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,15 +116,6 @@ impl Spool {
     fn copy_to(&mut self, out: &mut dyn Write) -> io::Result<()> {
         self.0.rewind()?;
         io::copy(self.0.get_mut(), out).map(drop)
-    }
-}
-
-/// Text from a file or a lab, without anything that would break a row or steer a terminal.
-pub fn printable(text: &str) -> Cow<'_, str> {
-    if text.contains(char::is_control) {
-        text.replace(char::is_control, " ").into()
-    } else {
-        text.into()
     }
 }
 
