@@ -1,6 +1,7 @@
 //! The values that every format has, as real tools spell them.
 
-use crate::problem::{Fault, excerpt};
+use crate::problem::Fault;
+use crate::text::excerpt;
 
 /// What a file says of a precursor's charge.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -72,10 +73,6 @@ pub(crate) fn mass(field: &'static str, text: &[u8]) -> Result<Option<f64>, Faul
 
 pub(crate) fn count(field: &'static str, text: &[u8]) -> Result<usize, Fault> {
     Ok(number(field, text)? as usize)
-}
-
-pub(crate) fn leading_integer(text: &str) -> Option<u64> {
-    text.split(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok()
 }
 
 /// Files in Latin-1 or a Windows code page are common, and only titles suffer from the loss.

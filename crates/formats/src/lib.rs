@@ -32,6 +32,7 @@ mod peptide;
 mod problem;
 mod reader;
 mod record;
+mod text;
 
 pub use format::Format;
 pub use identifications::{AnnotatedRun, Identifications};

@@ -8,8 +8,9 @@ use crate::fields::{self, Charge, is, is_comment, split_at, starts_with};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{self, Peptide};
-use crate::problem::{Fault, Finding, excerpt};
+use crate::problem::{Fault, Finding};
 use crate::record::{Parser, Record};
+use crate::text::{excerpt, leading_integer};
 
 const BEGIN: &str = "BEGIN IONS";
 const END: &str = "END IONS";
@@ -170,8 +171,7 @@ impl Header {
             record.decoy |= starts_with(value, "DECOY_");
             record.title = Some(fields::string(value));
         } else if is(key, "SCANS") {
-            record.scan =
-                fields::string(value).rsplit(':').next().and_then(fields::leading_integer);
+            record.scan = fields::string(value).rsplit(':').next().and_then(leading_integer);
         } else if is(key, "USI") {
             record.usi = Some(fields::string(value));
         } else if is(key, "USER03") {

@@ -5,8 +5,9 @@ use crate::fields::{self, Charge, is, is_comment, split_at, starts_with, unquote
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{PROTON, Peptide, SiteList};
-use crate::problem::{Fault, Finding, excerpt};
+use crate::problem::{Fault, Finding};
 use crate::record::{Parser, Record};
+use crate::text::excerpt;
 
 const NAME: &str = "Name:";
 

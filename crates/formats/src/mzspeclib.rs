@@ -6,8 +6,9 @@ use crate::fields::{self, Charge, is, split_at, starts_with};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{PROTON, Peptide};
-use crate::problem::{Fault, Finding, excerpt};
+use crate::problem::{Fault, Finding};
 use crate::record::{Parser, Record};
+use crate::text::excerpt;
 
 /// The attribute sets stay in memory, and are applied to entry after entry.
 const MAX_SET_BYTES: usize = 1 << 20;

@@ -2,10 +2,8 @@
 
 use crate::decimal::{WINDOW, plain_decimal};
 use crate::lines::{Line, Lines};
-use crate::problem::{Fault, excerpt};
-
-/// Room for a profile spectrum, in 16 MB.
-pub(crate) const MAX_PEAKS: usize = 1_000_000;
+use crate::problem::{Fault, MAX_PEAKS};
+use crate::text::excerpt;
 
 #[derive(Debug, Default)]
 pub(crate) struct PeakList {

@@ -4,6 +4,9 @@ use std::{fmt, io};
 
 use crate::PeptideError;
 
+/// Room for a profile spectrum, in 16 MB.
+pub(crate) const MAX_PEAKS: usize = 1_000_000;
+
 /// Why a file cannot be read at all.
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
@@ -82,7 +85,7 @@ pub(crate) enum Fault {
     MalformedPeak(String),
     #[error("the peak \"{0}\" holds a NaN or an infinity; give finite numbers")]
     PeakNotFinite(String),
-    #[error("there are over {} peaks; centroid the spectrum", crate::peak_list::MAX_PEAKS)]
+    #[error("there are over {MAX_PEAKS} peaks; centroid the spectrum")]
     TooManyPeaks,
     #[error("the entry announces {announced} peaks but has {found}, which are all that is used")]
     PeakCount { announced: usize, found: usize },
@@ -150,13 +153,4 @@ impl Finding {
             cut_off: self.fault == Fault::CutOff,
         }
     }
-}
-
-/// A file's own text, made short and safe to print.
-pub(crate) fn excerpt(text: impl AsRef<[u8]>) -> String {
-    const MAX_BYTES: usize = 120;
-    let text = text.as_ref();
-    let shown = String::from_utf8_lossy(&text[..text.len().min(MAX_BYTES)]);
-    let ellipsis = if text.len() > MAX_BYTES { "..." } else { "" };
-    shown.replace(char::is_control, " ") + ellipsis
 }

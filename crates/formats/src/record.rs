@@ -6,7 +6,8 @@ use crate::Format;
 use crate::fields::Charge;
 use crate::peak_list::PeakList;
 use crate::peptide::{Peptide, PeptideError};
-use crate::problem::{Fault, Finding, excerpt};
+use crate::problem::{Fault, Finding};
+use crate::text::excerpt;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct NamedSpectrum {

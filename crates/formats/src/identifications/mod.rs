@@ -10,9 +10,10 @@ use std::io::Read;
 use self::reference::{Reference, scan_in};
 use self::table::{Match, Table};
 use crate::fields::Charge;
-use crate::problem::{Fault, FileError, Finding, Problem, excerpt};
+use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
 use crate::record::{LibraryItem, Record};
+use crate::text::excerpt;
 
 /// Leaves room for an engine's correction by three isotopes.
 const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;

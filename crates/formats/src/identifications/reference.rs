@@ -1,6 +1,6 @@
 //! How a row names its spectrum.
 
-use crate::fields::leading_integer;
+use crate::text::leading_integer;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Reference {

@@ -8,7 +8,8 @@ use super::reference::{Reference, references};
 use crate::fields::{self, Charge};
 use crate::lines::{Line, Lines};
 use crate::peptide::{Peptide, PeptideError, SiteList};
-use crate::problem::{Fault, FileError, excerpt};
+use crate::problem::{Fault, FileError};
+use crate::text::{excerpt, leading_integer};
 
 /// The passing rows stay in memory while the run streams by. This is room for about two million.
 const MAX_KEPT_BYTES: usize = 1 << 30;
@@ -142,7 +143,7 @@ impl TableReader {
         }
         let q_value = row.q_value().map_err(|fault| fault.to_string())?;
         let passes = self.max_q.is_none_or(|max_q| q_value <= max_q);
-        let rank = row.cell(columns.rank).and_then(fields::leading_integer);
+        let rank = row.cell(columns.rank).and_then(leading_integer);
         let Some(notation) = row.cell(Some(columns.peptide)) else { return Ok(()) };
         if !passes || rank.is_some_and(|rank| rank > 1) {
             return Ok(());

@@ -6,8 +6,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 
 use super::numpress::Numpress;
-use crate::peak_list::MAX_PEAKS;
-use crate::problem::Fault;
+use crate::problem::{Fault, MAX_PEAKS};
 
 const MAX_BYTES: usize = MAX_PEAKS * size_of::<f64>();
 

@@ -7,7 +7,8 @@ use quick_xml::events::{BytesEnd, BytesStart, Event};
 use quick_xml::{Error, Reader, XmlVersion};
 
 use crate::input::Input;
-use crate::problem::{Fault, excerpt};
+use crate::problem::Fault;
+use crate::text::excerpt;
 
 /// One tag or run of text. The longest in a real file is a profile scan's or a chromatogram's array.
 const MAX_EVENT_BYTES: usize = 64 << 20;

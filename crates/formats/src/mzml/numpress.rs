@@ -1,6 +1,6 @@
 //! The three MS-Numpress codes (Teleman et al., Mol. Cell. Proteomics 13, 2014).
 
-use crate::peak_list::MAX_PEAKS;
+use crate::problem::MAX_PEAKS;
 
 #[derive(Clone, Copy)]
 pub(super) enum Numpress {

@@ -2,7 +2,7 @@
 
 use super::unimod::{self, Known};
 use super::{PeptideError, Place, Placed, Site, WATER, residue_mass};
-use crate::problem::excerpt;
+use crate::text::excerpt;
 
 const HYDROGEN: f64 = 1.007_825_032;
 

@@ -2,7 +2,7 @@
 
 use super::modification::{Termini, resolve};
 use super::{Draft, PeptideError, Site};
-use crate::problem::excerpt;
+use crate::text::excerpt;
 
 /// Wordy spellings shrink when they become canonical, so the input may be longer than the result.
 const MAX_TEXT_BYTES: usize = 4 * spectra::Entry::MAX_PEPTIDE_BYTES;

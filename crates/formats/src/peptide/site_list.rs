@@ -3,7 +3,7 @@
 use super::modification::{Termini, resolve};
 use super::notation::bracketed;
 use super::{PeptideError, Placed, Site};
-use crate::problem::excerpt;
+use crate::text::{excerpt, leading_integer};
 
 const MAX_LIST_BYTES: usize = 8 * spectra::Entry::MAX_PEPTIDE_BYTES;
 
@@ -152,7 +152,7 @@ fn fragpipe(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
     let site = match position {
         "N-term" | "n-term" => Some(Site::NTerminus),
         "C-term" | "c-term" => Some(Site::CTerminus),
-        _ => crate::fields::leading_integer(position)
+        _ => leading_integer(position)
             .and_then(|position| counted_from_one(position as i64, residues)),
     };
     let shift = if mass.starts_with(['+', '-']) { mass.to_owned() } else { format!("+{mass}") };
