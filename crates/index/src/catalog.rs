@@ -11,27 +11,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::folder::{self, Folder};
 use crate::segment::{HeldDeposit, Segment, SegmentWriter};
-use crate::{Error, Result, SegmentBuilder, Snapshot, Staged, merge};
+use crate::{Error, Result, SegmentBuilder, Snapshot, Staged, Tuning, merge};
 
 /// A merge this large is synced before its inputs go: a power cut would otherwise cost a long
 /// rebuild.
 const SYNC_ROWS: u64 = 500_000;
-
-/// Sizes that change speed and never an answer. Tests shrink them, to reach with a few thousand
-/// spectra what a full lab reaches.
-#[derive(Clone, Copy, Debug)]
-pub struct Tuning {
-    /// A builder sorts this much in memory, at most 1 GiB, and spills it to disk as a run.
-    pub run_bytes: usize,
-    /// A segment of this many spectra gets a fragment index. Below a million, sweeping is quicker.
-    pub fragment_index_rows: u64,
-}
-
-impl Default for Tuning {
-    fn default() -> Tuning {
-        Tuning { run_bytes: 64 << 20, fragment_index_rows: 1_000_000 }
-    }
-}
 
 pub struct Index {
     tuning: Tuning,

@@ -12,6 +12,9 @@ mod fragments;
 mod kernel;
 mod matcher;
 mod merge;
+mod pace;
+mod prefetch;
+mod probe;
 mod ranking;
 mod row;
 mod scan;
@@ -20,14 +23,18 @@ mod segment;
 mod simd;
 mod snapshot;
 mod sweep;
+mod tuning;
 mod window;
 
 pub use builder::{SegmentBuilder, Staged};
-pub use catalog::{Index, Tuning};
+pub use catalog::Index;
 pub use error::{Error, Result};
-pub use searcher::{Probe, Scope, Searcher, Stopped};
+pub use pace::Stopped;
+pub use probe::{Probe, Scope};
+pub use searcher::Searcher;
 pub use simd::Simd;
 pub use snapshot::Snapshot;
+pub use tuning::Tuning;
 
 #[cfg(target_endian = "big")]
 compile_error!("segments are little-endian, and are read in place");

@@ -8,6 +8,9 @@
 use bytemuck::{Pod, Zeroable};
 use spectra::{MAX_PEAKS, Peaks};
 
+/// Rows are stored and indexed in blocks of this many.
+pub(crate) const BLOCK_ROWS: usize = 1024;
+
 pub(crate) const NARROW_BITS: u32 = 4;
 pub(crate) const WIDE_BITS: u32 = 6;
 /// The narrow cells below 150 m/z, which need no numbers.

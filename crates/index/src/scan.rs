@@ -2,7 +2,7 @@
 
 use spectra::{Hit, SearchOptions, TopK, score};
 
-use crate::searcher::Pace;
+use crate::pace::Pace;
 use crate::window::Windows;
 use crate::{Probe, Scope, Snapshot, Stopped};
 

@@ -1,41 +1,13 @@
 //! The way in for searches.
 
-use spectra::{HitRef, PackedQuery, SearchOptions};
+use spectra::{HitRef, SearchOptions};
 
 use crate::kernel::Kernel;
 use crate::matcher::Matcher;
+use crate::pace::Pace;
 use crate::scan::Scan;
 use crate::sweep::Sweep;
-use crate::{Simd, Snapshot};
-
-/// The deposits that a search may use.
-#[derive(Clone, Copy, Debug)]
-pub struct Scope<'a> {
-    /// Deposits 1 to this,
-    pub through: u32,
-    /// except these, in any order.
-    pub without: &'a [u32],
-}
-
-impl Scope<'_> {
-    pub const EVERYTHING: Scope<'static> = Scope { through: u32::MAX, without: &[] };
-
-    #[inline]
-    pub fn holds(&self, deposit: u32) -> bool {
-        deposit <= self.through && !self.without.contains(&deposit)
-    }
-}
-
-/// One query spectrum, and the score below which its hits are of no use.
-#[derive(Clone, Copy, Debug)]
-pub struct Probe<'a> {
-    pub query: PackedQuery<'a>,
-    pub threshold: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the search was told to stop")]
-pub struct Stopped;
+use crate::{Probe, Scope, Simd, Snapshot, Stopped};
 
 /// One thread's working memory for searches. Keep it from call to call.
 pub struct Searcher(Method);
@@ -84,7 +56,7 @@ impl Searcher {
         keep_going: &mut dyn FnMut() -> bool,
         mut emit: impl FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
-        let mut pace = Pace { keep_going, credit: 0 };
+        let mut pace = Pace::new(keep_going);
         match &mut self.0 {
             Method::Fast { kernel, .. } if snapshot.has_fragment_index() => {
                 kernel.search(snapshot, scope, options, probes, &mut pace, &mut emit)
@@ -98,28 +70,5 @@ impl Searcher {
                 Ok(())
             }),
         }
-    }
-}
-
-/// Asks whether to go on, but not so often that reading a clock would show in the cost.
-pub(crate) struct Pace<'a> {
-    keep_going: &'a mut dyn FnMut() -> bool,
-    credit: u32,
-}
-
-impl Pace<'_> {
-    const WORK_BETWEEN_QUESTIONS: u32 = 128;
-
-    /// Accounts for `work`, in units of about one full score.
-    #[inline]
-    pub fn spend(&mut self, work: u32) -> Result<(), Stopped> {
-        if self.credit < work {
-            if !(self.keep_going)() {
-                return Err(Stopped);
-            }
-            self.credit = Self::WORK_BETWEEN_QUESTIONS;
-        }
-        self.credit = self.credit.saturating_sub(work);
-        Ok(())
     }
 }

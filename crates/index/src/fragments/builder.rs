@@ -132,7 +132,7 @@ impl Builder {
 }
 
 // A spectrum has at most four peaks that are heavy enough to need a further posting or two.
-const _: () = assert!(crate::segment::BLOCK_ROWS * (MAX_PEAKS + 8) <= u16::MAX as usize);
+const _: () = assert!(crate::row::BLOCK_ROWS * (MAX_PEAKS + 8) <= u16::MAX as usize);
 
 /// The first of the sorted `peaks` and its close neighbours, if they should be a strip.
 #[inline]

@@ -19,7 +19,7 @@ use bytemuck::{Pod, Zeroable, cast_slice, from_bytes};
 pub(crate) use builder::Builder;
 pub(crate) use cells::{CELLS, cell_of};
 
-use crate::segment::BLOCK_ROWS;
+use crate::row::BLOCK_ROWS;
 
 /// A smaller block is cheaper to sweep than to look up.
 pub(crate) const MIN_BLOCK_ROWS: usize = 256;

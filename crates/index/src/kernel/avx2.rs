@@ -10,9 +10,9 @@ use super::bounds::{Bounds, MAX_SUM, SLOT_BITS, VECTOR, VECTORS, ones};
 use super::lookups::Lookups;
 use super::plan::Plan;
 use super::portable;
-use super::prefetch::Backlog;
 use super::walk::{Matches, walk};
 use crate::fragments::{FragmentIndex, Head, PostingLine, SlotSet, StripLine};
+use crate::prefetch::Backlog;
 use crate::segment::BLOCK_ROWS;
 
 /// The bounds in one register.

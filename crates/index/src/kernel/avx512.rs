@@ -12,9 +12,9 @@ use super::bounds::{Bounds, MAX_SUM, SLOT_BITS, VECTOR, VECTORS, ones};
 use super::lookups::Lookups;
 use super::plan::Plan;
 use super::portable;
-use super::prefetch::Backlog;
 use super::walk::{Matches, walk};
 use crate::fragments::{FragmentIndex, Head, PostingLine, SlotSet, StripLine};
+use crate::prefetch::Backlog;
 
 const LANES: [u32; VECTOR] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 /// The 16-bit lanes of a vector.

@@ -11,9 +11,9 @@ use super::bounds::{Bounds, VECTOR};
 use super::lookups::Lookups;
 use super::plan::Plan;
 use super::portable;
-use super::prefetch::Backlog;
 use crate::Simd;
 use crate::fragments::{FragmentIndex, Head, SlotSet};
+use crate::prefetch::Backlog;
 
 /// Instructions that this processor is known to have.
 #[derive(Clone, Copy, Debug)]

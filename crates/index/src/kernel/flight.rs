@@ -6,12 +6,12 @@ use spectra::Peaks;
 
 use super::Search;
 use super::lookups::Lookups;
-use super::prefetch::Backlog;
 use super::shortlist::Shortlist;
 use super::stretch::Stretch;
 use crate::matcher::Matcher;
+use crate::pace::Pace;
+use crate::prefetch::Backlog;
 use crate::ranking::Ranking;
-use crate::searcher::Pace;
 use crate::window::Windows;
 use crate::{Probe, Stopped};
 

@@ -16,7 +16,6 @@ mod flight;
 mod lookups;
 mod plan;
 mod portable;
-pub(crate) mod prefetch;
 mod shortlist;
 mod stretch;
 mod walk;
@@ -25,11 +24,11 @@ use spectra::{HitRef, SearchOptions};
 
 use cpu::Cpu;
 use flight::Flight;
-use prefetch::Backlog;
 
 use crate::matcher::Matcher;
+use crate::pace::Pace;
+use crate::prefetch::Backlog;
 use crate::ranking::Ranking;
-use crate::searcher::Pace;
 use crate::{Probe, Scope, Simd, Snapshot, Stopped};
 
 /// Enough that a new probe can start at every turn.

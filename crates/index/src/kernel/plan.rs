@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use super::lookups::{LANES, Lookups};
-use super::prefetch::Backlog;
 use crate::fragments::{CELLS, FragmentIndex, PostingLine, StripLine};
+use crate::prefetch::Backlog;
 
 /// Visits are written this many at a time, as one vector, and the surplus is overwritten.
 const BURST: usize = 16;

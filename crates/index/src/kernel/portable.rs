@@ -8,9 +8,9 @@ use spectra::{FragmentTolerance, Peaks};
 use super::bounds::{Bounds, VECTOR, VECTORS, bound_of, ones};
 use super::lookups::Lookups;
 use super::plan::Plan;
-use super::prefetch::Backlog;
 use super::walk::{Matches, walk};
 use crate::fragments::{FragmentIndex, Head, PostingLine, SlotSet, StripLine};
+use crate::prefetch::Backlog;
 
 #[inline(always)]
 pub(super) fn load(lookups: &mut Lookups, query: &Peaks, tolerance: FragmentTolerance) {

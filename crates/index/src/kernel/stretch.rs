@@ -3,8 +3,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::Search;
-use super::prefetch::Backlog;
 use crate::fragments::FragmentIndex;
+use crate::prefetch::Backlog;
 use crate::segment::{Block, KEYS_PER_FENCE, Segment};
 
 /// Up to this many rows are quicker to sweep than to look up in the block's fragment index.

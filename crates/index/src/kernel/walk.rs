@@ -4,8 +4,8 @@ use std::mem::MaybeUninit;
 
 use super::bounds::{Bounds, VECTOR};
 use super::plan::{Plan, Visit};
-use super::prefetch::{self, Backlog};
 use crate::fragments::{FragmentIndex, PostingLine, StripLine};
+use crate::prefetch::{self, Backlog};
 use crate::segment::BLOCK_ROWS;
 
 /// The posting lines that are filtered before their products are added.

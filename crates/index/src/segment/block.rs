@@ -12,9 +12,8 @@ use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, from_bytes};
 
 use super::record::{Label, Record, Records};
 use crate::fragments::{self, FragmentIndex};
-use crate::row::Row;
+use crate::row::{BLOCK_ROWS, Row};
 
-pub(crate) const BLOCK_ROWS: usize = 1024;
 /// Every 32nd key is repeated as a fence, so that finding a key takes two trips to memory, not six.
 pub(crate) const KEYS_PER_FENCE: usize = 32;
 pub(crate) type Fences = [u32; BLOCK_ROWS / KEYS_PER_FENCE];

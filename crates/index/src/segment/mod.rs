@@ -7,6 +7,7 @@
 //! It is read through a memory map, and only after its checksums have been verified.
 
 mod block;
+mod key_table;
 mod mapping;
 mod record;
 mod trailer;
@@ -21,13 +22,14 @@ use memmap2::Mmap;
 use spectra::Bins;
 use spectra::bins::bin_of;
 
-pub(crate) use block::{BLOCK_ROWS, Block, BlockEntry, KEYS_PER_FENCE};
+pub(crate) use block::{Block, BlockEntry, KEYS_PER_FENCE};
+pub(crate) use key_table::{KeyTable, Keys};
 pub(crate) use record::{Annotation, Label, Record, Records};
 pub(crate) use trailer::{HeldDeposit, Trailer};
 pub(crate) use writer::SegmentWriter;
 
 use crate::folder::Draft;
-use crate::sweep::KeyTable;
+pub(crate) use crate::row::BLOCK_ROWS;
 use crate::{Error, Result};
 
 const BLOCKS_PER_SIGNPOST: usize = 16;

@@ -10,7 +10,6 @@
 //! 3. The contenders' labels say where their peptides are.
 //! 4. *Settle*: contenders are ranked, and further ones scored for as long as they could enter.
 
-mod key_table;
 mod spans;
 
 use std::cmp::Reverse;
@@ -18,13 +17,12 @@ use std::cmp::Reverse;
 use spectra::score::Match;
 use spectra::{HitRef, SearchOptions};
 
-pub(crate) use key_table::KeyTable;
 use spans::{Locator, ReadAhead, Span};
 
-use crate::kernel::prefetch;
 use crate::matcher::{Matcher, SIFT_ROWS, Sifted, bits};
+use crate::pace::Pace;
+use crate::prefetch;
 use crate::ranking::Ranking;
-use crate::searcher::Pace;
 use crate::segment::{Record, Segment};
 use crate::{Probe, Scope, Snapshot, Stopped};
 

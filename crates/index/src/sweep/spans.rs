@@ -4,11 +4,10 @@ use std::ops::{Range, RangeInclusive};
 
 use spectra::SearchOptions;
 
-use super::key_table::Keys;
-use crate::kernel::prefetch;
 use crate::matcher::SIFT_ROWS;
+use crate::prefetch;
 use crate::row::Row;
-use crate::segment::{BLOCK_ROWS, Block, Segment};
+use crate::segment::{BLOCK_ROWS, Block, Keys, Segment};
 use crate::window::Windows;
 use crate::{Probe, Snapshot};
 

@@ -1,7 +1,7 @@
 //! From a precursor key to its place in a segment, in two trips to memory and no search.
 
-use crate::kernel::prefetch;
-use crate::segment::Segment;
+use super::Segment;
+use crate::prefetch;
 
 /// Keys that are compared at once. A bucket seldom has more.
 const STRIDE: usize = 16;
@@ -15,7 +15,7 @@ pub(crate) struct KeyTable {
 /// The keys of one charge. Its blocks are neighbours, and all but the last are full, so a key's
 /// place here gives its block and its row.
 #[derive(Default)]
-pub(super) struct Keys {
+pub(crate) struct Keys {
     pub first_block: usize,
     /// Followed by [`STRIDE`] times `u32::MAX`, which is above every key.
     keys: Vec<u32>,
@@ -38,7 +38,7 @@ impl KeyTable {
     }
 
     #[inline]
-    pub(super) fn of_charge(&self, charge: u8) -> Option<&Keys> {
+    pub fn of_charge(&self, charge: u8) -> Option<&Keys> {
         self.charges.get(usize::from(charge))
     }
 }

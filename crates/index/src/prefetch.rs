@@ -24,7 +24,7 @@ pub(crate) fn line(address: usize) {
 
 /// Draws a line that has already arrived into the first-level cache.
 #[inline(always)]
-pub(super) fn near(address: usize) {
+pub(crate) fn near(address: usize) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: as for `line`.
     #[allow(unsafe_code, unused_unsafe)]
@@ -37,7 +37,7 @@ pub(super) fn near(address: usize) {
 
 /// The same for all of a `value` that starts on a line.
 #[inline(always)]
-pub(super) fn all_near<T: ?Sized>(value: &T) {
+pub(crate) fn all_near<T: ?Sized>(value: &T) {
     (0..size_of_val(value) / LINE).for_each(|line| near(address_of(value) + line * LINE));
 }
 
@@ -62,7 +62,7 @@ pub(crate) fn whole<T: ?Sized>(value: &T) {
 
 /// Lines to ask for a few at a time, in the midst of other work. A core has only 16 requests under
 /// way at once, so asking for hundreds in a row would leave it idle.
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     lines: Box<[usize; CAPACITY]>,
     asked: usize,
     due: usize,

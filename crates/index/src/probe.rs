@@ -1,0 +1,28 @@
+//! What a search looks for, and where.
+
+use spectra::PackedQuery;
+
+/// The deposits that a search may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Scope<'a> {
+    /// Deposits 1 to this,
+    pub through: u32,
+    /// except these, in any order.
+    pub without: &'a [u32],
+}
+
+impl Scope<'_> {
+    pub const EVERYTHING: Scope<'static> = Scope { through: u32::MAX, without: &[] };
+
+    #[inline]
+    pub fn holds(&self, deposit: u32) -> bool {
+        deposit <= self.through && !self.without.contains(&deposit)
+    }
+}
+
+/// One query spectrum, and the score below which its hits are of no use.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe<'a> {
+    pub query: PackedQuery<'a>,
+    pub threshold: u32,
+}
