@@ -1,8 +1,6 @@
 //! The mesh's certificate authority.
 
 use std::fs;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rcgen::{
@@ -13,6 +11,8 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 use time::{Duration, OffsetDateTime};
 
+use crate::config::AUTHORITY_FILE;
+use crate::file::replace_file;
 use crate::tls::MESH_HOST;
 use crate::{Identity, NetConfig, NetError, Result};
 
@@ -42,7 +42,7 @@ pub struct CertificateRequest {
 }
 
 impl Authority {
-    pub const CERTIFICATE_FILE: &str = "authority.pem";
+    pub const CERTIFICATE_FILE: &str = AUTHORITY_FILE;
     pub const KEY_FILE: &str = "authority.key";
 
     pub fn generate() -> Result<Self> {
@@ -156,21 +156,4 @@ fn params_for(common_name: &str, life: Duration) -> CertificateParams {
     let now = OffsetDateTime::now_utc();
     (params.not_before, params.not_after) = (now - BACKDATING, now + life);
     params
-}
-
-/// By a rename, so that a reader never sees half a file.
-pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let write = || {
-        if let Some(dir) = path.parent() {
-            fs::create_dir_all(dir)?;
-        }
-        let draft = path.with_added_extension("new");
-        let mut options = fs::OpenOptions::new();
-        let mut file = options.write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        // A power cut must not leave a node with an empty key or certificate.
-        file.sync_data()?;
-        fs::rename(draft, path)
-    };
-    write().map_err(|error| NetError::file(path, error))
 }

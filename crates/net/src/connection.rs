@@ -1,15 +1,10 @@
-//! A connection to a known peer, and the state that its two halves share.
+//! A connection to a known peer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
-use tokio_util::sync::CancellationToken;
 
-use crate::session::Session;
-use crate::traffic::Counters;
+use crate::link::Link;
 use crate::wan::Route;
 use crate::{FrameReceiver, FrameSender, Identity, Service};
 
@@ -47,58 +42,5 @@ impl Connection {
 impl std::fmt::Debug for Connection {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{:?} connection with {}", self.service, self.peer())
-    }
-}
-
-pub(crate) struct Link {
-    pub peer: Identity,
-    pub session: Mutex<Session>,
-    pub counters: Arc<Counters>,
-    /// Nothing more is received or queued. What is queued may still be written.
-    pub closed: CancellationToken,
-    /// Nothing more is written either. Implies `closed`.
-    pub broken: CancellationToken,
-    pub outward: Gate,
-    pub inward: Gate,
-}
-
-impl Link {
-    pub fn new(peer: Identity, session: Session, counters: Arc<Counters>) -> Self {
-        let broken = CancellationToken::new();
-        Self {
-            peer,
-            session: Mutex::new(session),
-            counters,
-            closed: broken.child_token(),
-            broken,
-            outward: Gate::default(),
-            inward: Gate::default(),
-        }
-    }
-}
-
-/// Holds up one direction of a link during a simulated cut.
-#[derive(Default)]
-pub(crate) struct Gate {
-    cut: AtomicBool,
-    changed: Notify,
-}
-
-impl Gate {
-    pub fn set_cut(&self, cut: bool) {
-        if self.cut.swap(cut, Ordering::SeqCst) != cut {
-            self.changed.notify_one();
-        }
-    }
-
-    pub fn is_cut(&self) -> bool {
-        self.cut.load(Ordering::SeqCst)
-    }
-
-    /// For one waiter at a time.
-    pub async fn opened(&self) {
-        while self.is_cut() {
-            self.changed.notified().await;
-        }
     }
 }

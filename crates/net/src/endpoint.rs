@@ -6,47 +6,23 @@ use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::connection::Link;
 use crate::handshake::{Hello, Secured, Welcome};
+use crate::link::Link;
 use crate::session::Session;
 use crate::tls::Tls;
 use crate::traffic::Counters;
 use crate::wan::{Faults, Route, Wan};
-use crate::{Connection, Identity, NetError, Result, Revoked, Service, Traffic, WanConfig, socket};
+use crate::{Connection, Identity, NetConfig, NetError, Result, Revoked, Service, Traffic, socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 4096;
 /// So that no member can use up a node's memory or descriptors by dialling it again and again.
 const MAX_LINKS_PER_PEER: usize = 256;
 const FAULT_POLL: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NetConfig {
-    /// The certificate of the mesh's authority.
-    pub authority: PathBuf,
-    pub certificate: PathBuf,
-    pub key: PathBuf,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub wan: Option<WanConfig>,
-}
-
-impl NetConfig {
-    /// Names the files that [`crate::Credentials::save`] writes into `dir`.
-    pub fn in_dir(dir: &Path) -> Self {
-        Self {
-            authority: dir.join(crate::Authority::CERTIFICATE_FILE),
-            certificate: dir.join("node.pem"),
-            key: dir.join("node.key"),
-            wan: None,
-        }
-    }
-}
 
 #[derive(Clone)]
 pub struct Endpoint(Arc<Shared>);

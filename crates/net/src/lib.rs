@@ -5,13 +5,16 @@
 
 mod arrival;
 mod authority;
+mod config;
 mod connection;
 mod endpoint;
 mod error;
+mod file;
 mod frame;
 mod handshake;
 pub mod http;
 mod identity;
+mod link;
 mod pool;
 mod receiver;
 pub mod rpc;
@@ -22,10 +25,12 @@ mod tls;
 mod traffic;
 pub mod wan;
 
-pub use authority::{Authority, CertificateRequest, Credentials, replace_file};
+pub use authority::{Authority, CertificateRequest, Credentials};
+pub use config::NetConfig;
 pub use connection::Connection;
-pub use endpoint::{Endpoint, Listener, NetConfig};
+pub use endpoint::{Endpoint, Listener};
 pub use error::{NetError, Result};
+pub use file::replace_file;
 pub use identity::{Identity, Revoked, Role, Service};
 pub use receiver::FrameReceiver;
 pub use sender::{FrameSender, SendError};

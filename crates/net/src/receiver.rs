@@ -13,8 +13,8 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::Sleep;
 
-use crate::connection::Link;
 use crate::frame::Decoder;
+use crate::link::Link;
 use crate::session::HEADROOM;
 use crate::wan::{Line, Path};
 use crate::{NetError, Result};

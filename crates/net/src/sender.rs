@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout_at};
 
 use crate::Result;
-use crate::connection::Link;
+use crate::link::Link;
 use crate::session::{RECORD, Session};
 use crate::wan::{Line, Path};
 

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::authority::replace_file;
+use crate::file::replace_file;
 use crate::{NetError, Result};
 
 /// The faults in force. In a list of nodes, `*` stands for every node.
