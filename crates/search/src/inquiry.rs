@@ -6,15 +6,7 @@ use std::time::{Duration, Instant};
 
 use crate::hits::Pile;
 use crate::wave::FirstWave;
-use crate::{Ask, Hits, Outcome, Pack, Probes, Reason, Reply, Roster, Target, Terms};
-
-/// A batch, pinned to a view. Members that are not among the targets have no bin in its windows.
-pub struct Batch {
-    pub terms: Arc<Terms>,
-    pub pack: Arc<Pack>,
-    pub roster: Roster,
-    pub targets: Vec<Target>,
-}
+use crate::{Ask, Batch, Hits, Outcome, Pack, Probes, Reason, Reply, Roster};
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use spectra::{Bins, LabId};
 
 use crate::atlas::Atlas;
-use crate::{Batch, Pack, Pin, Reminder, Target, Terms};
+use crate::{Pack, Pin, Reminder, Target, Terms};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -28,6 +28,14 @@ impl Member {
 
 /// The member labs in bytewise order of name. A lab's place here is its rank.
 pub type Roster = Arc<Vec<Member>>;
+
+/// A batch, pinned to a view. Members that are not among the targets have no bin in its windows.
+pub struct Batch {
+    pub terms: Arc<Terms>,
+    pub pack: Arc<Pack>,
+    pub roster: Roster,
+    pub targets: Vec<Target>,
+}
 
 /// Invariant: the atlases hold every bin of every deposit in the roster, and perhaps more.
 #[derive(Default)]
