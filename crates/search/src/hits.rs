@@ -139,6 +139,7 @@ impl Hits {
 pub(crate) struct Pile {
     lists: Vec<Hits>,
     count: usize,
+    byte_count: usize,
 }
 
 /// Below a hit's rank, a sort key has this many bits for the hit's place in its pile.
@@ -152,7 +153,12 @@ impl Pile {
             self.merge(options);
         }
         self.count += hits.len();
+        self.byte_count += hits.byte_count();
         self.lists.extend((!hits.is_empty()).then_some(hits));
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
     }
 
     /// Empties the pile into a list of at most k hits for each probe. A lone list is that already.
@@ -160,7 +166,7 @@ impl Pile {
         if self.lists.len() > 1 {
             self.merge(options);
         }
-        self.count = 0;
+        (self.count, self.byte_count) = (0, 0);
         self.lists.pop().unwrap_or_default()
     }
 
@@ -209,7 +215,7 @@ impl Pile {
                 }
             }
         }
-        self.count = merged.len();
+        (self.count, self.byte_count) = (merged.len(), merged.byte_count());
         self.lists = vec![merged];
         &self.lists[0]
     }

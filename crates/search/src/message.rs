@@ -135,6 +135,7 @@ pub enum Reason {
     Unreachable,
     /// Still searching when the answer was due.
     Deadline,
+    /// It has too much work queued, or its hits were over its ration of bytes.
     Overloaded,
     /// It has not yet caught up with the deposits that the directory has recorded.
     Behind,

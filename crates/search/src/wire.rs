@@ -11,6 +11,8 @@ use crate::{Ask, Down, Errand, Pack, Probes, Reminder, Target, Terms, Up};
 const VERSION: u8 = 4;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
+pub(crate) const FULL_FRAME_BYTES: usize = MAX_FRAME_BYTES / 2;
 /// A relay handles a frame in one go, while all its other links wait.
 const MAX_FRAME_MESSAGES: usize = 1 << 17;
 const MAX_BUDGET_MS: u32 = 120_000;
@@ -116,12 +118,28 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
     Ok(messages)
 }
 
-pub fn encode_up(messages: &[Up]) -> Bytes {
-    let size = |message: &Up| match message {
+fn rough_size(message: &Up) -> usize {
+    match message {
         Up::Reply(reply) => 32 + 4 * reply.outcomes.len() + reply.hits.byte_count(),
         _ => 16,
-    };
-    let mut frame = Vec::with_capacity(1 + messages.iter().map(size).sum::<usize>());
+    }
+}
+
+/// Cuts messages, in order, into runs that each fit a frame.
+pub(crate) fn into_frames(mut messages: Vec<Up>) -> impl Iterator<Item = Vec<Up>> {
+    std::iter::from_fn(move || {
+        let mut bytes = rough_size(messages.first()?);
+        let followers = messages[1..].iter().take_while(|message| {
+            bytes += rough_size(message);
+            bytes <= FULL_FRAME_BYTES
+        });
+        let rest = messages.split_off(1 + followers.count());
+        Some(std::mem::replace(&mut messages, rest))
+    })
+}
+
+pub fn encode_up(messages: &[Up]) -> Bytes {
+    let mut frame = Vec::with_capacity(1 + messages.iter().map(rough_size).sum::<usize>());
     frame.push(VERSION);
     messages.iter().fold(frame, append).into()
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use spectra::LabId;
 
 use super::earlier;
+use super::ration::Ration;
 use crate::tuning::ms;
 use crate::{Down, Route, Tuning};
 
@@ -51,6 +52,7 @@ pub(super) struct Child {
     pub health: Health,
     pub routes: Vec<Route>,
     pub reach_version: u64,
+    pub ration: Ration,
     outbox: Vec<Down>,
     /// When the outbox leaves.
     pub send_at: Option<Instant>,
@@ -73,6 +75,7 @@ impl Child {
             health: Health::Live,
             routes: Vec::new(),
             reach_version: 0,
+            ration: Ration::new(now),
             outbox: Vec::new(),
             send_at: Some(now),
             load: 0,

@@ -8,7 +8,8 @@ use spectra::{Entry, score};
 
 use super::{ChildId, ParentId};
 use crate::hits::Pile;
-use crate::{Ask, Outcome, Pack, Reason, Reply, Target, Terms};
+use crate::wire::FULL_FRAME_BYTES;
+use crate::{Ask, Hits, Outcome, Pack, Reason, Reply, Target, Terms};
 
 /// The second wave waits for the first, so its news is held no longer than this.
 const FIRST_WAVE_HOLD: Duration = Duration::from_millis(65);
@@ -157,6 +158,12 @@ impl Gathering {
             && reply.hits.len() <= self.pack.len() * usize::from(self.terms.options.k)
             && (reply.ceilings.iter())
                 .all(|(rank, ceilings)| asked(*rank).is_some() && ceilings.len() == self.pack.len())
+    }
+
+    /// Whether the news would still fit a frame with `hits` in it. If not, it must go up first.
+    pub fn has_room_for(&mut self, hits: &Hits) -> bool {
+        let fits = |bytes| bytes + hits.byte_count() <= FULL_FRAME_BYTES;
+        fits(self.hits.byte_count()) || fits(self.hits.merge(&self.terms.options).byte_count())
     }
 
     /// Takes in a plausible reply's hits, and the coverage that goes with them.

@@ -6,6 +6,7 @@ mod children;
 mod dispatch;
 mod errands;
 mod gathering;
+mod ration;
 mod ticks;
 mod trouble;
 
@@ -24,7 +25,7 @@ use self::ticks::Ticks;
 use crate::allowance::Allowance;
 use crate::outlines::{Outlines, PairCounts};
 use crate::tuning::ms;
-use crate::{Ask, Down, Lag, Outcome, Reason, Reply, Route, Tuning, Up, View};
+use crate::{Ask, Down, Hits, Lag, Outcome, Reason, Reply, Route, Tuning, Up, View, wire};
 
 /// How often a node at work tells its parents that it is alive.
 pub const PULSE: Duration = ms(50);
@@ -201,7 +202,8 @@ impl Relay {
             }
             if !parent.outbox.is_empty() {
                 parent.last_sent = now;
-                self.commands.push(Command::SendUp(id, std::mem::take(&mut parent.outbox)));
+                let frames = wire::into_frames(std::mem::take(&mut parent.outbox));
+                self.commands.extend(frames.map(|frame| Command::SendUp(id, frame)));
             }
             next = earlier(next, is_at_work.then_some(parent.last_sent + PULSE));
         }
@@ -250,6 +252,13 @@ impl Relay {
         if says_too_much || !gathering.is_plausible(child_id, &reply) {
             return self.expel(child_id, now);
         }
+        if child.is_lab() && !child.ration.spend(&reply.hits, now) {
+            reply.hits = Hits::default();
+            reply.outcomes[0].1 = Outcome::Missing(Reason::Overloaded);
+        }
+        if !gathering.has_room_for(&reply.hits) {
+            send_news(gathering, &mut self.parents);
+        }
         gathering.merge(&mut reply);
         let mut troubled = Vec::new();
         for (rank, outcome) in reply.outcomes {
@@ -280,13 +289,10 @@ impl Relay {
     /// Passes a gathering's news up if it is due, and ends the gathering if it is over.
     fn advance(&mut self, id: u64, now: Instant) {
         let Some(gathering) = self.gatherings.get_mut(&id) else { return };
-        let parent = self.parents.get_mut(&gathering.parent);
-        let is_wanted = parent.is_some() && now < gathering.expires;
+        let is_wanted = self.parents.contains_key(&gathering.parent) && now < gathering.expires;
         if gathering.awaited == 0 || gathering.flush_at.is_some_and(|due| due <= now) {
             add_ceilings(gathering, &mut self.outlines);
-            if let (Some(parent), Some(news)) = (parent, gathering.take_news()) {
-                parent.outbox.push(Up::Reply(news));
-            }
+            send_news(gathering, &mut self.parents);
         }
         if is_wanted && gathering.open > 0 {
             let next = earlier(gathering.flush_at, Some(gathering.expires));
@@ -327,6 +333,13 @@ impl Relay {
     fn fresh_id(&mut self) -> u64 {
         self.next_id += 1;
         self.next_id
+    }
+}
+
+fn send_news(gathering: &mut Gathering, parents: &mut FxHashMap<ParentId, Parent>) {
+    if let (Some(news), Some(parent)) = (gathering.take_news(), parents.get_mut(&gathering.parent))
+    {
+        parent.outbox.push(Up::Reply(news));
     }
 }
 

@@ -1,0 +1,126 @@
+//! Hits whose peptides and USIs are as long as may be. A frame that outgrew the limit would break
+//! the link that all of a leaf's labs share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use spectra::{Distinct, Entry, HitRef, LabId, Query, SearchOptions};
+use spectramesh_search::*;
+
+const PROBES: u8 = 200;
+const LONGEST: [u8; Entry::MAX_PEPTIDE_BYTES] = [b'A'; Entry::MAX_PEPTIDE_BYTES];
+
+/// For a lab's rank and a probe: how many hits it sends, their score, and the length of each text.
+type Behaviour = fn(u16, u8) -> (u32, u32, usize);
+
+const HONEST: (u32, u32, usize) = (100, 500_000, 60);
+const LONG_WINDED: (u32, u32, usize) = (100, 900_000, LONGEST.len());
+const NOTHING: (u32, u32, usize) = (0, 0, 0);
+
+/// Puts so many batches to a leaf at once. Returns what its parent reads about each batch: every
+/// lab's outcome, and how many hits came with it.
+fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Outcome, usize)>> {
+    let (now, mut leaf) = (Instant::now(), Relay::new(Tuning::default()));
+    let parent = leaf.add_parent(now);
+    let pin = Pin { deposits: 1, retired: 0 };
+    let targets: Vec<_> =
+        (0..labs).map(|rank| Target { lab: LabId(rank.into()), rank, pin }).collect();
+    for &Target { lab, .. } in &targets {
+        let child = leaf.add_child(ChildKind::Lab(lab), now);
+        leaf.hear_child(child, Up::Reach { version: 0, routes: vec![Route { lab, cost: 0 }] }, now);
+    }
+    let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
+    let options = SearchOptions { k: 100, distinct: Distinct::Spectrum, ..Default::default() };
+    let terms = Arc::new(Terms { options, researcher: "r".into(), vouch: false });
+    let probes = Probes::all(Arc::new(Pack::new(&vec![query; PROBES.into()])));
+    for id in 0..batches {
+        let (terms, targets, probes) = (terms.clone(), targets[..].into(), probes.clone());
+        let ask = Ask { id, budget_ms: 900, is_first_wave: false, terms, targets, probes };
+        leaf.hear_parent(parent, Down::Ask(ask), now);
+    }
+
+    let now = now + Duration::from_millis(50);
+    for command in leaf.poll(now) {
+        let Command::SendDown(child, messages) = command else { continue };
+        for message in messages {
+            let Down::Ask(ask) = message else { continue };
+            let frame = wire::encode_up(&[Up::Reply(reply(&ask, behaviour))]);
+            assert!(frame.len() <= wire::MAX_FRAME_BYTES, "the lab could not have sent this");
+            wire::decode_up(&frame).for_each(|up| leaf.hear_child(child, up.unwrap(), now));
+        }
+    }
+
+    let mut read = vec![BTreeMap::new(); batches as usize];
+    for command in leaf.poll(now) {
+        let Command::SendUp(_, messages) = command else { continue };
+        let frame = wire::encode_up(&messages);
+        assert!(frame.len() <= wire::MAX_FRAME_BYTES, "a frame of {} bytes", frame.len());
+        for message in wire::decode_up(&frame) {
+            let Up::Reply(reply) = message.unwrap() else { continue };
+            for (rank, outcome) in reply.outcomes {
+                let hits = reply.hits.iter().filter(|(_, hit)| hit.lab == rank).count();
+                read[reply.id as usize].insert(rank, (outcome, hits));
+            }
+        }
+    }
+    read
+}
+
+fn reply(ask: &Ask, behaviour: Behaviour) -> Reply {
+    let (lab, mut hits) = (ask.targets[0].rank, Hits::default());
+    for probe in 0..PROBES {
+        let (count, score, length) = behaviour(lab, probe);
+        let text = &LONGEST[..length];
+        for index in 0..count {
+            let hit = HitRef {
+                score,
+                lab,
+                deposit: 1,
+                index,
+                peptide: text,
+                charge: 2,
+                precursor_mz: 500.0,
+                matched_peaks: 1,
+                usi: text,
+            };
+            hits.push(probe, hit);
+        }
+    }
+    Reply { id: ask.id, outcomes: [(lab, Outcome::Covered)].into(), hits, ceilings: Vec::new() }
+}
+
+#[test]
+fn a_lab_that_fills_a_frame_is_missing_and_costs_the_others_nothing() {
+    let read = relay(2, 1, |lab, probe| match (lab, probe) {
+        (0, ..160) => LONG_WINDED,
+        (0, _) => NOTHING,
+        _ => HONEST,
+    });
+    assert_eq!(read[0][&1], (Outcome::Covered, 20_000));
+    assert_eq!(read[0][&0], (Outcome::Missing(Reason::Overloaded), 0));
+}
+
+#[test]
+fn a_lab_cannot_spread_the_same_bulk_over_many_batches() {
+    let read = relay(2, 8, |lab, probe| match (lab, probe) {
+        (0, ..30) => LONG_WINDED,
+        (0, _) => NOTHING,
+        _ => HONEST,
+    });
+    assert!(read.iter().all(|batch| batch[&1].0 == Outcome::Covered));
+    assert_eq!(read.iter().filter(|batch| batch[&0].0 == Outcome::Covered).count(), 1);
+}
+
+#[test]
+fn long_texts_of_many_labs_go_up_in_several_frames() {
+    let read =
+        relay(5, 1, |lab, probe| if u16::from(probe % 5) == lab { LONG_WINDED } else { NOTHING });
+    assert_eq!(read[0].values().collect::<Vec<_>>(), [&(Outcome::Covered, 4000); 5]);
+}
+
+#[test]
+fn many_full_replies_go_up_in_several_frames() {
+    let read = relay(1, 12, |_, _| HONEST);
+    assert!(read.iter().all(|batch| batch[&0] == (Outcome::Covered, 20_000)));
+}
