@@ -17,4 +17,4 @@ mod tests;
 pub use client::DirectoryClient;
 pub use error::DirectoryError;
 pub use records::*;
-pub use replica::{Replica, ReplicaConfig, ReplicaError, run_replica};
+pub use replica::{Replica, ReplicaConfig, ReplicaError};

@@ -113,7 +113,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub fn is_fatal(&self) -> bool {
+    fn is_fatal(&self) -> bool {
         matches!(self, Self::Xml(_) | Self::Excess(_) | Self::Io(_))
     }
 

@@ -109,11 +109,6 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
         let (_, reply): (u64, Reply) = decode(&frame?)?;
         Ok(reply)
     }
-
-    /// Lets go of the connection once the calls on it have ended. The next call dials again.
-    pub async fn hang_up(&self) {
-        self.dialer.state.lock().await.channel = None;
-    }
 }
 
 impl Dialer {

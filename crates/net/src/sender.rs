@@ -126,11 +126,6 @@ impl FrameSender {
         self.outbox().queue.lock().limit = bytes.max(1);
     }
 
-    /// Whether frames are waiting because the peer does not take them as fast as they come.
-    pub fn is_backed_up(&self) -> bool {
-        self.outbox().queue.lock().blocked
-    }
-
     /// Ends the connection in both directions. Frames already queued are still delivered.
     pub fn close(&self) {
         self.outbox().finish();

@@ -8,7 +8,6 @@ pub mod enrolment;
 mod gateway;
 mod lab;
 mod replica;
-
 mod status;
 mod switchboard;
 mod trunk;

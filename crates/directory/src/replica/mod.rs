@@ -69,15 +69,6 @@ pub enum ReplicaError {
     Stopped(String),
 }
 
-/// Runs a replica until it fails.
-pub async fn run_replica(
-    config: ReplicaConfig,
-    endpoint: Endpoint,
-    data_dir: impl AsRef<Path>,
-) -> Result<(), ReplicaError> {
-    Replica::open(config, endpoint, data_dir.as_ref()).await?.run(std::future::pending()).await
-}
-
 pub struct Replica {
     core: Arc<Core>,
     endpoint: Endpoint,

@@ -165,7 +165,7 @@ fn weighted<T: Copy, const N: usize>(random: &mut ChaCha8Rng, choices: [(T, u32)
 }
 
 impl Harm {
-    pub fn spoils_disk(self) -> bool {
+    fn spoils_disk(self) -> bool {
         matches!(self, Self::OldDisk { .. } | Self::EmptyDisk | Self::CorruptDisk | Self::Amnesia)
     }
 
