@@ -4,8 +4,6 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::WanConfig;
-
 pub(crate) const AUTHORITY_FILE: &str = "authority.pem";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,4 +27,20 @@ impl NetConfig {
             wan: None,
         }
     }
+}
+
+/// Where a node is on a simulated WAN.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WanConfig {
+    /// `lan`, `global`, or the path of a profile file.
+    pub profile: String,
+    pub region: u32,
+    /// Nodes of one site, such as a lab's replicas, have nothing simulated between them.
+    pub site: String,
+    /// The node's rate in each direction: see [`crate::wan::Profile::lab_mbit_per_s`].
+    pub mbit_per_s: f64,
+    /// A file of [`crate::wan::Faults`], which the node watches while it listens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub faults: Option<PathBuf>,
 }

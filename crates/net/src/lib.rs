@@ -26,7 +26,7 @@ mod traffic;
 pub mod wan;
 
 pub use authority::{Authority, CertificateRequest, Credentials};
-pub use config::NetConfig;
+pub use config::{NetConfig, WanConfig};
 pub use connection::Connection;
 pub use endpoint::{Endpoint, Listener};
 pub use error::{NetError, Result};
@@ -35,4 +35,3 @@ pub use identity::{Identity, Revoked, Role, Service};
 pub use receiver::FrameReceiver;
 pub use sender::{FrameSender, SendError};
 pub use traffic::{Lateness, Traffic};
-pub use wan::WanConfig;

@@ -1,5 +1,6 @@
 //! What replicas say to each other, and the links that carry it.
 
+use std::collections::BTreeSet;
 use std::future::Future;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,6 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
-use super::recovery::{Pledge, Standing};
 use crate::DirectoryError;
 use crate::raft::{Incarnation, LogId, Snapshot, SnapshotMeta, Types, Vote, weight};
 use crate::state::Command;
@@ -71,6 +71,25 @@ pub enum PeerReply {
     Pledged(Incarnation),
     ReadIndex(u64),
     Number(u32),
+}
+
+/// What a replica tells the others about itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub id: Incarnation,
+    pub leading: bool,
+    pub term: u64,
+    pub last_log: Option<LogId>,
+    pub holds_commands: bool,
+    /// Two sets in the middle of a swap.
+    pub voters: Vec<BTreeSet<Incarnation>>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Pledge {
+    pub from: Incarnation,
+    pub vote: Vote,
+    pub highest_log: Option<LogId>,
 }
 
 pub type PeerResponse = Result<PeerReply, DirectoryError>;

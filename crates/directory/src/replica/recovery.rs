@@ -15,33 +15,13 @@ use futures::future::try_join_all;
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
 use openraft::storage::RaftLogStorage;
-use serde::{Deserialize, Serialize};
 
 use super::Core;
-use super::peers::{Lane, PeerReply, PeerRequest};
+use super::peers::{Lane, PeerReply, PeerRequest, Pledge, Standing};
 use crate::raft::{Entry, Incarnation, LogId, Membership, Vote};
 use crate::{DirectoryError, Phase};
 
 const PLEDGE_PATIENCE: Duration = Duration::from_secs(5);
-
-/// What a replica tells the others about itself.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
-    pub id: Incarnation,
-    pub leading: bool,
-    term: u64,
-    last_log: Option<LogId>,
-    holds_commands: bool,
-    /// Two sets in the middle of a swap.
-    voters: Vec<BTreeSet<Incarnation>>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Pledge {
-    from: Incarnation,
-    vote: Vote,
-    highest_log: Option<LogId>,
-}
 
 /// What a directory without a leader should do.
 #[derive(Debug, PartialEq)]

@@ -8,8 +8,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use super::admission::ADMISSION_PATIENCE;
-use super::peers::{Lane, PEER_PATIENCE, PeerReply, PeerRequest};
-use super::recovery::{Standing, Verdict, judge};
+use super::peers::{Lane, PEER_PATIENCE, PeerReply, PeerRequest, Standing};
+use super::recovery::{Verdict, judge};
 use super::{Core, ReplicaError};
 use crate::Phase;
 

@@ -7,7 +7,6 @@ mod faults;
 mod line;
 mod profile;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,23 +16,7 @@ pub(crate) use line::{Line, Path};
 pub use profile::Profile;
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
-
-/// Where a node is on a simulated WAN.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct WanConfig {
-    /// `lan`, `global`, or the path of a profile file.
-    pub profile: String,
-    pub region: u32,
-    /// Nodes of one site, such as a lab's replicas, have nothing simulated between them.
-    pub site: String,
-    /// The node's rate in each direction: see [`Profile::lab_mbit_per_s`].
-    pub mbit_per_s: f64,
-    /// A file of [`Faults`], which the node watches while it listens.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub faults: Option<PathBuf>,
-}
+use crate::{Result, WanConfig};
 
 /// What a dialer tells the acceptor about its place.
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,16 +1,20 @@
 //! The asks of one frame, searched together and answered in one frame.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use index::{Probe, Scope, Searcher, Stopped};
+use net::FrameSender;
 use parking_lot::Mutex;
 use search::{Ask, Hits, Outcome, Reason, Reply, Up, wire};
 use spectra::{HitRef, PrecursorTolerance, SearchOptions};
 
 use super::custody::Holdings;
-use super::uplink::Replies;
 use crate::trunk::send_or_close;
+
+/// The way up. Each unfinished round holds a reference, so their count says whether any is left.
+pub type Replies = Arc<FrameSender>;
 
 /// Invariant: all asks have one target, the same pin and the same options.
 pub struct Round {

@@ -9,14 +9,11 @@ use tokio::time::timeout;
 
 use super::Lab;
 use super::custody::Holdings;
-use super::round::Round;
+use super::round::{Replies, Round};
 use crate::trunk::send_or_close;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
-
-/// The way up. Each unfinished round holds a reference, so their count says whether any is left.
-pub type Replies = Arc<FrameSender>;
 
 /// `cost` is 0 on the lab's first choice of leaf.
 pub(super) async fn serve(lab: Arc<Lab>, connection: Connection, cost: u8) -> anyhow::Result<()> {

@@ -20,10 +20,8 @@ use tokio::time::{Instant, timeout};
 
 use super::intake::{self, Remarks, Submission};
 use super::refusal::Refusal;
-use super::{Custody, peers};
+use super::{Custody, MAX_UNSETTLED, peers};
 
-/// Bounds the segments that wait in memory while the directory is away.
-pub const MAX_UNSETTLED: usize = 64;
 /// How long the upkeep leaves a deposit to the request that brought it, on whichever node.
 const GRACE: Duration = Duration::from_secs(10);
 /// How long a deposit waits for a node that has just booted.

@@ -40,6 +40,8 @@ use vouching::{Moment, Witnesses};
 use crate::config::LabConfig;
 
 const MAX_UPLOADS: usize = 32;
+/// Bounds the segments that wait in memory while the directory is away.
+const MAX_UNSETTLED: usize = 64;
 /// Each takes a thread, and memory for a run of the index.
 const MAX_PARSERS: usize = 2;
 

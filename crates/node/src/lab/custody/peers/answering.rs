@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 
 use super::link::{Link, LinkError, Message, PATIENCE};
 use crate::lab::custody::Custody;
-use crate::lab::custody::deposit::MAX_UNSETTLED;
+use crate::lab::custody::MAX_UNSETTLED;
 
 const MAX_LINKS: usize = 128;
 const IDLE: Duration = Duration::from_secs(30);
