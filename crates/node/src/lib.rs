@@ -1,12 +1,14 @@
 //! The nodes of a mesh: thin shells that give the state machines sockets, disks and a clock.
 
 mod aggregator;
+mod bearer;
 mod check_in;
 pub mod config;
 mod dialer;
 pub mod enrolment;
 mod gateway;
 mod lab;
+mod moment;
 mod replica;
 mod status;
 mod switchboard;

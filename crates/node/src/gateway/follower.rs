@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use directory::{Delta, DirectoryClient};
 use net::Endpoint;
@@ -14,6 +14,7 @@ use search::{Member, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
+use crate::moment::Moment;
 
 const POLL: Duration = Duration::from_millis(500);
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.
@@ -22,28 +23,10 @@ const FRESH_FOR: Duration = Duration::from_secs(8);
 /// deposit's number, and its leaves the new outline.
 const SETTLE: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
-struct Stamp {
-    monotonic: Instant,
-    wall: SystemTime,
-}
-
-impl Stamp {
-    fn now() -> Stamp {
-        Stamp { monotonic: Instant::now(), wall: SystemTime::now() }
-    }
-
-    /// The monotonic clock may stand still while a machine sleeps, and the wall clock may be set
-    /// back. Whichever has run further counts, so a jump can only make a view expire early.
-    fn age(self) -> Duration {
-        self.monotonic.elapsed().max(self.wall.elapsed().unwrap_or_default())
-    }
-}
-
 #[derive(Default)]
 pub struct Knowledge {
     pub view: View,
-    as_of: Option<Stamp>,
+    as_of: Option<Moment>,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
 }
@@ -55,7 +38,7 @@ impl Knowledge {
     }
 
     pub fn is_fresh(&self) -> bool {
-        self.as_of.is_some_and(|stamp| stamp.age() < FRESH_FOR)
+        self.as_of.is_some_and(|as_of| Moment::now().since(as_of) < FRESH_FOR)
     }
 
     pub fn researcher(&self, token: &str) -> Option<Arc<str>> {
@@ -91,7 +74,7 @@ struct Settling {
     /// Each with whether it has been revoked.
     members: Vec<(Member, bool)>,
     /// Set on the last page of a read.
-    as_of: Option<Stamp>,
+    as_of: Option<Moment>,
 }
 
 pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: Vec<String>) {
@@ -100,14 +83,14 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
     let directory = DirectoryClient::new(endpoint, replicas);
     let mut revision = 0;
     loop {
-        let stamp = Stamp::now();
+        let asked_at = Moment::now();
         let Ok(delta) = directory.changes_since(revision).await else {
             tokio::time::sleep(POLL / 2).await;
             continue;
         };
         revision = delta.revision;
 
-        let as_of = delta.complete.then_some(stamp);
+        let as_of = delta.complete.then_some(asked_at);
         let (members, is_fresh) = {
             let mut knowledge = gateway.knowledge.write();
             (knowledge.learn(delta), knowledge.is_fresh())
@@ -117,7 +100,7 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
             return;
         }
         if as_of.is_some() {
-            tokio::time::sleep_until((stamp.monotonic + POLL).into()).await;
+            tokio::time::sleep_until((asked_at.monotonic + POLL).into()).await;
         }
     }
 }

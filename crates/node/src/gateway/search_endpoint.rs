@@ -16,6 +16,7 @@ use search::{Answer, Pack, Reason, Terms};
 use tokio::time::timeout;
 
 use super::{BODY_BUDGET, Gateway, answer};
+use crate::bearer;
 
 /// No deadline is longer, so a body that takes longer could never be answered.
 const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
@@ -94,11 +95,8 @@ fn margin(deadline: Duration) -> Duration {
 }
 
 pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
-    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = match credentials.and_then(|credentials| credentials.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token.trim(),
-        _ => return Err(Problem::unauthorized("send the header `Authorization: Bearer TOKEN`")),
-    };
+    let token = bearer::token(headers)
+        .ok_or_else(|| Problem::unauthorized("send the header `Authorization: Bearer TOKEN`"))?;
     let knowledge = gateway.knowledge.read();
     if !knowledge.is_ready() {
         return Err(Problem::unavailable(

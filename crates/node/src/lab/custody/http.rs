@@ -6,7 +6,7 @@ use api::{DepositList, DepositReceipt, DepositRecord, Problem, SearchLog};
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -17,6 +17,7 @@ use super::deposit::Saved;
 use super::intake::Submission;
 use super::refusal::Refusal;
 use super::{Custody, upload};
+use crate::bearer;
 
 /// How many deposits a health report names.
 const MAX_NAMED: usize = 20;
@@ -41,13 +42,9 @@ async fn metrics(State(custody): State<Arc<Custody>>) -> String {
 }
 
 fn authorize(custody: &Custody, headers: &HeaderMap) -> Result<(), Problem> {
-    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = credentials
-        .and_then(|credentials| credentials.split_once(' '))
-        .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("bearer").then_some(token.trim()))
-        .ok_or_else(|| {
-            Problem::unauthorized("send a curator's token: Authorization: Bearer TOKEN")
-        })?;
+    let token = bearer::token(headers).ok_or_else(|| {
+        Problem::unauthorized("send a curator's token: Authorization: Bearer TOKEN")
+    })?;
     // Comparing hashes of the token takes a time that tells nothing about the token.
     if custody.curators.contains(&directory::token_hash(token).into()) {
         return Ok(());

@@ -35,9 +35,10 @@ use search_log::SearchLog;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
-use vouching::{Moment, Witnesses};
+use vouching::Witnesses;
 
 use crate::config::LabConfig;
+use crate::moment::Moment;
 
 const MAX_UPLOADS: usize = 32;
 /// Bounds the segments that wait in memory while the directory is away.

@@ -16,25 +16,11 @@
 //! Hence a lone node, and either node of two, needs nobody; of three, a node needs one peer.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
+
+use crate::moment::Moment;
 
 const LEASE: Duration = Duration::from_secs(4);
-
-/// A time by both clocks. The monotonic one stands still while a machine is suspended, and the
-/// other can be set back, so a lease ends when either says so.
-#[derive(Clone, Copy)]
-pub struct Moment(Instant, SystemTime);
-
-impl Moment {
-    pub fn now() -> Moment {
-        Moment(Instant::now(), SystemTime::now())
-    }
-
-    fn is_within(self, span: Duration, now: Moment) -> bool {
-        now.0.duration_since(self.0) < span
-            && now.1.duration_since(self.1).unwrap_or_default() < span
-    }
-}
 
 /// The peers whose ledgers this node has taken in.
 pub struct Witnesses {
@@ -50,12 +36,12 @@ impl Witnesses {
 
     /// `asked_at` is from before the question was sent: a pause can only make an answer look older.
     pub fn note(&mut self, peer: String, asked_at: Moment) {
-        self.asked_at.retain(|_, earlier| earlier.is_within(LEASE, asked_at));
+        self.asked_at.retain(|_, earlier| asked_at.since(*earlier) < LEASE);
         self.asked_at.insert(peer, asked_at);
     }
 
     pub fn suffice(&self, now: Moment) -> bool {
-        self.asked_at.values().filter(|asked| asked.is_within(LEASE, now)).count() >= self.needed
+        self.asked_at.values().filter(|&&asked| now.since(asked) < LEASE).count() >= self.needed
     }
 }
 
@@ -74,9 +60,12 @@ mod tests {
         let (mut witnesses, asked) = (Witnesses::among(2), Moment::now());
         assert!(!witnesses.suffice(asked));
         witnesses.note("b".into(), asked);
-        assert!(witnesses.suffice(Moment(asked.0 + LEASE / 2, asked.1 + LEASE / 2)));
-        let suspended = Moment(asked.0, asked.1 + LEASE);
-        let set_back = Moment(asked.0 + LEASE, asked.1 - LEASE);
+        assert!(witnesses.suffice(Moment {
+            monotonic: asked.monotonic + LEASE / 2,
+            wall: asked.wall + LEASE / 2
+        }));
+        let suspended = Moment { monotonic: asked.monotonic, wall: asked.wall + LEASE };
+        let set_back = Moment { monotonic: asked.monotonic + LEASE, wall: asked.wall - LEASE };
         assert!(!witnesses.suffice(suspended) && !witnesses.suffice(set_back));
     }
 

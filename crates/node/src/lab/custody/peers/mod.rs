@@ -21,23 +21,23 @@ use tokio::time::sleep;
 
 use super::Custody;
 use super::refusal::Refusal;
-use super::vouching::Moment;
+use crate::moment::Moment;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const MAX_IDLE_LINKS: usize = 4;
 /// Bounds the work that piles up for a peer that is slow, while another acknowledges.
-const MAX_ERRANDS: usize = 48;
+const MAX_TASKS: usize = 48;
 
 pub struct Peer {
     address: String,
     idle: Mutex<Vec<Link>>,
-    errands: Arc<Semaphore>,
+    tasks: Arc<Semaphore>,
 }
 
 impl Peer {
     pub fn at(address: &str) -> Arc<Peer> {
-        let errands = Arc::new(Semaphore::new(MAX_ERRANDS));
-        Arc::new(Peer { address: address.to_owned(), idle: Mutex::default(), errands })
+        let tasks = Arc::new(Semaphore::new(MAX_TASKS));
+        Arc::new(Peer { address: address.to_owned(), idle: Mutex::default(), tasks })
     }
 
     /// Asks on an idle link, or on a new one if the peer has closed those.
@@ -143,19 +143,19 @@ pub async fn tell_one(custody: &Arc<Custody>, record: &RecordedDeposit) -> Resul
     first_of(custody, tell).await
 }
 
-/// Runs an errand for every peer, and returns at the first success. The others run on.
-async fn first_of<Errand>(
+/// Runs a task for every peer, and returns at the first success. The others run on.
+async fn first_of<Task>(
     custody: &Arc<Custody>,
-    errand: impl Fn(Arc<Custody>, Arc<Peer>) -> Errand,
+    task: impl Fn(Arc<Custody>, Arc<Peer>) -> Task,
 ) -> Result<(), Refusal>
 where
-    Errand: Future<Output = Result<(), LinkError>> + Send + 'static,
+    Task: Future<Output = Result<(), LinkError>> + Send + 'static,
 {
     let mut running = FuturesUnordered::new();
     for peer in &custody.peers {
-        let Ok(place) = peer.errands.clone().try_acquire_owned() else { continue };
-        let errand = errand(custody.clone(), peer.clone());
-        running.push(tokio::spawn(async move { (errand.await, place).0 }));
+        let Ok(place) = peer.tasks.clone().try_acquire_owned() else { continue };
+        let task = task(custody.clone(), peer.clone());
+        running.push(tokio::spawn(async move { (task.await, place).0 }));
     }
     while let Some(Ok(outcome)) = running.next().await {
         match outcome {
