@@ -16,7 +16,9 @@ use crate::session::Session;
 use crate::tls::Tls;
 use crate::traffic::Counters;
 use crate::wan::{Faults, Route, Wan};
-use crate::{Connection, Identity, NetConfig, NetError, Result, Revoked, Service, Traffic, socket};
+use crate::{
+    Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Service, Traffic, socket,
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 4096;
@@ -70,11 +72,13 @@ impl Endpoint {
         self.tls().expires
     }
 
-    /// What every node's `/metrics` starts with, in Prometheus's text format.
-    pub fn metrics(&self) -> String {
-        let name = "spectramesh_certificate_expiry_timestamp_seconds";
-        let seconds = self.expires().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        format!("{}# TYPE {name} gauge\n{name} {seconds}\n", self.traffic().to_prometheus())
+    /// What every node's `/metrics` starts with.
+    pub fn metrics(&self) -> Metrics {
+        let mut metrics = Metrics::default();
+        self.traffic().measure(&mut metrics);
+        let expiry = self.expires().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        metrics.gauge("certificate_expiry_timestamp_seconds", "When the certificate ends.", expiry);
+        metrics
     }
 
     pub fn config(&self) -> &NetConfig {

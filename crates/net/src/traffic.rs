@@ -1,9 +1,10 @@
 //! What an endpoint has sent and received, and how late its WAN simulator ran.
 
-use std::fmt::Write;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use crate::Metrics;
 
 /// Totals since the node started. Wire bytes include TLS, and leave out TCP and IP headers.
 #[derive(Clone, Debug, Default)]
@@ -35,41 +36,16 @@ impl Lateness {
 }
 
 impl Traffic {
-    /// In Prometheus's text format.
-    pub fn to_prometheus(&self) -> String {
-        let mut text = String::new();
-        self.write_prometheus(&mut text).expect("a string takes any text");
-        text
-    }
-
-    fn write_prometheus(&self, text: &mut String) -> std::fmt::Result {
-        for (name, value) in [
-            ("frames_sent", self.frames_sent),
-            ("frames_received", self.frames_received),
-            ("wire_bytes_sent", self.wire_bytes_sent),
-            ("wire_bytes_received", self.wire_bytes_received),
-        ] {
-            writeln!(
-                text,
-                "# TYPE spectramesh_{name}_total counter\nspectramesh_{name}_total {value}"
-            )?;
-        }
-        let (name, lateness) = ("spectramesh_wan_lateness_seconds", &self.lateness);
-        writeln!(text, "# TYPE {name} histogram")?;
-        let mut frames = 0;
-        for (bound_ms, count) in Lateness::BOUNDS_MS.into_iter().zip(lateness.buckets) {
-            frames += count;
-            writeln!(text, "{name}_bucket{{le=\"{}\"}} {frames}", bound_ms as f64 / 1e3)?;
-        }
-        writeln!(text, "{name}_bucket{{le=\"+Inf\"}} {}", lateness.frames())?;
-        writeln!(
-            text,
-            "{name}_sum {}\n{name}_count {}",
-            lateness.total.as_secs_f64(),
-            lateness.frames()
-        )?;
-        let name = "spectramesh_wan_lateness_max_seconds";
-        writeln!(text, "# TYPE {name} gauge\n{name} {}", lateness.max.as_secs_f64())
+    pub(crate) fn measure(&self, metrics: &mut Metrics) {
+        metrics.counter("frames_sent", "Frames sent.", self.frames_sent);
+        metrics.counter("frames_received", "Frames received.", self.frames_received);
+        metrics.counter("wire_bytes_sent", "Bytes sent.", self.wire_bytes_sent);
+        metrics.counter("wire_bytes_received", "Bytes received.", self.wire_bytes_received);
+        let Lateness { buckets, total, max } = &self.lateness;
+        let bounds = Lateness::BOUNDS_MS.map(|bound_ms| bound_ms as f64 / 1e3);
+        let help = "How late the WAN simulator handed frames on.";
+        metrics.histogram("wan_lateness_seconds", help, &bounds, buckets, total.as_secs_f64());
+        metrics.gauge("wan_lateness_max_seconds", "The worst of those.", max.as_secs_f64());
     }
 }
 

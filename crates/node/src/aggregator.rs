@@ -4,13 +4,13 @@
 use std::sync::Arc;
 
 use directory::{DirectoryClient, Report};
-use net::{Connection, Endpoint, Role};
+use net::{Connection, Endpoint, Metrics, Role};
 use search::{Relay, Route};
 
 use crate::check_in;
 use crate::config::{AggregatorConfig, NodeConfig};
 use crate::dialer::keep_dialling;
-use crate::status::{self, Metrics, Status};
+use crate::status::{self, Status};
 use crate::switchboard::Switchboard;
 use crate::trunk::{self, Assembly};
 
@@ -87,8 +87,8 @@ impl Status for Aggregator {
             reach.iter().filter(|route| route.cost < Route::DOWN).count(),
             self.switchboard.lab_traffic(),
         );
-        metrics.gauge("labs_up", "Labs that answer through this node.", up as u64);
-        metrics.gauge("labs_down", "Labs that are stalled or gone.", (reach.len() - up) as u64);
+        metrics.gauge("labs_up", "Labs that answer through this node.", up);
+        metrics.gauge("labs_down", "Labs that are stalled or gone.", reach.len() - up);
         metrics.counter("lab_frames", "Frames sent to labs.", traffic.frames);
         metrics.counter("lab_bytes", "Bytes sent to labs, before TLS.", traffic.bytes);
         metrics.counter("pairs_offered", "(Spectrum, lab) pairs that came here.", pairs.offered);

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use directory::{Phase, Replica, ReplicaConfig, ReplicaStatus};
-use net::Endpoint;
+use net::{Endpoint, Metrics};
 
 use crate::config::{DirectoryConfig, NodeConfig};
-use crate::status::{self, Metrics, Status};
+use crate::status::{self, Status};
 
 pub async fn run(
     node: &NodeConfig,
@@ -35,7 +35,7 @@ impl<Read: Fn() -> ReplicaStatus + Send + Sync + 'static> Status for StatusReade
     fn measure(&self, metrics: &mut Metrics) {
         let status = self.0();
         let is_leading = status.phase == Phase::Leading;
-        metrics.gauge("directory_leading", "1 at the leader.", is_leading.into());
+        metrics.gauge("directory_leading", "1 at the leader.", u8::from(is_leading));
         metrics.gauge("directory_term", "The Raft term.", status.term);
         metrics.gauge("directory_applied", "The last log entry applied.", status.applied_index);
     }

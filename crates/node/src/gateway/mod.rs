@@ -15,8 +15,8 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use directory::{DirectoryClient, Report};
-use net::Endpoint;
 use net::http::HttpListener;
+use net::{Endpoint, Metrics};
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
@@ -25,7 +25,7 @@ use self::follower::Knowledge;
 use crate::check_in;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::dialer::keep_dialling;
-use crate::status::{self, Metrics, Status};
+use crate::status::{self, Status};
 use crate::switchboard::Switchboard;
 use crate::trunk;
 
@@ -106,14 +106,14 @@ impl Status for Gateway {
 
     fn measure(&self, metrics: &mut Metrics) {
         let members = self.knowledge.read().view.roster().len();
-        metrics.gauge("members", "Member labs.", members as u64);
+        metrics.gauge("members", "Member labs.", members);
         metrics.gauge(
             "labs_up",
             "Labs that answer through this node.",
-            self.switchboard.labs_up().len() as u64,
+            self.switchboard.labs_up().len(),
         );
         let in_flight = self.switchboard.tell(|desk, _| desk.spectra_in_flight());
-        metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight as u64);
+        metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
         metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
         metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
     }

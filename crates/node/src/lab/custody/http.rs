@@ -17,28 +17,20 @@ use super::deposit::Saved;
 use super::intake::Submission;
 use super::refusal::Refusal;
 use super::{Custody, upload};
-use crate::bearer;
-
-/// How many deposits a health report names.
-const MAX_NAMED: usize = 20;
+use crate::{bearer, status};
 
 pub fn router(custody: Arc<Custody>) -> Router {
     Router::new()
         .route("/v1/deposits", get(list_deposits).post(deposit))
         .route("/v1/searches", get(list_searches))
-        .route("/healthz", get(health))
-        .route("/metrics", get(metrics))
-        .with_state(custody)
+        .with_state(custody.clone())
+        .merge(status::router(custody.endpoint.clone(), custody))
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use GET here, or POST for a deposit")
         })
         .fallback(async || {
             Problem::not_found("a lab serves /v1/deposits, /v1/searches, /healthz and /metrics")
         })
-}
-
-async fn metrics(State(custody): State<Arc<Custody>>) -> String {
-    custody.endpoint.metrics() + &custody.metrics()
 }
 
 fn authorize(custody: &Custody, headers: &HeaderMap) -> Result<(), Problem> {
@@ -161,25 +153,4 @@ async fn list_searches(
     let answer =
         move |_: &_| Json(SearchLog { lab, searchers: searches.read(days) }).into_response();
     Ok(custody.on_disk(answer).await)
-}
-
-/// Needs no token, so it gives the numbers of lost deposits and not their names.
-async fn health(State(custody): State<Arc<Custody>>) -> Result<&'static str, Problem> {
-    let state = custody.state();
-    let lost = state.ledger.lost();
-    if !lost.is_empty() {
-        let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();
-        return Err(Problem::unavailable(format!(
-            "the lab is damaged: {} of its deposits must be restored ({}{}); `spectramesh deposits` \
-             names their files, to be deposited again in any order",
-            lost.len(),
-            named.join(", "),
-            if lost.len() > MAX_NAMED { ", ..." } else { "" },
-        )));
-    }
-    match (*custody.is_open.borrow(), state.has_caught_up) {
-        (true, true) => Ok("ok\n"),
-        (true, false) => Err(Problem::unavailable("the lab is refilling or rebuilding its index")),
-        (false, _) => Err(Refusal::NotReconciled.into()),
-    }
 }

@@ -5,6 +5,7 @@
 //! disk leaves undone, `upkeep` finishes. The rest of the lab sees only the [`Holdings`].
 
 mod deposit;
+mod health;
 mod http;
 mod indexing;
 mod intake;
@@ -211,24 +212,6 @@ impl Custody {
     pub fn note_search(&self, researcher: &str, spectra: u32) {
         self.searches.note(researcher, spectra);
         self.queries_received.fetch_add(spectra.into(), Ordering::Relaxed);
-    }
-
-    /// In Prometheus's text format.
-    pub fn metrics(&self) -> String {
-        let state = self.state();
-        let gauges = [
-            ("deposits_recorded", u64::from(state.ledger.highest())),
-            ("deposits_searchable_through", state.ledger.through().into()),
-            ("deposits_to_restore", state.ledger.lost().len() as u64),
-            ("deposits_unsettled", state.unsettled.len() as u64),
-            ("spectra_indexed", state.snapshot.spectra()),
-        ];
-        let line = |(name, value)| {
-            format!("# TYPE spectramesh_{name} gauge\nspectramesh_{name} {value}\n")
-        };
-        let name = "spectramesh_queries_received_total";
-        let queries = self.queries_received.load(Ordering::Relaxed);
-        gauges.map(line).concat() + &format!("# TYPE {name} counter\n{name} {queries}\n")
     }
 
     /// Saves the last minute of the search log. Deposits need no such care.

@@ -1,0 +1,46 @@
+//! What a lab says at `/healthz` and `/metrics`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use net::Metrics;
+
+use super::Custody;
+use super::refusal::Refusal;
+use crate::status::Status;
+
+/// How many deposits a health report names.
+const MAX_NAMED: usize = 20;
+
+impl Status for Custody {
+    /// Needs no token, so it gives the numbers of lost deposits and not their names.
+    fn trouble(&self) -> Option<String> {
+        let state = self.state();
+        let lost = state.ledger.lost();
+        if !lost.is_empty() {
+            let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();
+            return Some(format!(
+                "the lab is damaged: {} of its deposits must be restored ({}{}); \
+                 `spectramesh deposits` names their files, to be deposited again in any order",
+                lost.len(),
+                named.join(", "),
+                if lost.len() > MAX_NAMED { ", ..." } else { "" },
+            ));
+        }
+        match (*self.is_open.borrow(), state.has_caught_up) {
+            (true, true) => None,
+            (true, false) => Some("the lab is refilling or rebuilding its index".to_owned()),
+            (false, _) => Some(Refusal::NotReconciled.to_string()),
+        }
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        let (state, queries) = (self.state(), self.queries_received.load(Relaxed));
+        let ledger = &state.ledger;
+        metrics.gauge("deposits_recorded", "The highest deposit known.", ledger.highest());
+        metrics.gauge("deposits_searchable_through", "Deposits before a gap.", ledger.through());
+        metrics.gauge("deposits_to_restore", "Deposits that are lost.", ledger.lost().len());
+        metrics.gauge("deposits_unsettled", "Deposits without a number.", state.unsettled.len());
+        metrics.gauge("spectra_indexed", "Spectra in the index.", state.snapshot.spectra());
+        metrics.counter("queries_received", "Query spectra received.", queries);
+    }
+}
