@@ -51,7 +51,7 @@ pub struct GatewayConfig {
     pub tls: Option<TlsFiles>,
     /// The top tier: every regional aggregator.
     pub aggregators: Vec<String>,
-    /// Threads that parse requests and write answers; by default one for each core, up to 8.
+    /// Threads that parse requests and write answers; by default one for each core, up to 4.
     pub threads: Option<usize>,
     /// An MGF file that the web page offers as its example, in place of the built-in one.
     pub example: Option<PathBuf>,
