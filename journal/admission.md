@@ -49,4 +49,4 @@ one researcher offering twice the peak, the others had 99.2% good.
 - One saturated machine of labs throttles the whole mesh. That is right if batches must cover every
   lab, and wrong for a researcher who would rather have 98% of them now. Both should be on offer.
 - Searches with wide windows count as ordinary ones against the limit, and do not steer it. A surge of
-  them is refused at its deadline, and not at once.
+  them ends at its deadline, partial or refused, and is not refused at once.

@@ -14,8 +14,24 @@ separate implementation of the score. These fell short. Each now has a test.
 | An mzSpecLib or sptxt file cut between two peak lines, or an mzSpecLib cut in its header, passed as whole. | Cutting real files | See [the formats](file-formats.md). For MSP the hole remains. |
 | `--json` printed no JSON when a command failed, and a charge of `2.0` was refused. | Trying | |
 
-Still open: a member lab can send the longest peptides and USIs allowed, with top scores. That is a plausible lie, and
-at k = 100 it can outgrow a frame and cost its leaf a link. The remedy is to revoke the lab.
+## Hits with the longest texts
+
+A member lab can send the longest peptides and USIs allowed, with top scores. At k = 100 it could fill its own frame to
+just under the limit of 32 MiB. Merged with an honest lab's hits, that made 33.8 MB at the leaf, whose parent then closed
+the link that all the leaf's labs share. The hedge would take the same lie through the lab's other leaf.
+
+| Option | |
+|---|---|
+| Shorter texts | Changes which deposits are valid, and for files that labs already hold |
+| A limit on each reply | The lab spreads the bulk over batches: eight replies of 6 MB left the leaf as one frame of 70 MB |
+| Only cutting frames | The link's queue holds 32 MiB too, and breaks instead |
+| **A ration at the leaf, and cutting frames** | 300 bytes a hit, and 8 MiB a second beyond. A reply over that is dropped whole, and the lab is `overloaded` for that batch |
+
+A relay also passes its news up before that outgrows half a frame. `crates/search/tests/long_texts.rs` has the four cases,
+each of which made too large a frame before. One has no liar in it: twelve full replies that were ready at once.
+
+Still open: the ration is for each node, so several on one leaf that spend theirs together can fill its queue. And an
+honest lab whose hits average over 300 bytes is rationed like a liar.
 
 ## A change to `chaos` that was too generous
 
