@@ -15,6 +15,10 @@ impl Moment {
         Moment { monotonic: Instant::now(), wall: SystemTime::now() }
     }
 
+    pub fn age(self) -> Duration {
+        Moment::now().since(self)
+    }
+
     pub fn since(self, earlier: Moment) -> Duration {
         let by_wall = self.wall.duration_since(earlier.wall).unwrap_or_default();
         self.monotonic.duration_since(earlier.monotonic).max(by_wall)

@@ -38,7 +38,7 @@ impl Knowledge {
     }
 
     pub fn is_fresh(&self) -> bool {
-        self.as_of.is_some_and(|as_of| Moment::now().since(as_of) < FRESH_FOR)
+        self.as_of.is_some_and(|stamp| stamp.age() < FRESH_FOR)
     }
 
     pub fn researcher(&self, token: &str) -> Option<Arc<str>> {
