@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::log::{block, file};
+use crate::format;
 
 /// Why a deposit's file cannot be used.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -15,7 +15,7 @@ pub enum Damage {
     Unreadable(String),
     #[error(
         "its file has format {0} but this program reads format {current}; run the release that wrote it",
-        current = file::VERSION
+        current = format::VERSION
     )]
     Version(u8),
 }
@@ -43,7 +43,7 @@ pub enum Error {
     Empty,
     #[error(
         "entry {0} needs a charge, finite numbers and at most {most} peaks; mend or remove it",
-        most = block::MAX_PEAKS
+        most = format::MAX_PEAKS
     )]
     Inadmissible(u32),
 }

@@ -7,6 +7,7 @@
 
 mod disk;
 mod error;
+mod format;
 mod library;
 mod log;
 #[cfg(test)]

@@ -6,13 +6,12 @@ use spectra::{Entry, Spectrum};
 
 use super::bits::{BitReader, BitWriter};
 use super::column;
+use crate::format::MAX_PEAKS;
 
 /// A block is closed once its numbers or its text reach this many bytes.
 const TARGET_BYTES: usize = 128 << 10;
 /// The last entry may overshoot the target.
 const MAX_TEXT_BYTES: usize = TARGET_BYTES + Entry::MAX_PEPTIDE_BYTES + Entry::MAX_USI_BYTES;
-/// The most peaks of one entry. With the target, it bounds the size of a block.
-pub const MAX_PEAKS: usize = 1 << 20;
 
 /// Whether the log and the index can take this entry.
 pub fn admits(entry: &Entry) -> bool {

@@ -11,10 +11,10 @@ use spectra::{Bins, Entry};
 
 use super::block::{self, BlockEncoder};
 use crate::disk::Draft;
+use crate::format::VERSION;
 use crate::{Damage, Digest};
 
 const MAGIC: &[u8] = b"SpectraMesh deposit";
-pub const VERSION: u8 = 1;
 /// More than a block that ends in the largest entry can take.
 const MAX_FRAME_BYTES: u32 = 40 << 20;
 

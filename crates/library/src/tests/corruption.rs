@@ -60,7 +60,7 @@ fn a_later_format_is_told_from_corruption() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
     let manifest = stage(&library, 1, 1).unwrap();
-    let later = file::VERSION + 1;
+    let later = crate::format::VERSION + 1;
     let writer = DepositWriter::of_version(library.draft().unwrap(), digest(1), later).unwrap();
     let draft = writer.finish(&manifest).unwrap();
     assert_eq!(file::verify(draft.read().unwrap(), &digest(1)), Err(Damage::Version(later)));
