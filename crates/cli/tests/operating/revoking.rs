@@ -53,7 +53,7 @@ async fn answers_follow_a_retired_deposit_a_revoked_node_and_a_revoked_lab() {
 async fn a_lab_hangs_up_on_a_revoked_leaf_and_stays_covered() {
     let operator = Operator::of_labs(1).await;
     let (query, plan) = (operator.write_run(), &operator.mesh.plan);
-    let leaf = &plan.nodes[plan.labs[0].leaves[0]].name;
+    let leaf = &plan.nodes[plan.nodes_of(0)[0].leaves[0]].name;
     operator.run(&format!("admin revoke-certificate {leaf}"));
     operator.await_text("mesh/nodes/lab-0000/node.log", "lost the link").await;
     let status = async || operator.search(&query).await["status"].clone();

@@ -34,6 +34,8 @@ pub struct PlannedNode {
     pub http_port: u16,
     /// Where it listens for other nodes, if it does; counted likewise.
     pub mesh_port: Option<u16>,
+    /// The leaves that a lab's node dials: its first choice, then its second.
+    pub leaves: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,13 +51,11 @@ pub enum Duty {
 pub struct PlannedLab {
     pub name: String,
     pub nodes: Range<NodeId>,
-    /// The first choice, then the second.
-    pub leaves: [NodeId; 2],
     pub collection: Collection,
 }
 
-/// Where a lab runs, and the leaves that it dials.
-#[derive(Clone, Copy, Default)]
+/// Where a lab's node runs, and the leaves that it dials.
+#[derive(Clone, Copy)]
 struct Seat {
     shelf: u32,
     leaves: [NodeId; 2],
@@ -116,57 +116,59 @@ impl Plan {
             }
         }
         let collections = Collection::all(options);
-        let mut seats = vec![Seat::default(); collections.len()];
+        let (mut seats_of_region, mut seat_of_lab) = (Vec::new(), vec![0; collections.len()]);
         for region in 0..regions.min(options.labs) {
             for n in 0..options.regionals_per_region {
                 plan.add(format!("regional-{region}-{n}"), Duty::Regional, region, from_the_end(n));
             }
             let mut labs: Vec<usize> =
-                (region as usize..seats.len()).step_by(regions as usize).collect();
-            let leaves = plan.add_leaves(region, labs.len() as u32, last_shelf + 1);
+                (region as usize..collections.len()).step_by(regions as usize).collect();
+            let seats = plan.add_leaves(region, labs.len() as u32, last_shelf + 1);
             // The fullest machine sets the pace, so labs are dealt by size, there and back again.
             labs.sort_by_key(|&lab| Reverse(collections[lab].prefilled_spectra));
-            for (lab, seat) in
-                labs.into_iter().zip(leaves.iter().chain(leaves.iter().rev()).cycle())
-            {
-                seats[lab] = *seat;
+            let there_and_back = (0..seats.len()).chain((0..seats.len()).rev());
+            for (lab, seat) in labs.into_iter().zip(there_and_back.cycle()) {
+                seat_of_lab[lab] = seat;
             }
+            seats_of_region.push(seats);
         }
 
         let hot = hottest(options, &collections);
         for (lab, collection) in collections.into_iter().enumerate() {
             let name = format!("lab-{lab:04}");
             let region = lab as u32 % regions;
-            let Seat { shelf, leaves } = seats[lab];
+            let seats = &seats_of_region[region as usize];
             let replicas =
                 if hot.contains(&lab) { options.hot_lab_replicas } else { options.lab_replicas };
+            // On machines of their own, a lab's nodes have leaves of their own, so that a regional
+            // can avoid a slow machine altogether. An even stride gives machines the same labs, and
+            // then a batch needs only one of each such set.
+            let stride = if last_shelf > 0 { ((last_shelf + 1) / replicas).max(1) } else { 0 };
             let first_node = plan.nodes.len();
             for replica in 0..replicas {
                 let node = if replica == 0 { name.clone() } else { format!("{name}-{replica}") };
-                let id = plan.add(node, Duty::Lab { lab }, region, shelf + replica);
+                let seat = seats[(seat_of_lab[lab] + (replica * stride) as usize) % seats.len()];
+                let shelf = if last_shelf > 0 { seat.shelf } else { seat.shelf + replica };
+                let id = plan.add(node, Duty::Lab { lab }, region, shelf);
+                plan.nodes[id].leaves = seat.leaves.to_vec();
                 if replicas > 1 {
                     plan.nodes[id].mesh_port = Some(plan.take_port(plan.nodes[id].machine));
                 }
             }
-            plan.labs.push(PlannedLab {
-                name,
-                nodes: first_node..plan.nodes.len(),
-                leaves,
-                collection,
-            });
+            plan.labs.push(PlannedLab { name, nodes: first_node..plan.nodes.len(), collection });
         }
         plan.separate_ports();
         Ok(plan)
     }
 
-    /// Returns a seat at each leaf that is some lab's first choice.
+    /// Returns a seat at each leaf that is a first choice. Every machine has as many.
     ///
     /// Every leaf in use sends k hits a spectrum upward, so one that is not needed only stands by.
     /// Where a region has several machines, each gets such a leaf: labs that lose their first leaf
     /// would otherwise pull a copy of every query for each of them over one machine's link.
     fn add_leaves(&mut self, region: u32, labs: u32, shelves: u32) -> Vec<Seat> {
-        let in_use = labs.div_ceil(self.options.fan_out());
-        let standing_by = if shelves > 1 || in_use == 1 { shelves.min(in_use) } else { 0 };
+        let in_use = labs.div_ceil(self.options.fan_out()).next_multiple_of(shelves);
+        let standing_by = if shelves > 1 || in_use == 1 { shelves } else { 0 };
         let leaves: Vec<NodeId> = ((0..in_use).chain(0..standing_by).enumerate())
             .map(|(n, shelf)| self.add(format!("leaf-{region}-{n}"), Duty::Leaf, region, shelf))
             .collect();
@@ -196,7 +198,8 @@ impl Plan {
         let http_port = self.take_port(machine);
         let listens = !matches!(duty, Duty::Gateway | Duty::Lab { .. });
         let mesh_port = listens.then(|| self.take_port(machine));
-        self.nodes.push(PlannedNode { name, duty, region, machine, http_port, mesh_port });
+        let leaves = Vec::new();
+        self.nodes.push(PlannedNode { name, duty, region, machine, http_port, mesh_port, leaves });
         self.nodes.len() - 1
     }
 
@@ -280,15 +283,33 @@ mod tests {
         assert!(plan.nodes.iter().all(|node| node.machine % 8 == node.region as usize));
         let (mut labs_on_machine, mut spectra_on_machine) = ([0; 64], [0; 64]);
         for lab in &plan.labs {
-            let machine = plan.nodes[lab.nodes.start].machine;
-            assert_eq!(plan.nodes[lab.leaves[0]].machine, machine);
-            assert_eq!(plan.nodes[lab.leaves[1]].machine, machine);
-            assert_ne!(lab.leaves[0], lab.leaves[1]);
+            let &PlannedNode { machine, ref leaves, .. } = &plan.nodes[lab.nodes.start];
+            assert_eq!(plan.nodes[leaves[0]].machine, machine);
+            assert_eq!(plan.nodes[leaves[1]].machine, machine);
+            assert_ne!(leaves[0], leaves[1]);
             labs_on_machine[machine] += 1;
             spectra_on_machine[machine] += lab.collection.prefilled_spectra;
         }
         assert!(labs_on_machine.iter().all(|labs| (31..=32).contains(labs)));
         assert!(spectra_on_machine.iter().all(|&spectra| spectra < 1_100_000));
+    }
+
+    #[test]
+    fn a_labs_two_nodes_share_no_machine_and_no_leaf() {
+        for (machines, labs) in [(16, 8), (24, 300), (48, 2000), (64, 2000)] {
+            let hosts = (0..machines).map(|machine| format!("host{machine}")).collect();
+            let wan = "global".into();
+            let options = MeshOptions { labs, lab_replicas: 2, hosts, wan, ..Default::default() };
+            let plan = Plan::new(&options).unwrap();
+            for lab in 0..plan.labs.len() {
+                let nodes = plan.nodes_of(lab);
+                assert_ne!(nodes[0].machine, nodes[1].machine);
+                for node in nodes {
+                    let machines = node.leaves.iter().map(|&leaf| plan.nodes[leaf].machine);
+                    assert!(machines.eq([node.machine; 2]), "{} of {labs} labs", node.name);
+                }
+            }
+        }
     }
 
     #[test]

@@ -67,7 +67,7 @@ impl<'a> Setup<'a> {
 
     /// Lets `spectramesh admin` and `status` work on this mesh as on any other.
     fn write_admin_settings(&self) -> Result<(), LaunchError> {
-        let leaves = self.plan.labs[0].leaves.map(|leaf| &self.plan.nodes[leaf]);
+        let leaves = self.plan.nodes_of(0)[0].leaves.iter().map(|&leaf| &self.plan.nodes[leaf]);
         let settings = admin::Settings {
             directory: self.plan.directory_addresses(self.base_port),
             registrar: None,
@@ -145,7 +145,7 @@ impl<'a> Setup<'a> {
                 let peers = plan.nodes_of(lab).iter().filter(|peer| peer.name != node.name);
                 let config = LabConfig {
                     http_listen,
-                    leaves: self.addresses(plan.labs[lab].leaves.map(|leaf| &plan.nodes[leaf])),
+                    leaves: self.addresses(node.leaves.iter().map(|&leaf| &plan.nodes[leaf])),
                     curator_token_hashes: vec![token_hash.to_string()],
                     peer_listen: self.listen_address(node),
                     peers: self.addresses(peers),
