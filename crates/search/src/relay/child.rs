@@ -19,6 +19,10 @@ const PROBATION_PING: Duration = ms(1000);
 const PING: Duration = ms(2000);
 /// Assumed until the first pong; the longest round trip on Earth.
 const UNKNOWN_ROUND_TRIP: Duration = ms(300);
+/// Ticks, round trips to labs and lost packets make a healthy child take this long over an ask.
+const USUAL_TURNAROUND: Duration = ms(150);
+/// A longer turnaround is that of a wide search, and says no more about the child.
+const LONGEST_TURNAROUND: Duration = ms(1000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChildId(pub(super) u64);
@@ -44,6 +48,7 @@ struct Debt {
     gathering: u64,
     since: Instant,
     labs: usize,
+    settled: usize,
     probes: usize,
 }
 
@@ -59,6 +64,8 @@ pub(super) struct Child {
     /// The (probe, lab) pairs that it owes.
     pub load: usize,
     debts: VecDeque<Debt>,
+    /// How long it has lately taken over nine in ten of an ask's labs, round trip aside.
+    turnaround: Duration,
     round_trip: Option<Duration>,
     last_heard: Instant,
     /// Frames are stamped with the time since this.
@@ -80,6 +87,7 @@ impl Child {
             send_at: Some(now),
             load: 0,
             debts: VecDeque::new(),
+            turnaround: Duration::ZERO,
             round_trip: None,
             last_heard: now,
             connected: now,
@@ -147,20 +155,35 @@ impl Child {
         self.load += probes;
         match self.debts.back_mut() {
             Some(debt) if debt.gathering == gathering => debt.labs += 1,
-            _ => self.debts.push_back(Debt { gathering, since, labs: 1, probes }),
+            _ => self.debts.push_back(Debt { gathering, since, labs: 1, settled: 0, probes }),
         }
     }
 
-    pub fn settle(&mut self, gathering: u64) {
+    pub fn settle(&mut self, gathering: u64, now: Instant) {
         let Some(place) = self.debts.iter().position(|debt| debt.gathering == gathering) else {
             return;
         };
+        let round_trip = self.round_trip();
         let debt = &mut self.debts[place];
         self.load -= debt.probes;
-        debt.labs -= 1;
-        if debt.labs == 0 {
+        debt.settled += 1;
+        if debt.settled == debt.labs - debt.labs / 10 {
+            let taken = now.saturating_duration_since(debt.since + round_trip);
+            self.turnaround = (self.turnaround * 7 + taken.min(LONGEST_TURNAROUND)) / 8;
+        }
+        if debt.settled == debt.labs {
             self.debts.remove(place);
         }
+    }
+
+    /// Of two children that reach a lab, the less burdened is asked.
+    ///
+    /// By load alone, a child that is five times slower would get a sixth of the asks, and make
+    /// them all late. So slowness weighs steeply. A child that owes nothing is still asked, which
+    /// shows when it has recovered.
+    pub fn burden(&self) -> u64 {
+        let slowness = self.turnaround.div_duration_f64(USUAL_TURNAROUND).max(1.0);
+        (self.load as f64 * slowness.powi(4)) as u64
     }
 
     /// When `review` has something to do, unless the child speaks first.

@@ -32,14 +32,14 @@ impl Children {
     }
 
     /// The cheapest child for `lab` that `allowed` lets through and that is not on probation, and
-    /// whether the lab is up that way. Among equals, the one with the least work.
+    /// whether the lab is up that way. Among equals, the least burdened.
     pub fn best(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<(ChildId, bool)> {
         let paths = self.paths.get(&lab)?.iter().filter(|(id, _)| allowed(*id));
         let rated = paths.filter_map(|&(id, cost)| {
             let child = &self.by_id[&id];
             match child.health {
-                Health::Live => Some((cost, child.load, id)),
-                Health::Quiet => Some((cost.max(QUIET_COST), child.load, id)),
+                Health::Live => Some((cost, child.burden(), id)),
+                Health::Quiet => Some((cost.max(QUIET_COST), child.burden(), id)),
                 Health::Stalled => None,
             }
         });

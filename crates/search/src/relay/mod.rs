@@ -268,7 +268,7 @@ impl Relay {
                 && let Some((_, awaited)) = tries.find(|try_| **try_ == (child_id, true))
             {
                 *awaited = false;
-                child.settle(reply.id);
+                child.settle(reply.id, now);
             }
             if outcome != Outcome::Covered {
                 troubled.push((place, outcome));
@@ -301,7 +301,7 @@ impl Relay {
 
         let tries = gathering.slots.iter().flat_map(|slot| &slot.tries);
         for (child, _) in tries.filter(|(_, awaited)| *awaited) {
-            self.children.by_id.entry(*child).and_modify(|child| child.settle(id));
+            self.children.by_id.entry(*child).and_modify(|child| child.settle(id, now));
         }
         self.parents.entry(gathering.parent).and_modify(|parent| parent.gatherings -= 1);
         self.gatherings.remove(&id);

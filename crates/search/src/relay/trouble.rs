@@ -118,7 +118,7 @@ impl Relay {
                 let has_other = tries.iter().any(|&(tried, awaited)| tried != child && awaited);
                 if verdict.is_some() {
                     tries.iter_mut().for_each(|(tried, awaited)| *awaited &= *tried != child);
-                    dispatch.children.by_id.entry(child).and_modify(|child| child.settle(id));
+                    dispatch.children.by_id.entry(child).and_modify(|child| child.settle(id, now));
                 }
                 if !has_other {
                     gathering.record(place, verdict.map_or(Outcome::Late, Outcome::Missing));
