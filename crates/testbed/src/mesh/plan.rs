@@ -140,16 +140,14 @@ impl Plan {
             let seats = &seats_of_region[region as usize];
             let replicas =
                 if hot.contains(&lab) { options.hot_lab_replicas } else { options.lab_replicas };
-            // On machines of their own, a lab's nodes have leaves of their own, so that a regional
-            // can avoid a slow machine altogether. An even stride gives machines the same labs, and
-            // then a batch needs only one of each such set.
-            let stride = if last_shelf > 0 { ((last_shelf + 1) / replicas).max(1) } else { 0 };
             let first_node = plan.nodes.len();
             for replica in 0..replicas {
                 let node = if replica == 0 { name.clone() } else { format!("{name}-{replica}") };
-                let seat = seats[(seat_of_lab[lab] + (replica * stride) as usize) % seats.len()];
-                let shelf = if last_shelf > 0 { seat.shelf } else { seat.shelf + replica };
-                let id = plan.add(node, Duty::Lab { lab }, region, shelf);
+                // Where a region has several machines, a lab's nodes take seats in a row, so that a
+                // regional can avoid a slow machine, and pass its work along the ring of the others.
+                let (along, apart) = if last_shelf > 0 { (replica, 0) } else { (0, replica) };
+                let seat = seats[(seat_of_lab[lab] + along as usize) % seats.len()];
+                let id = plan.add(node, Duty::Lab { lab }, region, seat.shelf + apart);
                 plan.nodes[id].leaves = seat.leaves.to_vec();
                 if replicas > 1 {
                     plan.nodes[id].mesh_port = Some(plan.take_port(plan.nodes[id].machine));
