@@ -16,3 +16,16 @@ fn a_kept_lab_gives_the_same_right_answers_again() {
     assert!(first.hits_per_query_with_threshold < first.hits_per_query);
     assert_eq!(first.hits_per_query_with_threshold, again.hits_per_query_with_threshold);
 }
+
+#[test]
+fn an_unmerged_lab_keeps_its_latest_deposits_apart() {
+    let options = Options {
+        queries: Some(30),
+        first_wave: 0,
+        deposit_size: 500,
+        unmerged: true,
+        ..Options::new(20_000)
+    };
+    let report = run(&options, |_| ()).unwrap();
+    assert_eq!((report.segments, report.wrong), (vec![19_000, 1_000], 0));
+}

@@ -97,7 +97,7 @@ fn keep_depositing(options: &Options, library: &Library, duration: Duration) -> 
         number += 1;
         let entries = (0..DEPOSIT_SPECTRA).map(|index| source.entry(number, index));
         library.prefill(number, "generated", fill::digest(number), entries)?;
-        library.merge()?;
+        fill::merge_what_is_due(library)?;
         thread::sleep(next.saturating_duration_since(Instant::now()));
     }
     Ok(())

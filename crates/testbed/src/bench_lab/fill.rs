@@ -12,8 +12,9 @@ use super::Options;
 
 /// Present only in a lab that holds exactly what its folder's name says.
 const FILLED: &str = "filled";
-/// Deposits that are generated side by side, between two merges of an unmerged lab.
-const DEPOSITS_AT_ONCE: usize = 32;
+/// An unmerged lab takes the last twentieth of its deposits one by one. That is nearly the most
+/// that a full lab ever holds outside its largest segment.
+const RECENT_ONE_IN: usize = 20;
 
 pub(super) fn labs(options: &Options, dir: &Path) -> Result<Vec<PathBuf>> {
     let Options { seed, spectra, deposit_size, .. } = *options;
@@ -36,23 +37,30 @@ fn fill(options: &Options, lab: u32, folder: &Path) -> Result<()> {
         return Ok(());
     }
     let source = source(options, lab);
-    for deposits in deposit_sizes(options).chunks(DEPOSITS_AT_ONCE) {
-        deposits.par_iter().with_max_len(1).try_for_each(|&(number, spectra)| {
-            // A new version of the index needs building again, but the log has not changed.
-            if library.holds(&digest(number)) {
-                return library.confirm(&digest(number), number);
-            }
-            let entries = (0..spectra).map(|index| source.entry(number, index));
-            library.prefill(number, "generated", digest(number), entries).map(drop)
-        })?;
-        if options.unmerged {
-            library.merge()?;
+    let deposit = |&(number, spectra): &(u32, u32)| {
+        // A new version of the index needs building again, but the log has not changed.
+        if library.holds(&digest(number)) {
+            return library.confirm(&digest(number), number);
         }
-    }
-    if !options.unmerged {
-        library.index().merge_all()?;
+        let entries = (0..spectra).map(|index| source.entry(number, index));
+        library.prefill(number, "generated", digest(number), entries).map(drop)
+    };
+    let deposits = deposit_sizes(options);
+    let recent = if options.unmerged { deposits.len().div_ceil(RECENT_ONE_IN) } else { 0 };
+    let (old, recent) = deposits.split_at(deposits.len() - recent);
+    old.par_iter().with_max_len(1).try_for_each(deposit)?;
+    library.index().merge_all()?;
+    for one in recent {
+        deposit(one)?;
+        merge_what_is_due(&library)?;
     }
     Ok(fs::write(folder.join(FILLED), "")?)
+}
+
+/// What a lab's node does after each deposit.
+pub(super) fn merge_what_is_due(library: &Library) -> Result<()> {
+    while library.index().merge_step()? {}
+    Ok(())
 }
 
 /// Marks a lab that is about to change, so that the next run fills it afresh.
