@@ -2,6 +2,7 @@
 
 mod admission;
 mod benchmark;
+mod costly;
 mod durability;
 mod exactness;
 mod fixture;
