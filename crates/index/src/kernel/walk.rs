@@ -80,9 +80,13 @@ pub(super) struct Matches<'a> {
 impl Matches<'_> {
     /// Appends the first `kept` of some postings' tags and products.
     #[inline(always)]
-    pub fn push<const N: usize>(&mut self, tags: [u16; N], products: [u16; N], kept: u32) {
+    pub fn push<const N: usize>(&mut self, mut tags: [u16; N], products: [u16; N], kept: u32) {
         assert!(self.count <= ROOM - N);
-        self.slots[self.count..][..N].write_copy_of_slice(&tags.map(|tag| tag % BLOCK_ROWS as u16));
+        // Not `array::map`, which may be compiled apart, without the caller's vector instructions.
+        for tag in &mut tags {
+            *tag %= BLOCK_ROWS as u16;
+        }
+        self.slots[self.count..][..N].write_copy_of_slice(&tags);
         self.products[self.count..][..N].write_copy_of_slice(&products);
         self.count += (kept as usize).min(N);
     }
