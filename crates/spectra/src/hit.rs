@@ -61,7 +61,7 @@ impl<'a> From<&'a Hit> for HitRef<'a> {
 impl From<HitRef<'_>> for Hit {
     fn from(hit: HitRef<'_>) -> Self {
         let HitRef { score, lab, deposit, index, charge, precursor_mz, matched_peaks, .. } = hit;
-        let peptide = CompactString::from_utf8_lossy(hit.peptide);
+        let peptide = CompactString::from(&*String::from_utf8_lossy(hit.peptide));
         let usi = (!hit.usi.is_empty()).then(|| String::from_utf8_lossy(hit.usi).into());
         Hit { score, lab, deposit, index, peptide, charge, precursor_mz, matched_peaks, usi }
     }
