@@ -201,7 +201,7 @@ impl Library {
     }
 
     /// Merges a prefilled index into one segment.
-    pub fn merge(&self) -> Result<(), Error> {
+    pub fn merge_all(&self) -> Result<(), Error> {
         Ok(self.index.merge_all()?)
     }
 

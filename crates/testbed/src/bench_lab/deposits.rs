@@ -80,7 +80,7 @@ pub(super) fn arrivals(
         let busy = ask_while(&|| !curator.is_finished());
         curator.join().expect("a deposit panicked").map(|()| busy)
     })?;
-    library.index().merge_all()?;
+    library.merge_all()?;
     let started = Instant::now();
     let (us_per_query_when_quiet, _) = ask_while(&|| started.elapsed() < duration / 3);
     let ratio = us_per_query / us_per_query_when_quiet;

@@ -49,7 +49,7 @@ fn fill(options: &Options, lab: u32, folder: &Path) -> Result<()> {
     let recent = if options.unmerged { deposits.len().div_ceil(RECENT_ONE_IN) } else { 0 };
     let (old, recent) = deposits.split_at(deposits.len() - recent);
     old.par_iter().with_max_len(1).try_for_each(deposit)?;
-    library.index().merge_all()?;
+    library.merge_all()?;
     for one in recent {
         deposit(one)?;
         merge_what_is_due(&library)?;

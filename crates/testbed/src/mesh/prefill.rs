@@ -47,7 +47,7 @@ pub(super) fn prefill(
             library.prefill(number, &name, digest, lab.collection.deposit(number).entries())?;
             Ok(())
         })?;
-        library.merge()?;
+        library.merge_all()?;
         fs::write(mark(node), "").map_err(LaunchError::at(&mark(node)))
     })
 }
