@@ -41,7 +41,8 @@ mean, and also copies each hit's peptide out of the segment. **By that figure th
 
 ## Against the fragment index
 
-Same data, alternately, three runs each; the median round. No answer differed from the scan's.
+The index has [its own page](kernel.md). Same data, alternately, three runs each; the median round.
+No answer differed from the scan's.
 
 | Spectra | Candidates | Scan | Sweep | Fragment index | Sweep, no AVX-512 | Index, no AVX-512 |
 |---|---|---|---|---|---|---|
