@@ -2,6 +2,7 @@
 
 mod crew;
 mod custody;
+mod preference;
 mod round;
 mod showcase;
 mod uplink;
@@ -16,6 +17,7 @@ use spectra::LabId;
 
 use self::crew::Crew;
 use self::custody::Custody;
+use self::preference::Preference;
 use self::showcase::Showcase;
 use crate::check_in;
 use crate::config::{LabConfig, NodeConfig};
@@ -26,6 +28,7 @@ struct Lab {
     custody: Arc<Custody>,
     crew: Crew,
     showcase: Showcase,
+    preference: Preference,
     publishes_summary: bool,
 }
 
@@ -46,12 +49,18 @@ pub async fn run(
     }));
     let crew = Crew::new(config.search_threads.unwrap_or(crate::cores().min(16)));
     let showcase = Showcase::new(config.peaks_shown_per_hour);
-    let lab =
-        Arc::new(Lab { id, custody, crew, showcase, publishes_summary: !config.withhold_summary });
-    for (leaf, cost) in config.leaves.iter().zip(0..Route::DOWN / 2) {
+    let lab = Arc::new(Lab {
+        id,
+        custody,
+        crew,
+        showcase,
+        preference: Preference::default(),
+        publishes_summary: !config.withhold_summary,
+    });
+    for (leaf, place) in config.leaves.iter().zip(0..Route::DOWN / 2) {
         let lab = lab.clone();
         tokio::spawn(keep_dialling(endpoint.clone(), leaf.clone(), 1, move |mut lanes| {
-            uplink::serve(lab.clone(), lanes.remove(0), cost)
+            uplink::serve(lab.clone(), lanes.remove(0), place)
         }));
     }
     shutdown.await;

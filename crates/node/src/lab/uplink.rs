@@ -15,11 +15,11 @@ use crate::trunk::send_or_close;
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
 
-/// `cost` is 0 on the lab's first choice of leaf.
-pub(super) async fn serve(lab: Arc<Lab>, connection: Connection, cost: u8) -> anyhow::Result<()> {
+/// `place` is 0 on the lab's first choice of leaf.
+pub(super) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
     let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
     let outcome = tokio::select! {
-        outcome = publish(&lab, &sender, cost) => outcome,
+        outcome = publish(&lab, &sender, place) => outcome,
         outcome = answer(&lab, Arc::new(sender.clone()), receiver) => outcome,
     };
     sender.close();
@@ -27,9 +27,10 @@ pub(super) async fn serve(lab: Arc<Lab>, connection: Connection, cost: u8) -> an
 }
 
 /// Sends the lab's outline, offers the lab for searches, and then sends what each deposit adds.
-async fn publish(lab: &Lab, sender: &FrameSender, cost: u8) -> anyhow::Result<()> {
+async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<()> {
     let mut holdings = lab.custody.holdings();
-    let mut published = None;
+    let mut choice = lab.preference.link(place);
+    let (mut published, mut offered) = (None, None);
     loop {
         let Holdings { snapshot, through, retired, .. } = holdings.borrow_and_update().clone();
         if published.is_none_or(|published| published < through) {
@@ -41,15 +42,20 @@ async fn publish(lab: &Lab, sender: &FrameSender, cost: u8) -> anyhow::Result<()
                 wire::encode_up(&[Up::Outline { after, through, retired, outline }])
             });
             sender.send(frame.await?).await?;
-            if published.replace(through).is_none() {
-                let routes = vec![Route { lab: lab.id, cost }];
-                sender.send(wire::encode_up(&[Up::Reach { version: 0, routes }])).await?;
-            }
+            published = Some(through);
         } else {
             // A snapshot keeps merged-away segments on the disk.
             drop(snapshot);
         }
-        holdings.changed().await?;
+        let cost = choice.cost();
+        if offered.replace(cost) != Some(cost) {
+            let routes = vec![Route { lab: lab.id, cost }];
+            sender.send(wire::encode_up(&[Up::Reach { version: 0, routes }])).await?;
+        }
+        tokio::select! {
+            changed = holdings.changed() => changed?,
+            () = choice.changed() => {}
+        }
     }
 }
 
