@@ -86,6 +86,20 @@ frame's arrival cannot be fixed when it is queued. But everything sent later is 
 stuck behind the hole, so the head's arrival is worked out afresh from the queue whenever that changes.
 `docs/wan.md` has the model and what it leaves out.
 
+### How far it is from the truth
+
+[docs/wan.md](../docs/wan.md) has the table. We feared for the rate across 250 ms, and it held: three runs
+of three carried 128 Mbit/s over 0.1% loss, once the send buffer could grow to 32 MB. With Linux's 4 MB it
+was 61. Our arithmetic had said 130, but a lost segment keeps its window in the buffer for a second trip.
+
+The gap was where we had not looked, on the short link. At 40 ms and 128 Mbit/s the median frame took 80
+ms, against 49 simulated. Without loss it took 43, and BBR was then still in its start-up, pacing at
+1.6 Gbit/s. Our reading is that a loss ends that phase, and BBR then spreads each frame over most of a
+tick. Its pauses to measure the round trip would explain the tail. We did not prove either.
+
+The simulator was left as it is, and the gap published. `connection_mbit_per_s` can stand in for pacing,
+but only for one rate of traffic at a time.
+
 ## Hostile peers
 
 A frame's length is checked before anything is allocated. Handshakes run apart from accepting, at most
