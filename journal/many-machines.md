@@ -31,8 +31,8 @@ a run of 40 s. There were 500 labs of 100,000 spectra. Undisturbed, 99.98% were 
 
 | A regional asks the leaf that | Good | While the machine was slow |
 |---|---|---|
-| owes the least (A) | 89.83% | About 78% throughout |
-| **owes the least, weighted by its slowness to the fourth power** (B) | 97.42% | Six bad seconds, then mostly 100%. The other machine of the pair lost 11% to its host too |
+| owes the least (A) | 89.83% | 81%, with no recovery |
+| **owes the least, weighted by its slowness to the fourth power** (B) | 97.42% | Seven bad seconds, then mostly 100%. The other machine of the pair lost 11% to its host too |
 | The same, on other machines (D) | 99.04% | Three bad seconds, then 99% or more |
 
 **A wrong guess:** that asking whoever owes the least avoids a slow child. It evens out the queues, so a
