@@ -39,7 +39,7 @@ impl Default for Tuning {
             tick_ms: 40,
             nap_ms: 2,
             first_wave: 32,
-            labs_per_first_wave_lab: 16,
+            labs_per_first_wave_lab: 8,
             lanes: 8,
             two_copies_from_ms: 120,
             busy_ms: 470,
