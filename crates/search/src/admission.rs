@@ -29,6 +29,12 @@ const TELLS_AFTER: Duration = ms(1300);
 /// below may be far too low then, and rises faster. One that has must not: it would overshoot, be
 /// halved, and swing for ever.
 const FAR_TOO_QUICK: f64 = 0.92;
+/// A higher limit can add no more load than is being refused. So the less that is, the faster a
+/// limit may rise: this is its gain times the refused share.
+const RISE: f64 = 0.5;
+const MAX_GAIN: f64 = 8.0;
+/// The refused share is an average over about so many batches.
+const RECENT_BATCHES: f64 = 32.0;
 /// An engaged limit aims this far below the pace that engaged it.
 const HYSTERESIS: Duration = ms(55);
 /// While one researcher crowds the others, the aim is lower still. This gateway then holds the
@@ -87,6 +93,7 @@ pub struct Admission {
     limit: Option<f64>,
     course: Course,
     last_refusal: Instant,
+    refused_share: f64,
     slow_since: Option<Instant>,
     /// Until then, slow batches are those from before the last cut.
     settles: Instant,
@@ -104,6 +111,7 @@ impl Admission {
             limit: None,
             course: Course::Falling,
             last_refusal: now,
+            refused_share: 0.0,
             slow_since: None,
             settles: now,
             epoch_start: now,
@@ -121,6 +129,7 @@ impl Admission {
             return Ok(());
         }
         self.last_refusal = now;
+        self.refused_share += (1.0 - self.refused_share) / RECENT_BATCHES;
         Err(if own > 0 && self.spectra < limit { Refusal::Greedy } else { Refusal::Busy })
     }
 
@@ -131,6 +140,7 @@ impl Admission {
         now: Instant,
     ) -> Result<Ticket, Refusal> {
         self.check(researcher, now)?;
+        self.refused_share -= self.refused_share / RECENT_BATCHES;
         let spectra = spectra.max(1);
         (self.spectra, self.batches) = (self.spectra + spectra, self.batches + 1);
         let own = self.by_researcher.entry(researcher.into()).or_default();
@@ -209,6 +219,11 @@ impl Admission {
             Some(_) if slowness <= 1.0 && self.last_refusal < started => return,
             Some(limit) if slowness < FAR_TOO_SLOW => {
                 let gain = if is_seeking && slowness < FAR_TOO_QUICK { 2.0 } else { 0.7 };
+                let gain = if slowness < 1.0 {
+                    (RISE / self.refused_share).clamp(gain, MAX_GAIN)
+                } else {
+                    gain
+                };
                 let step = slowness.max(0.7).powf(gain * seconds / RESPONSE_SECONDS);
                 limit.min(HEADROOM * demand) / step + CREEP * seconds * typical_batch
             }
