@@ -12,9 +12,12 @@ const NEAR: Duration = ms(50);
 const LEAST_BUDGET: Duration = ms(800);
 /// After this, half of the wave is enough. Nobody waits for a slow lab.
 const PATIENCE: Duration = ms(100);
-/// After this, anything is. It is generous, because a batch without thresholds costs the labs
-/// several times as much, and a slow first wave means that they are busy already.
+/// After this, a quarter is, and so is nothing at all of a wave too small to have quarters.
 const LIMIT: Duration = ms(250);
+/// If most of a large wave is late, the labs are busy. A batch without thresholds would cost them
+/// twice as much and make the next waves late too, so it is held back this long.
+const BUSY_LIMIT: Duration = ms(500);
+const LARGE_WAVE: usize = 8;
 
 pub(crate) struct FirstWave {
     /// In order.
@@ -56,12 +59,19 @@ impl FirstWave {
 
     pub fn is_over(&self, is_awaited: impl Fn(u16) -> bool, now: Instant) -> bool {
         let awaited = self.ranks.iter().filter(|&&rank| is_awaited(rank)).count();
-        let waited = now - self.started;
-        awaited == 0 || waited >= LIMIT || waited >= PATIENCE && 2 * awaited <= self.ranks.len()
+        let size = self.ranks.len();
+        let needed = match now - self.started {
+            waited if waited < PATIENCE => size,
+            waited if waited < LIMIT => size.div_ceil(2),
+            waited if waited < BUSY_LIMIT && size >= LARGE_WAVE => size / 4,
+            _ => 0,
+        };
+        size - awaited >= needed
     }
 
     /// When `is_over` may change by time alone.
     pub fn alarm(&self, now: Instant) -> Instant {
-        self.started + if now < self.started + PATIENCE { PATIENCE } else { LIMIT }
+        let next = [PATIENCE, LIMIT].into_iter().find(|&stage| now < self.started + stage);
+        self.started + next.unwrap_or(BUSY_LIMIT)
     }
 }
