@@ -3,9 +3,6 @@
 //! Cheap rounds are searched where they arrive, since waking a thread would cost as much. Others
 //! are cut into parts for the lab's cores. Costly ones have threads of their own, and so can never
 //! make an ordinary one wait.
-//!
-//! First waves go ahead of all else. A batch whose first wave is late goes out without thresholds
-//! and costs twice as much, so a backlog that held them up would feed itself.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -60,7 +57,7 @@ impl Crew {
             (lag >= BEHIND || self.catching_up.has_jobs()) && self.catching_up.max_threads > 1;
         let shift = if total > CHEAP_ROUND {
             if cost < COSTLY_PROBE { &self.ordinary } else { &self.costly }
-        } else if is_behind && total >= WORTH_SHARING && !round.is_first_wave() {
+        } else if is_behind && total >= WORTH_SHARING {
             &self.catching_up
         } else if round
             .search(&mut self.searcher.lock(), 0..probes, Some(CHEAP_ROUND_PATIENCE))
@@ -113,15 +110,12 @@ impl Shift {
 
     fn add(self: &Arc<Self>, job: Job) {
         let mut queue = self.queue.lock();
-        let first_waves = queue.jobs.iter().take_while(|job| job.round.is_first_wave()).count();
-        let place = if job.round.is_first_wave() { first_waves } else { queue.jobs.len() };
         let is_behind = self.order == Order::OldestFirst
-            && (queue.jobs.range(..place))
-                .any(|ahead| ahead.round.arrival.elapsed() > LONGEST_WAIT);
+            && queue.jobs.front().is_some_and(|job| job.round.arrival.elapsed() > LONGEST_WAIT);
         if is_behind || queue.jobs.len() >= MAX_QUEUED_ROUNDS {
             return job.round.refuse(Reason::Overloaded);
         }
-        queue.jobs.insert(place, job);
+        queue.jobs.push_back(job);
         self.call_one_more(&mut queue);
     }
 

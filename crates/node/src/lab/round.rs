@@ -1,4 +1,4 @@
-//! Asks that arrived together, searched together and answered together.
+//! The asks of one frame, searched together and answered in one frame.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use crate::trunk::send_or_close;
 /// The way up. Each unfinished round holds a reference, so their count says whether any is left.
 pub type Replies = Arc<FrameSender>;
 
-/// Invariant: all asks have one target, and the same wave, pin and options.
+/// Invariant: all asks have one target, the same pin and the same options.
 pub struct Round {
     asks: Vec<Ask>,
     /// Each probe, as the place of its ask and its place in that ask.
@@ -45,10 +45,6 @@ impl Round {
 
     pub fn probe_count(&self) -> usize {
         self.probes.len()
-    }
-
-    pub fn is_first_wave(&self) -> bool {
-        self.asks[0].is_first_wave
     }
 
     fn options(&self) -> &SearchOptions {
@@ -152,8 +148,6 @@ impl Round {
             }
             Err(reason) => Reply::refusing(ask, reason),
         });
-        for frame in wire::into_frames(replies.map(Up::Reply).collect()) {
-            send_or_close(&self.replies, wire::encode_up(&frame));
-        }
+        send_or_close(&self.replies, wire::encode_up(&replies.map(Up::Reply).collect::<Vec<_>>()));
     }
 }

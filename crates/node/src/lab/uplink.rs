@@ -1,9 +1,8 @@
 //! A lab's link to one of its leaves: its outline goes up, asks come down, and hits go back.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use futures::FutureExt;
 use net::{Connection, FrameReceiver, FrameSender};
 use search::{Ask, Down, Lag, PULSE, Reason, Reply, Route, Up, wire};
 use tokio::time::timeout;
@@ -15,7 +14,6 @@ use crate::trunk::send_or_close;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
-const MAX_BACKLOG_BYTES: usize = 4 << 20;
 
 /// `place` is 0 on the lab's first choice of leaf.
 pub(super) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
@@ -77,32 +75,21 @@ async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> any
             continue;
         };
         let Some(frame) = frame? else { return Ok(()) };
-        let (mut messages, mut bytes) = (wire::decode_down(&frame)?, frame.len());
-        // A backlog is taken on as one, which costs less, and lets its first waves go ahead.
-        while bytes < MAX_BACKLOG_BYTES
-            && let Some(next) = receiver.next().now_or_never()
-        {
-            let Some(frame) = next? else { return Ok(()) };
-            messages.extend(wire::decode_down(&frame)?);
-            bytes += frame.len();
-        }
-        take_on(lab, &replies, &mut lag, messages);
+        take_on(lab, &replies, &mut lag, wire::decode_down(&frame)?);
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }
 }
 
-/// Searches asks together, as far as their waves, options and pins agree.
+/// Searches the asks of one frame together, as far as their options and pins agree.
 fn take_on(lab: &Lab, replies: &Replies, lag: &mut Lag, messages: Vec<Down>) {
     let holdings = lab.custody.holdings().borrow().clone();
     let (mut at_once, mut groups) = (Vec::new(), Vec::<Vec<Ask>>::new());
-    let mut waited = Duration::ZERO;
     for message in messages {
         let mut ask = match message {
             Down::Ask(ask) => ask,
             Down::Stamp { micros, is_ping } => {
                 lag.note_stamp(micros, Instant::now());
-                waited = waited.max(lag.of_latest_frame());
                 at_once.extend(is_ping.then_some(Up::Pong(micros)));
                 continue;
             }
@@ -124,8 +111,7 @@ fn take_on(lab: &Lab, replies: &Replies, lag: &mut Lag, messages: Vec<Down>) {
         }
         lab.custody.note_search(&ask.terms.researcher, ask.probes.len() as u32);
         let is_alike = |group: &&mut Vec<Ask>| {
-            group[0].is_first_wave == ask.is_first_wave
-                && group[0].targets[0].pin == ask.targets[0].pin
+            group[0].targets[0].pin == ask.targets[0].pin
                 && group[0].terms.options == ask.terms.options
         };
         match groups.iter_mut().find(is_alike) {
@@ -136,9 +122,8 @@ fn take_on(lab: &Lab, replies: &Replies, lag: &mut Lag, messages: Vec<Down>) {
     if !at_once.is_empty() {
         send_or_close(replies, wire::encode_up(&at_once));
     }
-    groups.sort_by_key(|asks| !asks[0].is_first_wave);
     for asks in groups {
-        lab.crew.search(Round::new(asks, holdings.clone(), replies.clone()), waited);
+        lab.crew.search(Round::new(asks, holdings.clone(), replies.clone()), lag.of_latest_frame());
     }
 }
 
