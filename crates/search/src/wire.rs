@@ -126,7 +126,7 @@ fn rough_size(message: &Up) -> usize {
 }
 
 /// Cuts messages, in order, into runs that each fit a frame.
-pub(crate) fn into_frames(mut messages: Vec<Up>) -> impl Iterator<Item = Vec<Up>> {
+pub fn into_frames(mut messages: Vec<Up>) -> impl Iterator<Item = Vec<Up>> {
     std::iter::from_fn(move || {
         let mut bytes = rough_size(messages.first()?);
         let followers = messages[1..].iter().take_while(|message| {

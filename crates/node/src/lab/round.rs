@@ -1,4 +1,4 @@
-//! The asks of one frame, searched together and answered in one frame.
+//! The asks of one frame, searched together and answered together.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -148,6 +148,8 @@ impl Round {
             }
             Err(reason) => Reply::refusing(ask, reason),
         });
-        send_or_close(&self.replies, wire::encode_up(&replies.map(Up::Reply).collect::<Vec<_>>()));
+        for frame in wire::into_frames(replies.map(Up::Reply).collect()) {
+            send_or_close(&self.replies, wire::encode_up(&frame));
+        }
     }
 }
