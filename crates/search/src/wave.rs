@@ -75,3 +75,29 @@ impl FirstWave {
         self.started + next.unwrap_or(BUSY_LIMIT)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a wave of `size` labs is over, if only `answered` of them ever answer.
+    fn over_after(size: u16, answered: u16) -> Duration {
+        let start = Instant::now();
+        let (wave, mut now) = (FirstWave::new((0..size).collect(), start), start);
+        while !wave.is_over(|rank| rank >= answered, now) {
+            now = wave.alarm(now);
+        }
+        now - start
+    }
+
+    #[test]
+    fn the_fewer_of_a_large_wave_answer_the_longer_it_is_waited_for() {
+        let waits = [24, 12, 6, 5].map(|answered| over_after(24, answered));
+        assert_eq!(waits, [Duration::ZERO, PATIENCE, LIMIT, BUSY_LIMIT]);
+    }
+
+    #[test]
+    fn a_stalled_lab_that_is_the_whole_wave_does_not_pass_for_a_busy_mesh() {
+        assert_eq!(over_after(1, 0), LIMIT);
+    }
+}
