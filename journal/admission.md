@@ -45,6 +45,7 @@ one researcher offering twice the peak, the others had 99.2% good.
 
 ## What is left
 
+- A hiccup near the peak costs several times its length ([hiccups.md](hiccups.md)).
 - A step from idle to twice the capacity spoils about four seconds of batches.
 - One saturated machine of labs throttles the whole mesh. That is right if batches must cover every
   lab, and wrong for a researcher who would rather have 98% of them now. Both should be on offer.

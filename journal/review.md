@@ -31,7 +31,8 @@ A relay also passes its news up before that outgrows half a frame. `crates/searc
 each of which made too large a frame before. One has no liar in it: twelve full replies that were ready at once.
 
 Still open: the ration is for each node, so several on one leaf that spend theirs together can fill its queue. And an
-honest lab whose hits average over 300 bytes is rationed like a liar.
+honest lab whose hits average over 300 bytes is rationed like a liar. By our reading, a large enough burst of honest replies
+at k = 100 could fill the queue too. The link is then closed, and its labs are asked by their other leaf or listed as missing.
 
 ## A change to `chaos` that was too generous
 

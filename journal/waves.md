@@ -15,15 +15,20 @@ is about a thousand hits a spectrum, of which 10 survive.
 |---|---|---|---|
 | One wave (`first_wave=0`) | 100/s | 830 µs | 421 ms |
 | Two, the first of 7 labs | 200/s | 510 µs | 538 ms |
-| **Two, the first of 13** | 200/s | 500 µs | 538 ms |
+| Two, the first of 13 | 200/s | 500 µs | 538 ms |
 | Two, the first of 25 | 200/s | 500 µs | 529 ms |
 
 Fixed costs weigh more at the lower rate. At one rate on a quiet 32-core machine, 193/s, it was 18.0
 cores against 13.1, and 444 ms against 537. Two waves it is: a tenth of the deadline buys over a
 quarter of the CPU. Both are in 78938cf, and the setting remains.
 
-The first wave is one lab in 16, at most 32, in turn from those in the gateway's own region. After
-100 ms half of it is enough, and after 250 ms anything is.
+The first wave is one lab in 8, at most 32, in turn from those in the gateway's own region. After
+100 ms half of it is enough, after 250 ms a quarter, and after 500 ms anything ([hiccups.md](hiccups.md)).
+
+It was one lab in 16 until 87e4263. The two cost the same CPU, but the larger holds up nearer the peak.
+At 590 batches/s with admission off, 13 labs collapsed to 0% good in both of two runs, and 25 had 99.9%.
+The highest rates that passed for 30 s, alternately on a disturbed machine, were 226, 235 and 326 with 13
+labs, and 268, 286 and 337 with 25. The larger won each pair, but the ranges overlap.
 
 **A wrong guess.** We expected a larger first wave to keep paying, and had a third wave in mind. From
 13 labs to 25 the bytes fell by 5% and the CPU not at all. Our reading is that what passes a threshold

@@ -1,0 +1,60 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers and commits,
+what failed, and our wrong guesses. Designs that lost are in the history, at the commits named.
+
+| The answer | |
+|---|---|
+| [score.md](score.md) | One score, to the last digit on every machine |
+| [routing-and-ceilings.md](routing-and-ceilings.md) | Who routes, pins, and what a summary may say |
+| [file-formats.md](file-formats.md) | Our own readers, and the files that real tools write |
+| [whole-runs.md](whole-runs.md) | Complete results from a mesh in which some lab is always stalled |
+
+| Keeping data | |
+|---|---|
+| [directory.md](directory.md) | Raft with disks that may go back |
+| [deposit-log.md](deposit-log.md) | Every peak, checksummed and compressed |
+| [lab-replicas.md](lab-replicas.md) | A lab of several nodes |
+| [joining.md](joining.md) | Invitations, renewal and revocation |
+
+| A lab's speed | |
+|---|---|
+| [kernel.md](kernel.md) | The fragment index, for full-size labs |
+| [sweep.md](sweep.md) | Its rival, which wins below a million spectra |
+| [segments.md](segments.md) | When to merge |
+
+| The mesh's speed | |
+|---|---|
+| [baseline.md](baseline.md) | The commit that all is timed against |
+| [transport.md](transport.md) | TCP and TLS, and where the WAN simulator sits |
+| [waves.md](waves.md) | One wave or two, and hits as bytes |
+| [ticks.md](ticks.md) | The cost of waking 2,000 labs |
+| [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |
+| [admission.md](admission.md) | Refusing early and fairly |
+| [hiccups.md](hiccups.md) | Why a short pause cost many seconds |
+| [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
+| [reading-requests.md](reading-requests.md) | JSON at the gateway |
+
+| Checking | |
+|---|---|
+| [generator.md](generator.md) | Spectra hard enough to be worth measuring on |
+| [faults.md](faults.md) | What `chaos` found, and recovery times |
+| [audit.md](audit.md) | What an independent audit found |
+| [review.md](review.md) | What an independent review found |
+
+## Open bottlenecks
+
+In the order in which we would take them on.
+
+1. **A full-size lab's ceilings.** Three fifths of a query goes to summing them and waiting for their memory,
+   and no threshold shrinks that. Labs are over nine tenths of the cores at the target ([kernel.md](kernel.md)).
+2. **Hiccups near the peak.** A pause of 0.25 s spoils one to two seconds of batches, so on a disturbed machine
+   the highest rate that passes leaves much of the CPU idle ([hiccups.md](hiccups.md)).
+3. **The tail.** At 2,000 labs the 99th percentile is the gateway's cut-off, and a real network is slower than
+   the simulated one. The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
+   ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).
+4. **The slowest machine.** With one node a lab, one saturated machine throttles everyone ([admission.md](admission.md)).
+5. **Thin labs have no single bottleneck left.** At 200 labs of 100,000, reading rows is a fifth of all CPU,
+   making and merging hits about as much again, and the rest is spread thin ([sweep.md](sweep.md), [waves.md](waves.md)).
+6. **Deposits** run at 81,000 spectra a second and core, against a goal of 100,000. A third is parsing
+   ([file-formats.md](file-formats.md)).
