@@ -5,9 +5,8 @@ use std::ops::Range;
 
 use super::LaunchError;
 
-/// Below the ports that Linux gives to outgoing connections, one of which could otherwise take a
-/// node's port while the node is down.
-const FREE_RANGE: Range<u16> = 10_240..32_768;
+/// Lower ports are left to other services.
+const LOWEST: u16 = 10_240;
 pub const BLOCK: u16 = 32;
 
 /// A run of TCP ports. A mesh claims each block of them by binding the UDP port of its first
@@ -32,13 +31,15 @@ impl Ports {
             // to other ports would put a second node on its disk.
             return ports.vacant(count);
         }
-        let bases: Vec<u16> = (FREE_RANGE.start..FREE_RANGE.end.saturating_sub(count))
-            .step_by(BLOCK.into())
-            .collect();
+        let outgoing = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+        let free = free_range(&outgoing.unwrap_or_default(), count);
+        let top_third = free.end - (free.end - free.start) / 3;
+        let bases: Vec<u16> =
+            (free.start..free.end.saturating_sub(count)).step_by(BLOCK.into()).collect();
         let (earlier, later) = bases.split_at(rand::random_range(0..=bases.len()));
         // Small meshes keep to the top, so that a large one still finds an unbroken run.
         let order: Vec<&u16> = match count {
-            ..=256 => later.iter().chain(earlier).filter(|&&base| base >= 24_576).collect(),
+            ..=256 => later.iter().chain(earlier).filter(|&&base| base >= top_third).collect(),
             _ => bases.iter().collect(),
         };
         let mut found = order.into_iter().chain(&bases);
@@ -59,5 +60,29 @@ impl Ports {
             Some(port) => Err(LaunchError::PortBusy(port)),
             None => Ok(self),
         }
+    }
+}
+
+/// The longer run of ports beside those that the kernel gives to `outgoing` connections, one of which
+/// could otherwise take a node's port before the node starts. Failing that, the usual one on Linux.
+fn free_range(outgoing: &str, count: u16) -> Range<u16> {
+    let usual = LOWEST..32_768;
+    let bounds: Vec<u16> = outgoing.split_whitespace().flat_map(str::parse).collect();
+    let &[first, last] = bounds.as_slice() else { return usual };
+    let above = (last | (BLOCK - 1)).saturating_add(1).max(LOWEST)..u16::MAX;
+    let longer = std::cmp::max_by_key(LOWEST..first, above, Range::len);
+    if longer.len() > usize::from(count) { longer } else { usual }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mesh_keeps_clear_of_the_ports_of_outgoing_connections() {
+        assert_eq!(free_range("32768\t60999\n", 100), 10_240..32_768);
+        assert_eq!(free_range("16384\t32767\n", 100), 32_768..65_535);
+        assert_eq!(free_range("1024\t65535\n", 100), 10_240..32_768);
+        assert_eq!(free_range("", 100), 10_240..32_768);
     }
 }
