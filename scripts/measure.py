@@ -69,6 +69,8 @@ def main():
     if not run.stdout.endswith("}\n"):
         sys.exit(f"{experiment} {variant} gave no report: {run.stderr[-500:]}")
     report = json.loads(run.stdout.splitlines()[-1])
+    if "error" in report:
+        sys.exit(f"{experiment} {variant} failed: {report['error']}")
     csv.writer(sys.stdout, lineterminator="\n").writerow([experiment, variant, *figures(report).values()])
     sys.stdout.flush()
     noted = {name: remark for name, remark in remarks(report).items() if remark}
