@@ -41,6 +41,11 @@ impl Knowledge {
         self.as_of.is_some_and(|stamp| stamp.age() < FRESH_FOR)
     }
 
+    /// The view is halfway to expiring, or beyond.
+    pub fn is_ageing(&self) -> bool {
+        self.as_of.is_some_and(|stamp| stamp.age() >= FRESH_FOR / 2)
+    }
+
     pub fn researcher(&self, token: &str) -> Option<Arc<str>> {
         self.names_by_token.get(&directory::token_hash(token)).cloned()
     }

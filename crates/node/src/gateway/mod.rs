@@ -4,6 +4,7 @@ mod answer;
 mod desk;
 mod follower;
 mod peaks_endpoint;
+mod roll_call;
 mod search_endpoint;
 mod web;
 
@@ -38,6 +39,7 @@ struct Gateway {
     body_budget: Semaphore,
     answered: AtomicU64,
     refused: AtomicU64,
+    roll_calls: AtomicU64,
 }
 
 pub async fn run(
@@ -56,8 +58,10 @@ pub async fn run(
         body_budget: Semaphore::new(BODY_BUDGET),
         answered: AtomicU64::new(0),
         refused: AtomicU64::new(0),
+        roll_calls: AtomicU64::new(0),
     });
     tokio::spawn(follower::follow(gateway.clone(), endpoint.clone(), node.directory.clone()));
+    tokio::spawn(roll_call::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
     tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
@@ -116,5 +120,7 @@ impl Status for Gateway {
         metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
         metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
         metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
+        let help = "Times that all labs were asked for their counts, for want of a directory.";
+        metrics.counter("roll_calls", help, self.roll_calls.load(Relaxed));
     }
 }

@@ -12,10 +12,10 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use net::http::Arrival;
-use search::{Answer, Pack, Reason, Terms};
+use search::{Pack, Terms};
 use tokio::time::timeout;
 
-use super::{BODY_BUDGET, Gateway, answer};
+use super::{BODY_BUDGET, Gateway, answer, roll_call};
 use crate::bearer;
 
 /// No deadline is longer, so a body that takes longer could never be answered.
@@ -70,10 +70,7 @@ async fn answer(
     let is_stale = batch.terms.vouch;
     let answer = gateway.switchboard.tell(|desk, now| desk.submit(batch, cut_off, now))?;
     let answer = answer.await.map_err(|_| Problem::unavailable("the gateway is stopping"))?;
-    if is_stale {
-        note_vouched(gateway, &answer);
-    }
-    remind_laggards(gateway, &answer);
+    roll_call::follow_up(gateway, &answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
     in_time(arrival, deadline).map(|()| json)
@@ -160,24 +157,4 @@ fn prepare(body: &[u8]) -> Result<Search, Problem> {
     let deadline = request.deadline();
     let ids = request.spectra.into_iter().map(|spectrum| spectrum.id).collect();
     Ok(Search { ids, pack, options, deadline })
-}
-
-/// Without a directory, later batches can cover a lab at the count that it has just vouched for.
-fn note_vouched(gateway: &Gateway, answer: &Answer) {
-    for (&rank, &reason) in &answer.missing {
-        if let Reason::Ahead(deposits) = reason {
-            let lab = answer.roster[usize::from(rank)].id;
-            gateway.knowledge.write().view.note_vouched(lab, deposits);
-        }
-    }
-}
-
-/// A lab that is short of its pin may be unable to ask the directory why.
-fn remind_laggards(gateway: &Gateway, answer: &Answer) {
-    for (&rank, reason) in &answer.missing {
-        if matches!(reason, Reason::Behind | Reason::Damaged) {
-            let reminder = answer.roster[usize::from(rank)].reminder();
-            gateway.switchboard.tell(|desk, now| desk.remind(reminder, now));
-        }
-    }
 }

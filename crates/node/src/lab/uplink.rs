@@ -109,7 +109,10 @@ fn take_on(lab: &Lab, replies: &Replies, lag: &mut Lag, messages: Vec<Down>) {
             at_once.push(Up::Reply(Reply::refusing(&ask, reason)));
             continue;
         }
-        lab.custody.note_search(&ask.terms.researcher, ask.probes.len() as u32);
+        // A gateway's roll call has no spectra, and is nobody's search.
+        if !ask.probes.is_empty() {
+            lab.custody.note_search(&ask.terms.researcher, ask.probes.len() as u32);
+        }
         let is_alike = |group: &&mut Vec<Ask>| {
             group[0].targets[0].pin == ask.targets[0].pin
                 && group[0].terms.options == ask.terms.options

@@ -1,0 +1,55 @@
+//! What a gateway learns from the labs themselves while the directory is silent.
+//!
+//! A lab with a deposit that the view lacks cannot vouch for its pin, and says what its count is. If
+//! that were first heard from a researcher's batch, every batch then in flight would miss the lab.
+//! So the gateway asks before its view expires, with a batch of no spectra.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use search::{Answer, Pack, Reason, Terms};
+use spectra::SearchOptions;
+
+use super::Gateway;
+
+const EVERY: Duration = Duration::from_secs(1);
+/// Enough for the farthest lab, and too little to be split into waves or to steer admission.
+const BUDGET: Duration = Duration::from_millis(750);
+
+pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
+    let mut ticks = tokio::time::interval(EVERY);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        if !gateway.knowledge.read().is_ageing() {
+            continue;
+        }
+        let terms = Terms { options: SearchOptions::default(), researcher: "".into(), vouch: true };
+        let batch = gateway.knowledge.read().view.route(terms, Pack::new(&[]));
+        if let Ok(answer) =
+            gateway.switchboard.tell(|desk, now| desk.submit(batch, now + BUDGET, now))
+            && let Ok(answer) = answer.await
+        {
+            follow_up(&gateway, &answer);
+            gateway.roll_calls.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+/// Sees to it that later batches can cover the labs whose counts differed from their pins.
+pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
+    for (&rank, &reason) in &answer.missing {
+        let member = &answer.roster[usize::from(rank)];
+        match reason {
+            Reason::Ahead(deposits) => {
+                gateway.knowledge.write().view.note_vouched(member.id, deposits);
+            }
+            // It may be unable to ask the directory why it is short.
+            Reason::Behind | Reason::Damaged => {
+                gateway.switchboard.tell(|desk, now| desk.remind(member.reminder(), now));
+            }
+            _ => {}
+        }
+    }
+}
