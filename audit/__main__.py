@@ -11,19 +11,20 @@ from . import hostile, record, spectra
 from .faults import CALM_SECONDS, Faults
 from .load import Load
 from .mesh import Mesh
+from .scenes import Scenes
 from .verdict import judge
 
-LABS = 12
+SCENES = ["lost_reply", "mass_pause", "starvation", "long_texts", "revocation"]
 # A new deposit is owed to searches after 10 s.
 SETTLE_SECONDS = 11
 
 
 def start(options, flags):
     mesh = Mesh(options.binary.resolve(), options.dir.resolve(),
-                ["--labs", str(LABS), "--researchers", "16", "--hot-labs", "4",
+                ["--labs", str(options.labs), "--researchers", "16", "--hot-labs", "4",
                  "--hot-lab-replicas", str(options.lab_replicas), *flags])
     notes = record.Record(options.record)
-    return mesh, notes, Load(mesh, notes, options.seed, [f"lab-{number:04}" for number in range(LABS)])
+    return mesh, notes, Load(mesh, notes, options.seed, [f"lab-{number:04}" for number in range(options.labs)])
 
 
 def run(options):
@@ -33,7 +34,8 @@ def run(options):
     try:
         first_slot = load.slot()
         for lab in ("lab-0001", "lab-0007"):
-            load.deposit(lab, spectra.deposit_name(options.seed, lab, f"bulk{options.bulk}"), timeout=120)
+            slot = ("rivals." if options.rivals else "") + f"bulk{options.bulk}"
+            load.deposit(lab, spectra.deposit_name(options.seed, lab, slot), timeout=120)
         faults = Faults(mesh, load, notes, options.seed)
         load.start()
         time.sleep(3)
@@ -41,6 +43,9 @@ def run(options):
         if options.surge:
             hostile.surge(mesh, notes)
             time.sleep(2 * CALM_SECONDS)
+        scenes = Scenes(faults, options.seed)
+        for name in options.scene:
+            getattr(scenes, name)()
         for number in range(options.rounds):
             faults.round(number)
         # Last, everything crashes at once: what is found afterwards was on a disk.
@@ -95,11 +100,14 @@ def main():
         command.add_argument("--binary", type=Path, default=Path("target/release/spectramesh"))
         command.add_argument("--dir", type=Path, required=True)
         command.add_argument("--seed", type=int, default=1)
-        command.add_argument("--lab-replicas", type=int, default=2, help="nodes in four of the twelve labs")
+        command.add_argument("--labs", type=int, default=12)
+        command.add_argument("--lab-replicas", type=int, default=2, help="nodes in four of the labs")
         command.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
     local.add_argument("--wan", default="lan")
     local.add_argument("--rounds", type=int, default=15)
     local.add_argument("--bulk", type=int, default=3000, help="spectra that two labs start with")
+    local.add_argument("--rivals", action="store_true", help="add close matches to those two deposits")
+    local.add_argument("--scene", action="append", choices=SCENES, default=[], help="played before the rounds")
     local.add_argument("--surge", action="store_true", help="overload the mesh before the faults")
     remote.add_argument("--record", type=Path, required=True, help="on a disk that keeps unsynced writes")
     remote.add_argument("--until", type=float, required=True, help="the Unix time at which load ends")

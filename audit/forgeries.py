@@ -151,6 +151,30 @@ def no_healing(events):
     events["search"][-1]["body"]["status"] = "partial"
 
 
+def stage(events, **fields):
+    """Claims that a scene was played throughout."""
+    events.setdefault("scene", []).append({"kind": "forged", "at": 0, "provoked": True, "span": [0, 1e99], **fields})
+
+
+@breaks("L5")
+def behind_through_an_outage(events):
+    stage(events, never={"lab-0005": ["behind"]}, span=[answers(events)[0]["due"], 1e99])
+    search = answers(events)[0]
+    search["deadline"], search["body"]["coverage"]["missing"] = 60, {"lab-0005": "behind"}
+
+
+@breaks("T4")
+def waiting_for_the_stalled(events):
+    stage(events, without_waiting=True)
+    for search in answers(events):
+        search["got"] = search["sent"] + 0.93 * search["deadline"]
+
+
+@breaks("X1")
+def a_scene_that_missed(events):
+    stage(events, provoked=False)
+
+
 @breaks("H1")
 def a_bad_request_accepted(events):
     events["probe"][0]["status"] = 200

@@ -60,7 +60,9 @@ class Load:
 
     def curate(self, lab):
         rng, saved = random.Random(f"{self.seed} {lab}"), []
-        while not self.stopping.wait(spectra.SLOT_SECONDS * rng.uniform(1, 1.2)):
+        # The labs of a wide mesh deposit less often, or the oracle could not keep up.
+        most_slots = max(1.2, len(self.members) / 12)
+        while not self.stopping.wait(spectra.SLOT_SECONDS * rng.uniform(1, most_slots)):
             name = spectra.deposit_name(self.seed, lab, self.slot())
             self.spawn(self.deposit_until_saved, lab, name, saved)
             if rng.random() < 0.15:  # The same bytes again, at the same time or much later.

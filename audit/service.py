@@ -94,6 +94,28 @@ class Service:
         self.figures["recovery_s_median_max"] = {
             kind: [round(statistics.median(each), 1), round(max(each), 1)] for kind, each in sorted(times.items())}
 
+    def scenes(self):
+        """Each scene is judged alone, so that a long run cannot average it away."""
+        for scene in self.history["scene"]:
+            (start, end), kind = scene.get("span", (0, 0)), scene["kind"]
+            owed = [search for search in self.history["search"]
+                    if search["deadline"] >= 1 and start <= search["due"] and search["got"] <= end]
+            answers = [search for search in owed if search["status"] == 200]
+            missing = {pair for search in answers for pair in search["body"]["coverage"]["missing"].items()}
+            if not scene["provoked"] or not missing >= scene.get("somewhere", {}).items() or end and not owed:
+                yield "X1", scene["at"], f"{kind} did not provoke its case"
+            outcomes = Counter(self.shortfall(search) or "good" for search in owed)
+            if outcomes["good"] < FLOOR * len(owed):
+                yield "L5", start, f"{kind}: too few good batches: {dict(outcomes)}"
+            for lab, reason in sorted(missing):
+                if reason in scene.get("never", {}).get(lab, ()):
+                    yield "L5", start, f"{kind}: {lab} is missing as {reason}"
+            waits = sum(search["got"] - search["sent"] > 0.9 * search["deadline"] for search in answers)
+            if scene.get("without_waiting") and waits > (1 - FLOOR) * len(owed):
+                yield "T4", start, f"{kind}: {waits} of {len(owed)} batches waited for labs long silent"
+            facts = {key: scene[key] for key in scene.keys() - {"event", "at", "span", "never", "without_waiting"}}
+            self.figures.setdefault("scenes", []).append({**facts, **outcomes})
+
     def healed(self):
         for death in self.history["death"]:
             yield "L4", death["at"], f"{death['node']} ended by itself"
@@ -108,4 +130,4 @@ class Service:
                 yield "L4", search["began"], f"at rest, {search['gateway']} says {said}"
 
     def checks(self):
-        return [self.batches, self.deposits, self.recovery, self.healed]
+        return [self.batches, self.deposits, self.recovery, self.scenes, self.healed]

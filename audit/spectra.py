@@ -14,6 +14,8 @@ Entry = namedtuple("Entry", "spectrum spelling peptide")
 
 FAMILIES = 48
 SLOT_SECONDS = 1.5
+# Filler seldom reaches a top k. These many entries of a large deposit do.
+RIVALS = 6000
 OXIDATION = ["M[Oxidation]", "M[UNIMOD:35]", "M(ox)", "M[+15.995]"]
 
 
@@ -63,6 +65,11 @@ def marker(name):
     return loner(random.Random(f"marker {name}"), 1300, 2500)
 
 
+def wordy(rng):
+    """Matches the entries with very long peptides, which lie beyond every other query's window."""
+    return Spectrum(3100.0, 2, [(200.0 + 50 * step, float(rng.randrange(100, 9999))) for step in range(5)])
+
+
 def deposit_name(seed, lab, slot):
     return f"{seed}.{lab}.{slot}"
 
@@ -90,6 +97,12 @@ def entries(name):
         peaks = rng.sample(rng.choice(members)[1], 3) + loner(rng, 0, 1).peaks[:3]
         peptide = "".join(rng.choices("ADEFGH", k=5)) + "R"
         found.append(Entry(Spectrum(round(centre + rng.uniform(-3, 3), 5), 2, peaks), peptide, peptide))
+    for _ in range(RIVALS if ".rivals." in name else 0):
+        spectrum, peptide = relative(rng, exact_share=0.05)
+        found.append(Entry(spectrum, peptide, peptide))
+    for _ in range(120 if ".wordy." in name else 0):
+        peptide = "".join(rng.choices("ADEFGH", k=1000))
+        found.append(Entry(wordy(rng), peptide, peptide))
     if flaw(name):
         found.insert(rng.randrange(1, len(found)), None)
     return found
@@ -133,11 +146,16 @@ def batch(name, aims):
     rng = random.Random(f"batch {name}")
     if name.startswith("sweep"):
         settings, size = {"deadline_ms": 10000}, 0
+    elif name.startswith("hurried"):
+        settings, size = {"deadline_ms": rng.choice([30, 100, 300, 1000])}, rng.choice([1, 3, 8, 30])
+    elif name.startswith("wordy"):
+        settings, size = {"k": 100}, 3
     elif rng.random() < 0.004:
         settings, size = {"precursor_da": 500, "deadline_ms": 5000, "k": 100}, 1
     else:
         settings, size = options(rng), rng.choices([1, 3, 8, 30, 200 - len(aims)], [30, 40, 25, 4, 1])[0]
     spectra = [marker(aim) for aim in aims] + [relative(rng, exact_share=0.15)[0] for _ in range(size)]
+    spectra += [wordy(rng) for _ in range(40 if name.startswith("wordy") else 0)]
     described = []
     for index, (precursor_mz, charge, peaks) in enumerate(spectra):
         peaks = rng.sample(peaks, len(peaks)) if index < len(aims) or rng.random() < 0.98 else []
