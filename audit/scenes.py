@@ -47,7 +47,7 @@ class Scenes:
         for dead in (directory, directory[:2]):
             labs = self.rng.sample(self.labs(True), 2) + self.rng.sample(self.labs(False), 1)
             nodes, start = [node for lab in labs for node in self.mesh.named("lab", lab)], self.record.now()
-            with self.faults.cut((directory, nodes)):
+            with self.faults.cut((["*"], nodes)):  # Or a gateway would tell them before the outage.
                 time.sleep(0.2)
                 for lab in labs:
                     self.load.spawn(self.load.deposit, lab, f"{self.seed}.{lab}.bulk{len(dead)}")
