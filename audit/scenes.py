@@ -47,7 +47,8 @@ class Scenes:
         for dead in (directory, directory[:2]):
             labs = self.rng.sample(self.labs(True), 2) + self.rng.sample(self.labs(False), 1)
             nodes, start = [node for lab in labs for node in self.mesh.named("lab", lab)], self.record.now()
-            with self.faults.cut((["*"], nodes)):  # Or a gateway would tell them before the outage.
+            # Deaf to the directory alone, they would be told by a gateway before the outage.
+            with self.faults.cut(([name for name in self.mesh.nodes if name not in nodes], nodes)):
                 time.sleep(0.2)
                 for lab in labs:
                     self.load.spawn(self.load.deposit, lab, f"{self.seed}.{lab}.bulk{len(dead)}")
