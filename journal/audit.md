@@ -5,9 +5,10 @@ So [audit/](../audit) was written from the documents and public interfaces alone
 scorer, faults and checker. [audit/promises.md](../audit/promises.md) lists the promises, and those
 that it does not check.
 
-**The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, no hit was
-wrong, no answer was stale or silently incomplete, and no acknowledged deposit was lost or renumbered.
-It found four breaches of other promises. **Two are open, so the audit is not clean.**
+**The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, and over 549 faults and
+307,000 spectra more in [a second audit](#the-second-audit), no hit was wrong, no answer was stale or silently
+incomplete, and no acknowledged deposit was lost or renumbered. They found five breaches of other promises.
+Four are fixed. **The fifth is open, so the audit is not clean.**
 
 ## Findings
 
@@ -16,17 +17,22 @@ It found four breaches of other promises. **Two are open, so the audit is not cl
    and 28% of the batches were good. The same seed then gave 97%.
 2. **A deadline of 1 ms was answered, up to 9 ms late** (fixed, 89e0e35), even on idle machines. A gateway
    now refuses when under 10 ms are left.
-3. **A lab stays `behind` for a whole directory outage** (open) if its last deposit was recorded and the
+3. **A lab stays `behind` for a whole directory outage** (fixed, de7adaa) if its last deposit was recorded and the
    reply lost. In seed 3 a lab was missing 14 s after its own fault, against a promise of 5. Answers
    said so. The promise and the check were first narrowed to excuse it; a review called that what it was,
    and the check was put back (714bea8). Whether a run meets the case depends on timing: seed 3 has since
-   passed without a cure, so a pass proves nothing here.
-4. **A gateway that is starved of CPU answers late instead of refusing** (open, seen at 89e0e35). With a
+   passed without a cure, so a pass proves nothing here. The second audit staged the case, and confirms the fix.
+4. **A gateway that is starved of CPU answers late instead of refusing** (seen at 89e0e35; fixed, d0980d2). With a
    load average of 600 on 32 cores, 11 batches of the surge came 10 to 159 ms after their 1 s, and four
    small ones 4 to 19 ms after their 30 ms. It is not the client: the times are the kernel's, ten of the
    eleven had a late *first* byte, and the audit's own threads woke at most 31 ms late. The same binary and
    surge at a load of 20 gave none. Our guess is that time spent waiting in the socket is not counted. One
-   earlier batch, 6 ms past 300 ms, may be the same thing.
+   earlier batch, 6 ms past 300 ms, may be the same thing. The second audit starved a gateway, and confirms the fix.
+5. **Healthy labs are `unproven` as a gateway's view expires** (open, seen at 5e96639). On `global`, 87% and 88%
+   of an outage's batches were good, against a floor of 90% (seeds 12 and 18). Answers said so. In seed 12, each such
+   lab had acknowledged one deposit beyond the gateway's last view, and each gateway missed it in batches begun up to
+   0.8 s after its first stale one, with 0.5 s or more of their deadline left. It seems to learn the higher count only
+   from a batch that has failed. The first audit saw this too, but its floor is over a whole run, which hides it.
 
 Within the promises, but worth knowing:
 
@@ -80,9 +86,47 @@ the records away too early, which stopped the aggregators' machines, and those 2
 shortfall. Its closing lists of deposits were taken, and are whole. Clocks that leave a certificate's
 validity were not tried.
 
+## The second audit
+
+At 5e96639, on one machine of 32 cores, by an auditor who had written neither the mesh nor the first audit.
+Seeds 1 to 4 are `audit/all`, unchanged. The others are `audit/directed`, whose [scenes](../audit/promises.md#scenes)
+are new. The load average stayed under 22, but for the last row, where it reached 72. Every run is here.
+
+| Seed | Mesh and scenes | Faults | Spectra checked | Good batches | Violations |
+|---|---|---|---|---|---|
+| 1 | as above | 98 | 33,916 | 99.4% | 0 |
+| 2 | as above | 98 | 35,645 | 98.0% | 0 |
+| 3 | as above | 98 | 35,469 | 97.9% | 0 |
+| 4 | as above | 99 | 36,887 | 99.4% | 0 |
+| 11 | `lan`; lost reply (first form), long texts, revocation, starvation | 10 | 25,875 | 99.7% | 0; lost reply unproved twice |
+| 12 | `global`, 3 nodes; lost reply (first form) | 5 | 8,617 | 94.4% | **1 (finding 5)**; unproved once |
+| 13 | `lan`, 128 labs, ceilings always on; mass pause | 43 | 39,209 | 99.7% | 0 |
+| 14 | `global`, 128 labs, AVX2; mass pause | 43 | 40,403 | 98.4% | 0 |
+| 15 | `lan`, two labs of 1.1 million | 20 | 9,972 | 99.6% | 0 |
+| 16 | the same with AVX2 | 20 | 10,822 | 99.9% | 0 |
+| 18 | as 12 (second form) | 5 | 9,717 | 96.2% | **1 (finding 5)**; unproved once |
+| 11 | `lan`; lost reply alone (second form) | 5 | 10,564 | 99.7% | 0; unproved twice |
+| 11 | `lan`; lost reply alone (final form) | 5 | 10,646 | 99.4% | 0 |
+
+All 13,084 deposits to a healthy lab were saved. With 32, 76 or 121 of 128 labs paused, all 333 batches were good.
+In seeds 15 and 16, 83% of the hits came from the two large deposits.
+
+A pass counts only if the scene can fail, so they were also played against the `baseline` tag, which has neither fix:
+
+| Scene | `baseline` | 5e96639 |
+|---|---|---|
+| Lost reply, then all replicas crash | 3 of 106 batches good; all three labs `behind` | 111 of 113 good; none `behind` |
+| Lost reply, then two replicas crash | 100 of 100 good, so this half shows nothing of the fix | 104 of 104 good |
+| A starved gateway | 13 late answers, one by 1.9 s (at least two are finding 2) | None late; 584 answers and 120 refusals |
+
+**The lost reply took three forms.** In the first, labs were deaf only to the directory, and most had the new count,
+presumably from a gateway, before the scene took its proof. In the second they were deaf to all, so a replicated lab's
+deposit never got its second disk. In the final one they hear their own nodes and nobody else. No limit or check changed.
+All three forms left labs `behind` at `baseline`. Someone else has yet to check this change.
+
 ## The checker can fail
 
-`audit.forgeries` plants 22 breaches in a real record, at least one for each promise, down to a score's last
+`audit.forgeries` plants 25 breaches in a real record, at least one for each promise, down to a score's last
 digit, a tie in the wrong order and one millisecond. All are caught. The scorer reproduces 60 worked scores
 from the specification.
 

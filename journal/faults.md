@@ -27,6 +27,23 @@ acknowledged at the first try. Seeds 1 to 10 at d0980d2, after a change to how r
 faults, no violation, at least 98.9% good. Again at 892626c, after changes to scheduling and hedging: 835 faults,
 no violation, at least 98.5% good and 97.2% acknowledged.
 
+An independent audit ran twelve new seeds at 5e96639, for 90 s each, two at a time beside its own meshes:
+
+| Seeds | Flags | Faults | Good batches, worst run | Violations |
+|---|---|---|---|---|
+| 9101 | | 142 | 99.7% | 0 |
+| 9111, 9102, 9103 | `--lab-replicas` 1, 2, 3 | 388 | 99.3% | 0 |
+| 9104-9106 | `--wan global`, the last two with `--lab-replicas` 2 and 3 | 364 | 97.8% | 0 |
+| 9107 | `--directory-replicas 5` | 142 | 100% | 0 |
+| 9108 | `--set leaf.ceilings_from=0` | 124 | 99.2% | 0 |
+| 9109 | `--labs 128 --set leaf.ceilings_from=0` | 132 | 97.3% | 0 |
+| 9110 | `--labs 64 --wan global` | 114 | 97.8% | 0 |
+| 9112 | `--labs 30 --batches-per-s 200`, with AVX2 | 136 | 99.9% | 0 |
+
+That is **1,542 faults and no violation**, with 47,222 answers, 417,475 query spectra checked and 24,343 deposits.
+Every deposit to a healthy lab was acknowledged at the first try. During 9109 and 9110 the load average reached 72, and
+the client ran up to 208 ms late.
+
 Two earlier rounds failed while the machine was overloaded; they are under "Runs that failed on time alone".
 
 ### Recovery
@@ -107,8 +124,8 @@ seed was changed.
 Nothing in them was wrong, stale or lost. The late answers of separate meshes fell in the same few seconds of the
 clock, and in the first round the client's own log shows it standing still for up to 0.7 s. So the machine is the
 likely cause, but these records cannot say how much of the delay was the client's and how much the gateway's. The
-audit later showed that a starved gateway could indeed answer late, which d0980d2 addresses; `chaos` has not been
-run under such load since.
+audit later showed that a starved gateway could indeed answer late, which d0980d2 addresses, as a second audit confirmed.
+`chaos` has not been run under such load since.
 
 Two things in the client made it worse, and were mended without touching a limit: it wrote files on the task that
 times answers (22b23de), and once behind it sent only one batch each time it was scheduled (7134a1c). It now
