@@ -5,10 +5,10 @@ So [audit/](../audit) was written from the documents and public interfaces alone
 scorer, faults and checker. [audit/promises.md](../audit/promises.md) lists the promises, and those
 that it does not check.
 
-**The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, and over 549 faults and
-307,000 spectra more in [a second audit](#the-second-audit), no hit was wrong, no answer was stale or silently
-incomplete, and no acknowledged deposit was lost or renumbered. They found five breaches of other promises.
-Four are fixed. **The fifth is open, so the audit is not clean.**
+**The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, and over 1,088 faults and
+598,000 spectra more in [a second audit](#the-second-audit), no hit was wrong, no answer was stale or silently
+incomplete, and no acknowledged deposit was lost or renumbered. They found six breaches of other promises.
+Five are fixed. **The sixth is open, so the audit is not clean.**
 
 ## Findings
 
@@ -28,11 +28,16 @@ Four are fixed. **The fifth is open, so the audit is not clean.**
    eleven had a late *first* byte, and the audit's own threads woke at most 31 ms late. The same binary and
    surge at a load of 20 gave none. Our guess is that time spent waiting in the socket is not counted. One
    earlier batch, 6 ms past 300 ms, may be the same thing. The second audit starved a gateway, and confirms the fix.
-5. **Healthy labs are `unproven` as a gateway's view expires** (open, seen at 5e96639). On `global`, 87% and 88%
+5. **Healthy labs are `unproven` as a gateway's view expires** (seen at 5e96639; fixed, 45a0abf). On `global`, 87% and 88%
    of an outage's batches were good, against a floor of 90% (seeds 12 and 18). Answers said so. In seed 12, each such
    lab had acknowledged one deposit beyond the gateway's last view, and each gateway missed it in batches begun up to
    0.8 s after its first stale one, with 0.5 s or more of their deadline left. It seems to learn the higher count only
    from a batch that has failed. The first audit saw this too, but its floor is over a whole run, which hides it.
+6. **A large answer that is begun in time can end late** (open, seen at 45a0abf). In the surge of seed 4, four of 61
+   answers, of megabytes each, ended 0.3 to 10 ms after their 1 s. Their first bytes came at 972 to 991 ms, and the rest
+   took 10 to 36 ms. The load average was about 30, and the audit's own threads woke up to 58 ms late. The record cannot
+   tell a slow writer from a slow reader, but the promise is that the whole answer is written in time. The same seed had
+   passed at 5e96639, on a quieter machine, so a pass there proves little.
 
 Within the promises, but worth knowing:
 
@@ -122,7 +127,31 @@ A pass counts only if the scene can fail, so they were also played against the `
 **The lost reply took three forms.** In the first, labs were deaf only to the directory, and most had the new count,
 presumably from a gateway, before the scene took its proof. In the second they were deaf to all, so a replicated lab's
 deposit never got its second disk. In the final one they hear their own nodes and nobody else. No limit or check changed.
-All three forms left labs `behind` at `baseline`. Someone else has yet to check this change.
+All three forms left labs `behind` at `baseline`. Someone who did not write the change found it at least as strict,
+provided that the final form still shows finding 5. It does: at 5e96639 it fails seed 18 (103 of 116 good), though not seed 12.
+
+### Repeated at 45a0abf
+
+Both scripts again, unchanged, after the fix for finding 5. The machine was much slower: the load average reached 93, and at
+one look its host was taking 56% of the CPU time.
+
+| Seed | Faults | Spectra checked | Good batches | Violations |
+|---|---|---|---|---|
+| 1 | 98 | 34,987 | 99.9% | 0 |
+| 2 | 98 | 36,694 | 98.8% | 0 |
+| 3 | 98 | 35,828 | 99.0% | 0 |
+| 4 | 99 | 36,795 | 99.8% | **4 (finding 6)** |
+| 11 | 10 | 25,429 | 99.7% | 0 |
+| 12 | 5 | 8,787 | 99.1% | 0 |
+| 13 | 43 | 40,113 | 99.9% | 0 |
+| 14 | 43 | 40,595 | 99.6% | 0 |
+| 15 | 20 | 10,674 | 99.9% | 0 |
+| 16 | 20 | 11,364 | 99.9% | 0 |
+| 18 | 5 | 9,342 | 99.1% | 0 |
+
+Every scene provoked its case, and all 12,806 deposits to a healthy lab were saved. In the outages of seeds 12 and 18, all 415
+batches were good; the same scene at 5e96639 had healthy labs `unproven` in 26 of 407. The starved gateway gave 511 answers
+and 137 refusals, and no answer was late. Healthy labs are still `unproven` or `behind` in up to 1.2% of a run's batches.
 
 ## The checker can fail
 

@@ -42,7 +42,9 @@ An independent audit ran twelve new seeds at 5e96639, for 90 s each, two at a ti
 
 That is **1,542 faults and no violation**, with 47,222 answers, 417,475 query spectra checked and 24,343 deposits.
 Every deposit to a healthy lab was acknowledged at the first try. During 9109 and 9110 the load average reached 72, and
-the client ran up to 208 ms late.
+the client ran up to 208 ms late. The same seeds and flags at 45a0abf, the audit's fix: **1,530 faults and no violation**,
+416,945 query spectra checked, at least 95.4% good (seed 9106), and every such deposit acknowledged at once. The load
+average reached 93.
 
 Two earlier rounds failed while the machine was overloaded; they are under "Runs that failed on time alone".
 
