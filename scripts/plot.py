@@ -33,7 +33,9 @@ class Runs:
         return self["batches_per_s"] * self["mean_batch"]
 
     def pairs_per_s(self):
-        return self.spectra_per_s() * self["labs"]
+        """Only the runs of `machines` had stalls, and a stalled lab searches nothing."""
+        has_stalls = np.array([row["experiment"] == "machines" for row in self.rows])
+        return self.spectra_per_s() * (self["labs"] - has_stalls * np.ceil(self["labs"] / 100))
 
     def us_per_pair(self, role):
         return 1e6 * self[f"{role}_cores"] / self.pairs_per_s()
@@ -91,7 +93,7 @@ def cost_against_lab_size():
         return fixed + factor * (spectra / 1e6) ** power
 
     figure, axes = plt.subplots(figsize=(6.4, 3.8))
-    for experiment, label in (("size", "one machine"), ("machines", "many machines")):
+    for experiment, label in (("size", "8 or 16 labs on one machine"), ("machines", "many machines")):
         points = Runs(experiment, by="spectra_per_lab")
         axes.loglog(points["spectra_per_lab"], points.us_per_pair("lab"), "o", label=label)
     sizes = np.geomspace(2e4, 5e7)
