@@ -1,6 +1,7 @@
 //! A gateway: authenticates, prepares, admits or refuses, owns the deadline, and merges last.
 
 mod answer;
+mod deadline;
 mod desk;
 mod follower;
 mod peaks_endpoint;

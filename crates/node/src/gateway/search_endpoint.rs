@@ -15,13 +15,12 @@ use net::http::Arrival;
 use search::{Pack, Terms};
 use tokio::time::timeout;
 
+use super::deadline::Deadline;
 use super::{BODY_BUDGET, Gateway, answer, roll_call};
 use crate::bearer;
 
 /// No deadline is longer, so a body that takes longer could never be answered.
 const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
-/// An answer is not begun with less than this left: the scheduler alone may take as much.
-const WRITING: Duration = Duration::from_millis(10);
 /// Reading a larger body would hold up the other batches on its thread.
 const LARGE_BODY_BYTES: usize = 2 << 20;
 
@@ -59,8 +58,9 @@ async fn answer(
 ) -> Result<Vec<u8>, Problem> {
     let researcher = authenticate(gateway, headers)?;
     let Search { ids, pack, options, deadline } = read(gateway, &researcher, body).await?;
-    let cut_off = arrival + deadline - margin(deadline);
-    in_time(arrival, deadline)?;
+    let deadline = Deadline { arrival, length: deadline };
+    let cut_off = deadline.cut_off(pack.len() * usize::from(options.k));
+    deadline.allows(0, Instant::now())?;
 
     let batch = {
         let knowledge = gateway.knowledge.read();
@@ -73,22 +73,7 @@ async fn answer(
     roll_call::follow_up(gateway, &answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
-    in_time(arrival, deadline).map(|()| json)
-}
-
-fn in_time(arrival: Instant, deadline: Duration) -> Result<(), Problem> {
-    if arrival.elapsed() + WRITING.max(margin(deadline) / 4) < deadline {
-        return Ok(());
-    }
-    Err(Problem::unavailable(
-        "the deadline passed before the answer was ready; try again, or raise deadline_ms",
-    ))
-}
-
-/// The end of the deadline, kept for writing the answer and for its way to the researcher.
-fn margin(deadline: Duration) -> Duration {
-    let usual = (deadline * 7 / 100).clamp(Duration::from_millis(20), Duration::from_millis(300));
-    usual.min(deadline / 2)
+    deadline.allows(json.len(), Instant::now()).map(|()| json)
 }
 
 pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
