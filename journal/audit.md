@@ -5,10 +5,10 @@ So [audit/](../audit) was written from the documents and public interfaces alone
 scorer, faults and checker. [audit/promises.md](../audit/promises.md) lists the promises, and those
 that it does not check.
 
-**The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, and over 1,088 faults and
-598,000 spectra more in [a second audit](#the-second-audit), no hit was wrong, no answer was stale or silently
-incomplete, and no acknowledged deposit was lost or renumbered. They found six breaches of other promises.
-Five are fixed. **The sixth is open, so the audit is not clean.**
+**The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, and over 1,627 faults and
+884,000 spectra more in [a second audit](#the-second-audit), no hit was wrong, no answer was stale or silently
+incomplete, and no acknowledged deposit was lost or renumbered. They found seven breaches of other promises.
+Six are fixed. **The seventh, one late answer from a starved gateway, is open, so the audit is not clean.**
 
 ## Findings
 
@@ -27,24 +27,31 @@ Five are fixed. **The sixth is open, so the audit is not clean.**
    small ones 4 to 19 ms after their 30 ms. It is not the client: the times are the kernel's, ten of the
    eleven had a late *first* byte, and the audit's own threads woke at most 31 ms late. The same binary and
    surge at a load of 20 gave none. Our guess is that time spent waiting in the socket is not counted. One
-   earlier batch, 6 ms past 300 ms, may be the same thing. The second audit starved a gateway, and confirms the fix.
+   earlier batch, 6 ms past 300 ms, may be the same thing. The second audit starved a gateway, and confirms the fix, but for finding 7.
 5. **Healthy labs are `unproven` as a gateway's view expires** (seen at 5e96639; fixed, 45a0abf). On `global`, 87% and 88%
    of an outage's batches were good, against a floor of 90% (seeds 12 and 18). Answers said so. In seed 12, each such
    lab had acknowledged one deposit beyond the gateway's last view, and each gateway missed it in batches begun up to
    0.8 s after its first stale one, with 0.5 s or more of their deadline left. It seems to learn the higher count only
    from a batch that has failed. The first audit saw this too, but its floor is over a whole run, which hides it.
-6. **A large answer that is begun in time can end late** (open, seen at 45a0abf). In the surge of seed 4, four of 61
+6. **A large answer that is begun in time can end late** (seen at 45a0abf; fixed, c8c2bd7). In the surge of seed 4, four of 61
    answers, of megabytes each, ended 0.3 to 10 ms after their 1 s. Their first bytes came at 972 to 991 ms, and the rest
    took 10 to 36 ms. The load average was about 30, and the audit's own threads woke up to 58 ms late. The record cannot
    tell a slow writer from a slow reader, but the promise is that the whole answer is written in time. The same seed had
-   passed at 5e96639, on a quieter machine, so a pass there proves little.
+   passed at 5e96639, on a quieter machine, so a pass there proves little. The fix keeps more time for writing, and
+   [the margins](#repeated-at-c8c2bd7) show it. It is a margin, which a slow enough machine can still use up.
+7. **A starved gateway can still answer late** (open, seen at c8c2bd7). In seed 11 a gateway shared one core with 19 busy
+   loops, under a surge. It refused 64 batches and answered three, all sent in the same millisecond: two at 949 ms, and one at
+   2,474 ms, against a deadline of 1 s. That answer was marked partial and covered no lab, so size is not the cause. Its *first* byte
+   was late, by the kernel's stamp, and the audit's own threads woke at most 3 ms late. Our guess is that the gateway passed
+   its last look at the clock, and then lost the core before it wrote. The scene had passed at 5e96639 and 45a0abf, so the case
+   is rare, and another pass will prove little.
 
 Within the promises, but worth knowing:
 
 - Around a directory outage, healthy labs are briefly `unproven`: as the view expires, and for under a
   second as the directory returns. With finding 3, that is all of the shortfall below.
-- Under the surge, a quarter to a half of the batches are refused, many only when their second is up,
-  although the documents say "at once".
+- Under the surge, a tenth to two thirds of the batches are refused, and only when their second is about up.
+  Its windows are wide, and [the promises](../docs/promises.md#4-on-time-or-refused) now say that such a surge is not refused at once.
 
 ## On one machine
 
@@ -152,6 +159,42 @@ one look its host was taking 56% of the CPU time.
 Every scene provoked its case, and all 12,806 deposits to a healthy lab were saved. In the outages of seeds 12 and 18, all 415
 batches were good; the same scene at 5e96639 had healthy labs `unproven` in 26 of 407. The starved gateway gave 511 answers
 and 137 refusals, and no answer was late. Healthy labs are still `unproven` or `behind` in up to 1.2% of a run's batches.
+
+### Repeated at c8c2bd7
+
+Both scripts again, unchanged, after the fix for finding 6. The load average fell from 148, left by other work, to between 9
+and 47. The host took under 1% of the CPU time in the surges, and up to 27% over half a minute near the end.
+
+| Seed | Faults | Spectra checked | Good batches | Violations |
+|---|---|---|---|---|
+| 1 | 98 | 33,894 | 99.8% | 0 |
+| 2 | 98 | 35,786 | 99.3% | 0 |
+| 3 | 98 | 35,638 | 98.8% | 0 |
+| 4 | 99 | 36,544 | 99.96% | 0 |
+| 11 | 10 | 25,476 | 99.9% | **1 (finding 7)** |
+| 12 | 5 | 8,689 | 99.4% | 0 |
+| 13 | 43 | 39,341 | 99.9% | 0 |
+| 14 | 43 | 40,400 | 99.8% | 0 |
+| 15 | 20 | 10,103 | 99.9% | 0 |
+| 16 | 20 | 10,950 | 99.9% | 0 |
+| 18 | 5 | 9,743 | 98.8% | 0 |
+
+Every scene provoked its case, and all 12,597 deposits to a healthy lab were saved.
+
+Seed 4's surge met a much quieter machine than before, so its pass says little. How much of the deadline was left says more.
+For a fairer pair, the same mesh and surge also ran once on each commit with seed 21 and no rounds, confined with its clients to
+8 cores. Neither run had a violation. Times are in ms.
+
+| Surge | Code | Answered | Refused | Left at the first byte, least / median | At the last byte | Longest write | Audit woke late by |
+|---|---|---|---|---|---|---|---|
+| Seed 4 | 45a0abf | 61 | 133 | 9 / 45 | **-10** / 38 | 38 | 58 |
+| Seed 4 | c8c2bd7 | 201 | 23 | 65 / 112 | 61 / 110 | 8 | 28 |
+| 8 cores | 45a0abf | 100 | 94 | 19 / 42 | 7 / 35 | 18 | 19 |
+| 8 cores | c8c2bd7 | 117 | 78 | 50 / 92 | 47 / 88 | 18 | 46 |
+
+The least time left at a first byte, 50 ms, is now more than the longest write seen, 38 ms. Refusals did not rise. The price is
+less time to search: no answer of these surges was complete, against five before, and on 8 cores five covered six labs or fewer,
+where none had covered under ten.
 
 ## The checker can fail
 

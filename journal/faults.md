@@ -44,7 +44,9 @@ That is **1,542 faults and no violation**, with 47,222 answers, 417,475 query sp
 Every deposit to a healthy lab was acknowledged at the first try. During 9109 and 9110 the load average reached 72, and
 the client ran up to 208 ms late. The same seeds and flags at 45a0abf, the audit's fix: **1,530 faults and no violation**,
 416,945 query spectra checked, at least 95.4% good (seed 9106), and every such deposit acknowledged at once. The load
-average reached 93.
+average reached 93. Once more at c8c2bd7, three at a time: **1,551 faults and no violation**, 412,674 query spectra checked, at
+least 96.7% good (seed 9104), and every such deposit acknowledged at once. The load average reached 47, and the host took up to
+27% of the CPU time over half a minute.
 
 Two earlier rounds failed while the machine was overloaded; they are under "Runs that failed on time alone".
 
@@ -126,7 +128,7 @@ seed was changed.
 Nothing in them was wrong, stale or lost. The late answers of separate meshes fell in the same few seconds of the
 clock, and in the first round the client's own log shows it standing still for up to 0.7 s. So the machine is the
 likely cause, but these records cannot say how much of the delay was the client's and how much the gateway's. The
-audit later showed that a starved gateway could indeed answer late, which d0980d2 addresses, as a second audit confirmed.
+audit later showed that a starved gateway could indeed answer late, which d0980d2 made rare, but [not impossible](audit.md#findings).
 `chaos` has not been run under such load since.
 
 Two things in the client made it worse, and were mended without touching a limit: it wrote files on the task that
