@@ -27,6 +27,8 @@ use tower_service::Service;
 
 pub use crate::arrival::Arrival;
 use crate::arrival::{DatedStream, date_packets};
+pub use crate::expiry::Expiry;
+use crate::expiry::PunctualStream;
 use crate::{Endpoint, Result, socket, tls};
 
 const MAX_CONNECTIONS: u32 = 8192;
@@ -86,7 +88,7 @@ impl HttpListener {
         format!("{}://{}", if self.https.is_some() { "https" } else { "http" }, self.address)
     }
 
-    /// Handlers can extract `ConnectInfo<SocketAddr>` and `Extension<Arrival>`.
+    /// Handlers can extract `ConnectInfo<SocketAddr>` and `Extension<Arrival>`, and give an [`Expiry`].
     pub async fn serve(self, router: Router) {
         self.serve_until(router, std::future::pending()).await;
     }
@@ -149,10 +151,14 @@ async fn serve_connection(
     router: Router,
     stopping: CancellationToken,
 ) {
+    let (stream, expiry) = PunctualStream::new(stream);
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(ConnectInfo(from));
         request.extensions_mut().insert(*arrival.lock());
-        router.clone().call(request.map(PacedBody::new))
+        let (response, expiry) = (router.clone().call(request.map(PacedBody::new)), expiry.clone());
+        async move {
+            response.await.inspect(|response| *expiry.lock() = response.extensions().get().copied())
+        }
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
@@ -232,5 +238,39 @@ impl Body for PacedBody {
 
     fn size_hint(&self) -> SizeHint {
         self.body.as_ref().map_or_else(SizeHint::default, Incoming::size_hint)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Extension;
+    use axum::routing::get;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
+        let lasting = |time| {
+            let expiry = Expiry { at: std::time::Instant::now() + time, problem: "{}" };
+            get(async move || (Extension(expiry), "the answer"))
+        };
+        let router = Router::new()
+            .route("/fresh", lasting(Duration::from_secs(600)))
+            .route("/stale", lasting(Duration::ZERO));
+        let (mut client, server) = tokio::io::duplex(4096);
+        let (from, arrival) = (([127, 0, 0, 1], 1).into(), Arrival(std::time::Instant::now()));
+        let arrival = Arc::new(Mutex::new(arrival));
+        tokio::spawn(serve_connection(server, from, arrival, router, CancellationToken::new()));
+
+        let mut reply = Vec::new();
+        client.write_all(b"GET /fresh HTTP/1.1\r\n\r\n").await.unwrap();
+        client.read_buf(&mut reply).await.unwrap();
+        client.write_all(b"GET /stale HTTP/1.1\r\n\r\n").await.unwrap();
+        client.read_to_end(&mut reply).await.unwrap();
+        let reply = String::from_utf8(reply).unwrap();
+        let (first, second) = reply.split_once("the answer").unwrap();
+        assert!(first.starts_with("HTTP/1.1 200"), "{reply}");
+        assert!(second.starts_with("HTTP/1.1 503") && second.ends_with("\r\n\r\n{}"), "{reply}");
     }
 }

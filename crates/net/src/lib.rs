@@ -9,6 +9,7 @@ mod config;
 mod connection;
 mod endpoint;
 mod error;
+mod expiry;
 mod file;
 mod frame;
 mod handshake;

@@ -1,8 +1,10 @@
 //! How much of a request's deadline is kept for writing its answer.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use api::Problem;
+use net::http::Expiry;
 
 /// An answer is not begun with less than this left: the scheduler alone may take as much.
 const WRITING: Duration = Duration::from_millis(10);
@@ -25,14 +27,22 @@ impl Deadline {
         self.arrival + self.length - margin.min(self.length / 2)
     }
 
-    /// Refuses an answer of so many bytes that could not be written in time.
-    pub fn allows(self, bytes: usize, now: Instant) -> Result<(), Problem> {
-        if now + WRITING.max(self.margin() / 4) + sending(bytes) < self.arrival + self.length {
-            return Ok(());
+    /// Refuses an answer of so many bytes that could not be written in time, or says until when
+    /// it can be begun.
+    pub fn allows(self, bytes: usize, now: Instant) -> Result<Expiry, Problem> {
+        let too_late = || {
+            Problem::unavailable(
+                "the deadline passed before the answer was ready; try again, or raise deadline_ms",
+            )
+        };
+        let writing = WRITING.max(self.margin() / 4) + sending(bytes);
+        let at = self.arrival + self.length.saturating_sub(writing);
+        if at <= now {
+            return Err(too_late());
         }
-        Err(Problem::unavailable(
-            "the deadline passed before the answer was ready; try again, or raise deadline_ms",
-        ))
+        static PROBLEM: OnceLock<String> = OnceLock::new();
+        let json = || serde_json::to_string(&too_late()).expect("a problem is plain data");
+        Ok(Expiry { at, problem: PROBLEM.get_or_init(json) })
     }
 
     /// For making an ordinary answer, and for its way to the researcher.

@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
-use net::http::Arrival;
+use net::http::{Arrival, Expiry};
 use search::{Pack, Terms};
 use tokio::time::timeout;
 
@@ -39,9 +39,9 @@ pub(super) async fn search(
     body: Body,
 ) -> Response {
     match answer(&gateway, arrival, &headers, body).await {
-        Ok(json) => {
+        Ok((json, expiry)) => {
             gateway.answered.fetch_add(1, Relaxed);
-            ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+            ([(header::CONTENT_TYPE, "application/json")], Extension(expiry), json).into_response()
         }
         Err(problem) => {
             gateway.refused.fetch_add(problem.is_transient().into(), Relaxed);
@@ -55,7 +55,7 @@ async fn answer(
     arrival: Instant,
     headers: &HeaderMap,
     body: Body,
-) -> Result<Vec<u8>, Problem> {
+) -> Result<(Vec<u8>, Expiry), Problem> {
     let researcher = authenticate(gateway, headers)?;
     let Search { ids, pack, options, deadline } = read(gateway, &researcher, body).await?;
     let deadline = Deadline { arrival, length: deadline };
@@ -73,7 +73,7 @@ async fn answer(
     roll_call::follow_up(gateway, &answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
-    deadline.allows(json.len(), Instant::now()).map(|()| json)
+    deadline.allows(json.len(), Instant::now()).map(|expiry| (json, expiry))
 }
 
 pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {

@@ -1,0 +1,104 @@
+//! A response that must not be begun late.
+//!
+//! A handler can only look at the clock before it returns. On a starved machine its thread may then
+//! wait seconds for a core, so the last look is taken here, at the write itself.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// An extension of a response. From `at` on, a 503 goes in its place and the connection is closed.
+#[derive(Clone, Copy, Debug)]
+pub struct Expiry {
+    pub at: Instant,
+    /// The 503's body, as RFC 9457 has it.
+    pub problem: &'static str,
+}
+
+impl Expiry {
+    fn refusal(self) -> Bytes {
+        let head = "HTTP/1.1 503 Service Unavailable\r\ncontent-type: application/problem+json\r\n\
+                    retry-after: 1\r\nconnection: close";
+        format!("{head}\r\ncontent-length: {}\r\n\r\n{}", self.problem.len(), self.problem).into()
+    }
+}
+
+pub(crate) struct PunctualStream<Stream> {
+    stream: Stream,
+    next: Arc<Mutex<Option<Expiry>>>,
+    is_between_responses: bool,
+    /// What is left to write of it.
+    refusal: Option<Bytes>,
+}
+
+impl<Stream> PunctualStream<Stream> {
+    /// Also returns where to put the expiry of the response that is about to be written.
+    pub fn new(stream: Stream) -> (Self, Arc<Mutex<Option<Expiry>>>) {
+        let next = Arc::<Mutex<_>>::default();
+        (Self { stream, next: next.clone(), is_between_responses: true, refusal: None }, next)
+    }
+}
+
+impl<Stream: AsyncWrite + Unpin> AsyncWrite for PunctualStream<Stream> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let Self { stream, next, is_between_responses, refusal } = self.get_mut();
+        if let Some(expiry) = next.lock().take_if(|expiry| expiry.at <= Instant::now()) {
+            // It must not land inside an earlier response that a client has left unread.
+            *refusal = Some(if *is_between_responses { expiry.refusal() } else { Bytes::new() });
+        }
+        let Some(refusal) = refusal else {
+            let written = ready!(Pin::new(stream).poll_write_vectored(context, slices));
+            (*next.lock(), *is_between_responses) = (None, false);
+            return Poll::Ready(written);
+        };
+        while !refusal.is_empty() {
+            match ready!(Pin::new(&mut *stream).poll_write(context, refusal))? {
+                0 => break,
+                written => refusal.advance(written),
+            }
+        }
+        ready!(Pin::new(stream).poll_shutdown(context))?;
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.is_between_responses = true;
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+impl<Stream: AsyncRead + Unpin> AsyncRead for PunctualStream<Stream> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
