@@ -54,6 +54,7 @@ def remarks(report):
         "bad seconds": [second for second, share in enumerate(by_second) if share < 0.99][:12],
         "busiest": {role: round(report["usage"][role]["busiest_cores"], 2) for role in ROLES[:4]},
         "deposits": f"{report['deposits_acknowledged']}/{report['deposits_due']}",
+        "stolen": max(report["machine_stolen"]),
         "steps": report.get("steps"),
         "greedy": {name: greedy[name] for name in ("good_share", "refusal_p99_ms") if greedy},
         "violations": report["violations"][:1],

@@ -70,6 +70,8 @@ def cost_against_labs():
     for role in ROLES:
         axes.loglog(runs["labs"], 1e6 * runs[f"{role}_cores"] / runs.spectra_per_s(), "o-", label=role)
     axes.set(xlabel="Labs", ylabel="CPU for a query spectrum, µs")
+    axes.set_xticks(runs["labs"], runs["labs"].astype(int))
+    axes.set_xticks([], minor=True)
     axes.set_title("Labs of 20,000 spectra, 4,000 query spectra a second")
     save(figure, "cost-against-labs")
 
