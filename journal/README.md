@@ -44,7 +44,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 ## Open bottlenecks
 
-In the order in which we would take them on.
+In the order in which we would take them on. Before any of them come the late answers that are open in [faults.md](faults.md).
 
 1. **A full-size lab's ceilings.** Three fifths of a query goes to summing them and waiting for their memory,
    and no threshold shrinks that. Labs are over nine tenths of the cores at the target ([kernel.md](kernel.md)).

@@ -53,7 +53,7 @@ def wait_against_load():
     runs = Runs("load", by="batches_per_s")
     offered, label = runs["batches_per_s"], "Batches offered a second"
     figure, (waits, goodput) = plt.subplots(1, 2, figsize=(10, 3.8))
-    figure.suptitle("200 labs of 100,000 spectra, batches of 100 on average, 32 cores")
+    figure.suptitle("200 labs of 100,000 spectra, batches of 100 on average, 8 cores")
     waits.plot(offered, runs["p99_ms"], "o-", label="99th percentile")
     waits.plot(offered, runs["p50_ms"], "o-", label="median")
     waits.axhline(1000, color="grey", linestyle="--", label="deadline")
