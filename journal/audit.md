@@ -8,7 +8,8 @@ that it does not check.
 **The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, and over 1,627 faults and
 884,000 spectra more in [a second audit](#the-second-audit), no hit was wrong, no answer was stale or silently
 incomplete, and no acknowledged deposit was lost or renumbered. They found seven breaches of other promises.
-Six are fixed. **The seventh, one late answer from a starved gateway, is open, so the audit is not clean.**
+Six are fixed. The seventh, one late answer from a starved gateway, is narrowed and cannot be closed.
+**The last repeat, at b690bf5, is not clean: on an overloaded machine, ten of twelve `chaos` runs [failed on time](faults.md#results).**
 
 ## Findings
 
@@ -39,12 +40,13 @@ Six are fixed. **The seventh, one late answer from a starved gateway, is open, s
    tell a slow writer from a slow reader, but the promise is that the whole answer is written in time. The same seed had
    passed at 5e96639, on a quieter machine, so a pass there proves little. The fix keeps more time for writing, and
    [the margins](#repeated-at-c8c2bd7) show it. It is a margin, which a slow enough machine can still use up.
-7. **A starved gateway can still answer late** (open, seen at c8c2bd7). In seed 11 a gateway shared one core with 19 busy
+7. **A starved gateway can still answer late** (seen at c8c2bd7; narrowed, b690bf5). In seed 11 a gateway shared one core with 19 busy
    loops, under a surge. It refused 64 batches and answered three, all sent in the same millisecond: two at 949 ms, and one at
    2,474 ms, against a deadline of 1 s. That answer was marked partial and covered no lab, so size is not the cause. Its *first* byte
    was late, by the kernel's stamp, and the audit's own threads woke at most 3 ms late. Our guess is that the gateway passed
    its last look at the clock, and then lost the core before it wrote. The scene had passed at 5e96639 and 45a0abf, so the case
-   is rare, and another pass will prove little.
+   is rare, and another pass will prove little. The gateway now takes its last look just before the write, and refuses if it is late.
+   It can still be stopped between the two, as [the promises](../docs/promises.md#4-on-time-or-refused) now say. T1 excuses none of that.
 
 Within the promises, but worth knowing:
 
@@ -195,6 +197,31 @@ For a fairer pair, the same mesh and surge also ran once on each commit with see
 The least time left at a first byte, 50 ms, is now more than the longest write seen, 38 ms. Refusals did not rise. The price is
 less time to search: no answer of these surges was complete, against five before, and on 8 cores five covered six labs or fewer,
 where none had covered under ten.
+
+### Repeated at b690bf5
+
+Both scripts again, unchanged, after the change for finding 7. Four `chaos` runs at a time and some builds shared the machine.
+The load average reached 232, and the host took a quarter to a half of the CPU time for most of the run.
+
+| Seed | Faults | Spectra checked | Good batches | Violations |
+|---|---|---|---|---|
+| 1 | 98 | 35,824 | 99.5% | 0 |
+| 2 | 98 | 37,519 | 98.6% | 0 |
+| 3 | 98 | 36,413 | 98.7% | 0 |
+| 4 | 99 | 39,617 | 99.5% | 0 |
+| 11 | 10 | 24,362 | 99.3% | 0 |
+| 12 | 5 | 8,812 | 95.1% | 0 |
+| 13 | 43 | 41,400 | 99.5% | 0 |
+| 14 | 43 | 41,238 | 97.7% | 0 |
+| 15 | | | | not yet checked |
+| 16 | | | | not yet checked |
+| 18 | 5 | 9,604 | 96.0% | 0 |
+
+Of 12,273 deposits to a healthy lab, 12,273 were saved. The `chaos` runs beside these [failed](faults.md#results).
+
+**Seed 11's pass says next to nothing about finding 7.** The starved gateway gave 458 answers, none late, and 136 refusals. But
+under the surge, where the case arose, it refused all 45 batches, so no answer of that kind was put to the test. The same scene
+also passed two times in three before the change. Nothing here shows that the new look at the clock was what refused a batch.
 
 ## The checker can fail
 
