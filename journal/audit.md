@@ -213,11 +213,11 @@ The load average reached 232, and the host took a quarter to a half of the CPU t
 | 12 | 5 | 8,812 | 95.1% | 0 |
 | 13 | 43 | 41,400 | 99.5% | 0 |
 | 14 | 43 | 41,238 | 97.7% | 0 |
-| 15 | | | | not yet checked |
-| 16 | | | | not yet checked |
+| 15 | 20 | 11,388 | 100% | 0 |
+| 16 | 20 | 12,480 | 100% | 0 |
 | 18 | 5 | 9,604 | 96.0% | 0 |
 
-Of 12,273 deposits to a healthy lab, 12,273 were saved. The `chaos` runs beside these [failed](faults.md#results).
+All 13,225 deposits to a healthy lab were saved, and all 25 planted breaches were caught. The `chaos` runs beside these [failed](faults.md#results).
 
 **Seed 11's pass says next to nothing about finding 7.** The starved gateway gave 458 answers, none late, and 136 refusals. But
 under the surge, where the case arose, it refused all 45 batches, so no answer of that kind was put to the test. The same scene
