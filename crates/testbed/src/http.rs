@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::{Method, Request, header};
+use hyper::body::Incoming;
+use hyper::{Method, Request, Response, header};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+
+/// Sooner than a node would hang up, which could cross with a request.
+pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 pub struct Http(Client<HttpConnector, Full<Bytes>>);
@@ -33,8 +37,7 @@ impl Default for Http {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         let mut client = Client::builder(TokioExecutor::new());
-        // Sooner than a node would hang up, which could cross with a request.
-        client.pool_idle_timeout(Duration::from_secs(4)).pool_timer(TokioTimer::new());
+        client.pool_idle_timeout(IDLE_LIMIT).pool_timer(TokioTimer::new());
         Http(client.build(connector))
     }
 }
@@ -62,24 +65,44 @@ impl Http {
         body: Bytes,
         limit: Duration,
     ) -> Result<Reply, NoReply> {
-        let kind = if body.starts_with(b"{") { "json" } else { "octet-stream" };
-        let request = Request::builder()
-            .method(method)
-            .uri(url)
-            .header(header::AUTHORIZATION, format!("Bearer {token}"))
-            .header(header::CONTENT_TYPE, format!("application/{kind}"))
-            .body(Full::new(body));
-        let exchange = async {
-            let (head, body) = self.0.request(request?).await?.into_parts();
-            anyhow::Ok(Reply {
-                status: head.status.as_u16(),
-                retry_after: head.headers.contains_key(header::RETRY_AFTER),
-                body: body.collect().await?.to_bytes(),
-            })
-        };
-        match tokio::time::timeout(limit, exchange).await {
-            Ok(reply) => reply.map_err(|error| NoReply::Broken(format!("{error:#}"))),
-            Err(_) => Err(NoReply::TimedOut),
-        }
+        let exchange =
+            async { Reply::read(self.0.request(request(method, url, token, body)?).await?).await };
+        within(limit, exchange).await
+    }
+}
+
+impl Reply {
+    pub(crate) async fn read(response: Response<Incoming>) -> anyhow::Result<Reply> {
+        let (head, body) = response.into_parts();
+        Ok(Reply {
+            status: head.status.as_u16(),
+            retry_after: head.headers.contains_key(header::RETRY_AFTER),
+            body: body.collect().await?.to_bytes(),
+        })
+    }
+}
+
+pub(crate) fn request(
+    method: Method,
+    url: &str,
+    token: &str,
+    body: Bytes,
+) -> hyper::http::Result<Request<Full<Bytes>>> {
+    let kind = if body.starts_with(b"{") { "json" } else { "octet-stream" };
+    Request::builder()
+        .method(method)
+        .uri(url)
+        .header(header::AUTHORIZATION, format!("Bearer {token}"))
+        .header(header::CONTENT_TYPE, format!("application/{kind}"))
+        .body(Full::new(body))
+}
+
+pub(crate) async fn within<T>(
+    limit: Duration,
+    exchange: impl Future<Output = anyhow::Result<T>>,
+) -> Result<T, NoReply> {
+    match tokio::time::timeout(limit, exchange).await {
+        Ok(reply) => reply.map_err(|error| NoReply::Broken(format!("{error:#}"))),
+        Err(_) => Err(NoReply::TimedOut),
     }
 }

@@ -66,6 +66,7 @@ fn record(covered: &[(&str, u32)], missing: &[&str]) -> Record {
         scheduled: seconds(20.0),
         sent: seconds(20.0),
         finished: seconds(20.5),
+        took: seconds(0.5),
         gateway_working: true,
         outcome: Outcome::Answer(answer),
     };
@@ -131,7 +132,7 @@ fn a_lost_deposit_is_caught_by_its_number() {
 
 #[test]
 fn late_answers_and_improper_refusals_are_caught() {
-    let delay = |record: &mut Record| record.searches[0].finished = seconds(21.1);
+    let delay = |record: &mut Record| record.searches[0].took = seconds(1.001);
     assert_eq!(broken(honest(), delay), [Promise::Timely]);
     for (status, retry_after, violations) in [(503, true, 0), (503, false, 1), (500, true, 1)] {
         let refuse = |record: &mut Record| {
@@ -139,6 +140,13 @@ fn late_answers_and_improper_refusals_are_caught() {
         };
         assert_eq!(broken(honest(), refuse).len(), violations);
     }
+}
+
+#[test]
+fn an_answer_that_is_read_late_is_not_good() {
+    let mut record = honest();
+    record.searches[0].finished = seconds(21.1);
+    assert_eq!(check(&record).shortfalls[&Shortfall::Late], 1);
 }
 
 #[test]

@@ -145,6 +145,7 @@ impl ToyMesh {
             scheduled: now,
             sent: now,
             finished: now,
+            took: Duration::ZERO,
             gateway_working: true,
             outcome,
         };

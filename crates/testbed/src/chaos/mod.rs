@@ -8,6 +8,7 @@ mod nemesis;
 mod researchers;
 mod schedule;
 mod stage;
+mod timekeeper;
 mod verdict;
 
 use std::path::Path;
@@ -48,8 +49,8 @@ pub struct ChaosOptions {
     pub wan: String,
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     pub batches_per_s: u32,
-    /// How long after its deadline an answer may reach the client, which shares the mesh's cores.
-    #[arg(long, default_value_t = 100)]
+    /// How long after its deadline an answer's last byte may reach the client's socket.
+    #[arg(long, default_value_t = 0)]
     pub deadline_slack_ms: u64,
     /// Overrides a setting in the nodes' configuration files, as for `up`.
     #[arg(long, value_name = "WHO.KEY=VALUE")]

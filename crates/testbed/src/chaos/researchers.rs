@@ -85,11 +85,12 @@ pub async fn send(
 ) -> Option<Coverage> {
     let body = serde_json::to_vec(&request).expect("a request is plain data");
     let sent = stage.now();
-    let url = format!("{}/v1/search", gateway.url);
-    let reply =
-        stage.http.post(&url, &stage.mesh.file.researchers[0].token, body.into(), PATIENCE).await;
+    let token = &stage.mesh.file.researchers[0].token;
+    let reply = gateway.timekeeper.post("/v1/search", token, body.into(), PATIENCE).await;
     let finished = stage.now();
-    let outcome = match reply {
+    let waited = finished - sent;
+    let took = reply.as_ref().map_or(waited, |(_, took)| *took);
+    let outcome = match reply.map(|(reply, _)| reply) {
         Ok(Reply { status: 200, body, .. }) => {
             match serde_json::from_slice::<SearchAnswer>(&body) {
                 Ok(answer) => Outcome::Answer(answer),
@@ -103,8 +104,10 @@ pub async fn send(
         Ok(Reply { status, retry_after, .. }) => Outcome::Refusal { status, retry_after },
         Err(error) => Outcome::Nothing(error.to_string()),
     };
-    if let Some(lack) = lack_of(&outcome) {
-        stage.note(format_args!("{} in {:.0?}: {lack}", gateway.name, finished - sent));
+    let lateness = (waited > request.deadline()).then(|| "complete".to_owned());
+    if let Some(lack) = lack_of(&outcome).or(lateness) {
+        let (took, waited) = (took.as_millis(), waited.as_millis());
+        stage.note(format_args!("{} in {took} ms, read after {waited}: {lack}", gateway.name));
     }
     let complete = match &outcome {
         Outcome::Answer(answer) if answer.status == Status::Complete => {
@@ -113,7 +116,8 @@ pub async fn send(
         _ => None,
     };
     // The verdict knows better, once every fault is on record.
-    let search = SentSearch { request, scheduled, sent, finished, gateway_working: true, outcome };
+    let search =
+        SentSearch { request, scheduled, sent, finished, took, gateway_working: true, outcome };
     stage.history().searches.push((gateway.name.clone(), search));
     complete
 }

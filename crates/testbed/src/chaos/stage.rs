@@ -11,6 +11,7 @@ use api::{MeshLab, NodeRole};
 use generator::{LabProfile, LabSource, World};
 
 use super::history::History;
+use super::timekeeper::Timekeeper;
 use crate::http::Http;
 use crate::mesh::{LocalMesh, Mesh};
 
@@ -31,7 +32,7 @@ pub struct Stage {
 
 pub struct Gateway {
     pub name: String,
-    pub url: String,
+    pub timekeeper: Timekeeper,
 }
 
 pub struct Lab {
@@ -45,7 +46,7 @@ pub struct Lab {
 }
 
 impl Stage {
-    pub fn new(mesh: Mesh) -> std::io::Result<Stage> {
+    pub fn new(mesh: Mesh) -> anyhow::Result<Stage> {
         let world = World::new(mesh.plan.options.seed);
         let labs = mesh.file.labs.iter().enumerate().map(|(place, listed)| Lab {
             place,
@@ -58,12 +59,12 @@ impl Stage {
             was_corrupted: Cell::new(false),
         });
         let gateways = mesh.file.nodes.iter().filter(|node| node.role == NodeRole::Gateway);
-        let gateways = gateways
-            .zip(&mesh.file.gateways)
-            .map(|(node, url)| Gateway { name: node.name.clone(), url: url.clone() });
+        let gateways = gateways.zip(&mesh.file.gateways).map(|(node, url)| {
+            Ok(Gateway { name: node.name.clone(), timekeeper: Timekeeper::new(url)? })
+        });
         Ok(Stage {
             labs: labs.collect(),
-            gateways: gateways.collect(),
+            gateways: gateways.collect::<anyhow::Result<_>>()?,
             http: Http::default(),
             history: RefCell::default(),
             diary: keep_diary(File::create(mesh.folder.path().join("chaos.log"))?),

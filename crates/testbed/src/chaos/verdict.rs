@@ -14,7 +14,8 @@ use crate::checker::{self, Outcome, Promise, RECOVERY, Record, SentSearch, Short
 const FLOOR: f64 = 0.9;
 /// How long a gateway has to get going after a fault of its own.
 const GATEWAY_GRACE: Duration = Duration::from_secs(2);
-const MAX_SHOWN: usize = 20;
+/// Of each kind, so that a flood of late answers cannot hide a wrong one.
+const MAX_SHOWN: usize = 10;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -23,15 +24,17 @@ pub struct Report {
     pub answers: u64,
     /// Broken promises, crashes, failures to heal and missed floors.
     pub violations: usize,
-    /// The first few of them.
+    /// How many of them broke each promise.
+    pub broken: BTreeMap<Promise, usize>,
+    /// The first few of each kind.
     pub details: Vec<String>,
     /// Query spectra whose hits were compared with the oracle's.
     pub checked: u64,
     pub judged_batches: u64,
     pub good_share: f64,
     pub shortfalls: BTreeMap<Shortfall, u64>,
-    /// The longest that a batch was sent after its time. It excuses nothing, but a figure near the
-    /// deadline's slack says that the machine was too busy to time answers.
+    /// The longest that a batch was sent after its time. It excuses nothing, but a high figure
+    /// says that the machine was too busy to offer the load.
     pub worst_client_lag_ms: u128,
     pub deposits: usize,
     pub judged_deposits: usize,
@@ -100,17 +103,21 @@ pub fn judge(
         times.extend(blow.recovery.map(|recovery| recovery.as_millis() as u64));
         times.sort();
     }
+    let mut details: Vec<_> = failures.iter().take(MAX_SHOWN).cloned().collect();
+    let mut broken = BTreeMap::new();
+    for violation in &violations {
+        let count = broken.entry(violation.promise).or_default();
+        *count += 1;
+        details.extend((*count <= MAX_SHOWN).then(|| violation.to_string()));
+    }
     let lags = record.searches.iter().map(|search| search.sent.saturating_sub(search.scheduled));
     Report {
         seed,
         faults: blows.len(),
         answers: verdict.answers,
         violations: violations.len() + failures.len(),
-        details: failures
-            .into_iter()
-            .chain(violations.iter().map(Violation::to_string))
-            .take(MAX_SHOWN)
-            .collect(),
+        broken,
+        details,
         checked: verdict.checked,
         judged_batches: verdict.judged,
         good_share: verdict.good_share(),
@@ -148,7 +155,7 @@ fn late_despite(
     search: &SentSearch,
     slack: Duration,
 ) -> Option<Violation> {
-    let took = search.finished - search.sent;
+    let took = search.took;
     let is_bound = |blow: &&Blow| match (blow.fault.harm, &search.outcome) {
         (Harm::Pause, Outcome::Answer(_)) => true,
         (harm, _) => !harm.stops_process(),
@@ -210,6 +217,9 @@ impl fmt::Display for Report {
         )?;
         writeln!(out, "the client itself ran up to {} ms late", self.worst_client_lag_ms)?;
         write!(out, "{} violations", self.violations)?;
+        for (promise, count) in &self.broken {
+            write!(out, ", {count} of them {promise:?}")?;
+        }
         self.details.iter().try_for_each(|detail| write!(out, "\n  {detail}"))
     }
 }
@@ -245,7 +255,15 @@ mod tests {
         let (request, sent, finished) = (SearchRequest::default(), seconds(20), seconds(20 + took));
         (
             gateway.into(),
-            SentSearch { request, scheduled: sent, sent, finished, gateway_working: true, outcome },
+            SentSearch {
+                request,
+                scheduled: sent,
+                sent,
+                finished,
+                took: seconds(took),
+                gateway_working: true,
+                outcome,
+            },
         )
     }
 
@@ -284,6 +302,16 @@ mod tests {
             );
         }
         assert_eq!(violations(|history| *history = History::default()), 2);
+    }
+
+    #[test]
+    fn many_late_answers_do_not_hide_a_lost_deposit() {
+        let mut history = History::default();
+        history.violations.extend(vec![Promise::Timely.broken("late"); 100]);
+        history.violations.push(Promise::Saved.broken("lost"));
+        let report = judge(0, history, &[], Duration::ZERO);
+        assert_eq!(report.broken, [(Promise::Saved, 1), (Promise::Timely, 100)].into());
+        assert!(report.details.contains(&"Saved: lost".into()));
     }
 
     #[test]

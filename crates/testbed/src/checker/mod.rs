@@ -30,8 +30,7 @@ pub struct Record {
     pub searches: Vec<SentSearch>,
     /// Each lab that a fault touched, and when.
     pub lab_faults: Vec<(String, Range<Duration>)>,
-    /// How much longer than its deadline an answer may take as the client sees it, which includes
-    /// the way there and back.
+    /// How much longer than its deadline an answer may take, for the way there and back.
     pub deadline_slack: Duration,
 }
 
@@ -50,6 +49,8 @@ pub struct SentSearch {
     pub scheduled: Duration,
     pub sent: Duration,
     pub finished: Duration,
+    /// From the request's first byte to the reply's last, without the client's own delays.
+    pub took: Duration,
     /// Whether the gateway was free of faults throughout. If not, the batch need not be good or
     /// in time, but its answer must still be right.
     pub gateway_working: bool,
@@ -210,7 +211,7 @@ fn check_hits(record: &Record, oracle: &Oracle, verdict: &mut Verdict) -> Vec<Op
 }
 
 fn check_timing(search: &SentSearch, slack: Duration) -> Option<Violation> {
-    let took = search.finished.saturating_sub(search.sent);
+    let took = search.took;
     let detail = match &search.outcome {
         Outcome::Refusal { status: 429 | 503, retry_after: true } => return None,
         Outcome::Refusal { status: status @ (429 | 503), .. } => {

@@ -6,7 +6,7 @@ use api::Hit;
 use serde::{Deserialize, Serialize};
 
 /// The four promises of `docs/promises.md`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
     /// An acknowledged deposit stays, whole, under its one number.

@@ -1,0 +1,219 @@
+//! An HTTP client that times each reply at its socket.
+//!
+//! The client shares its cores with the mesh, and may read an answer long after it came. So the
+//! time runs from just before the request's first write to the kernel's stamp on the reply's last
+//! byte. That is never less than the gateway took.
+
+use std::cell::RefCell;
+use std::io::{self, IoSliceMut};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::{Method, header};
+use hyper_util::rt::TokioIo;
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::{TimeVal, TimeValLike};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::{TcpSocket, TcpStream};
+
+use crate::http::{self, IDLE_LIMIT, NoReply, Reply};
+
+/// Room for a whole answer, whose last byte would otherwise wait for the client to read its first.
+const RECEIVE_BYTES: u32 = 1 << 20;
+
+pub struct Timekeeper {
+    address: SocketAddr,
+    idle: RefCell<Vec<(Line, Instant)>>,
+}
+
+struct Line {
+    sender: SendRequest<Full<Bytes>>,
+    stamps: Arc<Mutex<Stamps>>,
+}
+
+#[derive(Default)]
+struct Stamps {
+    first_sent: Option<SystemTime>,
+    last_received: Option<SystemTime>,
+}
+
+impl Timekeeper {
+    pub fn new(url: &str) -> anyhow::Result<Timekeeper> {
+        let address = url.trim_start_matches("http://").parse()?;
+        Ok(Timekeeper { address, idle: RefCell::default() })
+    }
+
+    /// The reply, and how long it took.
+    pub async fn post(
+        &self,
+        path: &str,
+        token: &str,
+        body: Bytes,
+        limit: Duration,
+    ) -> Result<(Reply, Duration), NoReply> {
+        http::within(limit, async {
+            let mut request = http::request(Method::POST, path, token, body)?;
+            request.headers_mut().insert(header::HOST, self.address.to_string().parse()?);
+            let (response, line) = loop {
+                let (mut line, is_new) = match self.reuse() {
+                    Some(line) => (line, false),
+                    None => (self.dial().await?, true),
+                };
+                // An idle line may have been closed. Only what was never written is sent again.
+                let _ = line.sender.ready().await;
+                match line.sender.try_send_request(request).await {
+                    Ok(response) => break (response, line),
+                    Err(mut error) => match error.take_message().filter(|_| !is_new) {
+                        Some(unsent) => request = unsent,
+                        None => return Err(error.into_error().into()),
+                    },
+                }
+            };
+            let reply = Reply::read(response).await?;
+            let Stamps { first_sent, last_received } = std::mem::take(&mut *lock(&line.stamps));
+            let Some((sent, received)) = first_sent.zip(last_received) else {
+                anyhow::bail!("a reply came before the request");
+            };
+            self.idle.borrow_mut().push((line, Instant::now()));
+            Ok((reply, received.duration_since(sent)?))
+        })
+        .await
+    }
+
+    fn reuse(&self) -> Option<Line> {
+        let mut idle = self.idle.borrow_mut();
+        idle.retain(|(_, since)| since.elapsed() < IDLE_LIMIT);
+        idle.pop().map(|(line, _)| line)
+    }
+
+    async fn dial(&self) -> anyhow::Result<Line> {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_nodelay(true)?;
+        socket.set_recv_buffer_size(RECEIVE_BYTES)?;
+        setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
+        let (socket, stamps) = (socket.connect(self.address).await?, Arc::<Mutex<_>>::default());
+        let stream = StampedStream { socket, stamps: stamps.clone() };
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(Line { sender, stamps })
+    }
+}
+
+fn lock(stamps: &Mutex<Stamps>) -> std::sync::MutexGuard<'_, Stamps> {
+    stamps.lock().expect("no holder panics")
+}
+
+struct StampedStream {
+    socket: TcpStream,
+    stamps: Arc<Mutex<Stamps>>,
+}
+
+impl StampedStream {
+    /// Bytes that the kernel did not date count as having come just now.
+    fn receive(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeVal));
+        let socket = self.socket.as_raw_fd();
+        let received = recvmsg::<()>(socket, &mut buffers, Some(&mut control), MsgFlags::empty())?;
+        if received.bytes > 0 {
+            lock(&self.stamps).last_received = Some(match received.cmsgs()?.next() {
+                Some(ControlMessageOwned::ScmTimestamp(came)) => {
+                    SystemTime::UNIX_EPOCH + Duration::from_micros(came.num_microseconds() as u64)
+                }
+                _ => SystemTime::now(),
+            });
+        }
+        Ok(received.bytes)
+    }
+}
+
+impl AsyncRead for StampedStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.socket.poll_read_ready(context))?;
+            let receive = || self.receive(buffer.initialize_unfilled());
+            match self.socket.try_io(Interest::READABLE, receive) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                received => return Poll::Ready(received.map(|bytes| buffer.advance(bytes))),
+            }
+        }
+    }
+}
+
+impl AsyncWrite for StampedStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.socket.poll_write_ready(context))?;
+        lock(&self.stamps).first_sent.get_or_insert_with(SystemTime::now);
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::{Read, Write};
+    use std::sync::mpsc::channel;
+    use std::thread::sleep;
+
+    use super::*;
+
+    const DELAY: Duration = Duration::from_millis(300);
+
+    #[tokio::test]
+    async fn a_servers_delay_counts_to_its_last_byte_and_the_clients_own_does_not() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        // The kernel starts dating packets in the background.
+        setsockopt(&listener, sockopt::ReceiveTimestamp, &true).unwrap();
+        sleep(DELAY);
+        let timekeeper = Timekeeper::new(&listener.local_addr().unwrap().to_string()).unwrap();
+        let (asked, mut was_asked) = tokio::sync::mpsc::unbounded_channel();
+        let (answered, was_answered) = channel();
+        std::thread::spawn(move || {
+            let mut socket = listener.accept().unwrap().0;
+            socket.set_nodelay(true).unwrap();
+            while socket.read(&mut [0; 4096]).unwrap() > 0 {
+                asked.send(()).unwrap();
+                socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{").unwrap();
+                sleep(DELAY);
+                socket.write_all(b"}").unwrap();
+                answered.send(Instant::now()).unwrap();
+            }
+        });
+        // The second time is on a line that has been used.
+        for _ in 0..2 {
+            let start = Instant::now();
+            let dawdle = async {
+                was_asked.recv().await;
+                let written = was_answered.recv().unwrap();
+                sleep(DELAY);
+                written
+            };
+            let post = timekeeper.post("/", "", Bytes::new(), Duration::from_secs(60));
+            let (reply, written) = tokio::join!(post, dawdle);
+            let (reply, took) = reply.unwrap();
+            assert_eq!(reply.body, "{}");
+            assert!((DELAY..=written - start).contains(&took), "{took:?}");
+        }
+    }
+}
