@@ -65,13 +65,8 @@ async fn nodes_mend_each_others_logs_and_a_restored_file_reaches_both() {
         seeds.iter().for_each(|&seed| flip_a_bit(&log_file(&lab.data(node), &file(seed))));
         lab.mesh.restart(node).unwrap();
     }
-    // A node may list more for a moment, if it asks before its peer is up.
     for node in [A, B] {
-        eventually(async || match lab.curator(node).to_restore().await {
-            lost if lost == [3] => Ok(()),
-            lost => Err(format!("to restore: {lost:?}")),
-        })
-        .await;
+        assert_eq!(lab.curator(node).to_restore().await, [3]);
     }
     lab.await_missing(&[1, 2, 3], "damaged").await;
 
@@ -105,14 +100,40 @@ async fn the_second_node_knows_a_number_before_the_curator_does() {
 }
 
 #[tokio::test]
-async fn a_node_that_is_still_asking_its_peer_gives_no_all_clear() {
+async fn a_node_whose_peer_is_silent_gives_no_all_clear_and_no_false_alarm() {
     let mut lab = Lab::of_nodes(2).await;
     lab.curator(A).deposit(1).await;
     lab.curator(A).deposit(2).await;
     lab.mesh.pause(B);
     lab.reboot(A, wipe);
-    assert_eq!(lab.curator(A).to_restore().await, [1, 2]);
+    // Until it has given up on its peer twice, and so has been through all that it lacks.
+    let log = lab.mesh.folder.log(A);
+    eventually(async || {
+        if let Ok(reply) = lab.curator(A).get("/v1/deposits").await {
+            assert_eq!(reply.status, 503, "{reply:?}");
+        }
+        let log = std::fs::read_to_string(&log).unwrap();
+        assert!(!log.contains("must be restored"), "{log}");
+        if log.matches("cannot refill").count() >= 2 { Ok(()) } else { Err(log) }
+    })
+    .await;
+    assert_eq!(lab.curator(A).get("/healthz").await.unwrap().status, 503);
+    lab.await_missing(&[1, 2], "behind").await;
+
     lab.mesh.resume(B);
-    lab.curator(A).await_holding(2).await;
     assert!(lab.curator(A).to_restore().await.is_empty());
+    lab.curator(A).await_holding(2).await;
+}
+
+#[tokio::test]
+async fn a_loss_is_named_once_the_last_peer_has_owned_to_it() {
+    let mut lab = Lab::of_nodes(2).await;
+    lab.curator(A).deposit(1).await;
+    lab.curator(A).deposit(2).await;
+    lab.mesh.kill(B);
+    lab.reboot(A, wipe);
+    lab.reboot(B, wipe);
+    for node in [A, B] {
+        assert_eq!(lab.curator(node).to_restore().await, [1, 2]);
+    }
 }

@@ -114,7 +114,8 @@ async fn list_deposits(
     };
     if !ledger.unsearchable().iter().all(is_decided) {
         return Err(Problem::unavailable(
-            "the node is looking for deposits that it lacks; try again",
+            "the node is looking for deposits that it lacks; try again, and start any other node of \
+             the lab that is down, on an empty disk if need be",
         ));
     }
     let describe = |RecordedDeposit { number, digest, name, spectra }: &RecordedDeposit| {

@@ -24,7 +24,7 @@ pub struct Ledger {
     retired: Arc<[u32]>,
     /// Recorded, not retired, and not both in the log and in the index.
     unsearchable: BTreeSet<u32>,
-    /// Those of the unsearchable that neither this disk nor a peer could supply.
+    /// Those of the unsearchable that this disk lacks, and every peer has said that it does.
     lost: BTreeSet<u32>,
     /// A read of the directory that began after this ledger did has been taken in whole.
     reconciled: bool,

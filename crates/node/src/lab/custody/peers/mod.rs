@@ -181,6 +181,17 @@ pub async fn compare_forever(custody: Arc<Custody>, peer: Arc<Peer>) {
     }
 }
 
+/// What came of asking the peers for a deposit.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fetched {
+    /// The log now has it.
+    Whole,
+    /// Every peer says that it lacks it.
+    Nowhere,
+    /// A peer that may have it did not answer.
+    Unknown,
+}
+
 /// The peers that a refill can still ask. One that fails is not waited for again.
 pub struct Sources {
     custody: Arc<Custody>,
@@ -192,13 +203,12 @@ impl Sources {
         Sources { custody: custody.clone(), peers: custody.peers.clone() }
     }
 
-    /// Says whether the log now has the deposit.
-    pub async fn fetch(&mut self, digest: Digest) -> bool {
+    pub async fn fetch(&mut self, digest: Digest) -> Fetched {
         // A peer with an idle link has answered lately.
         self.peers.sort_by_cached_key(|peer| peer.idle.lock().unwrap().is_empty());
         for peer in self.peers.clone() {
             match peer.fetch(&self.custody, digest).await {
-                Ok(true) => return true,
+                Ok(true) => return Fetched::Whole,
                 Ok(false) => {}
                 Err(error) => {
                     tracing::warn!(peer = peer.address, %error, "cannot refill from a peer");
@@ -206,6 +216,6 @@ impl Sources {
                 }
             }
         }
-        false
+        if self.peers.len() == self.custody.peers.len() { Fetched::Nowhere } else { Fetched::Unknown }
     }
 }

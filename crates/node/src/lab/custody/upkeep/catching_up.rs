@@ -7,7 +7,7 @@ use directory::RecordedDeposit;
 use tokio::time::timeout;
 
 use super::{Custody, RETRY};
-use crate::lab::custody::peers::Sources;
+use crate::lab::custody::peers::{Fetched, Sources};
 
 pub async fn run(custody: Arc<Custody>) {
     loop {
@@ -28,9 +28,16 @@ async fn catch_up(custody: &Arc<Custody>) -> bool {
     let mut sources = Sources::all(custody);
     let mut is_done = true;
     for record in wanted {
-        let is_held = custody.library.holds(&record.digest) || sources.fetch(record.digest).await;
-        note_loss(custody, &record, !is_held);
-        if !is_held {
+        let found = match custody.library.holds(&record.digest) {
+            true => Fetched::Whole,
+            false => sources.fetch(record.digest).await,
+        };
+        // A silent peer is no proof of a loss, and an operator who is told of one may retire the
+        // deposit, which cannot be undone.
+        if found != Fetched::Unknown {
+            note_loss(custody, &record, found == Fetched::Nowhere);
+        }
+        if found != Fetched::Whole {
             is_done = false;
         } else if let Err(error) = custody.install(&record).await {
             tracing::warn!(deposit = record.number, %error, "cannot index a deposit");
