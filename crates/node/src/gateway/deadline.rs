@@ -1,10 +1,6 @@
 //! How much of a request's deadline is kept for writing its answer.
 
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
-
-use api::Problem;
-use net::http::Expiry;
 
 /// An answer is not begun with less than this left: the scheduler alone may take as much.
 const WRITING: Duration = Duration::from_millis(10);
@@ -27,22 +23,10 @@ impl Deadline {
         self.arrival + self.length - margin.min(self.length / 2)
     }
 
-    /// Refuses an answer of so many bytes that could not be written in time, or says until when
-    /// it can be begun.
-    pub fn allows(self, bytes: usize, now: Instant) -> Result<Expiry, Problem> {
-        let too_late = || {
-            Problem::unavailable(
-                "the deadline passed before the answer was ready; try again, or raise deadline_ms",
-            )
-        };
+    /// An answer of so many bytes must be begun before this, or be refused.
+    pub fn last_start(self, bytes: usize) -> Instant {
         let writing = WRITING.max(self.margin() / 4) + sending(bytes);
-        let at = self.arrival + self.length.saturating_sub(writing);
-        if at <= now {
-            return Err(too_late());
-        }
-        static PROBLEM: OnceLock<String> = OnceLock::new();
-        let json = || serde_json::to_string(&too_late()).expect("a problem is plain data");
-        Ok(Expiry { at, problem: PROBLEM.get_or_init(json) })
+        self.arrival + self.length.saturating_sub(writing)
     }
 
     /// For making an ordinary answer, and for its way to the researcher.
@@ -66,9 +50,9 @@ mod tests {
         let at = |millis| deadline.arrival + Duration::from_millis(millis);
         let (ordinary, large) = (200 * 10, 200 * 100);
         assert_eq!(deadline.cut_off(ordinary), at(930));
-        assert!(deadline.allows(ordinary * USUAL_HIT_BYTES, at(975)).is_ok());
-        assert!(deadline.allows(large * USUAL_HIT_BYTES, at(940)).is_err());
+        assert!(deadline.last_start(ordinary * USUAL_HIT_BYTES) > at(975));
+        assert!(deadline.last_start(large * USUAL_HIT_BYTES) <= at(940));
         let made = deadline.cut_off(large) + Duration::from_millis(45);
-        assert!(deadline.allows(large * USUAL_HIT_BYTES, made).is_ok());
+        assert!(deadline.last_start(large * USUAL_HIT_BYTES) > made);
     }
 }

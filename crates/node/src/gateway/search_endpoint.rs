@@ -1,7 +1,7 @@
 //! `POST /v1/search`, from the first byte to the last.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use api::{MAX_SEARCH_BODY_BYTES, Problem};
@@ -24,6 +24,9 @@ const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
 /// Reading a larger body would hold up the other batches on its thread.
 const LARGE_BODY_BYTES: usize = 2 << 20;
 
+static TOO_LATE_JSON: LazyLock<String> =
+    LazyLock::new(|| serde_json::to_string(&too_late()).expect("a problem is plain data"));
+
 /// A request, with its spectra prepared and packed.
 struct Search {
     ids: Vec<String>,
@@ -39,8 +42,9 @@ pub(super) async fn search(
     body: Body,
 ) -> Response {
     match answer(&gateway, arrival, &headers, body).await {
-        Ok((json, expiry)) => {
+        Ok((json, last_start)) => {
             gateway.answered.fetch_add(1, Relaxed);
+            let expiry = Expiry { at: last_start, problem: &TOO_LATE_JSON };
             ([(header::CONTENT_TYPE, "application/json")], Extension(expiry), json).into_response()
         }
         Err(problem) => {
@@ -50,17 +54,18 @@ pub(super) async fn search(
     }
 }
 
+/// The answer, and the last moment at which to begin writing it.
 async fn answer(
     gateway: &Gateway,
     arrival: Instant,
     headers: &HeaderMap,
     body: Body,
-) -> Result<(Vec<u8>, Expiry), Problem> {
+) -> Result<(Vec<u8>, Instant), Problem> {
     let researcher = authenticate(gateway, headers)?;
     let Search { ids, pack, options, deadline } = read(gateway, &researcher, body).await?;
     let deadline = Deadline { arrival, length: deadline };
     let cut_off = deadline.cut_off(pack.len() * usize::from(options.k));
-    deadline.allows(0, Instant::now())?;
+    refuse_after(deadline.last_start(0))?;
 
     let batch = {
         let knowledge = gateway.knowledge.read();
@@ -73,7 +78,19 @@ async fn answer(
     roll_call::follow_up(gateway, &answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
-    deadline.allows(json.len(), Instant::now()).map(|expiry| (json, expiry))
+    let last_start = deadline.last_start(json.len());
+    refuse_after(last_start)?;
+    Ok((json, last_start))
+}
+
+fn refuse_after(moment: Instant) -> Result<(), Problem> {
+    if Instant::now() < moment { Ok(()) } else { Err(too_late()) }
+}
+
+fn too_late() -> Problem {
+    Problem::unavailable(
+        "the deadline passed before the answer was ready; try again, or raise deadline_ms",
+    )
 }
 
 pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {

@@ -216,6 +216,10 @@ impl Sources {
                 }
             }
         }
-        if self.peers.len() == self.custody.peers.len() { Fetched::Nowhere } else { Fetched::Unknown }
+        if self.peers.len() == self.custody.peers.len() {
+            Fetched::Nowhere
+        } else {
+            Fetched::Unknown
+        }
     }
 }
