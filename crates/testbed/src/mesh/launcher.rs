@@ -118,7 +118,8 @@ impl Mesh {
         let labs = self.file.nodes.iter().filter(|node| node.lab.is_some()).count();
         let node = self.local.file.nodes.iter_mut().find(|node| node.name == name);
         let node = node.unwrap_or_else(|| panic!("there is no node {name} here"));
-        let niceness = if node.lab.is_some() { process::lab_niceness(labs) } else { 0 };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let niceness = if node.lab.is_some() { process::lab_niceness(labs, cores) } else { 0 };
         let child = process::spawn(&node.argv, &log, niceness)
             .map_err(LaunchError::at(node.argv[0].as_ref()))?;
         node.pid = child.id();

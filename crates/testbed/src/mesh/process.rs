@@ -32,12 +32,14 @@ pub fn follow_launcher() {
 
 /// Many labs on one machine give way to its other nodes. Those would have machines of their own,
 /// and they run the simulated network, which must not queue for a core behind a thousand searches.
-pub(super) fn lab_niceness(labs: usize) -> i32 {
-    match labs {
-        0..=24 => 0,
-        25..=400 => 12,
-        _ => 19,
-    }
+///
+/// They give way to every other program on the machine too, so they do it no further than they must:
+/// until those of one core together weigh as much as one process.
+pub(super) fn lab_niceness(labs: usize, cores: usize) -> i32 {
+    const FEW_LABS: usize = 24;
+    const WEIGHT_PER_STEP: f64 = 1.25;
+    let steps = (labs as f64 / cores as f64).log(WEIGHT_PER_STEP).ceil();
+    if labs <= FEW_LABS { 0 } else { (steps as i32).clamp(0, 19) }
 }
 
 pub(super) fn spawn(argv: &[String], log: &Path, niceness: i32) -> io::Result<Child> {
@@ -73,4 +75,16 @@ pub(super) fn signal(pid: u32, signal: Signal) -> bool {
 pub(super) fn allow_many_files() {
     let most = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn labs_give_way_only_as_far_as_they_outnumber_the_cores() {
+        let niceness = [25, 50, 200, 2000, 20_000].map(|labs| lab_niceness(labs, 32));
+        assert_eq!(niceness, [0, 2, 9, 19, 19]);
+        assert_eq!(lab_niceness(10, 2), 0);
+    }
 }
