@@ -63,7 +63,8 @@ impl AsyncRead for DatedStream {
     ) -> Poll<io::Result<()>> {
         if std::mem::replace(&mut self.is_between_bursts, true) {
             ready!(self.socket.poll_read_ready(context))?;
-            let (waited, now) = (self.waited().unwrap_or_default(), Instant::now());
+            // In this order, so that losing the core in between makes a request older, not newer.
+            let (now, waited) = (Instant::now(), self.waited().unwrap_or_default());
             *self.latest.lock() = Arrival(now.checked_sub(waited).unwrap_or(now));
         }
         let read = ready!(Pin::new(&mut self.socket).poll_read(context, buffer));
