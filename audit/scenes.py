@@ -20,6 +20,30 @@ from .faults import CALM_SECONDS
 SPINNER = "import os, sys\nos.sched_setaffinity(0, [int(sys.argv[1])])\nwhile os.getppid() == int(sys.argv[2]): pass"
 
 
+@contextmanager
+def starved(mesh, node, core, rivals):
+    """Confines a node to one core, which it shares with busy loops."""
+    threads, cores = Path(f"/proc/{mesh.nodes[node]['pid']}/task"), os.sched_getaffinity(0)
+
+    def confine(to):
+        for thread in threads.iterdir():
+            try:
+                os.sched_setaffinity(int(thread.name), to)
+            except ProcessLookupError:
+                pass
+
+    # The kernel may share a core out by session first, so each loop has its own.
+    loops = [subprocess.Popen([sys.executable, "-c", SPINNER, str(core), str(os.getpid())],
+                              start_new_session=True) for _ in range(rivals)]
+    confine([core])
+    yield
+    for loop in loops:
+        loop.kill()
+    confine(cores)
+    for loop in loops:
+        loop.wait()
+
+
 class Scenes:
     def __init__(self, faults, seed):
         self.faults, self.mesh, self.load, self.record = faults, faults.mesh, faults.load, faults.record
@@ -32,10 +56,13 @@ class Scenes:
     def labs(self, is_lone):
         return [lab for lab in self.mesh.labs if (len(self.mesh.named("lab", lab)) == 1) == is_lone]
 
-    def known_to(self, node):
+    def metric(self, node, name):
         page = urlopen(self.mesh.nodes[node]["status_url"] + "/metrics", timeout=5).read().decode()
         return next(int(float(line.split()[-1])) for line in page.splitlines()
-                    if line.startswith("spectramesh_deposits_recorded"))
+                    if line.startswith(f"spectramesh_{name}"))
+
+    def known_to(self, node):
+        return self.metric(node, "deposits_recorded")
 
     def recorded(self):
         status = json.loads(self.mesh.command("status", "--json").stdout.splitlines()[-1])
@@ -86,30 +113,6 @@ class Scenes:
                              never={lab: ["deadline"] for lab in labs})
             time.sleep(CALM_SECONDS)
 
-    @contextmanager
-    def starved(self, node, rivals):
-        """Confines a node to one core, which it shares with busy loops."""
-        threads, cores = Path(f"/proc/{self.mesh.nodes[node]['pid']}/task"), os.sched_getaffinity(0)
-        core = self.rng.choice(sorted(cores))
-
-        def confine(to):
-            for thread in threads.iterdir():
-                try:
-                    os.sched_setaffinity(int(thread.name), to)
-                except ProcessLookupError:
-                    pass
-
-        # The kernel may share a core out by session first, so each loop has its own.
-        loops = [subprocess.Popen([sys.executable, "-c", SPINNER, str(core), str(os.getpid())],
-                                  start_new_session=True) for _ in range(rivals)]
-        confine([core])
-        yield
-        for loop in loops:
-            loop.kill()
-        confine(cores)
-        for loop in loops:
-            loop.wait()
-
     def ran_and_waited(self, node):
         """Seconds that a node's threads have spent on a core, and in the queue for one."""
         stats = [path.read_text().split() for path in Path(f"/proc/{self.mesh.nodes[node]['pid']}").glob("task/*/schedstat")]
@@ -126,7 +129,7 @@ class Scenes:
         for rivals, with_surge in ((4, False), (19, False), (19, True)):
             gateway, start = self.rng.choice(list(self.mesh.gateways)), self.record.now()
             before = self.ran_and_waited(gateway)
-            with self.starved(gateway, rivals):
+            with starved(self.mesh, gateway, self.rng.choice(sorted(os.sched_getaffinity(0))), rivals):
                 hostile.surge(self.mesh, self.record) if with_surge else self.hurry(gateway, 15)
                 ran, waited = (now - then for now, then in zip(self.ran_and_waited(gateway), before))
             self.note_fault("starved", start, [gateway])
