@@ -11,10 +11,11 @@ from . import hostile, record, spectra
 from .faults import CALM_SECONDS, Faults
 from .load import Load
 from .mesh import Mesh
-from .scenes import Scenes
+from .upkeep import Upkeep
 from .verdict import judge
 
-SCENES = ["lost_reply", "mass_pause", "starvation", "long_texts", "revocation"]
+SCENES = ["lost_reply", "mass_pause", "starvation", "long_texts", "revocation",
+          "silent_peer", "lost_disks", "rolling_restart", "last_majority", "failover"]
 # A new deposit is owed to searches after 10 s.
 SETTLE_SECONDS = 11
 
@@ -43,7 +44,7 @@ def run(options):
         if options.surge:
             hostile.surge(mesh, notes)
             time.sleep(2 * CALM_SECONDS)
-        scenes = Scenes(faults, options.seed)
+        scenes = Upkeep(faults, options.seed)
         for name in options.scene:
             getattr(scenes, name)()
         for number in range(options.rounds):
@@ -59,6 +60,8 @@ def run(options):
         time.sleep(SETTLE_SECONDS)
         faults.revive_the_dead()
         load.take_stock(first_slot)
+        if options.membership:
+            scenes.membership()
     finally:
         mesh.stop()
     return report([options.record])
@@ -109,6 +112,7 @@ def main():
     local.add_argument("--rivals", action="store_true", help="add close matches to those two deposits")
     local.add_argument("--scene", action="append", choices=SCENES, default=[], help="played before the rounds")
     local.add_argument("--surge", action="store_true", help="overload the mesh before the faults")
+    local.add_argument("--membership", action="store_true", help="at the end, a lab joins and is revoked")
     remote.add_argument("--record", type=Path, required=True, help="on a disk that keeps unsynced writes")
     remote.add_argument("--until", type=float, required=True, help="the Unix time at which load ends")
     check = commands.add_parser("check")

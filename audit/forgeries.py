@@ -180,6 +180,11 @@ def a_bad_request_accepted(events):
     events["probe"][0]["status"] = 200
 
 
+@breaks("O1")
+def a_loss_called_too_soon(events):
+    events["sight"] = [{"promise": "O1", "at": 0, "what": "forged", "saw": [1], "allowed": [None]}]
+
+
 def main(path):
     events = record.read([path])
     # Only the last searches are kept, or each forgery would repeat the whole brute-force search.

@@ -104,7 +104,8 @@ def coverage(history):
 
 def compare(search):
     request, body = spectra.batch(search["name"], search["aims"]), search["body"]
-    assert hashlib.sha256(json.dumps(request).encode()).hexdigest() == search["sha256"], "not this audit's record"
+    digest = hashlib.sha256(json.dumps(request).encode()).hexdigest()
+    assert search["event"] == "printout" or digest == search["sha256"], "not this audit's record"
     if [result["id"] for result in body["results"]] != [query["id"] for query in request["spectra"]]:
         return "the results are not those of the spectra, in order"
     for query, result in zip(request["spectra"], body["results"]):
@@ -122,9 +123,9 @@ def compare(search):
 
 def exact(history):
     global ORACLE  # Forked workers share it.
-    ORACLE = oracle.Oracle(history.names)
+    ORACLE, answers = oracle.Oracle(history.names), history.answers + history["printout"]
     with multiprocessing.get_context("fork").Pool(min(6, multiprocessing.cpu_count())) as pool:
-        for search, wrong in zip(history.answers, pool.map(compare, history.answers, 10)):
+        for search, wrong in zip(answers, pool.map(compare, answers, 10)):
             if wrong:
                 yield "E1", search["began"], f"{search['gateway']} {search['name']}: {wrong}"
 
@@ -155,4 +156,10 @@ def refusals(history):
             yield "H1", probe["got"], f"{probe['what']}: {probe['status']} {probe.get('body', probe.get('error'))}"
 
 
-CHECKS = [numbers, saved, receipts, coverage, exact, on_time, refusals]
+def sights(history):
+    for sight in history["sight"]:
+        if sight["saw"] not in sight["allowed"]:
+            yield sight["promise"], sight["at"], f"{sight['what']}: {sight['saw']}, not {sight['allowed']}"
+
+
+CHECKS = [numbers, saved, receipts, coverage, exact, on_time, refusals, sights]

@@ -123,6 +123,16 @@ def deposit_bytes(name):
     return gzip.compress(text, mtime=0) if random.Random(name).random() < 0.2 else text
 
 
+def mgf(queries):
+    """The spectra of a batch, as a file for the command-line client."""
+    lines = []
+    for query in queries:
+        lines += ["BEGIN IONS", f"TITLE={query['id']}", f"PEPMASS={query['precursor_mz']!r}"]
+        lines += [f"CHARGE={query['charge']}+"] if query["charge"] else []
+        lines += [f"{mz!r} {height!r}" for mz, height in zip(query["mz"], query["intensity"])] + ["END IONS"]
+    return "\n".join(lines) + "\n"
+
+
 def options(rng):
     """Half the batches are the main job. The others mix every option."""
     if rng.random() < 0.5:
@@ -148,6 +158,8 @@ def batch(name, aims):
         settings, size = {"deadline_ms": 10000}, 0
     elif name.startswith("hurried"):
         settings, size = {"deadline_ms": rng.choice([30, 100, 300, 1000])}, rng.choice([1, 3, 8, 30])
+    elif name.startswith("client"):
+        settings, size = {}, 60
     elif name.startswith("wordy"):
         settings, size = {"k": 100}, 3
     elif rng.random() < 0.004:

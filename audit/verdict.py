@@ -26,5 +26,6 @@ def judge(events):
     return {"faults": len(history["fault"]), "batches": len(history["search"]), "answers": len(history.answers),
             "spectra": len(results), "hits": sum(len(result["hits"]) for result in results),
             "deposits": len(history.names), "retired": len(history.retired), "probes": len(history["probe"]),
+            "sights": len(history["sight"]),
             "load_median_max": [round(statistics.median(loads)), round(max(loads))],
             **service.figures, "violations": violations}
