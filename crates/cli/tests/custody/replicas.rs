@@ -137,3 +137,34 @@ async fn a_loss_is_named_once_the_last_peer_has_owned_to_it() {
         assert_eq!(lab.curator(node).to_restore().await, [1, 2]);
     }
 }
+
+#[tokio::test]
+async fn a_running_node_that_waits_for_a_silent_peer_says_so() {
+    let mut lab = Lab::of_nodes(2).await;
+    lab.curator(A).deposit(1).await;
+    lab.curator(A).await_holding(1).await;
+    // B's refill makes A read its file, long after A had caught up.
+    flip_a_bit(&log_file(&lab.data(A), &file(1)));
+    lab.reboot(B, wipe);
+    lab.await_missing(&[1], "damaged").await;
+    assert_eq!(lab.curator(A).to_restore().await, [1]);
+
+    // For all that A can tell, B is getting its disk back.
+    lab.mesh.kill(B);
+    eventually(async || {
+        let health = lab.curator(A).get("/healthz").await.unwrap();
+        assert_eq!(health.status, 503, "{health:?}");
+        let text = String::from_utf8_lossy(&health.body);
+        if text.contains("may hold the only copy") { Ok(()) } else { Err(text.into_owned()) }
+    })
+    .await;
+    assert!(problem(&lab.curator(A).get("/v1/deposits").await.unwrap()).contains("with its disk"));
+
+    lab.mesh.restart(B).unwrap();
+    assert_eq!(lab.curator(A).deposit(1).await, 1);
+    eventually(async || match lab.curator(A).get("/healthz").await.unwrap() {
+        health if health.status == 200 => Ok(()),
+        health => Err(format!("{health:?}")),
+    })
+    .await;
+}

@@ -26,11 +26,11 @@ impl Status for Custody {
                 if lost.len() > MAX_NAMED { ", ..." } else { "" },
             ));
         }
-        match (*self.is_open.borrow(), state.has_caught_up) {
+        state.hindrance().or_else(|| match (*self.is_open.borrow(), state.has_caught_up) {
             (true, true) => None,
             (true, false) => Some("the lab is refilling or rebuilding its index".to_owned()),
             (false, _) => Some(Refusal::NotReconciled.to_string()),
-        }
+        })
     }
 
     fn measure(&self, metrics: &mut Metrics) {
@@ -39,6 +39,8 @@ impl Status for Custody {
         metrics.gauge("deposits_recorded", "The highest deposit known.", ledger.highest());
         metrics.gauge("deposits_searchable_through", "Deposits before a gap.", ledger.through());
         metrics.gauge("deposits_to_restore", "Deposits that are lost.", ledger.lost().len());
+        let is_stuck = u32::from(state.obstacle.is_some());
+        metrics.gauge("catching_up_stuck", "1 while a peer or the disk prevents it.", is_stuck);
         metrics.gauge("deposits_unsettled", "Deposits without a number.", state.unsettled.len());
         metrics.gauge("spectra_indexed", "Spectra in the index.", state.snapshot.spectra());
         metrics.counter("queries_received", "Query spectra received.", queries);

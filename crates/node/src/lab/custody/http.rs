@@ -113,10 +113,8 @@ async fn list_deposits(
         custody.library.holds(&record.digest) || ledger.lost().contains(&record.number)
     };
     if !ledger.unsearchable().iter().all(is_decided) {
-        return Err(Problem::unavailable(
-            "the node is looking for deposits that it lacks; try again, and start any other node of \
-             the lab that is down, on an empty disk if need be",
-        ));
+        let looking = || "the node is looking for deposits that it lacks; try again".to_owned();
+        return Err(Problem::unavailable(state.hindrance().unwrap_or_else(looking)));
     }
     let describe = |RecordedDeposit { number, digest, name, spectra }: &RecordedDeposit| {
         let is_lost = ledger.lost().contains(number);

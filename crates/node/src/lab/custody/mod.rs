@@ -99,12 +99,18 @@ struct State {
     witnesses: Witnesses,
     /// The ledger has been current since the last boot or rebuild.
     has_caught_up: bool,
+    /// Why the latest try to catch up failed, if not because a deposit is lost.
+    obstacle: Option<String>,
 }
 
 impl State {
     /// Where to ask for records from, and the ledger that they are for.
     fn position(&self) -> (u32, u64) {
         (self.ledger.listed(), self.resets)
+    }
+
+    fn hindrance(&self) -> Option<String> {
+        self.obstacle.as_ref().map(|obstacle| format!("the node lacks deposits, and {obstacle}"))
     }
 }
 
@@ -160,6 +166,7 @@ impl Custody {
             unsettled: HashMap::new(),
             witnesses: Witnesses::among(config.peers.len()),
             has_caught_up: false,
+            obstacle: None,
         };
         Ok(Custody {
             lab,

@@ -181,45 +181,45 @@ pub async fn compare_forever(custody: Arc<Custody>, peer: Arc<Peer>) {
     }
 }
 
-/// What came of asking the peers for a deposit.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Fetched {
-    /// The log now has it.
-    Whole,
-    /// Every peer says that it lacks it.
-    Nowhere,
-    /// A peer that may have it did not answer.
-    Unknown,
-}
-
 /// The peers that a refill can still ask. One that fails is not waited for again.
 pub struct Sources {
     custody: Arc<Custody>,
     peers: Vec<Arc<Peer>>,
+    failure: Option<String>,
 }
 
 impl Sources {
     pub fn all(custody: &Arc<Custody>) -> Sources {
-        Sources { custody: custody.clone(), peers: custody.peers.clone() }
+        Sources { custody: custody.clone(), peers: custody.peers.clone(), failure: None }
     }
 
-    pub async fn fetch(&mut self, digest: Digest) -> Fetched {
+    /// Says whether the log now has the deposit. It is a no only if every peer said so, and
+    /// otherwise an error that tells the operator what is in the way.
+    pub async fn fetch(&mut self, digest: Digest) -> Result<bool, String> {
         // A peer with an idle link has answered lately.
         self.peers.sort_by_cached_key(|peer| peer.idle.lock().unwrap().is_empty());
         for peer in self.peers.clone() {
             match peer.fetch(&self.custody, digest).await {
-                Ok(true) => return Fetched::Whole,
+                Ok(true) => return Ok(true),
                 Ok(false) => {}
                 Err(error) => {
-                    tracing::warn!(peer = peer.address, %error, "cannot refill from a peer");
+                    let failure = explain(&peer.address, error);
+                    tracing::warn!(failure, "cannot refill");
+                    self.failure = Some(failure);
                     self.peers.retain(|other| !Arc::ptr_eq(other, &peer));
                 }
             }
         }
-        if self.peers.len() == self.custody.peers.len() {
-            Fetched::Nowhere
-        } else {
-            Fetched::Unknown
-        }
+        self.failure.clone().map_or(Ok(false), Err)
+    }
+}
+
+fn explain(peer: &str, error: LinkError) -> String {
+    match error {
+        LinkError::Library(error) => format!("it cannot store the copy from {peer}: {error}"),
+        error => format!(
+            "it cannot ask {peer} ({error}); bring that node back with its disk, which may hold the \
+             only copy"
+        ),
     }
 }

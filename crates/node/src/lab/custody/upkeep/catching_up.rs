@@ -7,7 +7,7 @@ use directory::RecordedDeposit;
 use tokio::time::timeout;
 
 use super::{Custody, RETRY};
-use crate::lab::custody::peers::{Fetched, Sources};
+use crate::lab::custody::peers::Sources;
 
 pub async fn run(custody: Arc<Custody>) {
     loop {
@@ -26,18 +26,20 @@ async fn catch_up(custody: &Arc<Custody>) -> bool {
     // The operator should hear of what is lost before a long rebuild, not after it.
     wanted.sort_by_cached_key(|record| custody.library.holds(&record.digest));
     let mut sources = Sources::all(custody);
-    let mut is_done = true;
+    let (mut is_done, mut is_hindered) = (true, false);
+    let mut hinder = |obstacle| {
+        is_hindered = true;
+        custody.state().obstacle = Some(obstacle);
+    };
     for record in wanted {
-        let found = match custody.library.holds(&record.digest) {
-            true => Fetched::Whole,
-            false => sources.fetch(record.digest).await,
+        let is_held = match custody.library.holds(&record.digest) {
+            true => Ok(true),
+            false => sources.fetch(record.digest).await.map_err(&mut hinder),
         };
         // A silent peer is no proof of a loss, and an operator who is told of one may retire the
         // deposit, which cannot be undone.
-        if found != Fetched::Unknown {
-            note_loss(custody, &record, found == Fetched::Nowhere);
-        }
-        if found != Fetched::Whole {
+        note_loss(custody, &record, is_held == Ok(false));
+        if is_held != Ok(true) {
             is_done = false;
         } else if let Err(error) = custody.install(&record).await {
             tracing::warn!(deposit = record.number, %error, "cannot index a deposit");
@@ -45,10 +47,14 @@ async fn catch_up(custody: &Arc<Custody>) -> bool {
             match error {
                 library::Error::Damaged(_) => custody.take_note_of(record.digest),
                 // A full disk, say, which would fail the others too.
-                _ => break,
+                error => {
+                    hinder(format!("it cannot index deposit {}: {error}", record.number));
+                    break;
+                }
             }
         }
     }
+    custody.state().obstacle.take_if(|_| !is_hindered);
     custody.publish();
     is_done
 }
