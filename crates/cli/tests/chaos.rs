@@ -4,8 +4,7 @@ use std::process::Command;
 
 #[test]
 fn a_short_run_of_faults_breaks_no_promise() {
-    let flags =
-        "chaos --seed 1 --seconds 20 --labs 6 --batches-per-s 8 --deadline-slack-ms 2000 --json";
+    let flags = "chaos --seed 1 --seconds 20 --labs 6 --batches-per-s 8 --json";
     let run =
         Command::new(env!("CARGO_BIN_EXE_spectramesh")).args(flags.split(' ')).output().unwrap();
     let printed = String::from_utf8_lossy(&run.stdout);
