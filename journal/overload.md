@@ -39,11 +39,12 @@ and forgives a gateway that is 99 ms late.
 | **From just before the first write to the kernel's stamp on the last byte, with no slack** (c8bee92) | Never less than the gateway took, and stricter on a calm machine |
 
 What counts as a good batch, the floors, the load and the faults are as they were. Violations are now counted by promise,
-and each kind is shown.
+and each kind is shown. The five misses of the floor would fail the new test too. Someone who did not write it planted answers
+that came 2 and 30 ms late, and it caught 31 of 32 each time; the old slack let all through. They found no breach that only the old one sees.
 
 Over 36 overloaded runs with both clocks, 20,515 of 98,252 answers were read more than 1.1 s after they were sent.
-**Seven were late at the socket.** Six of those came from a gateway that was being killed; we take it that the kernel
-stamped them with the time of its hang-up. The seventh took 1,168 ms and is a violation. Either the client lost its core
+**Seven were late at the socket.** Six of those came from a gateway that was being killed, and the kernel
+stamps unread bytes anew when a hang-up follows them. The seventh took 1,168 ms and is a violation. Either the client lost its core
 between its clock and its write, or the gateway did, which is [the gap that remains](../docs/promises.md#4-on-time-or-refused).
 
 ## A silent peer passed for a lost deposit
@@ -56,7 +57,11 @@ refilled by itself. But a retirement cannot be undone, so an operator who believ
 A pause of the peer does the same on an idle machine. We had even written that down as the expected result of a test,
 while guarding against the opposite mistake, [a false all-clear](audit.md#findings).
 
-Since 4a4ecfb a deposit is lost only once every peer has said that it lacks it. Until then the node gives no list, and says why.
+Since 4a4ecfb a deposit is lost only once every peer has said that it lacks it. Until then the node gives no list.
+An independent review found two faults in that fix. A running node that was waiting for its peer called itself healthy, and
+the advice to start the peer "on an empty disk if need be" could have destroyed the last copy. It now names the peer, and asks for its disk.
+
+That run also failed for want of a recovery: the slow refill was over only as the run's last searches ended.
 
 ## The labs gave way to everybody
 
