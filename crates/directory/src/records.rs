@@ -182,7 +182,7 @@ pub enum Phase {
     /// Has not caught up since it started; it neither votes nor answers.
     #[default]
     Joining,
-    /// A member that has not heard from a leader lately.
+    /// A member that has not lately heard from a leader with a majority.
     Leaderless,
     Following,
     Leading,

@@ -267,6 +267,14 @@ impl Core {
         }
     }
 
+    /// For operators. Of five replicas, one may go on following a leader that has lost the rest.
+    fn shown_phase(&self) -> Phase {
+        match self.phase() {
+            Phase::Following if self.notes().found_no_leader => Phase::Leaderless,
+            phase => phase,
+        }
+    }
+
     /// Turns a caller away at once when another replica would serve it better.
     fn require_ready(&self) -> Result<(), DirectoryError> {
         let (leads, silence) = self.contact();
@@ -286,7 +294,8 @@ impl Core {
 
     fn status(&self) -> ReplicaStatus {
         let index = |last: Option<crate::raft::LogId>| last.map_or(0, |last| last.index);
-        let (phase, waiting_for) = (self.phase(), self.notes().waiting_for.clone());
+        let phase = self.shown_phase();
+        let waiting_for = self.notes().waiting_for.clone();
         let applied = self.machine.read();
         ReplicaStatus {
             slot: self.slot,

@@ -23,6 +23,8 @@ const OVERRIDE_LASTS: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Notes {
     pub waiting_for: String,
+    /// At the last look no slot had a majority behind it, whoever may still send heartbeats.
+    pub found_no_leader: bool,
     lost_slots: Option<(Vec<usize>, Instant)>,
 }
 
@@ -35,7 +37,9 @@ impl Core {
                 return error;
             }
             let standings = self.look_around().await;
-            if let Some(leader) = standings.iter().flatten().find(|one| one.leading) {
+            let leader = standings.iter().flatten().find(|one| one.leading);
+            self.notes().found_no_leader = leader.is_none();
+            if let Some(leader) = leader {
                 stuck_since = Instant::now();
                 self.notes().lost_slots = None;
                 self.join(leader).await;
@@ -53,7 +57,7 @@ impl Core {
                     tracing::info!(%error, "recovery will be tried again");
                 }
             }
-            let serving = self.phase().is_serving();
+            let serving = self.shown_phase().is_serving();
             sleep(if serving { PAUSE_WHEN_SERVING } else { PAUSE_OTHERWISE }).await;
         }
     }
@@ -85,7 +89,7 @@ impl Core {
             let Some(standing) = answer else { continue };
             let (slot, leading) = (standing.id.slot(), standing.leading);
             standings[slot] = Some(standing);
-            if leading && !self.phase().is_serving() {
+            if leading && !self.shown_phase().is_serving() {
                 break;
             }
         }

@@ -77,3 +77,19 @@ async fn each_role_does_only_its_own_part() {
     assert_eq!(admin.sightings().await[0].report.trouble.as_deref(), Some("no parent"));
     assert_eq!(gateway.sightings().await, []);
 }
+
+#[tokio::test]
+async fn the_last_follower_of_a_leader_without_a_majority_does_not_look_well() {
+    let mut cluster = Cluster::start(5, 1000).await;
+    let leader = cluster.healed().await;
+    let (follower, others) = ((leader + 1) % 5, [2, 3, 4].map(|step| (leader + step) % 5));
+    for slot in others {
+        cluster.kill(slot).await;
+    }
+    let is_leaderless = || (cluster.status(follower).phase == Phase::Leaderless).then_some(());
+    eventually("the follower owns to having no leader", is_leaderless).await;
+    for slot in others {
+        cluster.boot(slot).await;
+    }
+    cluster.healed().await;
+}
