@@ -28,7 +28,7 @@ pub async fn run(
     });
     status::serve_apart(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, Arc::default(), move || Report {
         trouble: own.trouble(),
         labs_up: own.switchboard.labs_up(),
         is_top_tier: own.is_top_tier,

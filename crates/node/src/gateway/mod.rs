@@ -65,7 +65,7 @@ pub async fn run(
     tokio::spawn(roll_call::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, Arc::default(), move || Report {
         trouble: own.trouble(),
         labs_up: own.switchboard.labs_up(),
         is_top_tier: false,

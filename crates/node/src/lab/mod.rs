@@ -42,10 +42,10 @@ pub async fn run(
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
     let custody =
         Custody::start(config, endpoint.clone(), directory.clone(), &node.data_dir).await?;
-    let holdings = custody.holdings();
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || {
-        let trouble = holdings.borrow().damaged.then(|| "deposits must be restored".to_owned());
-        Report { trouble, ..Report::default() }
+    let (own, news) = (custody.clone(), custody.has_new_complaint.clone());
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, news, move || Report {
+        trouble: own.complaint().map(String::from),
+        ..Report::default()
     }));
     let crew = Crew::new(config.search_threads.unwrap_or(crate::cores().min(16)));
     let showcase = Showcase::new(config.peaks_shown_per_hour);

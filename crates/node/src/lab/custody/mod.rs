@@ -62,6 +62,7 @@ pub struct Holdings {
 }
 
 pub struct Custody {
+    pub has_new_complaint: Arc<Notify>,
     lab: String,
     curators: Vec<blake3::Hash>,
     library: Library,
@@ -101,6 +102,7 @@ struct State {
     has_caught_up: bool,
     /// Why the latest try to catch up failed, if not because a deposit is lost.
     obstacle: Option<String>,
+    complaint: Option<&'static str>,
 }
 
 impl State {
@@ -167,8 +169,10 @@ impl Custody {
             witnesses: Witnesses::among(config.peers.len()),
             has_caught_up: false,
             obstacle: None,
+            complaint: None,
         };
         Ok(Custody {
+            has_new_complaint: Arc::default(),
             lab,
             curators,
             library,
@@ -194,6 +198,11 @@ impl Custody {
 
     pub fn holdings(&self) -> watch::Receiver<Holdings> {
         self.holdings.subscribe()
+    }
+
+    /// What the mesh's administrator is told. `/healthz` has the details.
+    pub fn complaint(&self) -> Option<&'static str> {
+        self.state().complaint
     }
 
     /// Someone expects more than the holdings: the directory will be read soon. Cheap to repeat.
@@ -274,6 +283,13 @@ impl Custody {
     fn publish(&self) {
         let mut state = self.state();
         state.has_caught_up |= state.ledger.is_current();
+        let complaint = match state.ledger.lost().is_empty() {
+            false => Some("deposits must be restored"),
+            true => state.obstacle.as_ref().map(|_| "it lacks deposits, and cannot catch up"),
+        };
+        if std::mem::replace(&mut state.complaint, complaint) != complaint {
+            self.has_new_complaint.notify_one();
+        }
         let ledger = &state.ledger;
         let next = Holdings {
             snapshot: state.snapshot.clone(),
