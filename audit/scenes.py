@@ -58,8 +58,8 @@ class Scenes:
 
     def metric(self, node, name):
         page = urlopen(self.mesh.nodes[node]["status_url"] + "/metrics", timeout=5).read().decode()
-        return next(int(float(line.split()[-1])) for line in page.splitlines()
-                    if line.startswith(f"spectramesh_{name}"))
+        return next((int(float(line.split()[-1])) for line in page.splitlines()
+                     if line.startswith(f"spectramesh_{name}")), None)
 
     def known_to(self, node):
         return self.metric(node, "deposits_recorded")

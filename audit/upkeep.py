@@ -4,6 +4,7 @@ What they see is noted as a `sight`, beside what the documents allow. The load g
 """
 
 import json
+import re
 import shutil
 import signal
 import socket
@@ -61,11 +62,20 @@ class Upkeep(Scenes):
                     self.expect("O1", f"{victim}'s count to restore", self.metric(victim, "deposits_to_restore"), 0)
                     self.expect("O1", f"{victim}'s health", self.health(victim), 503)
                     time.sleep(1)
+                self.names_its_peer(victim, holder)
             self.note_fault("empty", start, [victim, holder, *others])
             self.expect("O1", f"{victim} has refilled", self.within(10, lambda: self.listed_lost(victim) == []), True)
             self.record.note("scene", kind="silent_peer", provoked=status == 201 and bool(has_read), silence=silence,
                              span=span, never={lab: ["damaged"]})
             time.sleep(CALM_SECONDS)
+
+    def names_its_peer(self, node, peer):
+        address = re.search(r'peer_listen = "(.*)"', Path(self.mesh.nodes[peer]["argv"][-1]).read_text())[1]
+        token = self.mesh.labs[self.mesh.nodes[node]["lab"]]["token"]
+        for path in ("/v1/deposits", "/healthz"):
+            said = str(self.get(self.mesh.nodes[node]["status_url"], path, token).get("body"))
+            self.expect("O1", f"{path} names {peer} in {said[:300]}", address in said or peer in said, True)
+        self.expect("O1", f"{node} counts as stuck", self.metric(node, "catching_up_stuck"), 1)
 
     def lost_disks(self):
         """A lone lab loses its disk, and then every node of a replicated one. A backup and the files mend them."""
