@@ -5,11 +5,10 @@ So [audit/](../audit) was written from the documents and public interfaces alone
 scorer, faults and checker. [audit/promises.md](../audit/promises.md) lists the promises, and those
 that it does not check.
 
-**The outcome.** Over 930 faults and 390,000 query spectra, on one machine and on seven, and over 1,627 faults and
-884,000 spectra more in [a second audit](#the-second-audit), no hit was wrong, no answer was stale or silently
-incomplete, and no acknowledged deposit was lost or renumbered. They found seven breaches of other promises.
-Six are fixed. The seventh, one late answer from a starved gateway, is narrowed and cannot be closed.
-**The last repeat, at b690bf5, is not clean: on an overloaded machine, ten of twelve `chaos` runs [failed on time](faults.md#results).**
+**The outcome.** In no run was a hit wrong, an answer stale or silently incomplete, or an acknowledged deposit lost or
+renumbered. The audits found nine breaches of other promises, and eight are fixed. The final code, 537d191, gave no violation
+in 567 faults on one machine, nor in 13 power losses and 10 partitions on seven. **One breach remains, finding 7:** a gateway that
+is stopped just as it writes answers late. Two runs [built to hit that instant](#the-gap-before-the-write) got 7 late answers in 890,000.
 
 ## Findings
 
@@ -39,153 +38,123 @@ Six are fixed. The seventh, one late answer from a starved gateway, is narrowed 
    took 10 to 36 ms. The load average was about 30, and the audit's own threads woke up to 58 ms late. The record cannot
    tell a slow writer from a slow reader, but the promise is that the whole answer is written in time. The same seed had
    passed at 5e96639, on a quieter machine, so a pass there proves little. The fix keeps more time for writing, and
-   [the margins](#repeated-at-c8c2bd7) show it. It is a margin, which a slow enough machine can still use up.
+   [the margins](#the-margin-for-writing) show it. It is a margin, which a slow enough machine can still use up.
 7. **A starved gateway can still answer late** (seen at c8c2bd7; narrowed, b690bf5). In seed 11 a gateway shared one core with 19 busy
    loops, under a surge. It refused 64 batches and answered three, all sent in the same millisecond: two at 949 ms, and one at
    2,474 ms, against a deadline of 1 s. That answer was marked partial and covered no lab, so size is not the cause. Its *first* byte
    was late, by the kernel's stamp, and the audit's own threads woke at most 3 ms late. Our guess is that the gateway passed
    its last look at the clock, and then lost the core before it wrote. The scene had passed at 5e96639 and 45a0abf, so the case
-   is rare, and another pass will prove little. The gateway now takes its last look just before the write, and refuses if it is late.
-   It can still be stopped between the two, as [the promises](../docs/promises.md#4-on-time-or-refused) now say. T1 excuses none of that.
+   is rare, and another pass proves little. The gateway now takes its last look just before the write, and refuses if it is late.
+   It can still be stopped between the two, as [the promises](../docs/promises.md#4-on-time-or-refused) now say. T1 excuses none of that,
+   and the gap is [measured below](#the-gap-before-the-write).
+8. **A replica called itself well without a majority** (seen at 979e5cb; fixed, d84dfe8). Three of five replicas were dead. The old
+   leader gave 503, but its one follower's `/healthz` gave 200 for as long as we looked, 24 s. Operators are told to wait for that 200.
+9. **`status` gave an all-clear for a damaged lab** (seen at 979e5cb; fixed, 537d191), for 10 to 12 s after the lab restarted on an
+   empty disk. The documents named no delay. The audit allows 5 s, which is its own choice.
 
 Within the promises, but worth knowing:
 
-- Around a directory outage, healthy labs are briefly `unproven`: as the view expires, and for under a
-  second as the directory returns. With finding 3, that is all of the shortfall below.
+- Around a directory outage, healthy labs are briefly `unproven` or `behind`, mostly in the second in which the directory returns.
+- Without a directory, a lab of three nodes is covered only while two of them [hear each other](#on-seven-machines-of-2-cores).
+- As one node of three returns, its lab can be `behind` although the other two could answer: in 13 of 8,349 batches on seven
+  machines, up to 2.4 s after the fault.
 - Under the surge, a tenth to two thirds of the batches are refused, and only when their second is about up.
   Its windows are wide, and [the promises](../docs/promises.md#4-on-time-or-refused) now say that such a surge is not refused at once.
 
-## On one machine
+## On the final code
 
-Twelve labs, four of them replicated; 10 batches a second with every option; a deposit at each lab every
-1.6 s; hostile clients; 15 rounds of 6 or 7 simultaneous faults; then everything crashes at once. The machine
-was shared, with load averages up to 737. `audit/all` at 89e0e35:
+At 537d191, on one machine of 32 cores: `audit/all` and `audit/directed` side by side, once. The load average stayed under 20,
+and the host took under 3% of the CPU time in any half minute.
 
-| Seed | Mesh | Faults | Spectra checked | Good batches | Deposits saved | Violations |
-|---|---|---|---|---|---|---|
-| 1 | `lan`, 2 nodes a replicated lab | 98 | 34,186 | 99.6% | 1,399 of 1,399 | 0 |
-| 2 | `global`, 3 nodes | 98 | 35,948 | 97.0% | 1,679 of 1,679 | 0 |
-| 3 | `global`, 2 nodes, ceilings always on | 98 | 36,062 | 95.1% | 1,553 of 1,553 | 0 |
-| 4 | `lan`, 3 nodes, two labs of 150,000, a surge | 99 | 36,593 | 99.7% | 1,621 of 1,621 | 15 (finding 4) |
-| 5, apart | `lan`, two labs of 700,000, 3 rounds | 20 | 10,649 | 99.7% | 459 of 459 | 0 |
+A mesh has twelve labs, four of them replicated. It gets 10 batches a second with every option, a deposit at each lab every 1.6 s,
+and hostile clients. Seeds 1 to 4 have 15 rounds of 6 or 7 simultaneous faults, and the others have [scenes](../audit/promises.md#scenes).
+At the end everything crashes at once. A seed fixes the faults, but deposits are named by the clock, so no two runs are alike.
 
-Earlier code gave findings 1 to 3, in five such runs of seeds 1 to 4. A seed fixes the faults, but deposits
-are named by the clock, so no two runs are alike.
+| Seed | Mesh and scenes | Faults | Spectra checked | Good batches | Slowest recovery |
+|---|---|---|---|---|---|
+| 1 | `lan`, 2 nodes a replicated lab | 98 | 33,903 | 99.9% | 0.4 s |
+| 2 | `global`, 3 nodes | 98 | 35,950 | 99.2% | 2.7 s |
+| 3 | `global`, 2 nodes, ceilings always on | 98 | 36,189 | 98.7% | 2.4 s |
+| 4 | `lan`, 3 nodes, two labs of 150,000; a surge | 99 | 36,927 | 99.6% | 0.4 s |
+| 11 | `lan`; lost reply, long texts, revocation, starvation | 10 | 25,449 | 100% | 0.3 s |
+| 12 | `global`, 3 nodes; lost reply | 5 | 8,666 | 99.4% | 2.5 s |
+| 18 | The same | 5 | 9,623 | 98.9% | 2.3 s |
+| 13 | `lan`, 128 labs, ceilings always on; mass pause | 43 | 39,352 | 100% | 0.2 s |
+| 14 | `global`, 128 labs, AVX2; mass pause | 43 | 40,400 | 99.5% | 1.9 s |
+| 15 | `lan`, two labs of 1.1 million | 20 | 10,209 | 100% | 0.3 s |
+| 16 | The same with AVX2 | 20 | 11,052 | 100% | 0.3 s |
+| 31 | `lan`; silent peer, lost disks, last majority, failover, membership | 10 | 18,004 | 100% | 0.1 s |
+| 32 | `lan`, 3 nodes, 5 replicas; silent peer, rolling restart, last majority | 18 | 17,080 | 100% | 0.1 s |
 
-Recovery, from a fault's end to the last batch that still showed it; the worst of the runs above. Batches
-are about 0.1 s apart, and 0.8 s at any one gateway of `global`, which is the resolution.
-
-| After | `lan` | `global` |
-|---|---|---|
-| Every node crashed | under 0.5 s | 1.7 s |
-| A directory majority crashed, paused or split | 0.7 s | 2.1 s |
-| A replica forgot its log while the other witness was cut off | under 0.5 s | 1.3 s |
-| A lab crashed, was cut off, or had its index damaged | 1.0 s | 1.5 s |
-| A gateway crashed | under 0.5 s | 1.4 s |
-| A lone lab's lost deposits were sent again | under 0.5 s | under 0.5 s |
+There was no violation. Every scene provoked its case, and all 14,963 deposits to a healthy lab were saved. Recovery is from a fault's
+end to the last batch that still showed it. The slowest were after the directory lost its majority, or every node crashed.
 
 ## On seven machines of 2 cores
 
-Power losses dropped unsynced writes, of one machine, of two directory machines, and of all at once.
-Partitions were real, both ways and one way, for 7 to 28 s. Clocks jumped by up to two hours and stayed up to
-two hours apart, through further power losses and a directory outage.
+Power losses dropped unsynced writes, of one machine, of two directory machines, and of all at once. Partitions were real, both ways
+and one way, for 7 to 28 s. Clocks jumped by up to two hours and stayed up to two hours apart, through further power losses and a
+directory outage. Clocks that leave a certificate's validity were not tried.
 
-| Code | Nodes a replicated lab | Power losses | Partitions | Spectra checked | Good batches | Deposits saved | Slowest recovery |
-|---|---|---|---|---|---|---|---|
-| 0c4ca9e | 3 | 9 | 7 | 42,605 | 99.8% | 3,876 of 3,876 | 2.1 s |
-| c0d78ea | 2 | 8 | 4 | 20,772 | 98.4% | 1,438 of 1,438 | 1.9 s |
+| Code | Nodes a replicated lab | Power losses | Partitions | Spectra checked | Good batches | Deposits saved | Slowest recovery | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 0c4ca9e | 3 | 9 | 7 | 42,605 | 99.8% | 3,876 of 3,876 | 2.1 s | **4 of finding 2**, with the next row |
+| c0d78ea | 2 | 8 | 4 | 20,772 | 98.4% | 1,438 of 1,438 | 1.9 s | |
+| 979e5cb, a rehearsal | 3 | 2 | 1 | 17,713 | 100% | 880 of 880 | 0.7 s | 0 |
+| 537d191 | 3 | 13 | 10 | 131,963 | **91.5%** | 5,705 of 5,705 | 2.4 s | 0 |
+| 537d191 | 2 | 13 | 10 | 122,407 | 99.8% | 4,346 of 4,346 | 2.4 s | 0 |
 
-The only violations by the mesh were four of finding 2. The second run lacks its closing searches: we moved
-the records away too early, which stopped the aggregators' machines, and those 21 batches are its whole
-shortfall. Its closing lists of deposits were taken, and are whole. Clocks that leave a certificate's
-validity were not tried.
+The run at c0d78ea lacks its closing searches: we moved the records away too early, and those 21 batches are its whole shortfall.
+Its closing lists are whole. The two meshes of 537d191 ran side by side through the same faults, and have both.
 
-## The second audit
+**The 91.5% is close to the floor of 90%.** The audit owes a lab whenever one of its nodes works. But without a directory, a lab of three
+[needs two](../docs/deposits.md#a-lab-of-several-nodes), and here the directory's machines also held such labs' nodes. Of the 709 batches
+that were not good, 483 lacked labs that had one node left in an outage. Another 182 lacked a lab whose three nodes could all be
+reached, but not by one another. Answers called these labs `unproven`.
 
-At 5e96639, on one machine of 32 cores, by an auditor who had written neither the mesh nor the first audit.
-Seeds 1 to 4 are `audit/all`, unchanged. The others are `audit/directed`, whose [scenes](../audit/promises.md#scenes)
-are new. The load average stayed under 22, but for the last row, where it reached 72. Every run is here.
+A file that was appended to without a sync, as a witness, lost up to 3.6 minutes of lines. In 19 of the 33 times that a machine lost power it
+lost a second or less, presumably because other files' syncs took it along. So not every power loss had much to drop.
 
-| Seed | Mesh and scenes | Faults | Spectra checked | Good batches | Violations |
-|---|---|---|---|---|---|
-| 1 | as above | 98 | 33,916 | 99.4% | 0 |
-| 2 | as above | 98 | 35,645 | 98.0% | 0 |
-| 3 | as above | 98 | 35,469 | 97.9% | 0 |
-| 4 | as above | 99 | 36,887 | 99.4% | 0 |
-| 11 | `lan`; lost reply (first form), long texts, revocation, starvation | 10 | 25,875 | 99.7% | 0; lost reply unproved twice |
-| 12 | `global`, 3 nodes; lost reply (first form) | 5 | 8,617 | 94.4% | **1 (finding 5)**; unproved once |
-| 13 | `lan`, 128 labs, ceilings always on; mass pause | 43 | 39,209 | 99.7% | 0 |
-| 14 | `global`, 128 labs, AVX2; mass pause | 43 | 40,403 | 98.4% | 0 |
-| 15 | `lan`, two labs of 1.1 million | 20 | 9,972 | 99.6% | 0 |
-| 16 | the same with AVX2 | 20 | 10,822 | 99.9% | 0 |
-| 18 | as 12 (second form) | 5 | 9,717 | 96.2% | **1 (finding 5)**; unproved once |
-| 11 | `lan`; lost reply alone (second form) | 5 | 10,564 | 99.7% | 0; unproved twice |
-| 11 | `lan`; lost reply alone (final form) | 5 | 10,646 | 99.4% | 0 |
+## The gap before the write
 
-All 13,084 deposits to a healthy lab were saved. With 32, 76 or 121 of 128 labs paused, all 333 batches were good.
-In seeds 15 and 16, 83% of the hits came from the two large deposits.
+The starvation scene met finding 7 only once in the three rounds before the fix, so it cannot judge the fix. [`audit.brink`](../audit/README.md#at-the-brink) puts
+thousands of answers a second at their cut-off, 20 ms before the deadline, and takes the gateways' cores away. Times are the kernel's.
 
-A pass counts only if the scene can fail, so they were also played against the `baseline` tag, which has neither fix:
+| The gateways are | Code | Seconds | Answered | Refused | Late | Late by |
+|---|---|---|---|---|---|---|
+| Stopped for 40 ms, 66 times a second in all | c8c2bd7, before the fix | 60 | 290,693 | 130,870 | **55** | 21 to 29 ms |
+| | 979e5cb | 60 | 292,167 | 130,531 | **2** | 21 ms |
+| | 537d191 | 180 | 870,478 | 392,894 | **6** | 21 ms |
+| Each on one core with four busy loops | c8c2bd7 | 60 | 16,784 | 203,828 | **8** | 79 to 429 ms |
+| | 979e5cb | 60 | 20,081 | 210,092 | 0 | |
+| | 537d191 | 90 | 19,053 | 301,578 | **1** | 304 ms |
+| Left alone | c8c2bd7 | 60 | 499,514 | 0 | 0 | |
+| | 979e5cb | 60 | 498,613 | 87 | 0 | |
 
-| Scene | `baseline` | 5e96639 |
-|---|---|---|
-| Lost reply, then all replicas crash | 3 of 106 batches good; all three labs `behind` | 111 of 113 good; none `behind` |
-| Lost reply, then two replicas crash | 100 of 100 good, so this half shows nothing of the fix | 104 of 104 good |
-| A starved gateway | 13 late answers, one by 1.9 s (at least two are finding 2) | None late; 584 answers and 120 refusals |
+**The fix works, and the gap remains.** The stops imply that an answer was exposed for about 15 µs before the fix, and is for about
+0.6 µs now; so few events give that only within a factor of two or three. One stop in 2,000 made an answer late, at some 600 answers a
+second and gateway. A starved gateway falls into the gap more often, and is later. Two trials of 10 s on a busier machine gave 11 late answers of
+32,818 before the fix, and 2 of 47,361 at 979e5cb. These answers are small. A long one takes several writes, and its gap was not measured.
 
-**The lost reply took three forms.** In the first, labs were deaf only to the directory, and most had the new count,
-presumably from a gateway, before the scene took its proof. In the second they were deaf to all, so a replicated lab's
-deposit never got its second disk. In the final one they hear their own nodes and nobody else. No limit or check changed.
-All three forms left labs `behind` at `baseline`. Someone who did not write the change found it at least as strict,
-provided that the final form still shows finding 5. It does: at 5e96639 it fails seed 18 (103 of 116 good), though not seed 12.
+## Every repeat
 
-### Repeated at 45a0abf
+Each row is every run of both scripts at that commit; the first had only `audit/all`, and one run with labs of 700,000. Earlier code gave
+findings 1 to 3, in five runs. Every deposit to a healthy lab was saved in all rows.
 
-Both scripts again, unchanged, after the fix for finding 5. The machine was much slower: the load average reached 93, and at
-one look its host was taking 56% of the CPU time.
+| Code | The machine's load | Runs | Faults | Spectra checked | Good batches | Failures |
+|---|---|---|---|---|---|---|
+| 89e0e35 | Up to 737 | 5 | 413 | 153,438 | 95.1 to 99.7% | **Seed 4: 15 late answers (finding 4)** |
+| 5e96639 | Under 22; 72 in one run | 13 | 549 | 307,742 | 94.4 to 99.9% | **Seeds 12 and 18: an outage under its floor (finding 5).** The lost reply's early forms went unproved six times, in four runs of seeds 11, 12 and 18 |
+| 45a0abf | Up to 93; the host took up to 56% | 11 | 539 | 290,608 | 98.8 to 99.9% | **Seed 4: 4 late answers (finding 6)** |
+| c8c2bd7 | From 148 to under 47 | 11 | 539 | 286,564 | 98.8 to 99.96% | **Seed 11: 1 late answer (finding 7)** |
+| b690bf5 | Up to 232; the host took 25 to 50% | 11 | 539 | 298,657 | 95.1 to 100% | None. The `chaos` runs beside them [failed](faults.md#results) |
+| 979e5cb, only the new seeds 31 and 32 | Up to 41 | 3 | 31 | 41,678 | 99.9 to 100% | **Seed 31: `status`, twice (finding 9). Both seeds with five replicas: `/healthz` (finding 8)** |
+| 537d191, only those two, as a trial | Up to 95 | 2 | 28 | 34,913 | 100% | None |
+| 537d191 | Under 20 | 13 | 567 | 322,804 | 98.7 to 100% | None |
 
-| Seed | Faults | Spectra checked | Good batches | Violations |
-|---|---|---|---|---|
-| 1 | 98 | 34,987 | 99.9% | 0 |
-| 2 | 98 | 36,694 | 98.8% | 0 |
-| 3 | 98 | 35,828 | 99.0% | 0 |
-| 4 | 99 | 36,795 | 99.8% | **4 (finding 6)** |
-| 11 | 10 | 25,429 | 99.7% | 0 |
-| 12 | 5 | 8,787 | 99.1% | 0 |
-| 13 | 43 | 40,113 | 99.9% | 0 |
-| 14 | 43 | 40,595 | 99.6% | 0 |
-| 15 | 20 | 10,674 | 99.9% | 0 |
-| 16 | 20 | 11,364 | 99.9% | 0 |
-| 18 | 5 | 9,342 | 99.1% | 0 |
+### The margin for writing
 
-Every scene provoked its case, and all 12,806 deposits to a healthy lab were saved. In the outages of seeds 12 and 18, all 415
-batches were good; the same scene at 5e96639 had healthy labs `unproven` in 26 of 407. The starved gateway gave 511 answers
-and 137 refusals, and no answer was late. Healthy labs are still `unproven` or `behind` in up to 1.2% of a run's batches.
-
-### Repeated at c8c2bd7
-
-Both scripts again, unchanged, after the fix for finding 6. The load average fell from 148, left by other work, to between 9
-and 47. The host took under 1% of the CPU time in the surges, and up to 27% over half a minute near the end.
-
-| Seed | Faults | Spectra checked | Good batches | Violations |
-|---|---|---|---|---|
-| 1 | 98 | 33,894 | 99.8% | 0 |
-| 2 | 98 | 35,786 | 99.3% | 0 |
-| 3 | 98 | 35,638 | 98.8% | 0 |
-| 4 | 99 | 36,544 | 99.96% | 0 |
-| 11 | 10 | 25,476 | 99.9% | **1 (finding 7)** |
-| 12 | 5 | 8,689 | 99.4% | 0 |
-| 13 | 43 | 39,341 | 99.9% | 0 |
-| 14 | 43 | 40,400 | 99.8% | 0 |
-| 15 | 20 | 10,103 | 99.9% | 0 |
-| 16 | 20 | 10,950 | 99.9% | 0 |
-| 18 | 5 | 9,743 | 98.8% | 0 |
-
-Every scene provoked its case, and all 12,597 deposits to a healthy lab were saved.
-
-Seed 4's surge met a much quieter machine than before, so its pass says little. How much of the deadline was left says more.
-For a fairer pair, the same mesh and surge also ran once on each commit with seed 21 and no rounds, confined with its clients to
-8 cores. Neither run had a violation. Times are in ms.
+A pass on a quieter machine says little about finding 6. How much of the deadline was left says more. For a fair pair, the same mesh and
+surge also ran once on each commit, confined with its clients to 8 cores. Neither run had a violation. Times are in ms.
 
 | Surge | Code | Answered | Refused | Left at the first byte, least / median | At the last byte | Longest write | Audit woke late by |
 |---|---|---|---|---|---|---|---|
@@ -198,36 +167,22 @@ The least time left at a first byte, 50 ms, is now more than the longest write s
 less time to search: no answer of these surges was complete, against five before, and on 8 cores five covered six labs or fewer,
 where none had covered under ten.
 
-### Repeated at b690bf5
-
-Both scripts again, unchanged, after the change for finding 7. Four `chaos` runs at a time and some builds shared the machine.
-The load average reached 232, and the host took a quarter to a half of the CPU time for most of the run.
-
-| Seed | Faults | Spectra checked | Good batches | Violations |
-|---|---|---|---|---|
-| 1 | 98 | 35,824 | 99.5% | 0 |
-| 2 | 98 | 37,519 | 98.6% | 0 |
-| 3 | 98 | 36,413 | 98.7% | 0 |
-| 4 | 99 | 39,617 | 99.5% | 0 |
-| 11 | 10 | 24,362 | 99.3% | 0 |
-| 12 | 5 | 8,812 | 95.1% | 0 |
-| 13 | 43 | 41,400 | 99.5% | 0 |
-| 14 | 43 | 41,238 | 97.7% | 0 |
-| 15 | 20 | 11,388 | 100% | 0 |
-| 16 | 20 | 12,480 | 100% | 0 |
-| 18 | 5 | 9,604 | 96.0% | 0 |
-
-All 13,225 deposits to a healthy lab were saved, and all 25 planted breaches were caught. The `chaos` runs beside these [failed](faults.md#results).
-
-**Seed 11's pass says next to nothing about finding 7.** The starved gateway gave 458 answers, none late, and 136 refusals. But
-under the surge, where the case arose, it refused all 45 batches, so no answer of that kind was put to the test. The same scene
-also passed two times in three before the change. Nothing here shows that the new look at the clock was what refused a batch.
-
 ## The checker can fail
 
-`audit.forgeries` plants 25 breaches in a real record, at least one for each promise, down to a score's last
-digit, a tie in the wrong order and one millisecond. All are caught. The scorer reproduces 60 worked scores
-from the specification.
+`audit.forgeries` plants 26 breaches in a real record, down to a score's last digit, a tie in the wrong order and one millisecond.
+There is at least one for each promise, but O1 to O7 share theirs. All are caught. The scorer reproduces 60 worked scores from the specification.
+
+A scene's pass counts only if the scene can fail, so they were also played against older code:
+
+| Scene | Older code | Gave |
+|---|---|---|
+| Lost reply, then all replicas crash | `baseline` | 3 of 106 batches good; all three labs `behind` |
+| Lost reply, then two replicas crash | `baseline` | 100 of 100 good, so this half shows nothing of finding 3 |
+| Lost reply in its final form, on `global` | 5e96639 | Finding 5 in seed 18 (103 of 116 good), though not in seed 12 |
+| Starvation | `baseline` | 13 late answers, one by 1.9 s (at least two are finding 2) |
+| Silent peer, with two nodes and with three | b690bf5 | Deposits marked to restore and the lab called `damaged`, whether the peer was paused or dead |
+
+The rolling restart, the failover and the membership have never failed.
 
 ## Where the audit itself was wrong
 
@@ -239,3 +194,6 @@ Each change was checked by someone who did not write it.
 - It once reported 74 deposits acknowledged without a majority. The shell that had started it ended at that
   instant, and the kernel woke the two paused replicas 0.4 s early, as it does for an orphaned process
   group. The replicas' logs show them running. Nodes now get a process group of their own.
+- The lost reply took three forms. In the first, labs were deaf only to the directory, and most had the new count, presumably from a
+  gateway, before the scene took its proof. In the second they were deaf to all, so a replicated lab's deposit never got its second
+  disk. In the final one they hear their own nodes and nobody else. No limit or check changed.
