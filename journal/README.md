@@ -39,12 +39,13 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 |---|---|
 | [generator.md](generator.md) | Spectra hard enough to be worth measuring on |
 | [faults.md](faults.md) | What `chaos` found, and recovery times |
+| [overload.md](overload.md) | Ten failed seeds: one fault in the test, and two in the system |
 | [audit.md](audit.md) | What an independent audit found |
 | [review.md](review.md) | What an independent review found |
 
 ## Open bottlenecks
 
-In the order in which we would take them on. Before any of them come the late answers that are open in [faults.md](faults.md).
+In the order in which we would take them on.
 
 1. **A full-size lab's ceilings.** Three fifths of a query goes to summing them and waiting for their memory,
    and no threshold shrinks that. Labs are over nine tenths of the cores at the target ([kernel.md](kernel.md)).

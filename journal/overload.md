@@ -82,6 +82,9 @@ for 25 nodes, 9 for 200 and 19 for 2,000. Good batches, side by side under 100 b
 | 12 steps | 71% | 57% | 32% | 30% | 9% |
 | **As many as needed** | **99%** | **93%** | 83% | 44% | 16% |
 
+It cost the main job nothing. At 200 labs of 100,000 on a quiet machine, with rates held for 30 s, the two took turns: 1,346, 1,491 and
+1,456 spectra a second and core before, and 1,455, 1,538 and 1,591 after. The gain is within the noise.
+
 ## What is left
 
 The three large runs still fail under that load, for want of CPU. With admission off, or with 800 ms of patience for a silent
@@ -90,3 +93,13 @@ lab, meshes like 9109 and 9110 stayed within 7 points of the defaults, at 23 to 
 In 9112, and under the heaviest load in 9109 and 9110, thousands of searches got nothing within 5 s, which counts against
 promise 4. The client itself was 1.4 to 22 s behind, and this one verdict is still by its own clock, so we cannot say how
 many were the gateway's. In none of these runs was a hit wrong, an answer stale or a deposit lost.
+
+With all the fixes (537d191), eight small meshes shared four cores with 40 busy loops: 856 faults, no violation, and at least 94.6% good.
+With 160 loops all eight failed, on the floor, on silence and once on recovery, but again none broke promises 1 to 3.
+
+## The gap before the write
+
+A gateway looks at the clock, and then writes. Stopped in between, it answers late. The audit [measured that gap](audit.md#findings),
+and b690bf5 made it much smaller. To close it, a timer's signal could be aimed at the writing thread, and empty the write before
+the thread went on. We did not build that. It needs `unsafe` in the network's code, and it would still leave the time in the kernel, the
+middle of a long answer, and the way to the client. Only the client can keep a deadline whatever happens, and ours do.

@@ -41,7 +41,7 @@ the measurements all pointed to a flatter tree.
 
 With a thousand runnable labs, gateways waited so long for a core that they missed their own
 deadlines, and the simulated network ran late. Those nodes would have machines of their own, so `up`
-lowers the labs' priority (fe590c1, e7b520b).
+lowers the labs' priority (fe590c1, e7b520b), though [at first too far](overload.md#the-labs-gave-way-to-everybody).
 
 Among labs, equal shares put a burst's whole backlog on the largest. A lab whose frames have waited
 45 ms now takes three threads (6588d60). At 270 batches/s on 16 busy cores that gave 100% good against
