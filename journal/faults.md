@@ -48,23 +48,19 @@ average reached 93. Once more at c8c2bd7, three at a time: **1,551 faults and no
 least 96.7% good (seed 9104), and every such deposit acknowledged at once. The load average reached 47, and the host took up to
 27% of the CPU time over half a minute.
 
-**At b690bf5, ten of those twelve seeds failed**, with 1,996 violations over 1,379 faults and 333,277 query spectra. They ran four at
-a time, beside the audit's eleven meshes and some builds. The load average was 75 to 232, and the host mostly took a quarter to a half
-of the CPU time. None was run again.
+**At b690bf5, ten of those twelve seeds failed**, on an overloaded machine. [overload.md](overload.md) has those runs, and the
+three faults that they led to. Since then `chaos` times answers at the socket, and allows them no slack.
 
-| Seed | 9101 | 9102 | 9103 | 9104 | 9105 | 9106 | 9107 | 9108 | 9109 | 9110 | 9111 | 9112 |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| Violations | 0 | 0 | 1 | 35 | 122 | 101 | 25 | 8 | 262 | 238 | 4 | 1,200 |
-| Good batches, % | 98.8 | 98.2 | 97.4 | 91.8 | 91.1 | **79.8** | **88.7** | 95.7 | **44.7** | **57.3** | 96.7 | **36.3** |
-| Client's lag, ms | 118 | 166 | 255 | 281 | 464 | 777 | 392 | 179 | 769 | 447 | 296 | 1,443 |
+On the final code, 537d191, with the same flags and four at a time. Each round was run once.
 
-`chaos` prints only 20 violations a run. Of the 153 printed, 148 are late replies and five are the floor of 90%; **the kinds of the
-rest are unknown**. Every deposit to a healthy lab was acknowledged at once. The machine is the likely cause: the client lagged by more
-than its 100 ms of slack in every run, and in 9103 it logged nothing for 359 ms and then 18 answers from three gateways within 2 ms.
-[The audit](audit.md#repeated-at-b690bf5), which takes its times from the kernel, ran the same binary at the same time. But these
-records cannot clear the gateway, or rule out that b690bf5 made it worse. These seeds have no clean round at that commit.
+| Seeds | Beside them | Load average, and the host's share, at most | Faults | Query spectra checked | Good batches, worst run | Violations |
+|---|---|---|---|---|---|---|
+| 9301-9312, new | Nothing | 73 and 4%, over both rounds | 1,477 | 403,500 | 98.0% | 0 |
+| 9101-9112 | Nothing | | 1,554 | 418,859 | 97.5% | 0 |
+| 9101-9112 | The audit's 13 meshes, and two builds | 45 and 11% | 1,555 | 413,085 | 96.9% | 0 |
 
-Two earlier rounds failed while the machine was overloaded; they are under "Runs that failed on time alone".
+Every deposit to a healthy lab was acknowledged at the first try. The last row is the arrangement that had failed, but the host was
+much kinder, so it is the lighter test. Under a load like the first, the three largest meshes [still fail](overload.md#what-is-left).
 
 ### Recovery
 
@@ -101,6 +97,8 @@ No unplanted bug gave a wrong hit, a stale answer or a lost deposit.
 2. **A lab with three nodes, two of them healthy, stayed missing through a directory outage** (seed 9). The
    healthy nodes said "I vouch for a higher count", which the gateway needs to hear. The leaf took that for a
    failure, tried the node that had just restarted, and passed up its "behind" instead. Fixed in 27411a0.
+3. **A node took a silent peer for proof that deposits were lost.** Fixed in 4a4ecfb.
+4. **The launcher's labs gave way to every other program.** Fixed in 8503219. Both showed only on an [overloaded machine](overload.md).
 
 The [independent audit](audit.md) and [review](review.md) found more, among them a lab that stayed behind
 through an outage because the reply with its deposit's number was lost (fixed in de7adaa).
@@ -134,6 +132,8 @@ ad526ab excuses such a node until the majority is back. An independent review ag
 for gateways the change had also switched off the deadline check; 2a55bf0 restored that. No limit, workload or
 seed was changed.
 
+**It timed its own client.** [overload.md](overload.md#the-test-timed-its-own-client) has the replacement and its review.
+
 ## Runs that failed on time alone
 
 | Commit | Load average, 32 cores | Outcome of seeds 1 to 10 |
@@ -145,7 +145,7 @@ Nothing in them was wrong, stale or lost. The late answers of separate meshes fe
 clock, and in the first round the client's own log shows it standing still for up to 0.7 s. So the machine is the
 likely cause, but these records cannot say how much of the delay was the client's and how much the gateway's. The
 audit later showed that a starved gateway could indeed answer late, which d0980d2 made rare, but [not impossible](audit.md#findings).
-Under such load `chaos` [failed again](#results) at b690bf5.
+Under such load `chaos` [failed again](overload.md) at b690bf5.
 
 Two things in the client made it worse, and were mended without touching a limit: it wrote files on the task that
 times answers (22b23de), and once behind it sent only one batch each time it was scheduled (7134a1c). It now
