@@ -59,3 +59,5 @@ In the order in which we would take them on.
    making and merging hits about as much again, and the rest is spread thin ([sweep.md](sweep.md), [waves.md](waves.md)).
 6. **Deposits** run at 81,000 spectra a second and core, against a goal of 100,000. A third is parsing
    ([file-formats.md](file-formats.md)).
+
+One breach of a promise is open too: [the gap before a gateway's write](overload.md#the-gap-before-the-write).

@@ -146,10 +146,12 @@ findings 1 to 3, in five runs. Every deposit to a healthy lab was saved in all r
 | 5e96639 | Under 22; 72 in one run | 13 | 549 | 307,742 | 94.4 to 99.9% | **Seeds 12 and 18: an outage under its floor (finding 5).** The lost reply's early forms went unproved six times, in four runs of seeds 11, 12 and 18 |
 | 45a0abf | Up to 93; the host took up to 56% | 11 | 539 | 290,608 | 98.8 to 99.9% | **Seed 4: 4 late answers (finding 6)** |
 | c8c2bd7 | From 148 to under 47 | 11 | 539 | 286,564 | 98.8 to 99.96% | **Seed 11: 1 late answer (finding 7)** |
-| b690bf5 | Up to 232; the host took 25 to 50% | 11 | 539 | 298,657 | 95.1 to 100% | None. The `chaos` runs beside them [failed](faults.md#results) |
+| b690bf5 | Up to 232; the host took 25 to 50% | 11 | 539 | 298,657 | 95.1 to 100% | None. The `chaos` runs beside them [failed](overload.md) |
 | 979e5cb, only the new seeds 31 and 32 | Up to 41 | 3 | 31 | 41,678 | 99.9 to 100% | **Seed 31: `status`, twice (finding 9). Both seeds with five replicas: `/healthz` (finding 8)** |
 | 537d191, only those two, as a trial | Up to 95 | 2 | 28 | 34,913 | 100% | None |
 | 537d191 | Under 20 | 13 | 567 | 322,804 | 98.7 to 100% | None |
+
+Both scripts also ran once more at 537d191, as load beside [a round of `chaos`](faults.md#results), and passed.
 
 ### The margin for writing
 
