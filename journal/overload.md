@@ -70,7 +70,7 @@ That run also failed for want of a recovery: the slow refill was over only as th
 
 **Two wrong guesses** came first: that nodes were waiting for the disk, and that relays blamed their children for their own delays.
 A mesh in memory did no better than one on disk, and a sample of the threads found the labs ready to run, and not running. The
-clue was that seed 9202 had 99.8% good beside 9201 with 73% and 9203 with 83%. An even seed has 20 lab nodes, and an odd one 25.
+clue was that seed 922 had 99.8% good beside 921 with 73% and 923 with 83%. An even seed has 20 lab nodes, and an odd one 25.
 All five runs that had missed the floor had 25 or more.
 
 Labs now give way only until those of one core together weigh as much as one process (8503219). On 32 cores that is no step
@@ -90,7 +90,7 @@ It cost the main job nothing. At 200 labs of 100,000 on a quiet machine, with ra
 The three large runs still fail under that load, for want of CPU. With admission off, or with 800 ms of patience for a silent
 lab, meshes like 9109 and 9110 stayed within 7 points of the defaults, at 23 to 42% good; neither setting was kept.
 
-In 9112, and under the heaviest load in 9109 and 9110, thousands of searches got nothing within 5 s, which counts against
+In 9112, and under the heaviest load in 9109 and 9110, from a hundred to several thousand searches a run got nothing within 5 s, which counts against
 promise 4. The client itself was 1.4 to 22 s behind, and this one verdict is still by its own clock, so we cannot say how
 many were the gateway's. In none of these runs was a hit wrong, an answer stale or a deposit lost.
 
