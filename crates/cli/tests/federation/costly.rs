@@ -6,9 +6,9 @@ use testbed::mesh::MeshOptions;
 use crate::fixture::{Federation, eventually, request, spectrum};
 
 /// A lab with one thread for costly searches, and an ordinary request that it has answered.
-async fn lab_and_ordinary_request() -> (Federation, SearchRequest) {
+async fn lab_and_ordinary_request(spectra: u64) -> (Federation, SearchRequest) {
     let set = vec!["lab.search_threads=1".to_owned()];
-    let options = MeshOptions { labs: 1, lab_sizes: vec![200_000], set, ..Default::default() };
+    let options = MeshOptions { labs: 1, lab_sizes: vec![spectra], set, ..Default::default() };
     let federation = Federation::with(options).await;
     let peaks: Vec<f64> = (0..50).map(|peak| 201.1 + 17.0 * f64::from(peak)).collect();
     let ordinary = request(spectrum(700.0, &peaks));
@@ -30,7 +30,7 @@ fn costly(ordinary: &SearchRequest, spectra: usize, deadline_ms: i64) -> SearchR
 
 #[tokio::test]
 async fn later_searches_overtake_a_costly_one() {
-    let (federation, ordinary) = lab_and_ordinary_request().await;
+    let (federation, ordinary) = lab_and_ordinary_request(200_000).await;
     let received =
         async || federation.mesh.metrics("lab-0000").await.unwrap()["queries_received_total"];
     let (long, short) = (costly(&ordinary, 200, 60_000), costly(&ordinary, 1, 60_000));
@@ -52,7 +52,9 @@ async fn later_searches_overtake_a_costly_one() {
 
 #[tokio::test]
 async fn a_search_too_costly_for_its_deadline_says_so() {
-    let (federation, ordinary) = lab_and_ordinary_request().await;
+    // Seconds of work, even for a quick core.
+    let (federation, mut ordinary) = lab_and_ordinary_request(900_000).await;
+    ordinary.spectra[0].charge = None;
     let hopeless = costly(&ordinary, 200, 1000);
     let answer = eventually("an answer", async || federation.search(&hopeless).await).await;
     assert_eq!(answer.status, Status::Partial);
