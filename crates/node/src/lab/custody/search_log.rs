@@ -9,7 +9,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use api::Searcher;
 use compact_str::CompactString;
@@ -22,7 +22,7 @@ const MAX_ROWS: usize = 10_000;
 const MAX_NAME_BYTES: usize = 128;
 /// Stands for all researchers of a day beyond [`MAX_ROWS`].
 const OTHERS: &str = "(others)";
-const SAVE_AFTER: Duration = Duration::from_secs(60);
+const SAVE_EVERY: Duration = Duration::from_secs(60);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
 /// Times are seconds since 1970.
@@ -83,10 +83,14 @@ impl SearchLog {
         unsaved[place].1.add(researcher, row);
     }
 
+    /// Each node has its own moment in the minute. One batch reaches all labs together, and
+    /// thousands that then saved together would stall the machines that they share.
     pub async fn save_forever(self: Arc<Self>) {
+        let (start, phase) = (Instant::now(), SAVE_EVERY.mul_f64(rand::random()));
         loop {
             self.has_unsaved.notified().await;
-            tokio::time::sleep(SAVE_AFTER).await;
+            let minutes = (start.elapsed() + phase).div_duration_f64(SAVE_EVERY);
+            tokio::time::sleep(SAVE_EVERY.mul_f64(1.0 - minutes.fract())).await;
             let log = self.clone();
             let _ = tokio::task::spawn_blocking(move || log.save()).await;
         }
