@@ -55,17 +55,18 @@ On the final code, 537d191, with the same flags and four at a time. Each round w
 
 | Seeds | Beside them | Load average, and the host's share, at most | Faults | Query spectra checked | Good batches, worst run | Violations |
 |---|---|---|---|---|---|---|
-| 9301-9312, new | Nothing | 73 and 4%, over both rounds | 1,477 | 403,500 | 98.0% | 0 |
+| 9301-9312, new | Nothing | 19 and 4%, once earlier work had ended | 1,477 | 403,500 | 98.0% | 0 |
 | 9101-9112 | Nothing | | 1,554 | 418,859 | 97.5% | 0 |
 | 9101-9112 | The audit's 13 meshes, and two builds | 45 and 11% | 1,555 | 413,085 | 96.9% | 0 |
 
 Every deposit to a healthy lab was acknowledged at the first try. The last row is the arrangement that had failed, but the host was
-much kinder, so it is the lighter test. Under a load like the first, the three largest meshes [still fail](overload.md#what-is-left).
+much kinder, so it is the lighter test. Under a load like the first, five of the seeds were tried after the fixes, and
+the three largest [still failed](overload.md#what-is-left). Under a far heavier one every run does.
 
 ### Recovery
 
 Seconds from a fault's end until its victims are healthy and, for a lab or gateway, an answer shows it:
-median / worst (number of faults), over the 19 runs. Health is polled every 50 ms. For a lone lab that lost
+median / worst (number of faults), over the 19 runs at c93a4d2; at 537d191 the worst was 13.7 s. Health is polled every 50 ms. For a lone lab that lost
 data, the clock starts when its files have been sent again.
 
 | | Directory | Gateway | Aggregator | Lab |
@@ -133,6 +134,10 @@ for gateways the change had also switched off the deadline check; 2a55bf0 restor
 seed was changed.
 
 **It timed its own client.** [overload.md](overload.md#the-test-timed-its-own-client) has the replacement and its review.
+
+**A search that was meant to be hopeless was not.** A test of deadlines failed once, because the answer was complete. The search took
+only 0.5 to 0.9 s on an idle core. It now takes over 4 s (4b50569), with the same deadline and assertions. An independent review
+agreed, and found that no test sees a lab that claims coverage after running out of time.
 
 ## Runs that failed on time alone
 
