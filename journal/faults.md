@@ -51,7 +51,7 @@ least 96.7% good (seed 9104), and every such deposit acknowledged at once. The l
 **At b690bf5, ten of those twelve seeds failed**, on an overloaded machine. [overload.md](overload.md) has those runs, and the
 three faults that they led to. Since then `chaos` times answers at the socket, and allows them no slack.
 
-On the final code, 537d191, with the same flags and four at a time. Each round was run once.
+At 537d191, with the same flags and four at a time. Each round was run once.
 
 | Seeds | Beside them | Load average, and the host's share, at most | Faults | Query spectra checked | Good batches, worst run | Violations |
 |---|---|---|---|---|---|---|

@@ -47,6 +47,16 @@ Nothing that we could see. At 340 batches/s on a calm machine, four alternating 
 code before and with all three changes gave 99.98 to 100% good on 17.6 to 19.5 cores. We did not meet a
 disturbed machine again to time the gain on one.
 
+## A hiccup of our own
+
+At 2,000 labs, one run had 97.5% good, and we blamed a slower processor. Two commits then took turns and both passed, which seemed to
+settle it. But on another machine three runs gave 97.0 to 97.4% with nothing taken by the host, and all three went bad between their
+43rd and 46th second. Smaller dips came one and two minutes later.
+
+A lab saved its log of who searched a minute after the first search. One batch reaches every lab, so 2,000 of them started a thread and
+wrote a file at the same moment. The kernel's share of the machine rose from 13% to 37%. Each lab now has its own moment in the minute
+(d69c600), and the run had 99.96%. We should have looked at *when* a run fails before asking on which machine.
+
 ## What is left
 
 A stop of a quarter of a second still spoils between one and two seconds, so one or two of them end a run
