@@ -6,7 +6,7 @@ scorer, faults and checker. [audit/promises.md](../audit/promises.md) lists the 
 that it does not check.
 
 **The outcome.** In no run was a hit wrong, an answer stale or silently incomplete, or an acknowledged deposit lost or
-renumbered. The audits found nine breaches of other promises, and eight are fixed. The final code, 537d191, gave no violation
+renumbered. The audits found nine breaches of other promises, and eight are fixed. The code at 537d191 gave no violation
 in 567 faults on one machine, nor in 13 power losses and 10 partitions on seven. **One breach remains, finding 7:** a gateway that
 is stopped just as it writes answers late. Two runs [built to hit that instant](#the-gap-before-the-write) got 7 late answers in 890,000.
 
@@ -61,7 +61,7 @@ Within the promises, but worth knowing:
 - Under the surge, a tenth to two thirds of the batches are refused, and only when their second is about up.
   Its windows are wide, and [the promises](../docs/promises.md#4-on-time-or-refused) now say that such a surge is not refused at once.
 
-## On the final code
+## On one machine
 
 At 537d191, on one machine of 32 cores: `audit/all` and `audit/directed` side by side, once. The load average stayed under 20,
 and the host took under 3% of the CPU time in any half minute.

@@ -63,6 +63,9 @@ Every deposit to a healthy lab was acknowledged at the first try. The last row i
 much kinder, so it is the lighter test. Under a load like the first, five of the seeds were tried after the fixes, and
 the three largest [still failed](overload.md#what-is-left). Under a far heavier one every run does.
 
+On the final code, d69c600, twelve more new seeds (9401 to 9412) ran with those flags beside the audit's meshes: **1,584 faults and no
+violation**, 397,966 query spectra checked, and at least 95.8% good.
+
 ### Recovery
 
 Seconds from a fault's end until its victims are healthy and, for a lab or gateway, an answer shows it:
