@@ -7,7 +7,8 @@ that it does not check.
 
 **The outcome.** In no run was a hit wrong, an answer stale or silently incomplete, or an acknowledged deposit lost or
 renumbered. The audits found nine breaches of other promises, and eight are fixed. The code at 537d191 gave no violation
-in 567 faults on one machine, nor in 13 power losses and 10 partitions on seven. **One breach remains, finding 7:** a gateway that
+in 567 faults on one machine, nor in 13 power losses and 10 partitions on seven. The run on one machine was repeated after
+the last fix, d69c600, and gave none either. **One breach remains, finding 7:** a gateway that
 is stopped just as it writes answers late. Two runs [built to hit that instant](#the-gap-before-the-write) got 7 late answers in 890,000.
 
 ## Findings
@@ -150,6 +151,7 @@ findings 1 to 3, in five runs. Every deposit to a healthy lab was saved in all r
 | 979e5cb, only the new seeds 31 and 32 | Up to 41 | 3 | 31 | 41,678 | 99.9 to 100% | **Seed 31: `status`, twice (finding 9). Both seeds with five replicas: `/healthz` (finding 8)** |
 | 537d191, only those two, as a trial | Up to 95 | 2 | 28 | 34,913 | 100% | None |
 | 537d191 | Under 20 | 13 | 567 | 322,804 | 98.7 to 100% | None |
+| d69c600, the final code | From 158 to about 23 | 13 | 567 | 322,408 | 98.6 to 100% | None |
 
 Both scripts also ran once more at 537d191, as load beside [a round of `chaos`](faults.md#results), and passed.
 
