@@ -55,7 +55,7 @@ settle it. But on another machine three runs gave 97.0 to 97.4% with nothing tak
 
 A lab saved its log of who searched a minute after the first search. One batch reaches every lab, so 2,000 of them started a thread and
 wrote a file at the same moment. The kernel's share of the machine rose from 13% to 37%. Each lab now has its own moment in the minute
-(d69c600), and the run had 99.96%. We should have looked at *when* a run fails before asking on which machine.
+(d69c600), and three runs had 99.96 to 99.97%. We should have looked at *when* a run fails before asking on which machine.
 
 ## What is left
 
