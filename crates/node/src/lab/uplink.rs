@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use net::{Connection, FrameReceiver, FrameSender};
-use search::{Ask, Down, Lag, PULSE, Reason, Reply, Route, Up, wire};
+use search::{Down, LabState, LeafLink, PULSE, Route, Up, wire};
 use tokio::time::timeout;
 
 use super::Lab;
@@ -60,7 +60,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
 }
 
 async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> anyhow::Result<()> {
-    let (mut last_pulse, mut lag) = (Instant::now(), Lag::default());
+    let (mut last_pulse, mut link) = (Instant::now(), LeafLink::new(lab.id));
     loop {
         let frame = if Arc::strong_count(&replies) == 1 {
             let frame = receiver.next().await;
@@ -75,76 +75,38 @@ async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> any
             continue;
         };
         let Some(frame) = frame? else { return Ok(()) };
-        take_on(lab, &replies, &mut lag, wire::decode_down(&frame)?);
+        handle_frame(lab, &replies, &mut link, wire::decode_down(&frame)?);
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }
 }
 
-/// Searches the asks of one frame together, as far as their options and pins agree.
-fn take_on(lab: &Lab, replies: &Replies, lag: &mut Lag, messages: Vec<Down>) {
+fn handle_frame(lab: &Lab, replies: &Replies, link: &mut LeafLink, messages: Vec<Down>) {
     let holdings = lab.custody.holdings().borrow().clone();
-    let (mut at_once, mut groups) = (Vec::new(), Vec::<Vec<Ask>>::new());
-    for message in messages {
-        let mut ask = match message {
-            Down::Ask(ask) => ask,
-            Down::Stamp { micros, is_ping } => {
-                lag.note_stamp(micros, Instant::now());
-                at_once.extend(is_ping.then_some(Up::Pong(micros)));
-                continue;
-            }
-            Down::Reminder(reminder) => {
-                if reminder.lab == lab.id {
-                    lab.custody.remind(reminder);
-                }
-                continue;
-            }
-            Down::Errand(id, errand) => {
-                lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
-                continue;
-            }
-        };
-        lag.discount(&mut ask);
-        if let Some(reason) = objection(lab, &holdings, &ask) {
-            at_once.push(Up::Reply(Reply::refusing(&ask, reason)));
-            continue;
-        }
+    let state = LabState {
+        through: holdings.through,
+        retired: &holdings.retired,
+        damaged: holdings.damaged,
+        leased_count: &|| lab.custody.vouches_for(),
+    };
+    let actions = link.handle_frame(messages, &state, Instant::now());
+    if !actions.replies.is_empty() {
+        send_or_close(replies, wire::encode_up(&actions.replies));
+    }
+    if actions.needs_sync {
+        lab.custody.nudge();
+    }
+    if let Some(reminder) = actions.reminder {
+        lab.custody.remind(reminder);
+    }
+    for (id, errand) in actions.errands {
+        lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
+    }
+    for asks in actions.searches {
         // A gateway's roll call has no spectra, and is nobody's search.
-        if !ask.probes.is_empty() {
+        for ask in asks.iter().filter(|ask| !ask.probes.is_empty()) {
             lab.custody.note_search(&ask.terms.researcher, ask.probes.len() as u32);
         }
-        let is_alike = |group: &&mut Vec<Ask>| {
-            group[0].targets[0].pin == ask.targets[0].pin
-                && group[0].terms.options == ask.terms.options
-        };
-        match groups.iter_mut().find(is_alike) {
-            Some(group) => group.push(ask),
-            None => groups.push(vec![ask]),
-        }
-    }
-    if !at_once.is_empty() {
-        send_or_close(replies, wire::encode_up(&at_once));
-    }
-    for asks in groups {
-        lab.crew.search(Round::new(asks, holdings.clone(), replies.clone()), lag.of_latest_frame());
-    }
-}
-
-/// Why the lab cannot answer for exactly the ask's pin.
-fn objection(lab: &Lab, holdings: &Holdings, ask: &Ask) -> Option<Reason> {
-    let pin = match ask.targets.as_slice() {
-        [target] if target.lab == lab.id => target.pin,
-        _ => return Some(Reason::Unreachable),
-    };
-    if holdings.through < pin.deposits || holdings.retired.len() != pin.retired as usize {
-        lab.custody.nudge();
-        return Some(if holdings.damaged { Reason::Damaged } else { Reason::Behind });
-    }
-    if !ask.terms.vouch {
-        return None;
-    }
-    match lab.custody.vouches_for() {
-        None => Some(Reason::Unproven),
-        Some(deposits) => (deposits > pin.deposits).then_some(Reason::Ahead(deposits)),
+        lab.crew.search(Round::new(asks, holdings.clone(), replies.clone()), link.queue_delay());
     }
 }

@@ -1,0 +1,120 @@
+//! A lab's half of the search protocol: which asks it answers, and which of them together.
+//!
+//! The lab's node owns the sockets, the index and the threads. It hands each frame from a leaf to a
+//! [`LeafLink`], and carries out the [`FrameActions`] that come back.
+
+use std::time::{Duration, Instant};
+
+use spectra::LabId;
+
+use crate::{Ask, Down, Errand, Lag, Reason, Reminder, Reply, Up};
+
+/// What a lab's node can search at the moment when a frame is read.
+pub struct LabState<'a> {
+    /// The node holds every deposit from 1 to this that is not retired.
+    pub through: u32,
+    /// In order of retirement.
+    pub retired: &'a [u32],
+    /// A recorded deposit is lost, and waits for the operator to restore it.
+    pub damaged: bool,
+    /// The deposit count that the node can prove to be current without a directory, if any.
+    pub leased_count: &'a dyn Fn() -> Option<u32>,
+}
+
+/// What the node must do about one frame.
+#[derive(Debug, Default)]
+pub struct FrameActions {
+    /// To be sent at once: pongs, and the replies to asks that will not be searched.
+    pub replies: Vec<Up>,
+    /// The asks of one group have the same pin and options, and are searched together.
+    pub searches: Vec<Vec<Ask>>,
+    pub errands: Vec<(u64, Errand)>,
+    /// The latest that a gateway said about this lab's records.
+    pub reminder: Option<Reminder>,
+    /// A gateway knows of records that this node lacks, or the reverse: it should read the directory.
+    pub needs_sync: bool,
+}
+
+/// One lab node's end of its link to one leaf.
+pub struct LeafLink {
+    lab: LabId,
+    lag: Lag,
+}
+
+impl LeafLink {
+    pub fn new(lab: LabId) -> LeafLink {
+        LeafLink { lab, lag: Lag::default() }
+    }
+
+    /// How long the latest frame waited before it was read.
+    pub fn queue_delay(&self) -> Duration {
+        self.lag.of_latest_frame()
+    }
+
+    pub fn handle_frame(
+        &mut self,
+        messages: Vec<Down>,
+        state: &LabState,
+        now: Instant,
+    ) -> FrameActions {
+        let mut actions = FrameActions::default();
+        for message in messages {
+            match message {
+                Down::Stamp { micros, is_ping } => {
+                    self.lag.note_stamp(micros, now);
+                    actions.replies.extend(is_ping.then_some(Up::Pong(micros)));
+                }
+                Down::Reminder(reminder) if reminder.lab == self.lab => {
+                    actions.reminder = Some(reminder);
+                }
+                Down::Reminder(_) => {}
+                Down::Errand(id, errand) => actions.errands.push((id, errand)),
+                Down::Ask(mut ask) => {
+                    self.lag.discount(&mut ask);
+                    match self.check(&ask, state) {
+                        Ok(()) => actions.add_search(ask),
+                        Err(reason) => actions.refuse(&ask, reason),
+                    }
+                }
+            }
+        }
+        actions
+    }
+
+    /// Whether the node can answer for exactly the ask's pin.
+    fn check(&self, ask: &Ask, state: &LabState) -> Result<(), Reason> {
+        let pin = match ask.targets.as_slice() {
+            [target] if target.lab == self.lab => target.pin,
+            _ => return Err(Reason::Unreachable),
+        };
+        if state.through < pin.deposits || state.retired.len() != pin.retired as usize {
+            return Err(if state.damaged { Reason::Damaged } else { Reason::Behind });
+        }
+        if !ask.terms.vouch {
+            return Ok(());
+        }
+        match (state.leased_count)() {
+            None => Err(Reason::Unproven),
+            Some(deposits) if deposits > pin.deposits => Err(Reason::Ahead(deposits)),
+            Some(_) => Ok(()),
+        }
+    }
+}
+
+impl FrameActions {
+    fn add_search(&mut self, ask: Ask) {
+        let is_alike = |group: &&mut Vec<Ask>| {
+            group[0].targets[0].pin == ask.targets[0].pin
+                && group[0].terms.options == ask.terms.options
+        };
+        match self.searches.iter_mut().find(is_alike) {
+            Some(group) => group.push(ask),
+            None => self.searches.push(vec![ask]),
+        }
+    }
+
+    fn refuse(&mut self, ask: &Ask, reason: Reason) {
+        self.needs_sync |= matches!(reason, Reason::Behind | Reason::Damaged);
+        self.replies.push(Up::Reply(Reply::refusing(ask, reason)));
+    }
+}
