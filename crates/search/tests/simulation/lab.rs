@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use spectra::*;
-use spectramesh_search::{Ask, Outcome, Reply};
+use spectramesh_search::{Ask, Outcome, Pin, Reply, Up};
 
 pub struct Stored {
     pub deposit: u32,
@@ -15,6 +15,8 @@ pub struct Lab {
     pub id: LabId,
     pub name: String,
     pub deposits: u32,
+    /// In order of retirement.
+    pub retired: Vec<u32>,
     pub spectra: Vec<Stored>,
     pub has_summary: bool,
 }
@@ -53,8 +55,14 @@ impl Lab {
         // Names do not sort as ids do.
         let name = format!("lab-{}-{number}", random.random_range(0..10));
         let has_summary = random.random_bool(0.8);
-        let mut lab =
-            Lab { id: LabId(number), name, deposits: 0, spectra: Vec::new(), has_summary };
+        let mut lab = Lab {
+            id: LabId(number),
+            name,
+            deposits: 0,
+            retired: Vec::new(),
+            spectra: Vec::new(),
+            has_summary,
+        };
         (0..random.random_range(0..3)).for_each(|_| lab.deposit(random));
         lab
     }
@@ -69,29 +77,46 @@ impl Lab {
         }
     }
 
-    pub fn outline(&self, after: u32) -> Outline {
+    pub fn retire(&mut self, random: &mut StdRng) {
+        let live = (1..=self.deposits).filter(|deposit| !self.retired.contains(deposit));
+        self.retired.extend(live.choose(random));
+    }
+
+    /// All that the directory has recorded.
+    pub fn recorded(&self) -> Pin {
+        Pin { deposits: self.deposits, retired: self.retired.len() as u32 }
+    }
+
+    fn spectra_at(&self, pin: Pin) -> impl Iterator<Item = &Stored> {
+        let retired = &self.retired[..pin.retired as usize];
+        (self.spectra.iter()).filter(move |stored| {
+            stored.deposit <= pin.deposits && !retired.contains(&stored.deposit)
+        })
+    }
+
+    /// What a node that holds `held` tells its leaves about the deposits beyond `after`.
+    pub fn publish(&self, after: u32, held: Pin) -> Up {
+        let outline = self.outline(after, held).into();
+        Up::Outline { after, through: held.deposits, retired: held.retired, outline }
+    }
+
+    pub fn outline(&self, after: u32, pin: Pin) -> Outline {
         let mut outline = Outline::new(self.has_summary);
-        for Stored { spectrum, .. } in self.spectra.iter().filter(|stored| stored.deposit > after) {
+        for Stored { spectrum, .. } in self.spectra_at(pin).filter(|stored| stored.deposit > after)
+        {
             outline.add(spectrum.key, spectrum.charge, || spectrum.peaks.clone());
         }
         outline
     }
 
-    /// Every hit in deposits 1 to `through`, in no order.
-    pub fn hits(
-        &self,
-        query: &Query,
-        options: &SearchOptions,
-        through: u32,
-        rank: u16,
-    ) -> Vec<Hit> {
+    /// Every hit in the lab as it was at `pin`, in no order.
+    pub fn hits(&self, query: &Query, options: &SearchOptions, pin: Pin, rank: u16) -> Vec<Hit> {
         let is_candidate = |stored: &&Stored| {
             let Query { key, charge, .. } = stored.spectrum;
-            stored.deposit <= through
-                && [0, charge].contains(&query.charge)
+            [0, charge].contains(&query.charge)
                 && options.windows(query.key, charge).any(|window| window.contains(&key))
         };
-        let hits = self.spectra.iter().filter(is_candidate).map(|stored| {
+        let hits = self.spectra_at(pin).filter(is_candidate).map(|stored| {
             let found = score::cosine(&query.peaks, &stored.spectrum.peaks, options.fragment);
             Hit {
                 score: found.millionths,
@@ -108,14 +133,16 @@ impl Lab {
         hits.filter(|hit| hit.score >= options.floor).collect()
     }
 
-    pub fn answer(&self, ask: &Ask) -> Reply {
+    /// Searches what a node has, as the real index does: it knows nothing of the pin's retirements,
+    /// and cannot find deposits that it lacks. So only the pin check keeps the reply exact.
+    pub fn answer(&self, ask: &Ask, held: Pin) -> Reply {
         let (target, options) = (ask.targets[0], &ask.terms.options);
         assert_eq!(target.lab, self.id);
+        let searched = Pin { deposits: target.pin.deposits.min(held.deposits), ..held };
         let outcomes = [(target.rank, Outcome::Covered)].into();
         let mut reply = Reply { id: ask.id, outcomes, ..Reply::default() };
         for probe in ask.probes.pack().iter() {
-            let mut hits =
-                self.hits(&probe.query.unpack(), options, target.pin.deposits, target.rank);
+            let mut hits = self.hits(&probe.query.unpack(), options, searched, target.rank);
             hits.retain(|hit| hit.score >= probe.threshold);
             best(hits, options).iter().for_each(|hit| reply.hits.push(probe.number, hit.into()));
         }

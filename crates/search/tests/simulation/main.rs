@@ -59,15 +59,24 @@ struct Sent {
     queries: Vec<Query>,
     options: SearchOptions,
     cut_off: Instant,
+    /// If the view had expired: each lab's count of deposits when the batch was sent.
+    fresh_counts: Option<Vec<u32>>,
 }
 
 /// Submits a random batch, on a view that may lag behind the labs.
 fn send_batch(mesh: &mut Mesh, patience: Duration) -> Sent {
+    send_batch_on_old_view(mesh, patience, false)
+}
+
+/// A view that misses a retirement costs that lab's coverage, since its nodes cannot go back.
+fn send_batch_on_old_view(mesh: &mut Mesh, patience: Duration, may_miss_retirements: bool) -> Sent {
     let mut view = View::default();
     for lab in &mesh.labs {
-        view.add_bins(lab.id, &lab.outline(0).bins);
+        view.add_bins(lab.id, &lab.outline(0, Pin { retired: 0, ..lab.recorded() }).bins);
         let deposits = lab.deposits.saturating_sub(mesh.random.random_bool(0.2).into());
-        let (name, contact, retired) = (lab.name.as_str().into(), "".into(), [].into());
+        let unseen = usize::from(may_miss_retirements && mesh.random.random_bool(0.2));
+        let retired = lab.retired[..lab.retired.len().saturating_sub(unseen)].into();
+        let (name, contact) = (lab.name.as_str().into(), "".into());
         view.set_member(Member { id: lab.id, name, contact, deposits, retired, latest: [].into() });
     }
     let random = &mut mesh.random;
@@ -83,6 +92,7 @@ fn send_batch(mesh: &mut Mesh, patience: Duration) -> Sent {
         Terms { options: options.clone(), researcher: "r".into(), vouch: random.random_bool(0.1) };
     let cut_off = mesh.now + patience;
     Sent {
+        fresh_counts: terms.vouch.then(|| mesh.labs.iter().map(|lab| lab.deposits).collect()),
         id: mesh.submit(view.route(terms, Pack::new(&queries)), cut_off),
         queries,
         options,
@@ -90,7 +100,8 @@ fn send_batch(mesh: &mut Mesh, patience: Duration) -> Sent {
     }
 }
 
-/// Checks promises 3 and 4, and returns the missing labs.
+/// Checks promises 2 to 4, and returns the missing labs, less those that rightly said that the view
+/// was out of date.
 fn check(mesh: &Mesh, sent: &Sent) -> Vec<usize> {
     let (answered, answer) = mesh.answers.get(&sent.id).expect("every batch is answered");
     assert!(*answered <= sent.cut_off, "answered late");
@@ -100,14 +111,25 @@ fn check(mesh: &Mesh, sent: &Sent) -> Vec<usize> {
         let members = answer.roster.iter().zip(0..);
         let covered = members.filter(|(_, rank)| !answer.missing.contains_key(rank));
         let all = covered.flat_map(|(member, rank)| {
-            mesh.labs[member.id.0 as usize].hits(query, &sent.options, member.deposits, rank)
+            let pin = Pin { deposits: member.deposits, retired: member.retired.len() as u32 };
+            mesh.labs[member.id.0 as usize].hits(query, &sent.options, pin, rank)
         });
         lab::best(all.collect(), &sent.options)
             .iter()
             .for_each(|hit| expected.push(number, hit.into()));
     }
     assert_eq!(answer.hits, expected);
-    answer.missing.keys().map(|&rank| answer.roster[usize::from(rank)].id.0 as usize).collect()
+    let mut missing = Vec::new();
+    for (member, rank) in answer.roster.iter().zip(0..) {
+        let lab = member.id.0 as usize;
+        let is_stale = sent.fresh_counts.as_ref().is_some_and(|fresh| member.deposits < fresh[lab]);
+        match answer.missing.get(&rank) {
+            None => assert!(!is_stale, "lab {lab} is covered at a stale count"),
+            Some(Reason::Ahead(_)) if is_stale => {}
+            Some(_) => missing.push(lab),
+        }
+    }
+    missing
 }
 
 fn strike(mesh: &mut Mesh, node: NodeId) {
@@ -132,14 +154,15 @@ fn answers_are_exact_and_on_time_under_any_faults_and_the_mesh_heals() {
         let mut sent = Vec::new();
         for _ in 0..20 {
             let node = mesh.random.random_range(1..mesh.nodes.len());
-            match mesh.random.random_range(0..10) {
+            match mesh.random.random_range(0..11) {
                 0..3 => strike(&mut mesh, node),
                 3 => mesh.nodes[node].is_hostile = true,
                 4 => mesh.deposit(node % mesh.labs.len()),
                 5 => mesh.connect_all(),
+                6 => mesh.retire(node % mesh.labs.len()),
                 _ => {
                     let patience = ms(*[30, 300, 930, 930, 3000].choose(&mut mesh.random).unwrap());
-                    sent.push(send_batch(&mut mesh, patience));
+                    sent.push(send_batch_on_old_view(&mut mesh, patience, true));
                 }
             }
             pass_time(&mut mesh);
@@ -208,7 +231,8 @@ fn a_lab_gets_no_probe_outside_its_bins() {
         let sent = send_batch(&mut mesh, ms(930));
         mesh.run_for(ms(930));
         for (lab, &seen) in &mesh.probes_seen {
-            let bins: Vec<u32> = mesh.labs[*lab].outline(0).bins.iter().collect();
+            let lab = &mesh.labs[*lab];
+            let bins: Vec<u32> = lab.outline(0, lab.recorded()).bins.iter().collect();
             let concerns = |query: &&Query| {
                 let mut is_held = false;
                 spectra::bins::visit_window(&sent.options, query.key, query.charge, |run| {

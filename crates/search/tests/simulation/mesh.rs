@@ -27,6 +27,8 @@ pub struct Node {
     pub is_dead: bool,
     pub is_hostile: bool,
     pub paused_until: Instant,
+    /// At a lab's node: the records that it has caught up with.
+    held: Pin,
     alarm: Option<Instant>,
 }
 
@@ -35,6 +37,8 @@ struct Link {
     child: NodeId,
     child_id: ChildId,
     parent_id: Option<ParentId>,
+    /// The child's end, if that is a lab's node.
+    leaf_link: Option<LeafLink>,
     latency: Duration,
     /// When the last frame arrives, downward and upward.
     busy_until: [Instant; 2],
@@ -42,9 +46,18 @@ struct Link {
 }
 
 enum Event {
-    Frame { link: usize, upward: bool, frame: Bytes },
-    Closed { link: usize, upward: bool },
+    Frame {
+        link: usize,
+        upward: bool,
+        frame: Bytes,
+    },
+    Closed {
+        link: usize,
+        upward: bool,
+    },
     Alarm,
+    /// A lab's node catches up with the directory.
+    Sync,
 }
 
 pub struct Mesh {
@@ -94,7 +107,19 @@ impl Mesh {
 
     pub fn add(&mut self, brain: Brain, parents: Vec<NodeId>) -> NodeId {
         let (is_dead, is_hostile, paused_until) = (false, false, self.now);
-        self.nodes.push(Node { brain, parents, is_dead, is_hostile, paused_until, alarm: None });
+        let held = match brain {
+            Brain::Lab(lab) => self.labs[lab].recorded(),
+            _ => Pin::default(),
+        };
+        self.nodes.push(Node {
+            brain,
+            parents,
+            is_dead,
+            is_hostile,
+            paused_until,
+            held,
+            alarm: None,
+        });
         self.connect_all();
         self.nodes.len() - 1
     }
@@ -117,18 +142,13 @@ impl Mesh {
     }
 
     fn connect(&mut self, parent: NodeId, child: NodeId, cost: u8) {
-        let now = self.now;
+        let (now, held, mut leaf_link) = (self.now, self.nodes[child].held, None);
         let (kind, parent_id, greeting) = match &mut self.nodes[child].brain {
             Brain::Lab(lab) => {
                 let lab = &self.labs[*lab];
-                let outline = Up::Outline {
-                    after: 0,
-                    through: lab.deposits,
-                    retired: 0,
-                    outline: lab.outline(0).into(),
-                };
+                leaf_link = Some(LeafLink::new(lab.id));
                 let reach = Up::Reach { version: 0, routes: vec![Route { lab: lab.id, cost }] };
-                (ChildKind::Lab(lab.id), None, vec![outline, reach])
+                (ChildKind::Lab(lab.id), None, vec![lab.publish(0, held), reach])
             }
             Brain::Aggregator(relay) => {
                 (ChildKind::Aggregator, Some(relay.add_parent(now)), vec![])
@@ -144,6 +164,7 @@ impl Mesh {
             child,
             child_id,
             parent_id,
+            leaf_link,
             latency,
             busy_until,
             is_open: true,
@@ -155,14 +176,31 @@ impl Mesh {
 
     pub fn deposit(&mut self, lab: usize) {
         self.labs[lab].deposit(&mut self.random);
-        let through = self.labs[lab].deposits;
-        let outline = self.labs[lab].outline(through - 1).into();
-        let frame =
-            wire::encode_up(&[Up::Outline { after: through - 1, through, retired: 0, outline }]);
-        for link in 0..self.links.len() {
-            if matches!(self.nodes[self.links[link].child].brain, Brain::Lab(own) if own == lab) {
-                self.send(link, true, frame.clone());
+        self.schedule_syncs(lab);
+    }
+
+    pub fn retire(&mut self, lab: usize) {
+        self.labs[lab].retire(&mut self.random);
+        self.schedule_syncs(lab);
+    }
+
+    /// Each node of the lab learns of a record in its own time, so a gateway may know of it first.
+    fn schedule_syncs(&mut self, lab: usize) {
+        for node in 0..self.nodes.len() {
+            if matches!(self.nodes[node].brain, Brain::Lab(own) if own == lab) {
+                let delay = ms(*[0, 0, 100, 1000].choose(&mut self.random).unwrap());
+                self.schedule(self.now + delay, node, Event::Sync);
             }
+        }
+    }
+
+    fn sync(&mut self, node: NodeId) {
+        let Brain::Lab(lab) = self.nodes[node].brain else { unreachable!() };
+        let recorded = self.labs[lab].recorded();
+        let after = std::mem::replace(&mut self.nodes[node].held, recorded).deposits;
+        if after < recorded.deposits {
+            let frame = wire::encode_up(&[self.labs[lab].publish(after, recorded)]);
+            self.links_of(node).into_iter().for_each(|link| self.send(link, true, frame.clone()));
         }
     }
 
@@ -175,7 +213,8 @@ impl Mesh {
 
     pub fn kill(&mut self, node: NodeId) {
         self.links_of(node).into_iter().for_each(|link| self.close(link));
-        self.events.retain(|_, (to, _)| *to != node);
+        // A node reads the directory when it starts again, so it loses no `Sync`.
+        self.events.retain(|_, (to, event)| *to != node || matches!(event, Event::Sync));
         let node = &mut self.nodes[node];
         (node.is_dead, node.alarm) = (true, None);
         if let Brain::Aggregator(relay) = &mut node.brain {
@@ -217,6 +256,7 @@ impl Mesh {
         let now = self.now;
         match event {
             Event::Alarm => self.nodes[node].alarm = None,
+            Event::Sync => self.sync(node),
             Event::Frame { link, upward: true, frame } => {
                 let child = self.links[link].child_id;
                 for message in wire::decode_up(&frame) {
@@ -224,11 +264,12 @@ impl Mesh {
                 }
             }
             Event::Frame { link, upward: false, frame } => {
-                for message in wire::decode_down(&frame).unwrap() {
-                    match self.links[link].parent_id {
-                        Some(parent) => self.relay(node).hear_parent(parent, message, now),
-                        None => self.answer_as_lab(node, link, message),
-                    }
+                let messages = wire::decode_down(&frame).unwrap();
+                let Some(parent) = self.links[link].parent_id else {
+                    return self.answer_as_lab(node, link, messages);
+                };
+                for message in messages {
+                    self.relay(node).hear_parent(parent, message, now);
                 }
             }
             Event::Closed { link, upward: true } => {
@@ -243,22 +284,34 @@ impl Mesh {
         }
     }
 
-    fn answer_as_lab(&mut self, node: NodeId, link: usize, message: Down) {
-        let Brain::Lab(lab) = self.nodes[node].brain else { unreachable!() };
-        let reply = match message {
-            Down::Ask(ask) => {
-                *self.probes_seen.entry(lab).or_default() += ask.probes.len();
-                let mut reply = self.labs[lab].answer(&ask);
-                if self.nodes[node].is_hostile {
-                    lab::corrupt(&mut reply, &mut self.random);
-                }
-                Up::Reply(reply)
-            }
-            Down::Stamp { micros, is_ping: true } => Up::Pong(micros),
-            Down::Stamp { .. } => return,
-            Down::Errand(..) | Down::Reminder(_) => unreachable!("none is sent"),
+    fn answer_as_lab(&mut self, node: NodeId, link: usize, messages: Vec<Down>) {
+        let Node { brain: Brain::Lab(lab), held, is_hostile, .. } = self.nodes[node] else {
+            unreachable!()
         };
-        self.send(link, true, wire::encode_up(&[reply]));
+        let recorded = self.labs[lab].deposits;
+        let state = LabState {
+            through: held.deposits,
+            retired: &self.labs[lab].retired[..held.retired as usize],
+            damaged: false,
+            leased_count: &|| (held.deposits == recorded).then_some(recorded),
+        };
+        let leaf_link = self.links[link].leaf_link.as_mut().expect("the child is a lab");
+        let FrameActions { mut replies, searches, needs_sync, .. } =
+            leaf_link.handle_frame(messages, &state, self.now);
+        if needs_sync {
+            self.schedule(self.now + ms(200), node, Event::Sync);
+        }
+        for ask in searches.iter().flatten() {
+            *self.probes_seen.entry(lab).or_default() += ask.probes.len();
+            let mut reply = self.labs[lab].answer(ask, held);
+            if is_hostile {
+                lab::corrupt(&mut reply, &mut self.random);
+            }
+            replies.push(Up::Reply(reply));
+        }
+        if !replies.is_empty() {
+            self.send(link, true, wire::encode_up(&replies));
+        }
     }
 
     fn poll(&mut self, node: NodeId) {
