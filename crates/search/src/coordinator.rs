@@ -71,6 +71,13 @@ impl Coordinator {
         id
     }
 
+    /// Gives up a batch, which will have no answer. If it is costly, its labs stop their work.
+    pub fn cancel(&mut self, id: BatchId, now: Instant) {
+        if self.inquiries.remove(&id).is_some() {
+            self.relay.hear_parent(self.seat, Down::Cancel(id.0), now);
+        }
+    }
+
     /// Does what is due, and returns what must be sent. Call it after events, and at `wake_at`.
     pub fn poll(&mut self, now: Instant) -> Vec<Command> {
         while let Some(&(due, id)) = self.alarms.first()

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use spectra::LabId;
 
-use crate::{Ask, Down, Errand, Lag, Reason, Reminder, Reply, Up};
+use crate::{Ask, Down, Errand, Lag, Reason, Reminder, Reply, Up, is_costly};
 
 /// What a lab's node can search at the moment when a frame is read.
 pub struct LabState<'a> {
@@ -28,6 +28,8 @@ pub struct FrameActions {
     pub replies: Vec<Up>,
     /// The asks of one group have the same pin and options, and are searched together.
     pub searches: Vec<Vec<Ask>>,
+    /// Asks whose searches should stop. A costly ask is a group of its own, so that it can.
+    pub cancelled: Vec<u64>,
     pub errands: Vec<(u64, Errand)>,
     /// The latest that a gateway said about this lab's records.
     pub reminder: Option<Reminder>,
@@ -68,6 +70,7 @@ impl LeafLink {
                     actions.reminder = Some(reminder);
                 }
                 Down::Reminder(_) => {}
+                Down::Cancel(id) => actions.cancelled.push(id),
                 Down::Errand(id, errand) => actions.errands.push((id, errand)),
                 Down::Ask(mut ask) => {
                     self.lag.discount(&mut ask);
@@ -107,7 +110,7 @@ impl FrameActions {
             group[0].targets[0].pin == ask.targets[0].pin
                 && group[0].terms.options == ask.terms.options
         };
-        match self.searches.iter_mut().find(is_alike) {
+        match self.searches.iter_mut().find(is_alike).filter(|_| !is_costly(&ask.terms.options)) {
             Some(group) => group.push(ask),
             None => self.searches.push(vec![ask]),
         }

@@ -16,6 +16,7 @@ mod admission;
 mod allowance;
 mod atlas;
 mod coordinator;
+mod cost;
 mod errand;
 mod hits;
 mod inquiry;
@@ -33,6 +34,7 @@ pub mod wire;
 
 pub use admission::{Admission, Pace, Refusal, Ticket};
 pub use coordinator::{BatchId, Coordinator};
+pub use cost::{batch_cost, is_costly, relative_cost};
 pub use errand::{Errand, Showing};
 pub use hits::Hits;
 pub use inquiry::Answer;

@@ -22,6 +22,8 @@ pub enum Down {
     /// With a number that [`Up::Shown`] repeats.
     Errand(u64, Errand),
     Reminder(Reminder),
+    /// Nobody waits for the costly ask with this id any more.
+    Cancel(u64),
 }
 
 /// From a child to a parent.

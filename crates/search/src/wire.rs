@@ -48,6 +48,7 @@ enum Head<Terms, Targets, Errand> {
     Stamp(u64, bool),
     Errand(u64, Errand),
     Reminder(Reminder),
+    Cancel(u64),
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -78,6 +79,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             Down::Stamp { micros, is_ping } => Head::Stamp(*micros, *is_ping),
             Down::Errand(id, errand) => Head::Errand(*id, errand),
             Down::Reminder(reminder) => Head::Reminder(reminder.clone()),
+            Down::Cancel(id) => Head::Cancel(*id),
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -113,6 +115,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             Head::Stamp(micros, is_ping) => Down::Stamp { micros, is_ping },
             Head::Errand(id, errand) => Down::Errand(id, errand),
             Head::Reminder(reminder) => Down::Reminder(reminder),
+            Head::Cancel(id) => Down::Cancel(id),
         });
     }
     Ok(messages)

@@ -1,8 +1,8 @@
 //! Which thread searches a round.
 //!
 //! Cheap rounds are searched where they arrive, since waking a thread would cost as much. Others
-//! are cut into parts for the lab's cores. Costly ones have threads of their own, and so can never
-//! make an ordinary one wait.
+//! are cut into parts for the lab's cores. Costly ones have threads of their own, of a lower priority,
+//! and so can never make an ordinary one wait.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -25,6 +25,10 @@ const CATCHING_UP_THREADS: usize = 3;
 /// unless its rounds are too small to share.
 const WORTH_SHARING: Duration = Duration::from_millis(1);
 const COSTLY_PROBE: Duration = Duration::from_millis(2);
+/// A costly search of a small lab is not worth a thread if it takes less than this.
+const TRIVIAL_ROUND: Duration = Duration::from_micros(500);
+/// This leaves costly threads a tenth of a core that an ordinary thread wants too.
+const COSTLY_NICENESS: i32 = 10;
 const PART: Duration = Duration::from_millis(3);
 /// A round that would wait longer could not be answered in time.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
@@ -55,7 +59,9 @@ impl Crew {
         let total = cost * probes as u32;
         let is_behind =
             (lag >= BEHIND || self.catching_up.has_jobs()) && self.catching_up.max_threads > 1;
-        let shift = if total > CHEAP_ROUND {
+        let shift = if round.is_costly() && total > TRIVIAL_ROUND {
+            &self.costly
+        } else if total > CHEAP_ROUND {
             if cost < COSTLY_PROBE { &self.ordinary } else { &self.costly }
         } else if is_behind && total >= WORTH_SHARING {
             &self.catching_up
@@ -64,6 +70,8 @@ impl Crew {
             .is_ok()
         {
             return;
+        } else if round.is_costly() {
+            &self.costly
         } else {
             &self.ordinary
         };
@@ -131,6 +139,10 @@ impl Shift {
     }
 
     fn work(self: Arc<Self>) {
+        // Linux gives each thread a priority of its own. Elsewhere this would slow the whole lab.
+        if cfg!(target_os = "linux") && self.order == Order::InTurns {
+            let _ = rustix::process::nice(COSTLY_NICENESS);
+        }
         let mut searcher = Searcher::default();
         while let Some((round, part)) = self.next_part() {
             round.search(&mut searcher, part, None).expect("only patience runs out");
@@ -140,6 +152,9 @@ impl Shift {
     fn next_part(self: &Arc<Self>) -> Option<(Arc<Round>, Range<usize>)> {
         let mut queue = self.queue.lock();
         let mut job = loop {
+            if self.order == Order::InTurns {
+                queue.jobs.retain(|job| !job.round.is_cancelled());
+            }
             if let Some(job) = queue.jobs.pop_front() {
                 break job;
             }

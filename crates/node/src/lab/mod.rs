@@ -1,5 +1,6 @@
 //! A lab's node: it keeps the lab's deposits (`custody`), and searches them for its leaves.
 
+mod cancellation;
 mod crew;
 mod custody;
 mod preference;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use index::{Probe, Scope, Searcher, Stopped};
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use search::{Ask, Hits, Outcome, Reason, Reply, Up, wire};
 use spectra::{HitRef, PrecursorTolerance, SearchOptions};
 
+use super::cancellation::Cancellations;
 use super::custody::Holdings;
 use crate::trunk::send_or_close;
 
@@ -25,6 +27,8 @@ pub struct Round {
     pub arrival: Instant,
     progress: Mutex<Progress>,
     replies: Replies,
+    /// Only a costly round has this, and such a round has one ask.
+    cancelled: Option<Arc<AtomicBool>>,
 }
 
 struct Progress {
@@ -34,13 +38,28 @@ struct Progress {
 }
 
 impl Round {
-    pub fn new(asks: Vec<Ask>, holdings: Holdings, replies: Replies) -> Round {
+    pub fn new(
+        asks: Vec<Ask>,
+        holdings: Holdings,
+        replies: Replies,
+        cancellations: &mut Cancellations,
+    ) -> Round {
+        let cancelled =
+            search::is_costly(&asks[0].terms.options).then(|| cancellations.register(asks[0].id));
         let probes: Vec<_> = (asks.iter().zip(0..))
             .flat_map(|(ask, number)| (0..ask.probes.len()).map(move |place| (number, place as u8)))
             .collect();
         let results = vec![Ok(Hits::default()); asks.len()];
         let progress = Mutex::new(Progress { probes_left: probes.len(), results });
-        Round { asks, probes, holdings, arrival: Instant::now(), progress, replies }
+        Round { asks, probes, holdings, arrival: Instant::now(), progress, replies, cancelled }
+    }
+
+    pub fn is_costly(&self) -> bool {
+        self.cancelled.is_some()
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed))
     }
 
     pub fn probe_count(&self) -> usize {
@@ -104,7 +123,7 @@ impl Round {
             scope,
             self.options(),
             &probes,
-            &mut || Instant::now() < stop_at,
+            &mut || Instant::now() < stop_at && !self.is_cancelled(),
             |probe, hit| {
                 let (owner, number) = owners[probe];
                 let (ask, hits) = (&self.asks[owner], &mut found[owner]);

@@ -8,6 +8,7 @@ use search::{Down, LabState, LeafLink, PULSE, Route, Up, wire};
 use tokio::time::timeout;
 
 use super::Lab;
+use super::cancellation::Cancellations;
 use super::custody::Holdings;
 use super::round::{Replies, Round};
 use crate::trunk::send_or_close;
@@ -61,6 +62,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
 
 async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> anyhow::Result<()> {
     let (mut last_pulse, mut link) = (Instant::now(), LeafLink::new(lab.id));
+    let mut cancellations = Cancellations::default();
     loop {
         let frame = if Arc::strong_count(&replies) == 1 {
             let frame = receiver.next().await;
@@ -75,13 +77,19 @@ async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> any
             continue;
         };
         let Some(frame) = frame? else { return Ok(()) };
-        handle_frame(lab, &replies, &mut link, wire::decode_down(&frame)?);
+        handle_frame(lab, &replies, &mut link, &mut cancellations, wire::decode_down(&frame)?);
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }
 }
 
-fn handle_frame(lab: &Lab, replies: &Replies, link: &mut LeafLink, messages: Vec<Down>) {
+fn handle_frame(
+    lab: &Lab,
+    replies: &Replies,
+    link: &mut LeafLink,
+    cancellations: &mut Cancellations,
+    messages: Vec<Down>,
+) {
     let holdings = lab.custody.holdings().borrow().clone();
     let state = LabState {
         through: holdings.through,
@@ -107,6 +115,8 @@ fn handle_frame(lab: &Lab, replies: &Replies, link: &mut LeafLink, messages: Vec
         for ask in asks.iter().filter(|ask| !ask.probes.is_empty()) {
             lab.custody.note_search(&ask.terms.researcher, ask.probes.len() as u32);
         }
-        lab.crew.search(Round::new(asks, holdings.clone(), replies.clone()), link.queue_delay());
+        let round = Round::new(asks, holdings.clone(), replies.clone(), cancellations);
+        lab.crew.search(round, link.queue_delay());
     }
+    actions.cancelled.into_iter().for_each(|ask| cancellations.cancel(ask));
 }

@@ -103,6 +103,11 @@ impl Gathering {
         }
     }
 
+    /// The parent's name for the ask.
+    pub fn ask_id(&self) -> u64 {
+        self.news.id
+    }
+
     pub fn place_of(&self, rank: u16) -> Option<usize> {
         self.ranks.binary_search(&rank).ok()
     }

@@ -1,6 +1,7 @@
 //! One tier of the tree: asks come from parents, are split among children, and their replies are
 //! merged on the way back. Gateways and aggregators of every tier run the same relay.
 
+mod cancel;
 mod child;
 mod children;
 mod dispatch;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use spectra::LabId;
 
+use self::cancel::Cancelled;
 use self::child::{Child, Health};
 pub use self::child::{ChildId, ChildKind};
 use self::children::Children;
@@ -25,7 +27,9 @@ use self::ticks::Ticks;
 use crate::allowance::Allowance;
 use crate::outlines::{Outlines, PairCounts};
 use crate::tuning::ms;
-use crate::{Ask, Down, Hits, Lag, Outcome, Reason, Reply, Route, Tuning, Up, View, wire};
+use crate::{
+    Ask, Down, Hits, Lag, Outcome, Reason, Reply, Route, Tuning, Up, View, is_costly, wire,
+};
 
 /// How often a node at work tells its parents that it is alive.
 pub const PULSE: Duration = ms(50);
@@ -51,6 +55,7 @@ struct Parent {
     gatherings: usize,
     lag: Lag,
     last_sent: Instant,
+    cancelled: Cancelled,
 }
 
 pub struct Relay {
@@ -109,8 +114,8 @@ impl Relay {
     pub fn add_parent(&mut self, now: Instant) -> ParentId {
         let id = ParentId(self.fresh_id());
         let outbox = if self.is_root { Vec::new() } else { vec![self.reach_message()] };
-        self.parents
-            .insert(id, Parent { outbox, gatherings: 0, lag: Lag::default(), last_sent: now });
+        let (lag, cancelled) = Default::default();
+        self.parents.insert(id, Parent { outbox, gatherings: 0, lag, last_sent: now, cancelled });
         id
     }
 
@@ -138,6 +143,9 @@ impl Relay {
             }
             Down::Errand(number, errand) => self.pass_on((id, number), errand, now),
             Down::Reminder(reminder) => self.children.remind(&reminder, now),
+            Down::Cancel(ask) => self.cancel(id, ask, now),
+            Down::Ask(ask)
+                if is_costly(&ask.terms.options) && parent.cancelled.contains(ask.id) => {}
             Down::Ask(ask) if self.gatherings.len() >= MAX_GATHERINGS => {
                 parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Overloaded)));
             }
@@ -304,7 +312,9 @@ impl Relay {
             self.children.by_id.entry(*child).and_modify(|child| child.settle(id, now));
         }
         self.parents.entry(gathering.parent).and_modify(|parent| parent.gatherings -= 1);
-        self.gatherings.remove(&id);
+        if let Some(ended) = self.gatherings.remove(&id) {
+            self.cancel_below(id, &ended, now);
+        }
     }
 
     fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Gathering>) {
