@@ -12,6 +12,7 @@ const MAX_LAB_ID: u32 = (1 << 16) - 1;
 const MAX_MEMBER_NAME: usize = 64;
 const MAX_CONTACT: usize = 255;
 
+/// Logs of every release decode as this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     RecordDeposit { lab: LabId, deposit: NewDeposit },

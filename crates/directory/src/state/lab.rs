@@ -32,11 +32,11 @@ pub struct Lab {
     pub revoked: bool,
     pub retired: Vec<u32>,
     pub steps: VecDeque<Step>,
-    deposits: Vec<RecordedDeposit>,
-    running_hash: [u8; 32],
-    spectra: u64,
+    pub deposits: Vec<RecordedDeposit>,
+    pub running_hash: [u8; 32],
+    pub spectra: u64,
     #[serde(skip)]
-    numbers: HashMap<[u8; 32], u32>,
+    pub numbers: HashMap<[u8; 32], u32>,
 }
 
 impl Lab {

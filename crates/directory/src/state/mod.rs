@@ -2,6 +2,7 @@
 
 mod command;
 mod delta;
+pub mod format1;
 mod lab;
 #[cfg(test)]
 mod tests;
@@ -32,7 +33,7 @@ pub struct State {
     revocations: BTreeMap<u64, Revocation>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Researcher {
     token_hash: [u8; 32],
     revoked: bool,

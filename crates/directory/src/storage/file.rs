@@ -8,7 +8,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8; 8] = b"SMDIRECT";
-const VERSION: u32 = 1;
+/// The format that this release writes. It reads every earlier one too.
+pub const VERSION: u32 = 2;
 const CHECKSUM_BYTES: usize = 16;
 /// The version has a checksum of its own, so that damage is not mistaken for another release.
 const HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;
@@ -25,15 +26,15 @@ pub fn header_of(version: u32) -> Vec<u8> {
     [MAGIC.as_slice(), &version.to_le_bytes(), &checksum(&version.to_le_bytes())].concat()
 }
 
-/// What follows the header; nothing if the header is damaged.
-pub fn body(bytes: &[u8]) -> io::Result<&[u8]> {
+/// The file's format, and what follows the header: nothing if the header is damaged.
+pub fn body(bytes: &[u8]) -> io::Result<(u32, &[u8])> {
     let version = bytes.get(MAGIC.len()..).and_then(<[u8]>::first_chunk);
     match version.map(|version| u32::from_le_bytes(*version)) {
-        Some(version) if !bytes.starts_with(&header_of(version)) => Ok(&[]),
-        None => Ok(&[]),
-        Some(VERSION) => Ok(&bytes[HEADER_BYTES..]),
+        Some(version) if !bytes.starts_with(&header_of(version)) => Ok((VERSION, &[])),
+        None => Ok((VERSION, &[])),
+        Some(version @ 1..=VERSION) => Ok((version, &bytes[HEADER_BYTES..])),
         Some(other) => Err(io::Error::other(format!(
-            "the directory's files are in format {other} and this release reads format {VERSION}; \
+            "the directory's files are in format {other} and this release reads 1 to {VERSION}; \
              run the release that wrote them, or empty this replica's folder and let it catch up"
         ))),
     }

@@ -77,7 +77,7 @@ impl Log {
     /// `snapshot` is where the snapshot beside the log ends. `lock` is held while writes may come.
     pub fn open(path: &Path, snapshot: Option<LogId>, lock: Arc<File>) -> io::Result<Log> {
         let bytes = file::read_if_present(path)?;
-        let mut unread = file::body(&bytes)?;
+        let (_, mut unread) = file::body(&bytes)?;
         let mut contents = Contents::default();
         while let Some(record) = file::take_record(&mut unread) {
             contents.apply(&record);

@@ -13,7 +13,7 @@ use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::file;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
-use crate::state::State;
+use crate::state::{State, format1};
 
 #[derive(Clone, Default)]
 pub struct Applied {
@@ -39,6 +39,11 @@ impl Machine {
         let applied = decode(&bytes)?;
         if applied.is_none() && !bytes.is_empty() {
             tracing::warn!("ignoring the directory's damaged snapshot");
+        }
+        if let Some(applied) = &applied
+            && file::body(&bytes)?.0 < file::VERSION
+        {
+            file::replace(path, &encode(applied))?;
         }
         let saved = applied.as_ref().map(|applied| applied.meta.clone());
         let applied = applied.unwrap_or_default();
@@ -89,8 +94,18 @@ fn entries_through(last: Option<LogId>) -> u64 {
     last.map_or(0, |last| last.index + 1)
 }
 
+fn encode(Applied { meta, state }: &Applied) -> Vec<u8> {
+    let mut bytes = file::header();
+    file::push_record(&mut bytes, &(meta, state));
+    bytes
+}
+
 fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
-    let record: Option<(SnapshotMeta, State)> = file::take_record(&mut file::body(bytes)?);
+    let record: Option<(SnapshotMeta, State)> = match file::body(bytes)? {
+        (1, mut body) => file::take_record::<(_, format1::State)>(&mut body)
+            .map(|(meta, state)| (meta, state.into())),
+        (_, mut body) => file::take_record(&mut body),
+    };
     Ok(record.map(|(meta, mut state)| {
         state.rebuild_lookups();
         Applied { meta, state }
@@ -99,7 +114,7 @@ fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
 
 /// Whether a snapshot from another replica arrived whole, checked before Raft relies on it.
 pub fn is_intact(bytes: &[u8]) -> bool {
-    file::body(bytes).is_ok_and(|mut body| file::take_record::<()>(&mut body).is_some())
+    file::body(bytes).is_ok_and(|(_, mut body)| file::take_record::<()>(&mut body).is_some())
 }
 
 async fn blocking<T: Send + 'static>(
@@ -180,10 +195,9 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (machine, Applied { meta, state }) = (self.machine.clone(), self.applied.clone());
+        let (machine, applied) = (self.machine.clone(), self.applied.clone());
         blocking(move || {
-            let mut bytes = file::header();
-            file::push_record(&mut bytes, &(&meta, &state));
+            let (bytes, meta) = (encode(&applied), applied.meta);
             machine.save(&meta, &bytes)?;
             Ok(Snapshot { meta, snapshot: bytes.into() })
         })

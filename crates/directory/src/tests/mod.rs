@@ -4,5 +4,6 @@
 mod cluster;
 mod members;
 mod old_disks;
+mod old_format;
 mod random_faults;
 pub mod trusting;

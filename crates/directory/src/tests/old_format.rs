@@ -1,0 +1,27 @@
+//! The folder of a replica of release 0.1. Its snapshot holds deposits 1 to 4 of `lab-0`, of which 2
+//! is retired; its log adds 5 and 6, and `lab-1`, which it revokes.
+
+use super::cluster::*;
+use crate::*;
+
+#[tokio::test]
+async fn a_folder_of_the_first_release_opens_and_goes_on() {
+    let (log, snapshot) = (include_bytes!("format1/log"), include_bytes!("format1/snapshot"));
+    let disk = Disk([("log", log.to_vec()), ("snapshot", snapshot.to_vec())].into());
+    let mut cluster = Cluster::start(1, 1000).await;
+    cluster.kill(0).await;
+    cluster.swap_disk(0, &disk);
+    let (admin, lab) = (cluster.admin(), cluster.lab(0));
+    for _first_and_converted in 0..2 {
+        cluster.boot(0).await;
+        assert_eq!(record(&lab, 7).await, 7);
+        let ledger = persist(|| lab.ledger(0)).await;
+        let digests: Vec<_> = ledger.deposits.iter().map(|each| each.digest).collect();
+        assert_eq!(digests, (1..=7).map(|seed| deposit(seed).digest).collect::<Vec<_>>());
+        assert_eq!(ledger.retired, [2]);
+        let Roster { labs, researchers, revoked_certificates, .. } =
+            persist(|| admin.roster()).await;
+        assert_eq!((labs[1].revoked, researchers, revoked_certificates), (true, 1, vec![77]));
+        cluster.kill(0).await;
+    }
+}
