@@ -79,7 +79,7 @@ impl Bench {
         let one: Vec<_> = slot.map(|slot| format!("directory-{slot}")).into_iter().collect();
         let cut = |from, to| net::wan::Cut { from, to };
         let cuts = vec![cut(one.clone(), vec!["*".into()]), cut(vec!["*".into()], one)];
-        Faults { cuts, resets: Vec::new() }.save(&self.folder.path().join("faults.toml")).unwrap();
+        Faults { cuts, ..Faults::default() }.save(&self.folder.path().join("faults.toml")).unwrap();
     }
 }
 

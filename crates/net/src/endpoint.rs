@@ -248,6 +248,7 @@ impl Endpoint {
         let (here, there) = (&self.identity().name, &link.peer.name);
         link.outward.set_cut(faults.cuts(here, there));
         link.inward.set_cut(faults.cuts(there, here));
+        link.bottleneck.set(faults.slowest_link(here, there));
     }
 }
 

@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Identity;
 use crate::session::Session;
 use crate::traffic::Counters;
+use crate::wan::Bottleneck;
 
 pub(crate) struct Link {
     pub peer: Identity,
@@ -21,6 +22,8 @@ pub(crate) struct Link {
     pub broken: CancellationToken,
     pub outward: Gate,
     pub inward: Gate,
+    /// A simulated slow link. Each direction has the whole of its rate.
+    pub bottleneck: Bottleneck,
 }
 
 impl Link {
@@ -34,6 +37,7 @@ impl Link {
             broken,
             outward: Gate::default(),
             inward: Gate::default(),
+            bottleneck: Bottleneck::default(),
         }
     }
 }

@@ -45,7 +45,8 @@ impl FrameReceiver {
         max_frame: usize,
         early_plaintext: &[u8],
     ) -> Self {
-        let (mut decoder, mut line) = (Decoder::new(max_frame), Line::new(path));
+        let mut decoder = Decoder::new(max_frame);
+        let mut line = Line::new(path).through(&link.bottleneck);
         let outcome = decode(&mut decoder, &mut line, early_plaintext);
         let mut receiver = Self { socket, link, decoder, line, reading: true, timer: None };
         if let Err(error) = outcome {

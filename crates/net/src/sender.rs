@@ -65,7 +65,7 @@ struct Queue {
 impl FrameSender {
     pub(crate) fn start(socket: OwnedWriteHalf, link: Arc<Link>, path: Option<Path>) -> Self {
         let queue = Queue {
-            line: Line::new(path),
+            line: Line::new(path).through(&link.bottleneck),
             limit: DEFAULT_QUEUE_LIMIT,
             blocked: false,
             finished: false,

@@ -14,6 +14,8 @@ use crate::{NetError, Result};
 pub struct Faults {
     pub cuts: Vec<Cut>,
     pub resets: Vec<Reset>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub slow_links: Vec<SlowLink>,
 }
 
 /// Nothing gets from `from` to `to`, and nobody is told. As with TCP, what was sent meanwhile
@@ -32,6 +34,14 @@ pub struct Reset {
     /// Tells one reset of the same nodes from the next.
     pub number: u32,
     pub nodes: Vec<String>,
+}
+
+/// Each connection of these nodes carries at most this much in each direction. Nothing is lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlowLink {
+    pub nodes: Vec<String>,
+    pub mbit_per_s: f64,
 }
 
 impl Faults {
@@ -56,6 +66,13 @@ impl Faults {
     /// A handshake needs both directions.
     pub fn separates(&self, one: &str, other: &str) -> bool {
         self.cuts(one, other) || self.cuts(other, one)
+    }
+
+    /// The rate of the slowest link between two nodes, if one is slowed.
+    pub(crate) fn slowest_link(&self, one: &str, other: &str) -> Option<f64> {
+        let concerns =
+            |link: &&SlowLink| includes(&link.nodes, one) || includes(&link.nodes, other);
+        self.slow_links.iter().filter(concerns).map(|link| link.mbit_per_s).reduce(f64::min)
     }
 
     pub(crate) fn resets_since(&self, earlier: &Self, one: &str, other: &str) -> bool {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rand::Rng;
 
+use super::Bottleneck;
 use crate::frame::wire_size;
 use crate::traffic::Counters;
 
@@ -59,6 +60,9 @@ pub(crate) struct Line<T> {
     bytes: usize,
     /// Until then frames were held up by something that is not the simulator's lateness.
     held_until: Option<Instant>,
+    bottleneck: Bottleneck,
+    /// When the last frame had passed the bottleneck, if there was one then.
+    passed_bottleneck: Option<Instant>,
 }
 
 struct Flight<T> {
@@ -82,7 +86,19 @@ struct Hole {
 
 impl<T> Line<T> {
     pub fn new(path: Option<Path>) -> Self {
-        Self { path, frames: VecDeque::new(), bytes: 0, held_until: None }
+        Self {
+            path,
+            frames: VecDeque::new(),
+            bytes: 0,
+            held_until: None,
+            bottleneck: Bottleneck::default(),
+            passed_bottleneck: None,
+        }
+    }
+
+    /// Frames pass the bottleneck last, so that a backlog drains at once when it is lifted.
+    pub fn through(self, bottleneck: &Bottleneck) -> Self {
+        Self { bottleneck: bottleneck.clone(), ..self }
     }
 
     pub fn bytes(&self) -> usize {
@@ -129,15 +145,22 @@ impl<T> Line<T> {
     /// When the first frame arrives. A later frame can bring this forward, by exposing a loss.
     pub fn next_arrival(&self) -> Option<Instant> {
         let first = self.frames.front()?;
-        let Some(path) = &self.path else { return Some(first.last_sent) };
-        let repairs = first.holes.iter().map(|hole| self.repair_time(path, first, hole));
-        Some(repairs.fold(first.last_sent, Instant::max) + first.delay)
+        let repair = |hole| Some(self.repair_time(self.path.as_ref()?, first, hole));
+        let repairs = first.holes.iter().filter_map(repair);
+        let arrival = repairs.fold(first.last_sent, Instant::max) + first.delay;
+        let Some(passing) = self.bottleneck.time_for(first.size) else { return Some(arrival) };
+        Some(self.passed_bottleneck.map_or(arrival, |passed| passed.max(arrival)) + passing)
     }
 
     /// The first frame, if it has arrived.
     pub fn pop(&mut self, now: Instant, counters: &Counters) -> Option<T> {
-        if self.path.is_some() {
+        let is_slowed = self.bottleneck.time_for(0).is_some();
+        if !is_slowed && self.passed_bottleneck.take().is_some() {
+            self.excuse_lateness(now);
+        }
+        if self.path.is_some() || is_slowed {
             let arrival = self.next_arrival().filter(|&arrival| arrival <= now)?;
+            self.passed_bottleneck = is_slowed.then_some(arrival);
             let arrival = self.held_until.map_or(arrival, |held_until| held_until.max(arrival));
             self.held_until = Some(arrival);
             counters.record_lateness(now.saturating_duration_since(arrival));
@@ -254,6 +277,18 @@ mod tests {
         };
         assert_eq!(send(1e6), 1063 + 20);
         assert_eq!(send(1e9), 2 * 106 + 20);
+    }
+
+    #[test]
+    fn a_backlog_builds_behind_a_bottleneck_and_drains_when_it_is_lifted() {
+        let (bottleneck, counters) = (Bottleneck::default(), Counters::default());
+        let (mut line, start) = (Line::new(None).through(&bottleneck), Instant::now());
+        bottleneck.set(Some(8.0));
+        (0..100).for_each(|_| _ = line.push((), 100_000, start));
+        let now = start + Duration::from_millis(1050);
+        assert_eq!(std::iter::from_fn(|| line.pop(now, &counters)).count(), 10);
+        bottleneck.set(None);
+        assert_eq!(std::iter::from_fn(|| line.pop(now, &counters)).count(), 90);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! The side that accepts a connection simulates both of its directions, so a lab, which only
 //! dials, needs no timers. `docs/wan.md` states the model and its limits.
 
+mod bottleneck;
 mod faults;
 mod line;
 mod profile;
@@ -10,7 +11,8 @@ mod profile;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use faults::{Cut, Faults, Reset};
+pub(crate) use bottleneck::Bottleneck;
+pub use faults::{Cut, Faults, Reset, SlowLink};
 use line::Pipe;
 pub(crate) use line::{Line, Path};
 pub use profile::Profile;
