@@ -56,7 +56,8 @@ pub struct MergeArguments {
     json: bool,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
+    arguments.options.network_faults |= arguments.workload.slowdown.slow_link.is_some();
     let scratch = tempfile::Builder::new().prefix("spectramesh-bench-").tempdir()?;
     let threads = std::thread::available_parallelism()?.get().min(4);
     let runtime =

@@ -29,6 +29,20 @@ async fn a_run_on_the_global_wan_has_no_wrong_answer() {
 }
 
 #[tokio::test]
+async fn a_lab_whose_link_carries_next_to_nothing_is_missed_and_counted_apart() {
+    let bench = format!(
+        "bench mesh --labs 3 --lab-sizes 2x20000,30000 --researchers 20 --wan lan {LOAD} \
+         --no-stalls --no-deposits --slow-labs 1 --slow-link 0.05"
+    );
+    let (success, figures) = figures(&mut spectramesh(&bench)).await;
+    assert!(success && figures["spectra"] == 70_000, "{figures}");
+    let share = |path: &str| figures.pointer(&format!("{path}/coverage_share")).unwrap().as_f64();
+    let [all, slow, others] =
+        ["", "/slow_labs/slow", "/slow_labs/others"].map(|p| share(p).unwrap());
+    assert!(slow < 0.7 && (3.0 * all - slow - 2.0 * others).abs() < 1e-9, "{figures}");
+}
+
+#[tokio::test]
 async fn a_mesh_that_holds_other_spectra_than_it_should_is_found_wrong() {
     let dir = tempfile::tempdir().unwrap();
     let (_launcher, _) = up(dir.path(), "--labs 2 --spectra-per-lab 10000").await;

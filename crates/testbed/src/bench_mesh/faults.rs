@@ -6,42 +6,16 @@ use rustix::process::Signal;
 
 use super::Clock;
 use super::workload::Stall;
-use crate::mesh::LocalMesh;
+use crate::mesh::{LocalMesh, Stop, Stopper};
 
-/// Wakes every stalled lab when dropped, however the run ends.
-pub struct Staller<'a> {
-    mesh: &'a LocalMesh,
-    stalls: &'a [Stall],
-}
-
-impl<'a> Staller<'a> {
-    pub fn new(mesh: &'a LocalMesh, stalls: &'a [Stall]) -> Self {
-        Staller { mesh, stalls }
-    }
-
-    pub async fn run(&self, clock: Clock) {
-        let edges = |stall: &Stall| {
-            [(stall.during.end, false, stall.lab), (stall.during.start, true, stall.lab)]
-        };
-        let mut edges: Vec<_> = self.stalls.iter().flat_map(edges).collect();
-        edges.sort();
-        for (time, stop, lab) in edges {
-            clock.sleep_until(time).await;
-            self.signal(lab, if stop { Signal::STOP } else { Signal::CONT });
-        }
-    }
-
-    fn signal(&self, lab: usize, signal: Signal) {
-        for node in self.mesh.plan.nodes_of(lab) {
-            self.mesh.signal(&node.name, signal);
-        }
-    }
-}
-
-impl Drop for Staller<'_> {
-    fn drop(&mut self) {
-        self.stalls.iter().for_each(|stall| self.signal(stall.lab, Signal::CONT));
-    }
+/// Every stalled lab is woken when this future is dropped, however the run ends.
+pub async fn stall_labs(mesh: &LocalMesh, stopper: &Stopper, stalls: &[Stall], clock: Clock) {
+    let stalling = stalls.iter().map(async |stall| {
+        clock.sleep_until(stall.during.start).await;
+        let _stops: Vec<Stop> = mesh.pids_of(stall.lab).map(|pid| stopper.stop(pid)).collect();
+        clock.sleep_until(stall.during.end).await;
+    });
+    futures::future::join_all(stalling).await;
 }
 
 /// Kills those victims that run on this machine, and returns their names.

@@ -4,6 +4,7 @@
 //! joins the shares. On one machine there is one share.
 
 mod bodies;
+mod coverage;
 mod curators;
 mod faults;
 mod find_max;
@@ -12,6 +13,7 @@ mod researchers;
 mod run;
 mod sample;
 mod skim;
+mod slow_labs;
 mod tally;
 mod usage;
 mod workload;

@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use net::Lateness;
 use serde::Serialize;
 
+use super::coverage::SlowLabs;
 use super::tally::{BatchTally, add_all};
 use super::usage::{Counters, DutyUsage, LOAD};
 use super::{Share, Workload};
@@ -28,6 +29,10 @@ pub struct Report {
     pub workload: Workload,
     pub counters_per_s: Counters,
     pub good_share_by_second: Vec<f64>,
+    pub refused_share_by_second: Vec<f64>,
+    pub coverage_share_by_second: Vec<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slow_labs: Option<SlowLabs>,
     pub machine_busy: Vec<f64>,
     pub machine_stolen: Vec<f64>,
     pub usage: BTreeMap<String, DutyUsage>,
@@ -85,14 +90,17 @@ pub struct Batches {
     pub good_batches_per_s: f64,
     /// In good batches.
     pub spectra_per_s: f64,
+    pub refused_share: f64,
+    /// Of the pairs of an offered batch and a healthy lab, those covered within 1 s.
+    pub coverage_share: f64,
     pub good_share: f64,
 }
 
-fn ratio(part: f64, whole: f64) -> f64 {
+pub(super) fn ratio(part: f64, whole: f64) -> f64 {
     if whole > 0.0 { part / whole } else { 0.0 }
 }
 
-fn rounded(figure: f64) -> f64 {
+pub(super) fn rounded(figure: f64) -> f64 {
     (figure * 1000.0).round() / 1000.0
 }
 
@@ -109,6 +117,11 @@ impl Batches {
             batches_per_s: rate,
             good_batches_per_s: rounded(ratio(good, seconds)),
             spectra_per_s: ratio(tally.good_spectra as f64, seconds).round(),
+            refused_share: ratio(
+                tally.refused.values().sum::<u64>() as f64,
+                offered_batches as f64,
+            ),
+            coverage_share: tally.coverage.share(),
             good_share: ratio(good, offered_batches as f64),
             not_good: tally.shortfalls,
             reasons: tally.reasons,
@@ -130,6 +143,7 @@ impl Share {
         self.candidates += other.candidates;
         self.violations.extend(other.violations);
         self.killed.extend(other.killed);
+        self.slow_usage += other.slow_usage;
         add_all(&mut self.usage, other.usage);
         for (duty, counters) in other.counters {
             add_all(self.counters.entry(duty).or_default(), counters);
@@ -168,16 +182,21 @@ impl Report {
         let (workload, seconds) = (&all.workload, all.seconds - all.workload.warm_up as f64);
         let batches = Batches::new(all.batches.clone(), workload.batches_per_s, seconds);
         let greedy = Batches::new(all.greedy.clone(), workload.greedy_batches_per_s, seconds);
-        let by_second = all.batches.offered.iter().map(|(second, &offered)| {
-            rounded(all.batches.good.get(second).copied().unwrap_or(0) as f64 / offered as f64)
-        });
+        let by_second = |counts: &BTreeMap<u64, u64>| {
+            let share =
+                |(second, &offered)| *counts.get(second).unwrap_or(&0) as f64 / offered as f64;
+            all.batches.offered.iter().map(share).map(rounded).collect()
+        };
         let rate = |duty, series| ratio(all.counted(duty, series), all.seconds).round();
         let (simulator_lateness_mean_ms, simulator_lateness_p99_ms) = lateness(&all);
         let acknowledged = all.deposits.acknowledged.count();
         let nodes = all.usage.iter().filter(|(duty, _)| *duty != LOAD);
         Ok(Report {
             counters_per_s: counters_per_s(&all),
-            good_share_by_second: by_second.collect(),
+            good_share_by_second: by_second(&all.batches.good),
+            refused_share_by_second: by_second(&all.batches.refused),
+            coverage_share_by_second: all.batches.coverage.share_by_second(),
+            slow_labs: all.batches.coverage.apart(all.slow_usage),
             machine_busy,
             machine_stolen,
             greedy: (greedy.offered_batches > 0).then_some(greedy),
@@ -246,9 +265,11 @@ impl fmt::Display for Batches {
         let Batches { batches_per_s, spectra_per_s, p50_ms, p99_ms, .. } = self;
         write!(
             f,
-            "{batches_per_s} batches/s: {:.2}% good, {spectra_per_s} spectra/s, \
-             wait p50 {p50_ms} ms, p99 {p99_ms} ms",
-            100.0 * self.good_share
+            "{batches_per_s} batches/s: {:.2}% good, {:.2}% covered, {:.2}% refused, \
+             {spectra_per_s} spectra/s, wait p50 {p50_ms} ms, p99 {p99_ms} ms",
+            100.0 * self.good_share,
+            100.0 * self.coverage_share,
+            100.0 * self.refused_share
         )?;
         self.reasons.iter().try_for_each(|(reason, count)| write!(f, "\n  {count:>7} x {reason}"))
     }
@@ -263,6 +284,7 @@ impl fmt::Display for Report {
             "{labs} labs, {spectra} spectra ({peaks}), {candidates_per_query:.0} candidates per query"
         )?;
         writeln!(f, "{}", self.batches)?;
+        self.slow_labs.iter().try_for_each(|slow| writeln!(f, "{slow}"))?;
         if let Some(greedy) = &self.greedy {
             writeln!(f, "the greedy researcher, {greedy}")?;
         }

@@ -1,6 +1,7 @@
 //! Sends each batch at its time, whatever became of earlier ones, and judges what comes back.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use tokio::task::JoinSet;
 
 use super::bodies::Supply;
+use super::coverage::Covered;
 use super::sample::Sample;
 use super::tally::{BatchTally, add_all};
 use super::workload::{Batch, Schedule, Workload};
@@ -41,6 +43,8 @@ pub struct Researchers {
     workload: Workload,
     members: Members,
     machine_of_lab: Vec<usize>,
+    /// In order.
+    slow_labs: Vec<usize>,
     faults: LabFaults,
     http: Http,
     observations: Mutex<Observations>,
@@ -62,6 +66,7 @@ impl Researchers {
             machine_of_lab: (0..mesh.plan.labs.len())
                 .map(|lab| mesh.plan.nodes_of(lab)[0].machine)
                 .collect(),
+            slow_labs: workload.slowdown.labs(&mesh.plan),
             faults,
             http: Http::default(),
             observations: Mutex::new(Observations {
@@ -134,7 +139,7 @@ impl Researchers {
             (Ok(reply), Some(Ok(listing))) => {
                 seen.freshness.answered(listing, during.clone());
                 seen.sample.offer(&batch, &reply.body);
-                missed.extend(listing.healthy_but_missing(&self.faults, during));
+                missed.extend(listing.healthy_but_missing(&self.faults, during.clone()));
                 if wait > GOOD_WAIT {
                     Some((Shortfall::Late, "answered late".to_owned()))
                 } else {
@@ -153,6 +158,9 @@ impl Researchers {
         }
         if let Some(since_warm_up) = batch.scheduled.checked_sub(self.workload.measured().start) {
             let tally = if batch.greedy { &mut seen.greedy } else { &mut seen.batches };
+            let is_in_time = wait <= GOOD_WAIT && matches!(listing, Some(Ok(_)));
+            let [others, slow] = self.covered(&during, is_in_time.then_some(&missed));
+            tally.coverage.count(since_warm_up.as_secs(), others, slow);
             tally.count(since_warm_up.as_secs(), batch.spectra as u64, shortfall);
             let machines = BTreeSet::from_iter(missed.iter().map(|&lab| self.machine_of_lab[lab]));
             add_all(&mut tally.missed_by_machine, machines.into_iter().map(|machine| (machine, 1)));
@@ -164,5 +172,17 @@ impl Researchers {
             }
         }
         seen.batches.not_good()
+    }
+
+    /// Of the other labs and of the slow ones. `missed` are the healthy labs that an answer lacked,
+    /// if one came in time.
+    fn covered(&self, during: &Range<Duration>, missed: Option<&[usize]>) -> [Covered; 2] {
+        let group = |lab: usize| usize::from(self.slow_labs.binary_search(&lab).is_ok());
+        let slow = self.slow_labs.len() as u64;
+        let mut healthy = [self.machine_of_lab.len() as u64 - slow, slow];
+        self.faults.excused(during).for_each(|lab| healthy[group(lab)] -= 1);
+        let mut covered = missed.map_or([0; 2], |_| healthy);
+        missed.into_iter().flatten().for_each(|&lab| covered[group(lab)] -= 1);
+        [0, 1].map(|group| Covered { healthy: healthy[group], covered: covered[group] })
     }
 }

@@ -12,8 +12,9 @@ use tokio::sync::watch;
 
 use super::bodies::{Requests, Supply};
 use super::curators::{Curator, SentFile};
-use super::faults::{Staller, kill_at};
+use super::faults::{kill_at, stall_labs};
 use super::researchers::Researchers;
+use super::slow_labs::{SlowUsage, slow_labs};
 use super::tally::{BatchTally, Waits};
 use super::usage::{
     CounterReading, Counters, CpuReading, DutyUsage, MachineUsage, available_memory,
@@ -21,7 +22,7 @@ use super::usage::{
 use super::{Clock, Workload};
 use crate::checker::{Freshness, Promise, Violation};
 use crate::http::Http;
-use crate::mesh::{Duty, LIVE_DEPOSIT_SPECTRA, LocalMesh, MeshOptions};
+use crate::mesh::{Duty, LIVE_DEPOSIT_SPECTRA, LocalMesh, MeshOptions, Stopper};
 
 /// Time to read every node's counters just before an agreed start.
 const LEAD_TIME: Duration = Duration::from_secs(1);
@@ -54,6 +55,7 @@ pub struct Share {
     pub(super) violations: Vec<Violation>,
     pub(super) killed: Vec<String>,
     pub(super) usage: BTreeMap<String, DutyUsage>,
+    pub(super) slow_usage: SlowUsage,
     pub(super) machine: MachineUsage,
     pub(super) counters: Counters,
 }
@@ -74,6 +76,7 @@ pub async fn run(
     let rates = [workload.batches_per_s, workload.greedy_batches_per_s];
     ensure!(rates.iter().all(|rate| (0.0..=1e5).contains(rate)), "rates must be from 0 to 100,000");
     let (plan, options) = (&mesh.plan, &mesh.plan.options);
+    workload.slowdown.validate(plan, workload.warm_up)?;
     let schedule = workload.schedule(options.seed, plan.labs.len(), options.researchers);
     let is_ours: Vec<bool> =
         (0..options.researchers).map(|number| plan.is_local(plan.gateways_of(number)[0])).collect();
@@ -104,11 +107,15 @@ pub async fn run(
     let depositing = curators
         .iter()
         .map(|curator| curator.run(&http, &schedule.deposits[curator.lab], clock, over.clone()));
+    let (mut slow_usage, mut slowed) = (SlowUsage::default(), Ok(()));
     let searching = async {
-        let staller = Staller::new(mesh, &schedule.stalls);
+        let (stopper, stalls) = (&Stopper::default(), &schedule.stalls[..]);
         let (mut cpu_before, mut killed) = (CpuReading::take(mesh), Vec::new());
         let beside_the_load = async {
-            tokio::join!(staller.run(clock), async {
+            let slowing = async {
+                slowed = slow_labs(mesh, workload, (stopper, stalls), clock, &mut slow_usage).await;
+            };
+            tokio::join!(stall_labs(mesh, stopper, stalls, clock), slowing, async {
                 clock.sleep_until(workload.measured().start).await;
                 cpu_before = CpuReading::take(mesh);
                 if let Some(second) = workload.kill_at {
@@ -119,8 +126,9 @@ pub async fn run(
             std::future::pending().await
         };
         let observations = tokio::select! {
-            observations = tokio::spawn(researchers.run(supply, clock, give_up_after)) => observations,
+            biased;
             never = beside_the_load => never,
+            observations = tokio::spawn(researchers.run(supply, clock, give_up_after)) => observations,
         };
         let ran = (observations, clock.now(), CpuReading::take(mesh).since(&cpu_before), killed);
         end_run.send_replace(true);
@@ -128,6 +136,7 @@ pub async fn run(
     };
     let (files, (observations, ran_for, (usage, machine), killed)) =
         tokio::join!(futures::future::join_all(depositing), searching);
+    slowed?;
     let mut observations = observations?;
     let counters = CounterReading::take(mesh).await.since(&counters_before);
 
@@ -155,6 +164,7 @@ pub async fn run(
         violations: observations.violations,
         killed,
         usage,
+        slow_usage,
         machine,
         counters,
     })

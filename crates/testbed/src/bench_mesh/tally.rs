@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::coverage::CoverageTally;
 use crate::checker::Shortfall;
 
 /// How many durations fell in each millisecond.
@@ -53,6 +54,8 @@ pub struct BatchTally {
     /// By the second for which they were scheduled.
     pub offered: BTreeMap<u64, u64>,
     pub good: BTreeMap<u64, u64>,
+    pub refused: BTreeMap<u64, u64>,
+    pub coverage: CoverageTally,
     pub shortfalls: BTreeMap<Shortfall, u64>,
     /// What the mesh said, or the connection did, for a batch that was not good.
     pub reasons: BTreeMap<String, u64>,
@@ -76,6 +79,9 @@ impl BatchTally {
             return;
         };
         *self.shortfalls.entry(shortfall).or_default() += 1;
+        if shortfall == Shortfall::Refused {
+            *self.refused.entry(second).or_default() += 1;
+        }
         // Without their numbers, messages of one kind fall together.
         let reason: String = reason.chars().filter(|c| !c.is_ascii_digit()).take(120).collect();
         if self.reasons.len() < Self::MAX_REASONS || self.reasons.contains_key(&reason) {
@@ -92,6 +98,8 @@ impl BatchTally {
         self.good_spectra += other.good_spectra;
         add_all(&mut self.offered, other.offered);
         add_all(&mut self.good, other.good);
+        add_all(&mut self.refused, other.refused);
+        self.coverage.absorb(other.coverage);
         add_all(&mut self.shortfalls, other.shortfalls);
         add_all(&mut self.reasons, other.reasons);
         add_all(&mut self.missed_by_machine, other.missed_by_machine);

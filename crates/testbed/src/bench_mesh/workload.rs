@@ -10,6 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use super::slow_labs::Slowdown;
+
 const STALL: Duration = Duration::from_secs(30);
 const DEPOSIT_PERIOD: Duration = Duration::from_secs(60);
 /// The researcher who offers `--greedy-batches-per-s`.
@@ -52,6 +54,9 @@ pub struct Workload {
     /// At this second, kill the directory's leader, a gateway, and an aggregator of each tier.
     #[arg(long, value_name = "SECOND")]
     pub kill_at: Option<u64>,
+    #[command(flatten)]
+    #[serde(default)]
+    pub slowdown: Slowdown,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -89,6 +89,11 @@ impl LabFaults {
         self.spans.entry(lab).or_default().push(during);
     }
 
+    /// The labs that are not healthy for this batch.
+    pub fn excused(&self, batch: &Range<Duration>) -> impl Iterator<Item = usize> {
+        self.spans.keys().copied().filter(|&lab| self.excuse(lab, batch))
+    }
+
     pub fn excuse(&self, lab: usize, batch: &Range<Duration>) -> bool {
         let mut spans = self.spans.get(&lab).into_iter().flatten();
         spans.any(|fault| {

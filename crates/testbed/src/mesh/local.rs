@@ -43,6 +43,12 @@ impl LocalMesh {
         self.file.nodes.iter().find(|node| node.name == name)
     }
 
+    /// The processes of a lab that run on this machine.
+    pub fn pids_of(&self, lab: usize) -> impl Iterator<Item = u32> {
+        let nodes = self.plan.nodes_of(lab).iter().filter_map(|node| self.node(&node.name));
+        nodes.map(|node| node.pid).filter(|&pid| pid != 0)
+    }
+
     /// Whether the node runs on this machine.
     pub fn signal(&self, name: &str, signal: Signal) -> bool {
         self.node(name).is_some_and(|node| process::signal(node.pid, signal))

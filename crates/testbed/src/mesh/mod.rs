@@ -14,6 +14,7 @@ mod prefill;
 mod process;
 mod readiness;
 mod setup;
+mod throttle;
 
 pub use collection::{Collection, LIVE_DEPOSIT_SPECTRA};
 pub use error::LaunchError;
@@ -23,3 +24,4 @@ pub use local::LocalMesh;
 pub use options::{MeshOptions, StoredPeaks};
 pub use plan::{Duty, NodeId, Plan, PlannedLab, PlannedNode};
 pub use process::follow_launcher;
+pub use throttle::{Pinned, Stop, Stopper, Throttle, cpu_time};

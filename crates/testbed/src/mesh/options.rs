@@ -27,9 +27,11 @@ pub struct MeshOptions {
     #[arg(long)]
     pub network_faults: bool,
 
-    /// The spectra of each lab, in place of sizes around --spectra-per-lab.
-    #[arg(long, value_delimiter = ',', value_name = "SPECTRA", help_heading = "Labs")]
-    pub lab_sizes: Vec<u64>,
+    /// The spectra of each lab, in place of sizes around --spectra-per-lab. `45x100000,3x12000000`
+    /// stands for 45 labs of one size and 3 of another.
+    #[arg(long, value_parser = parse_lab_sizes, default_value = "", hide_default_value = true)]
+    #[arg(value_name = "SPECTRA", help_heading = "Labs")]
+    pub lab_sizes: LabSizes,
     /// Which peaks of generated library spectra to store.
     #[arg(long, value_enum, default_value_t = StoredPeaks::Auto, help_heading = "Labs")]
     pub peaks: StoredPeaks,
@@ -79,6 +81,18 @@ pub struct MeshOptions {
     /// Nodes listen on the ports from this one up. [default: any free ones; 7400 with --hosts]
     #[arg(long, help_heading = "Several machines")]
     pub base_port: Option<u16>,
+}
+
+/// Under this name, the list is one value to the parser of flags.
+type LabSizes = Vec<u64>;
+
+fn parse_lab_sizes(text: &str) -> Result<LabSizes, std::num::ParseIntError> {
+    let mut sizes = Vec::new();
+    for part in text.split_terminator(',') {
+        let (labs, spectra) = part.split_once('x').unwrap_or(("1", part));
+        sizes.extend(std::iter::repeat_n(spectra.parse::<u64>()?, labs.parse::<u16>()?.into()));
+    }
+    Ok(sizes)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
