@@ -1,6 +1,6 @@
 //! The answer to a search.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -12,9 +12,48 @@ pub struct SearchAnswer {
     pub coverage: Coverage,
     /// One for each query spectrum, in the order of the request.
     pub results: Vec<SpectrumResult>,
-    /// Whom to write to about a hit, for the labs that have hits here.
+    /// Whom to write to, for the labs that have hits here or have declined the search.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub contacts: BTreeMap<String, String>,
+}
+
+/// The labs that declined a search for one and the same cause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Declined {
+    pub cause: DeclineCause,
+    /// What these labs would accept, in words.
+    pub detail: String,
+    pub labs: BTreeSet<String>,
+}
+
+/// `access`: the researcher may not search the lab. `options`: the search is not a standard one.
+/// `budget`: the batch does not fit in the researcher's daily budget there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum DeclineCause {
+    Access,
+    Options,
+    Budget,
+}
+
+impl Declined {
+    pub fn new(cause: DeclineCause, labs: BTreeSet<String>) -> Declined {
+        let detail = match cause {
+            DeclineCause::Access => {
+                "You are not on the lab's access list. Ask the lab to allow you, or one of your groups."
+            }
+            DeclineCause::Options => {
+                "The lab answers you only standard searches: k of at most 10, distinct peptides, \
+                 precursor_ppm 20, isotope_errors among 0, 1 and 2, and fragment_da 0.02 or 0.5. \
+                 For other options, ask the lab to trust you."
+            }
+            DeclineCause::Budget => {
+                "The batch does not fit in what is left of your daily budget of spectra at the lab. \
+                 It starts again at 00:00 UTC. For more, ask the lab to trust you."
+            }
+        };
+        Declined { cause, detail: detail.to_owned(), labs }
+    }
 }
 
 /// `complete` when no lab is missing and the gateway knows that its list of labs is fresh.
@@ -47,6 +86,50 @@ pub struct Coverage {
     /// The gateway has not heard from the directory lately, so a new lab may be in neither list.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale_members: bool,
+    /// Why the labs that are missing as `declined` did so, and what they would accept.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub declined: Vec<Declined>,
+}
+
+impl Coverage {
+    /// The reason of a lab whose policy does not allow the search.
+    pub const DECLINED: &str = "declined";
+    /// The reason of a lab that the search's own options left out.
+    pub const EXCLUDED: &str = "excluded";
+    /// The reason of a lab that the administrator has taken out of searches.
+    pub const SUSPENDED: &str = "suspended";
+
+    /// The missing labs that the researcher wanted, each with its reason.
+    pub fn wanted_but_missing(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.missing.iter().filter(|(_, reason)| *reason != Coverage::EXCLUDED)
+    }
+
+    /// Whether nothing is missing but what the researcher left out.
+    pub fn has_all_wanted(&self) -> bool {
+        !self.stale_members && self.wanted_but_missing().next().is_none()
+    }
+
+    /// Whether a lab is missing that asking again would not bring back.
+    pub fn is_final(&self) -> bool {
+        let is_final = |reason: &String| [Self::DECLINED, Self::SUSPENDED].contains(&&**reason);
+        self.missing.values().any(is_final)
+    }
+
+    /// Takes in another answer's declines, and keeps those of labs that are declined here.
+    pub fn merge_declined(&mut self, others: &[Declined]) {
+        for other in others {
+            match self.declined.iter_mut().find(|own| own.cause == other.cause) {
+                Some(own) => own.labs.extend(other.labs.iter().cloned()),
+                None => self.declined.push(other.clone()),
+            }
+        }
+        let is_declined =
+            |lab: &String| self.missing.get(lab).is_some_and(|why| why == Self::DECLINED);
+        self.declined.retain_mut(|declined| {
+            declined.labs.retain(is_declined);
+            !declined.labs.is_empty()
+        });
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

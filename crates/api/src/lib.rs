@@ -12,7 +12,7 @@ mod request;
 mod scanner;
 mod search_log;
 
-pub use answer::{Coverage, Hit, SearchAnswer, SpectrumResult, Status};
+pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
 pub use body::parse_search;
 pub use deposit::{DepositList, DepositReceipt, DepositRecord};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};

@@ -1,6 +1,6 @@
 //! A search request, and every check that it must pass.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -59,6 +59,19 @@ pub struct SearchRequest {
     #[serde(default, deserialize_with = "whole", skip_serializing_if = "Option::is_none")]
     #[schema(default = 1000, minimum = 1, maximum = 60000)]
     pub deadline_ms: Option<i64>,
+    /// Search only these labs. The others are missing as `excluded`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub labs: Option<Vec<String>>,
+    /// Search all labs but these, which are missing as `excluded`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exclude_labs: Option<Vec<String>>,
+    /// An earlier answer's `covered`: search only those labs, at those counts of deposits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<BTreeMap<String, u32>>,
+    /// An earlier answer's `covered`: search only the deposits beyond those counts, and all of any
+    /// other lab's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<BTreeMap<String, u32>>,
 }
 
 /// A raw MS/MS spectrum.
@@ -96,6 +109,9 @@ impl SearchRequest {
     pub fn options(&self) -> Result<SearchOptions, Problem> {
         let defaults = SearchOptions::default();
         within("deadline_ms", self.deadline_ms, 1..=MAX_DEADLINE_MS as i64)?;
+        if self.labs.as_ref().is_some_and(Vec::is_empty) {
+            return Err(Problem::bad_request("labs is empty; leave it out to search every lab"));
+        }
         let precursor = match (self.precursor_ppm, self.precursor_da) {
             (Some(_), Some(_)) => return Err(only_one_of("precursor_ppm", "precursor_da")),
             (ppm, da) => (within("precursor_ppm", ppm, 0.0..=100_000.0)?

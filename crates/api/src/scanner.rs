@@ -41,6 +41,10 @@ impl<'a> Scanner<'a> {
                 b"fragment_ppm" => request.fragment_ppm = scanner.value()?,
                 b"min_score" => request.min_score = scanner.value()?,
                 b"deadline_ms" => request.deadline_ms = scanner.value()?,
+                b"labs" => request.labs = scanner.value()?,
+                b"exclude_labs" => request.exclude_labs = scanner.value()?,
+                b"as_of" => request.as_of = scanner.value()?,
+                b"after" => request.after = scanner.value()?,
                 _ => return None,
             }
             Some(())

@@ -6,6 +6,7 @@
 mod commands;
 mod connection;
 mod depositor;
+mod lab_selection;
 mod logging;
 
 use std::process::ExitCode;

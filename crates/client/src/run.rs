@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use api::{QuerySpectrum, SearchAnswer, SearchRequest, SpectrumResult, Status};
+use api::{QuerySpectrum, SearchAnswer, SearchRequest, SpectrumResult};
 use futures::{Stream, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
@@ -29,7 +29,8 @@ pub struct RunPlan {
     pub options: SearchRequest,
     /// How many batches are in flight at once.
     pub parallel: usize,
-    /// For how long to ask again about a batch whose answer is partial.
+    /// For how long to ask again about a batch whose answer lacks a lab. A lab that was excluded
+    /// is not waited for, and one that declined or is suspended ends all waiting.
     pub complete_within: Option<Duration>,
 }
 
@@ -153,8 +154,12 @@ impl Run {
     ) -> SearchAnswer {
         let is_in_vain = || self.gave_up.load(Ordering::Relaxed);
         let mut pause = SHORTEST_PAUSE;
-        while answer.status == Status::Partial && !is_in_vain() {
-            let awaited = answer.coverage.missing.keys().next();
+        while !answer.coverage.has_all_wanted() && !is_in_vain() {
+            if answer.coverage.is_final() {
+                self.gave_up.store(true, Ordering::Relaxed);
+                break;
+            }
+            let awaited = answer.coverage.wanted_but_missing().next().map(|(lab, _)| lab);
             self.gateways
                 .tell(&format!("waiting for {}", awaited.map_or("the directory", String::as_str)));
             tokio::time::sleep_until(end.min(Instant::now() + pause)).await;
@@ -171,7 +176,7 @@ impl Run {
             if let Ok(Ok(later)) = timeout_at(last_moment, self.ask(request)).await {
                 answer = unite(answer, later, request);
             }
-            if answer.status == Status::Partial && Instant::now() >= end {
+            if !answer.coverage.has_all_wanted() && Instant::now() >= end {
                 self.gave_up.store(true, Ordering::Relaxed);
             }
         }

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use api::{Coverage, SearchAnswer, Status};
+use api::{Coverage, Declined, SearchAnswer, Status};
 use serde::Serialize;
 
 use crate::text::printable;
+
+/// Thousands of labs may decline the same search.
+const CONTACTS_SHOWN: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct RunSummary {
@@ -52,7 +55,10 @@ impl RunSummary {
         }
         for (lab, reason) in &batch.missing {
             run.covered.remove(lab);
-            run.missing.insert(lab.clone(), reason.clone());
+            // A decline is what the researcher can do something about, so no other reason hides it.
+            if run.missing.get(lab).is_none_or(|earlier| earlier != Coverage::DECLINED) {
+                run.missing.insert(lab.clone(), reason.clone());
+            }
             *self.missed_spectra.entry(lab.clone()).or_default() += answer.results.len();
         }
         for (lab, deposits) in &batch.retired {
@@ -61,6 +67,7 @@ impl RunSummary {
             retired.sort_unstable();
             retired.dedup();
         }
+        run.merge_declined(&batch.declined);
         run.stale_members |= batch.stale_members;
         if answer.status == Status::Partial {
             self.status = Status::Partial;
@@ -75,7 +82,7 @@ impl RunSummary {
 /// The coverage in words, naming every lab that is missing.
 impl fmt::Display for RunSummary {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Coverage { covered, missing, retired, stale_members } = &self.coverage;
+        let Coverage { covered, missing, retired, stale_members, declined } = &self.coverage;
         let verdict = if self.status == Status::Complete { "Complete" } else { "PARTIAL" };
         writeln!(
             out,
@@ -83,9 +90,24 @@ impl fmt::Display for RunSummary {
             covered.len(),
             covered.len() + missing.len()
         )?;
-        for (lab, reason) in missing {
+        let excluded = missing.len() - self.coverage.wanted_but_missing().count();
+        if excluded > 0 {
+            writeln!(out, "  Labs that your options excluded: {excluded}")?;
+        }
+        for (lab, reason) in self.coverage.wanted_but_missing() {
             let (missed, reason) = (self.missed_spectra[lab], printable(reason));
             writeln!(out, "  {lab} is missing for {missed} of {} spectra: {reason}", self.spectra)?;
+        }
+        for Declined { detail, labs, .. } in declined {
+            writeln!(out, "  {}", printable(detail))?;
+            for lab in labs.iter().take(CONTACTS_SHOWN) {
+                let contact = self.contacts.get(lab).map_or("the mesh's administrator", |own| own);
+                writeln!(out, "    For {}, ask {}.", printable(lab), printable(contact))?;
+            }
+            if labs.len() > CONTACTS_SHOWN {
+                let more = labs.len() - CONTACTS_SHOWN;
+                writeln!(out, "    For {more} more labs, see `contacts` in the output of --json.")?;
+            }
         }
         for (lab, deposits) in retired {
             writeln!(

@@ -22,6 +22,7 @@ pub(crate) fn unite(
         let known = coverage.covered.entry(lab).or_default();
         *known = deposits.max(*known);
     }
+    coverage.merge_declined(&[]);
     coverage.retired.extend(earlier.coverage.retired);
     if coverage.missing.is_empty() && !coverage.stale_members {
         later.status = Status::Complete;

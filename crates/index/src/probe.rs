@@ -5,18 +5,20 @@ use spectra::PackedQuery;
 /// The deposits that a search may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope<'a> {
-    /// Deposits 1 to this,
+    /// The deposits beyond this,
+    pub after: u32,
+    /// up to and including this,
     pub through: u32,
     /// except these, in any order.
     pub without: &'a [u32],
 }
 
 impl Scope<'_> {
-    pub const EVERYTHING: Scope<'static> = Scope { through: u32::MAX, without: &[] };
+    pub const EVERYTHING: Scope<'static> = Scope { after: 0, through: u32::MAX, without: &[] };
 
     #[inline]
     pub fn holds(&self, deposit: u32) -> bool {
-        deposit <= self.through && !self.without.contains(&deposit)
+        self.after < deposit && deposit <= self.through && !self.without.contains(&deposit)
     }
 }
 

@@ -59,7 +59,9 @@ impl Coordinator {
     }
 
     /// Its answer is ready by the first `poll` at or after `cut_off`.
-    pub fn submit(&mut self, batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
+    pub fn submit(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
+        let terms = batch.terms.clone();
+        batch.also_ask(|lab| self.relay.might_decline(lab, &terms));
         self.next_id += 1;
         let id = BatchId(self.next_id);
         let budget = cut_off.saturating_duration_since(now);

@@ -56,6 +56,9 @@ impl Inquiry {
         for target in &batch.targets {
             standings[usize::from(target.rank)] = Standing::Awaited;
         }
+        for &(rank, reason) in &batch.left_out {
+            standings[usize::from(rank)] = Standing::Missing(reason);
+        }
         let inquiry = Inquiry {
             started: now,
             cut_off,

@@ -98,7 +98,9 @@ impl LeafLink {
         }
         match (state.leased_count)() {
             None => Err(Reason::Unproven),
-            Some(deposits) if deposits > pin.deposits => Err(Reason::Ahead(deposits)),
+            Some(deposits) if deposits > pin.deposits && !ask.terms.as_of => {
+                Err(Reason::Ahead(deposits))
+            }
             Some(_) => Ok(()),
         }
     }

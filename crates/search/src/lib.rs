@@ -27,6 +27,7 @@ mod outlines;
 mod pack;
 mod relay;
 mod reminder;
+mod selection;
 mod tuning;
 mod view;
 mod wave;
@@ -40,10 +41,13 @@ pub use hits::Hits;
 pub use inquiry::Answer;
 pub use lab::{FrameActions, LabState, LeafLink};
 pub use lag::Lag;
-pub use message::{Ask, Down, Outcome, Pin, Reason, Reply, Route, Target, Terms, Up};
+pub use message::{
+    Ask, Decline, Down, Guard, Outcome, Pin, Reason, Reply, Route, Target, Terms, Up,
+};
 pub use outlines::PairCounts;
 pub use pack::{MAX_PROBES, Pack, Probe, Probes};
 pub use relay::{ChildId, ChildKind, Command, PULSE, ParentId, Relay};
 pub use reminder::Reminder;
+pub use selection::Selection;
 pub use tuning::Tuning;
 pub use view::{Batch, Member, Roster, View};

@@ -54,11 +54,30 @@ pub struct Route {
     pub lab: LabId,
     /// 0 on the lab's first choice of path, 1 on its second, and so on up to [`Route::DOWN`].
     pub cost: u8,
+    pub guard: Guard,
 }
 
 impl Route {
     /// The lab is stalled or gone, and asking yields only the reason and its ceilings.
     pub const DOWN: u8 = 8;
+
+    /// To a lab that declines nothing.
+    pub fn new(lab: LabId, cost: u8) -> Route {
+        Route { lab, cost, guard: Guard::None }
+    }
+}
+
+/// Which searches a lab might decline. It is all that the tiers above know of the lab's policy.
+///
+/// They never rule a lab out of such a search by its bins or ceilings, but ask it. Otherwise being
+/// covered or not would tell a researcher about a lab that wants to tell them nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Guard {
+    #[default]
+    None,
+    NonStandard,
+    /// Some researchers may not search the lab at all.
+    Any,
 }
 
 /// The state of a lab that an answer must be exact over.
@@ -68,6 +87,15 @@ pub struct Pin {
     pub deposits: u32,
     /// Less the first so many that were retired.
     pub retired: u32,
+    /// And less deposits 1 to this, which the researcher has searched before.
+    pub after: u32,
+}
+
+impl Pin {
+    /// Whether the deposit is to be searched, unless it was retired.
+    pub fn spans(&self, deposit: u32) -> bool {
+        self.after < deposit && deposit <= self.deposits
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,10 +107,18 @@ pub struct Target {
 }
 
 /// What all asks for one batch share.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
     pub options: SearchOptions,
     pub researcher: CompactString,
+    /// The groups that the administrator has put the researcher in.
+    pub groups: Vec<CompactString>,
+    /// A random number, by which a lab knows a hedge of a batch that it has already charged for.
+    pub batch: u64,
+    /// How many spectra the whole batch has.
+    pub spectra: u16,
+    /// The researcher chose the pins, so they need not be the labs' latest counts.
+    pub as_of: bool,
     /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
     /// its pin is still current.
     pub vouch: bool,
@@ -149,6 +185,23 @@ pub enum Reason {
     Ahead(u32),
     /// It sent something that no honest lab would.
     Invalid,
+    /// Its policy does not allow the search.
+    Declined(Decline),
+    /// The researcher's options left it out.
+    Excluded,
+    /// The administrator has taken it out of searches for the time being.
+    Suspended,
+}
+
+/// What a lab's policy has against a search.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Decline {
+    /// The researcher may not search the lab at all.
+    Access,
+    /// The search is not a standard one.
+    Options,
+    /// The batch does not fit in what is left of the researcher's daily budget.
+    Budget,
 }
 
 impl fmt::Display for Reason {
@@ -162,6 +215,9 @@ impl fmt::Display for Reason {
             Reason::Damaged => "damaged",
             Reason::Unproven | Reason::Ahead(_) => "unproven",
             Reason::Invalid => "invalid",
+            Reason::Declined(_) => "declined",
+            Reason::Excluded => "excluded",
+            Reason::Suspended => "suspended",
         })
     }
 }

@@ -31,7 +31,7 @@ mod tests {
         let mut coordinator = Coordinator::new(Tuning::default(), now);
         let [first, second, _] = [1, 1, 2].map(LabId).map(|lab| {
             let child = coordinator.relay().add_child(ChildKind::Lab(lab), now);
-            let routes = vec![Route { lab, cost: 0 }];
+            let routes = vec![Route::new(lab, 0)];
             coordinator.relay().hear_child(child, Up::Reach { version: 0, routes }, now);
             child
         });

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use spectra::{Bins, LabId};
 
 use crate::atlas::Atlas;
-use crate::{Pack, Pin, Reminder, Target, Terms};
+use crate::{Pack, Pin, Reason, Reminder, Selection, Target, Terms};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -29,12 +29,27 @@ impl Member {
 /// The member labs in bytewise order of name. A lab's place here is its rank.
 pub type Roster = Arc<Vec<Member>>;
 
-/// A batch, pinned to a view. Members that are not among the targets have no bin in its windows.
+/// A batch, pinned to a view. Each member is in one of its three lists, which are in order of rank.
 pub struct Batch {
     pub terms: Arc<Terms>,
     pub pack: Arc<Pack>,
     pub roster: Roster,
     pub targets: Vec<Target>,
+    /// They have nothing in the batch's windows, and are covered without being asked.
+    pub ruled_out: Vec<Target>,
+    /// They are missing without being asked.
+    pub left_out: Vec<(u16, Reason)>,
+}
+
+impl Batch {
+    /// Asks those of the labs that were ruled out for which `must_ask` holds.
+    pub(crate) fn also_ask(&mut self, must_ask: impl Fn(LabId) -> bool) {
+        let before = self.targets.len();
+        self.targets.extend(self.ruled_out.extract_if(.., |target| must_ask(target.lab)));
+        if self.targets.len() > before {
+            self.targets.sort_by_key(|target| target.rank);
+        }
+    }
 }
 
 /// Invariant: the atlases hold every bin of every deposit in the roster, and perhaps more.
@@ -46,6 +61,9 @@ pub struct View {
     vouched: Option<Roster>,
     seats: FxHashMap<LabId, usize>,
     atlases: Vec<Atlas>,
+    /// Each lab's latest count whose bins are in the atlases. It may be ahead of the roster's.
+    recorded: FxHashMap<LabId, u32>,
+    former_members: FxHashSet<Arc<str>>,
 }
 
 impl View {
@@ -62,6 +80,18 @@ impl View {
         Atlas::add(&mut self.atlases, *self.seats.entry(lab).or_insert(next_seat), bins);
     }
 
+    /// Another gateway may pin batches to this count a moment before this one does, and its
+    /// researchers may then come here with the count in `as_of`. The bins must have been added.
+    pub fn note_recorded(&mut self, lab: LabId, deposits: u32) {
+        self.recorded.insert(lab, deposits);
+    }
+
+    /// Whether a lab of this name is a member, or ever was.
+    pub fn knows(&self, name: &str) -> bool {
+        self.roster.binary_search_by(|member| (*member.name).cmp(name)).is_ok()
+            || self.former_members.contains(name)
+    }
+
     pub fn set_member(&mut self, member: Member) {
         self.add_bins(member.id, &Bins::default());
         let roster = Arc::make_mut(&mut self.roster);
@@ -72,8 +102,9 @@ impl View {
         assert!(roster.len() <= View::MAX_MEMBERS, "the directory limits its members");
     }
 
-    pub fn remove_member(&mut self, lab: LabId) {
-        Arc::make_mut(&mut self.roster).retain(|member| member.id != lab);
+    pub fn remove_member(&mut self, former: Member) {
+        Arc::make_mut(&mut self.roster).retain(|member| member.id != former.id);
+        self.former_members.insert(former.name);
     }
 
     pub fn note_vouched(&mut self, lab: LabId, deposits: u32) {
@@ -89,7 +120,8 @@ impl View {
     }
 
     /// Pins a batch to this view, and finds the labs that it concerns.
-    pub fn route(&self, terms: Terms, pack: Pack) -> Batch {
+    pub fn route(&self, terms: Terms, pack: Pack, selection: &Selection) -> Batch {
+        let terms = Terms { spectra: pack.len() as u16, as_of: selection.as_of.is_some(), ..terms };
         let concerned: Vec<u64> = (self.atlases.iter().enumerate())
             .map(|(number, atlas)| {
                 let seats = (self.seats.len() - number * Atlas::LABS).min(Atlas::LABS);
@@ -103,18 +135,43 @@ impl View {
                 holders
             })
             .collect();
-        let is_concerned = |member: &Member| {
-            let seat = self.seats[&member.id];
-            member.deposits > 0 && concerned[seat / Atlas::LABS] >> (seat % Atlas::LABS) & 1 == 1
+        let is_concerned = |lab: LabId| {
+            let seat = self.seats[&lab];
+            concerned[seat / Atlas::LABS] >> (seat % Atlas::LABS) & 1 == 1
         };
-        let roster = self.vouched.as_ref().filter(|_| terms.vouch).unwrap_or(&self.roster).clone();
-        let targets = (roster.iter().zip(0..=u16::MAX))
-            .filter(|(member, _)| terms.vouch || is_concerned(member))
-            .map(|(member, rank)| {
-                let pin = Pin { deposits: member.deposits, retired: member.retired.len() as u32 };
-                Target { lab: member.id, rank, pin }
-            })
-            .collect();
-        Batch { terms: Arc::new(terms), pack: Arc::new(pack), roster, targets }
+        let mut roster =
+            self.vouched.as_ref().filter(|_| terms.vouch).unwrap_or(&self.roster).clone();
+        let (mut targets, mut ruled_out, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+        for place in 0..roster.len() {
+            let (member, rank) = (&roster[place], place as u16);
+            let pin = match self.pin(member, selection) {
+                Ok(pin) => pin,
+                Err(reason) => {
+                    left_out.push((rank, reason));
+                    continue;
+                }
+            };
+            let is_asked = terms.vouch || pin.after < pin.deposits && is_concerned(member.id);
+            let list = if is_asked { &mut targets } else { &mut ruled_out };
+            list.push(Target { lab: member.id, rank, pin });
+            if pin.deposits != member.deposits {
+                Arc::make_mut(&mut roster)[place].deposits = pin.deposits;
+            }
+        }
+        Batch { terms: Arc::new(terms), pack: Arc::new(pack), roster, targets, ruled_out, left_out }
+    }
+
+    /// What to search of one member, or why it is not searched.
+    fn pin(&self, member: &Member, selection: &Selection) -> Result<Pin, Reason> {
+        if !selection.includes(&member.name) {
+            return Err(Reason::Excluded);
+        }
+        let as_of = selection.as_of.as_ref().map(|counts| counts[&*member.name]);
+        let deposits = as_of.unwrap_or(member.deposits);
+        if deposits > member.deposits && self.recorded.get(&member.id) < Some(&deposits) {
+            return Err(Reason::Behind);
+        }
+        let after = selection.after.get(&*member.name).copied().unwrap_or(0);
+        Ok(Pin { deposits, retired: member.retired.len() as u32, after })
     }
 }

@@ -18,7 +18,7 @@ impl Leaf {
         let (now, mut relay) = (Instant::now(), Relay::new(Tuning::default()));
         let parent = relay.add_parent(now);
         let child = relay.add_child(ChildKind::Lab(LabId(0)), now);
-        let routes = vec![Route { lab: LabId(0), cost: 0 }];
+        let routes = vec![Route::new(LabId(0), 0)];
         relay.hear_child(child, Up::Reach { version: 0, routes }, now);
         Leaf { relay, parent, now }
     }
@@ -52,8 +52,13 @@ fn costly_ask(id: u64) -> Down {
         id,
         budget_ms: 60_000,
         is_first_wave: false,
-        terms: Terms { options, researcher: "r".into(), vouch: false }.into(),
-        targets: [Target { lab: LabId(0), rank: 0, pin: Pin { deposits: 1, retired: 0 } }].into(),
+        terms: Terms { options, researcher: "r".into(), ..Terms::default() }.into(),
+        targets: [Target {
+            lab: LabId(0),
+            rank: 0,
+            pin: Pin { deposits: 1, retired: 0, after: 0 },
+        }]
+        .into(),
         probes: Probes::all(Arc::new(Pack::new(&[query]))),
     })
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use spectra::{LabId, Outline, Query, SearchOptions};
+use spectra::{LabId, Outline, Query};
 use spectramesh_search::*;
 
 /// A leaf with two labs, ranked 0 and 1. The first has published an empty outline of two deposits.
@@ -24,7 +24,7 @@ impl Leaf {
         let parent = relay.add_parent(now);
         let [lab, _] = [0, 1].map(LabId).map(|lab| {
             let child = relay.add_child(ChildKind::Lab(lab), now);
-            let routes = vec![Route { lab, cost: 0 }];
+            let routes = vec![Route::new(lab, 0)];
             relay.hear_child(child, Up::Reach { version: 0, routes }, now);
             child
         });
@@ -36,8 +36,7 @@ impl Leaf {
     fn ask(&mut self, pin: Pin) -> Option<u64> {
         let query =
             Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-        let terms =
-            Terms { options: SearchOptions::default(), researcher: "r".into(), vouch: false };
+        let terms = Terms { researcher: "r".into(), ..Terms::default() };
         let ask = Ask {
             id: 1,
             budget_ms: 900,
@@ -58,7 +57,7 @@ impl Leaf {
 
     /// What goes up about the first lab, after it has sent these outcomes in so many replies.
     fn passes_up(&mut self, outcomes: usize, replies: usize) -> Vec<Outcome> {
-        let id = self.ask(Pin { deposits: 3, retired: 0 }).unwrap();
+        let id = self.ask(Pin { deposits: 3, retired: 0, after: 0 }).unwrap();
         let reply = Reply {
             id,
             outcomes: vec![(0, Outcome::Covered); outcomes].into(),
@@ -82,9 +81,9 @@ impl Leaf {
 
 #[test]
 fn an_outline_without_a_retired_deposit_rules_nothing_out_for_a_pin_that_has_it() {
-    assert!(Leaf::new(1).ask(Pin { deposits: 2, retired: 0 }).is_some());
-    assert!(Leaf::new(1).ask(Pin { deposits: 2, retired: 1 }).is_none());
-    assert!(Leaf::new(0).ask(Pin { deposits: 2, retired: 1 }).is_none());
+    assert!(Leaf::new(1).ask(Pin { deposits: 2, retired: 0, after: 0 }).is_some());
+    assert!(Leaf::new(1).ask(Pin { deposits: 2, retired: 1, after: 0 }).is_none());
+    assert!(Leaf::new(0).ask(Pin { deposits: 2, retired: 1, after: 0 }).is_none());
 }
 
 /// A frame that outgrew the limit would break the link that all the leaf's labs share.

@@ -23,16 +23,16 @@ const NOTHING: (u32, u32, usize) = (0, 0, 0);
 fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Outcome, usize)>> {
     let (now, mut leaf) = (Instant::now(), Relay::new(Tuning::default()));
     let parent = leaf.add_parent(now);
-    let pin = Pin { deposits: 1, retired: 0 };
+    let pin = Pin { deposits: 1, retired: 0, after: 0 };
     let targets: Vec<_> =
         (0..labs).map(|rank| Target { lab: LabId(rank.into()), rank, pin }).collect();
     for &Target { lab, .. } in &targets {
         let child = leaf.add_child(ChildKind::Lab(lab), now);
-        leaf.hear_child(child, Up::Reach { version: 0, routes: vec![Route { lab, cost: 0 }] }, now);
+        leaf.hear_child(child, Up::Reach { version: 0, routes: vec![Route::new(lab, 0)] }, now);
     }
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
     let options = SearchOptions { k: 100, distinct: Distinct::Spectrum, ..Default::default() };
-    let terms = Arc::new(Terms { options, researcher: "r".into(), vouch: false });
+    let terms = Arc::new(Terms { options, researcher: "r".into(), ..Terms::default() });
     let probes = Probes::all(Arc::new(Pack::new(&vec![query; PROBES.into()])));
     for id in 0..batches {
         let (terms, targets, probes) = (terms.clone(), targets[..].into(), probes.clone());

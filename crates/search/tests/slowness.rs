@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use spectra::{LabId, Query, SearchOptions};
+use spectra::{LabId, Query};
 use spectramesh_search::*;
 
 struct Regional {
@@ -22,7 +22,7 @@ impl Regional {
         let parent = relay.add_parent(now);
         let leaves = [(); 2].map(|()| {
             let leaf = relay.add_child(ChildKind::Aggregator, now);
-            let routes = vec![Route { lab: LabId(0), cost: 0 }];
+            let routes = vec![Route::new(LabId(0), 0)];
             relay.hear_child(leaf, Up::Reach { version: 0, routes }, now);
             relay.hear_child(leaf, Up::Pong(0), now);
             leaf
@@ -63,8 +63,8 @@ impl Regional {
 
 fn ask(id: u64) -> Ask {
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-    let terms = Terms { options: SearchOptions::default(), researcher: "r".into(), vouch: false };
-    let pin = Pin { deposits: 1, retired: 0 };
+    let terms = Terms { researcher: "r".into(), ..Terms::default() };
+    let pin = Pin { deposits: 1, retired: 0, after: 0 };
     Ask {
         id,
         budget_ms: 900,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use proptest::prelude::*;
-use spectra::{Hit, LabId, Outline, Query, SearchOptions};
+use spectra::{Hit, LabId, Outline, Query};
 use spectramesh_search::*;
 
 fn query(key: u32) -> Query {
@@ -12,8 +12,8 @@ fn query(key: u32) -> Query {
 }
 
 fn ask() -> Down {
-    let terms = Terms { options: SearchOptions::default(), researcher: "r".into(), vouch: false };
-    let target = Target { lab: LabId(7), rank: 3, pin: Pin { deposits: 1, retired: 0 } };
+    let terms = Terms { researcher: "r".into(), ..Terms::default() };
+    let target = Target { lab: LabId(7), rank: 3, pin: Pin { deposits: 1, retired: 0, after: 0 } };
     let probes = Probes::all(Arc::new(Pack::new(&[query(50_000_000), query(60_000_000)])));
     Down::Ask(Ask {
         id: 1,
@@ -28,7 +28,7 @@ fn ask() -> Down {
 fn greeting() -> Vec<Up> {
     let mut outline = Box::new(Outline::new(true));
     outline.add(50_000_000, 2, || query(0).peaks);
-    let routes = vec![Route { lab: LabId(7), cost: 0 }];
+    let routes = vec![Route::new(LabId(7), 0)];
     vec![
         Up::Outline { after: 0, through: 1, retired: 0, outline },
         Up::Reach { version: 0, routes },

@@ -70,6 +70,15 @@ impl SearchOptions {
         (round(min_score * 1e6) as u32).max(1)
     }
 
+    /// Whether this is a standard search, which is all that a guarded lab answers.
+    pub fn is_standard(&self) -> bool {
+        self.k <= 10
+            && self.distinct == Distinct::Peptide
+            && self.precursor == PrecursorTolerance::Ppm(20.0)
+            && self.isotope_errors.iter().all(|error| (0..=2).contains(error))
+            && [0.02, 0.5].map(FragmentTolerance::Da).contains(&self.fragment)
+    }
+
     /// The keys that make a library spectrum of `charge` a candidate for a query at `key`: one
     /// window for each isotope error. Windows may overlap.
     #[inline]

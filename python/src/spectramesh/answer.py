@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import asdict, dataclass, fields
+from dataclasses import asdict, dataclass, field, fields
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -21,24 +21,43 @@ class Coverage:
     missing: Mapping[str, str]
     #: Lab to the deposits that it has withdrawn.
     retired: Mapping[str, Sequence[int]]
+    #: For each lab that is missing as `declined`: what it would accept, and whom to ask.
+    declined: Mapping[str, str] = field(default_factory=dict)
+    #: The gateway had not heard from the directory lately, so a new lab may be unlisted.
+    stale_members: bool = False
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Coverage:
         labs = answer["coverage"]
         complete = answer["status"] == "complete"
-        return cls(complete, labs["covered"], labs["missing"], labs.get("retired", {}))
+        contacts = answer.get("contacts", {})
+        declined = {
+            lab: f"{group['detail']} Contact: {contacts.get(lab, 'the administrator of the mesh')}"
+            for group in labs.get("declined", ())
+            for lab in group["labs"]
+        }
+        retired, stale = labs.get("retired", {}), labs.get("stale_members", False)
+        return cls(complete, labs["covered"], labs["missing"], retired, declined, stale)
 
     @classmethod
     def common_to(cls, batches: Sequence[Coverage]) -> Coverage:
         """What holds for every batch: a lab that any of them missed is missing."""
         missing = {lab: why for batch in batches for lab, why in batch.missing.items()}
+        declined = {lab: why for batch in batches for lab, why in batch.declined.items()}
+        missing |= dict.fromkeys(declined, "declined")
         named = {lab for batch in batches for lab in batch.covered} - missing.keys()
         covered = {lab: min(batch.covered.get(lab, 0) for batch in batches) for lab in sorted(named)}
         retired: dict[str, list[int]] = {}
         for batch in batches:
             for lab, deposits in batch.retired.items():
                 retired[lab] = sorted({*retired.get(lab, ()), *deposits})
-        return cls(all(batch.complete for batch in batches), covered, missing, retired)
+        stale = any(batch.stale_members for batch in batches)
+        return cls(all(batch.complete for batch in batches), covered, missing, retired, declined, stale)
+
+    @property
+    def has_all_wanted(self) -> bool:
+        """Whether nothing is missing but the labs that the search's own options excluded."""
+        return not self.stale_members and all(why == "excluded" for why in self.missing.values())
 
     @property
     def status(self) -> str:
@@ -48,7 +67,11 @@ class Coverage:
         labs = len(self.covered) + len(self.missing)
         missing = ", ".join(f"{lab} ({why})" for lab, why in self.missing.items())
         text = f"{self.status}: {len(self.covered)} of {labs} labs covered"
-        return f"{text}; missing {missing}" if missing else text
+        if missing:
+            text += f"; missing {missing}"
+        for lab, why in list(self.declined.items())[:3]:
+            text += f"\n{lab}: {why}"
+        return text
 
 
 @dataclass(frozen=True)
@@ -69,7 +92,7 @@ class Hit:
     @classmethod
     def _of(cls, hit: Mapping[str, Any], contacts: Mapping[str, str]) -> Hit:
         values = {"usi": None, **hit, "contact": contacts.get(hit["lab"])}
-        return cls(*(values[field.name] for field in fields(cls)))
+        return cls(*(values[column.name] for column in fields(cls)))
 
 
 @dataclass(frozen=True)
@@ -127,7 +150,7 @@ class Answer:
             query = {"id": result.id, "status": coverage.status, "labs_missing": ",".join(coverage.missing)}
             hits = [{"rank": rank, **vars(hit)} for rank, hit in enumerate(result.hits, 1)]
             rows += [query | hit for hit in hits or [{}]]
-        columns = ["id", "rank", *(field.name for field in fields(Hit)), "status", "labs_missing"]
+        columns = ["id", "rank", *(column.name for column in fields(Hit)), "status", "labs_missing"]
         integers = dict.fromkeys(["rank", "charge", "matched_peaks", "deposit", "index"], "Int64")
         frame = pandas.DataFrame(rows, columns=columns).astype(integers)
         frame.attrs["coverage"] = asdict(self.coverage)

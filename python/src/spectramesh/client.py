@@ -6,7 +6,7 @@ import json
 import os
 import warnings
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal
@@ -60,12 +60,20 @@ class Client:
         fragment_ppm: float | None = None,
         min_score: float | None = None,
         deadline_ms: int | None = None,
+        labs: str | Iterable[str] | None = None,
+        exclude_labs: str | Iterable[str] | None = None,
+        as_of: Answer | Mapping[str, int] | None = None,
+        after: Answer | Mapping[str, int] | None = None,
         skip_invalid: bool = False,
     ) -> Answer:
         """Searches a path (MGF or mzML), or spectra from pyteomics, matchms or this package.
 
         The defaults are the best 10 peptides, with 20 ppm for precursors and 0.02 for fragments,
         and a deadline of 1 s for each batch. The answer may be partial: see its `coverage`.
+
+        `labs` and `exclude_labs` choose labs by name. `as_of` searches exactly what an earlier
+        answer covered, and `after` only the deposits that it did not. Both take the answer or its
+        `coverage.covered`.
         """
         options = {
             "k": k,
@@ -77,6 +85,10 @@ class Client:
             "fragment_ppm": fragment_ppm,
             "min_score": min_score,
             "deadline_ms": deadline_ms,
+            "labs": _names(labs),
+            "exclude_labs": _names(exclude_labs),
+            "as_of": _counts(as_of),
+            "after": _counts(after),
         }
         given = {name: value for name, value in options.items() if value is not None}
         skipped: list[str] = []
@@ -92,9 +104,21 @@ class Client:
             raise SpectrumError("there is no MS2 spectrum to search")
 
         answer = Answer._of(answers, skipped)
-        if not answer.coverage.complete:
+        if not answer.coverage.has_all_wanted:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=2)
         return answer
+
+
+def _names(labs: str | Iterable[str] | None) -> list[str] | None:
+    if labs is None:
+        return None
+    return [labs] if isinstance(labs, str) else list(labs)
+
+
+def _counts(earlier: Answer | Mapping[str, int] | None) -> dict[str, int] | None:
+    if earlier is None:
+        return None
+    return dict(earlier.coverage.covered if isinstance(earlier, Answer) else earlier)
 
 
 def _batches(spectra: Any, skipped: list[str] | None) -> Iterator[list[dict[str, Any]]]:

@@ -25,7 +25,7 @@ use std::process::ExitCode;
 pub enum Command {
     // For researchers.
     /// Search MS/MS spectra across every lab of a mesh.
-    Search(search::Arguments),
+    Search(Box<search::Arguments>),
 
     // For a lab's operator.
     /// Join a mesh with an invitation, and start the lab's node.
@@ -73,7 +73,7 @@ impl Command {
             Self::Token => token::run(),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
-            Self::Search(arguments) => search::run(arguments),
+            Self::Search(arguments) => search::run(*arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),

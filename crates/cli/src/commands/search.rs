@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use api::{Distinct, MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest, Status};
+use api::{Distinct, MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
 use client::report::{Format, Report};
 use client::{Batch, Gateways, RunPlan, RunSummary};
 use futures::TryStreamExt;
@@ -16,6 +16,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 
 use crate::connection::Connection;
+use crate::lab_selection::LabSelection;
 
 /// The exit status when --require-complete was not met. The results are written all the same.
 const INCOMPLETE: u8 = 3;
@@ -35,6 +36,8 @@ pub struct Arguments {
     #[arg(long)]
     skip_invalid: bool,
     /// Ask again until every lab is covered, and exit with 3 if --time-limit passes first.
+    ///
+    /// Labs that you excluded do not count. A lab that declines or is suspended fails it at once.
     #[arg(long)]
     require_complete: bool,
     /// For how long --require-complete waits for a missing lab.
@@ -85,12 +88,13 @@ struct Options {
     /// How long each batch waits for slow labs [default: 1000].
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<i64>,
+    #[command(flatten)]
+    labs: LabSelection,
 }
 
 impl Options {
     fn request(&self) -> anyhow::Result<SearchRequest> {
         let request = SearchRequest {
-            spectra: Vec::new(),
             k: self.k,
             distinct: self.distinct.as_deref().map(|distinct| match distinct {
                 "spectrum" => Distinct::Spectrum,
@@ -103,6 +107,7 @@ impl Options {
             fragment_ppm: self.fragment_ppm,
             min_score: self.min_score,
             deadline_ms: self.deadline_ms,
+            ..self.labs.request()?
         };
         request.options().map_err(|problem| anyhow::anyhow!(problem.detail))?;
         Ok(request)
@@ -136,7 +141,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         },
     }
     sum_up(&arguments, &summary, started.elapsed());
-    let falls_short = arguments.require_complete && summary.status != Status::Complete;
+    let falls_short = arguments.require_complete && !summary.coverage.has_all_wanted();
     Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
 }
 
@@ -264,12 +269,17 @@ fn sum_up(arguments: &Arguments, summary: &RunSummary, took: Duration) {
         "Searched {spectra} spectra in {:.1} s; {spectra_with_hits} have hits.",
         took.as_secs_f64()
     );
-    match (summary.status, arguments.require_complete) {
-        (Status::Complete, _) => {}
-        (Status::Partial, false) => {
-            eprintln!("--require-complete would wait for the missing labs.")
-        }
-        (Status::Partial, true) => {
+    if summary.coverage.has_all_wanted() {
+        return;
+    }
+    match (summary.coverage.is_final(), arguments.require_complete) {
+        (true, false) => {}
+        (true, true) => eprintln!(
+            "error: a lab has declined or is suspended, so waiting would not help; \
+             --exclude-labs searches without it"
+        ),
+        (false, false) => eprintln!("--require-complete would wait for the missing labs."),
+        (false, true) => {
             eprintln!("error: still partial after {} s of asking again", arguments.time_limit)
         }
     }

@@ -11,3 +11,4 @@ mod outage;
 mod real_data;
 mod refusals;
 mod routing;
+mod selection;

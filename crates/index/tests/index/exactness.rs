@@ -57,9 +57,10 @@ fn check_a_lab(seed: u64) {
     // The last frame may hold more probes than can be in flight at once.
     for max_probes in [4, 4, 24] {
         let options = random_options(&mut chemistry.random);
-        let scopes = [(4, &[][..]), (4, &[]), (3, &[]), (4, &[3, 1])];
-        let &(through, without) = scopes.choose(&mut chemistry.random).unwrap();
-        let scope = Scope { through, without };
+        let scopes =
+            [(0, 4, &[][..]), (0, 4, &[]), (0, 3, &[]), (0, 4, &[3, 1]), (1, 3, &[]), (2, 4, &[3])];
+        let &(after, through, without) = scopes.choose(&mut chemistry.random).unwrap();
+        let scope = Scope { after, through, without };
         let (mut queries, mut expected) = (Vec::new(), Vec::new());
         for _ in 0..chemistry.random.random_range(1..max_probes) {
             let query = chemistry.query();

@@ -145,7 +145,8 @@ impl<'a> BruteForce<'a> {
         let mut hits = Vec::new();
         for &(deposit, entry, ref held) in self.candidates(options, query) {
             let found = score::cosine(&query.peaks, &held.peaks, options.fragment);
-            let in_scope = deposit <= scope.through && !scope.without.contains(&deposit);
+            let in_scope = (scope.after + 1..=scope.through).contains(&deposit)
+                && !scope.without.contains(&deposit);
             if in_scope && found.millionths >= options.floor {
                 hits.push(Hit {
                     score: found.millionths,

@@ -2,10 +2,10 @@
 //! 2,000 hits in each, building that type first would cost more than the rest of the gateway.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use api::Status;
-use search::{Answer, Member};
+use api::{DeclineCause, Declined, Status};
+use search::{Answer, Decline, Member, Reason};
 use serde::{Serialize, Serializer};
 
 #[derive(Serialize)]
@@ -22,9 +22,11 @@ struct Coverage<'a, Covered> {
     covered: Covered,
     missing: BTreeMap<&'a str, String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    retired: BTreeMap<&'a str, &'a [u32]>,
+    retired: BTreeMap<&'a str, Vec<u32>>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     stale_members: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    declined: Vec<Declined>,
 }
 
 #[derive(Serialize)]
@@ -63,6 +65,26 @@ impl<'a, Members: Iterator<Item = &'a Member> + Clone> Serialize for Counts<Memb
     }
 }
 
+/// With `as_of`, a lab may have retired deposits beyond the count that it is covered at.
+fn retired_within_count(member: &Member) -> Vec<u32> {
+    member.retired.iter().copied().filter(|&deposit| deposit <= member.deposits).collect()
+}
+
+fn declined(answer: &Answer) -> Vec<Declined> {
+    let mut labs_by_cause = BTreeMap::<_, BTreeSet<_>>::new();
+    for (&rank, reason) in &answer.missing {
+        let cause = match reason {
+            Reason::Declined(Decline::Access) => DeclineCause::Access,
+            Reason::Declined(Decline::Options) => DeclineCause::Options,
+            Reason::Declined(Decline::Budget) => DeclineCause::Budget,
+            _ => continue,
+        };
+        let name = answer.roster[usize::from(rank)].name.to_string();
+        labs_by_cause.entry(cause).or_default().insert(name);
+    }
+    labs_by_cause.into_iter().map(|(cause, labs)| Declined::new(cause, labs)).collect()
+}
+
 pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> {
     let member = |rank: u16| &answer.roster[usize::from(rank)];
     let members = answer.roster.iter().zip(0..=u16::MAX);
@@ -74,9 +96,11 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
             .map(|(&rank, reason)| (&*member(rank).name, reason.to_string()))
             .collect(),
         retired: (covered.filter(|member| !member.retired.is_empty()))
-            .map(|member| (&*member.name, &*member.retired))
+            .map(|member| (&*member.name, retired_within_count(member)))
+            .filter(|(_, retired)| !retired.is_empty())
             .collect(),
         stale_members,
+        declined: declined(answer),
     };
     let hits: Vec<_> = answer.hits.iter().collect();
     let results = ids.iter().enumerate().map(|(number, id)| {
@@ -95,10 +119,13 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
         SpectrumResult { id, hits: Array(hits) }
     });
 
-    let mut has_hits = vec![false; answer.roster.len()];
-    hits.iter().for_each(|(_, hit)| has_hits[usize::from(hit.lab)] = true);
-    let contacts = (answer.roster.iter().zip(has_hits))
-        .filter(|(member, has_hits)| *has_hits && !member.contact.is_empty())
+    let mut needs_contact = vec![false; answer.roster.len()];
+    hits.iter().for_each(|(_, hit)| needs_contact[usize::from(hit.lab)] = true);
+    for (&rank, reason) in &answer.missing {
+        needs_contact[usize::from(rank)] = matches!(reason, Reason::Declined(_));
+    }
+    let contacts = (answer.roster.iter().zip(needs_contact))
+        .filter(|(member, needs_contact)| *needs_contact && !member.contact.is_empty())
         .map(|(member, _)| (&*member.name, &*member.contact))
         .collect();
     let is_complete = answer.missing.is_empty() && !stale_members;

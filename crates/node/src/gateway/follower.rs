@@ -64,6 +64,7 @@ impl Knowledge {
         }
         let labs = delta.labs.into_iter().map(|lab| {
             self.view.add_bins(lab.id, &lab.new_bins);
+            self.view.note_recorded(lab.id, lab.deposits);
             let (name, contact, retired) =
                 (lab.name.into(), lab.contact.into(), lab.retired.into());
             let (deposits, latest) = (lab.deposits, lab.latest.into());
@@ -116,7 +117,7 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
         let mut knowledge = gateway.knowledge.write();
         for (member, is_revoked) in members {
             if is_revoked {
-                knowledge.view.remove_member(member.id);
+                knowledge.view.remove_member(member);
             } else {
                 knowledge.view.set_member(member);
             }

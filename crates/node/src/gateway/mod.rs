@@ -7,6 +7,7 @@ mod follower;
 mod peaks_endpoint;
 mod roll_call;
 mod search_endpoint;
+mod selection;
 mod web;
 
 use std::sync::Arc;

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use search::{Answer, Pack, Reason, Terms};
-use spectra::SearchOptions;
+use search::{Answer, Pack, Reason, Selection, Terms};
 
 use super::Gateway;
 
@@ -25,8 +24,9 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
         if !gateway.knowledge.read().is_ageing() {
             continue;
         }
-        let terms = Terms { options: SearchOptions::default(), researcher: "".into(), vouch: true };
-        let batch = gateway.knowledge.read().view.route(terms, Pack::new(&[]));
+        let terms = Terms { vouch: true, ..Terms::default() };
+        let batch =
+            gateway.knowledge.read().view.route(terms, Pack::new(&[]), &Selection::default());
         if let Ok(answer) =
             gateway.switchboard.tell(|desk, now| desk.submit(batch, now + BUDGET, now))
             && let Ok(answer) = answer.await

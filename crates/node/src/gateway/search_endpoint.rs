@@ -12,11 +12,11 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use net::http::{Arrival, Expiry};
-use search::{Pack, Terms};
+use search::{Pack, Selection, Terms};
 use tokio::time::timeout;
 
 use super::deadline::Deadline;
-use super::{BODY_BUDGET, Gateway, answer, roll_call};
+use super::{BODY_BUDGET, Gateway, answer, roll_call, selection};
 use crate::bearer;
 
 /// No deadline is longer, so a body that takes longer could never be answered.
@@ -32,6 +32,7 @@ struct Search {
     ids: Vec<String>,
     pack: Pack,
     options: spectra::SearchOptions,
+    selection: Selection,
     deadline: Duration,
 }
 
@@ -62,7 +63,8 @@ async fn answer(
     body: Body,
 ) -> Result<(Vec<u8>, Instant), Problem> {
     let researcher = authenticate(gateway, headers)?;
-    let Search { ids, pack, options, deadline } = read(gateway, &researcher, body).await?;
+    let Search { ids, pack, options, selection, deadline } =
+        read(gateway, &researcher, body).await?;
     let deadline = Deadline { arrival, length: deadline };
     let cut_off = deadline.cut_off(pack.len() * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
@@ -70,7 +72,10 @@ async fn answer(
     let batch = {
         let knowledge = gateway.knowledge.read();
         let vouch = !knowledge.is_fresh();
-        knowledge.view.route(Terms { options, researcher: (*researcher).into(), vouch }, pack)
+        selection::check(&selection, &knowledge.view)?;
+        let (researcher, batch) = ((*researcher).into(), rand::random());
+        let terms = Terms { options, researcher, batch, vouch, ..Terms::default() };
+        knowledge.view.route(terms, pack, &selection)
     };
     let is_stale = batch.terms.vouch;
     let answer = gateway.switchboard.tell(|desk, now| desk.submit(batch, cut_off, now))?;
@@ -154,9 +159,9 @@ async fn read(gateway: &Gateway, researcher: &str, body: Body) -> Result<Search,
 }
 
 fn prepare(body: &[u8]) -> Result<Search, Problem> {
-    let request = api::parse_search(body)?;
+    let mut request = api::parse_search(body)?;
     let (options, pack) = (request.options()?, Pack::new(&request.queries()?));
-    let deadline = request.deadline();
+    let (deadline, selection) = (request.deadline(), selection::take(&mut request));
     let ids = request.spectra.into_iter().map(|spectrum| spectrum.id).collect();
-    Ok(Search { ids, pack, options, deadline })
+    Ok(Search { ids, pack, options, selection, deadline })
 }

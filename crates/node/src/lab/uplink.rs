@@ -50,7 +50,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
         }
         let cost = choice.cost();
         if offered.replace(cost) != Some(cost) {
-            let routes = vec![Route { lab: lab.id, cost }];
+            let routes = vec![Route::new(lab.id, cost)];
             sender.send(wire::encode_up(&[Up::Reach { version: 0, routes }])).await?;
         }
         tokio::select! {

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use spectra::LabId;
 
 use super::child::{Child, ChildId, Health};
-use crate::{Down, Reminder, Route};
+use crate::{Down, Guard, Reminder, Route, Terms};
 
 /// A quiet child is worse than any path that is up, and better than none.
 const QUIET_COST: u8 = Route::DOWN - 1;
@@ -17,6 +17,8 @@ pub(super) struct Children {
     pub by_id: FxHashMap<ChildId, Child>,
     /// A lab stays listed after its last link is gone, since its ceilings are still known.
     paths: FxHashMap<LabId, SmallVec<[(ChildId, u8); 4]>>,
+    /// The latest word on each lab. Its paths differ only while a change is on its way up.
+    guards: FxHashMap<LabId, Guard>,
 }
 
 impl Children {
@@ -27,6 +29,9 @@ impl Children {
         }
         for route in &routes {
             self.paths.entry(route.lab).or_default().push((id, route.cost));
+            if route.cost < Route::DOWN || !self.guards.contains_key(&route.lab) {
+                self.guards.insert(route.lab, route.guard);
+            }
         }
         child.routes = routes;
     }
@@ -44,6 +49,15 @@ impl Children {
             }
         });
         rated.min().map(|(cost, _, id)| (id, cost < QUIET_COST))
+    }
+
+    /// Whether only the lab itself can say if it allows the search.
+    pub fn might_decline(&self, lab: LabId, terms: &Terms) -> bool {
+        match self.guards.get(&lab) {
+            None | Some(Guard::None) => false,
+            Some(Guard::NonStandard) => !terms.options.is_standard(),
+            Some(Guard::Any) => true,
+        }
     }
 
     /// Goes down every path, since each of the lab's nodes may be behind.
@@ -69,6 +83,7 @@ impl Children {
         let routes = self.paths.iter().map(|(&lab, paths)| Route {
             lab,
             cost: paths.iter().map(cost).min().unwrap_or(Route::DOWN),
+            guard: self.guards.get(&lab).copied().unwrap_or_default(),
         });
         routes.collect()
     }

@@ -72,6 +72,7 @@ impl Dispatch<'_> {
 
         for (place, child_id) in plan {
             let target = gathering.slots[place].target;
+            let might_decline = self.children.might_decline(target.lab, &terms);
             let child = child_id.and_then(|id| Some((id, self.children.by_id.get_mut(&id)?)));
             let (child_id, child, sent) = match child {
                 Some((child_id, child)) if !child.is_lab() => {
@@ -83,7 +84,7 @@ impl Dispatch<'_> {
                 }
                 lab_or_none => {
                     let probes = self.outlines.choose(&routing, &pack, &terms, target);
-                    if probes.is_empty() && !terms.vouch {
+                    if probes.is_empty() && !terms.vouch && !might_decline {
                         gathering.record(place, Outcome::Covered);
                         continue;
                     }

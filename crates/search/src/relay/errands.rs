@@ -71,7 +71,7 @@ mod tests {
             let child = relay.add_child(ChildKind::Lab(lab), now);
             relay.hear_child(
                 child,
-                Up::Reach { version: 0, routes: vec![Route { lab, cost: 0 }] },
+                Up::Reach { version: 0, routes: vec![Route::new(lab, 0)] },
                 now,
             );
             child

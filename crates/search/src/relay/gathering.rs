@@ -125,6 +125,8 @@ impl Gathering {
         self.awaited -= usize::from(slot.standing == Standing::Awaited);
         self.open -= usize::from(slot.is_open() && standing != Standing::Late);
         slot.standing = standing;
+        // Its ceilings would tell the researcher something that the lab has declined to.
+        slot.was_weighed |= matches!(outcome, Outcome::Missing(Reason::Declined(_)));
         self.news.outcomes.push((slot.target.rank, outcome));
     }
 
@@ -145,14 +147,17 @@ impl Gathering {
         let mut covered: SmallVec<[Target; 4]> = SmallVec::new();
         for &(rank, outcome) in &reply.outcomes {
             let Some(place) = asked(rank) else { return false };
-            if outcome == Outcome::Covered {
-                covered.push(self.slots[place].target);
+            match outcome {
+                Outcome::Covered => covered.push(self.slots[place].target),
+                // Only a gateway gives these reasons.
+                Outcome::Missing(Reason::Excluded | Reason::Suspended) => return false,
+                _ => {}
             }
         }
         covered.sort_unstable_by_key(|target| target.rank);
         let hits_are_plausible = reply.hits.iter().all(|(number, hit)| {
             let lab = covered.binary_search_by_key(&hit.lab, |target| target.rank);
-            lab.is_ok_and(|lab| (1..=covered[lab].pin.deposits).contains(&hit.deposit))
+            lab.is_ok_and(|lab| covered[lab].pin.spans(hit.deposit))
                 && usize::from(number) < self.pack.len()
                 && (self.terms.options.floor..=score::PERFECT).contains(&hit.score)
                 && (1..=Entry::MAX_PEPTIDE_BYTES).contains(&hit.peptide.len())

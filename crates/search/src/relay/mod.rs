@@ -28,7 +28,7 @@ use crate::allowance::Allowance;
 use crate::outlines::{Outlines, PairCounts};
 use crate::tuning::ms;
 use crate::{
-    Ask, Down, Hits, Lag, Outcome, Reason, Reply, Route, Tuning, Up, View, is_costly, wire,
+    Ask, Down, Hits, Lag, Outcome, Reason, Reply, Route, Terms, Tuning, Up, View, is_costly, wire,
 };
 
 /// How often a node at work tells its parents that it is alive.
@@ -239,6 +239,10 @@ impl Relay {
         best.is_some_and(|(child, is_up)| is_up && self.round_trip(child) <= Some(round_trip))
     }
 
+    pub(crate) fn might_decline(&self, lab: LabId, terms: &Terms) -> bool {
+        self.children.might_decline(lab, terms)
+    }
+
     fn start(&mut self, parent: ParentId, ask: Ask, now: Instant) {
         let id = self.fresh_id();
         // Enough may be saved up to hedge all that is in flight.
@@ -299,7 +303,7 @@ impl Relay {
         let Some(gathering) = self.gatherings.get_mut(&id) else { return };
         let is_wanted = self.parents.contains_key(&gathering.parent) && now < gathering.expires;
         if gathering.awaited == 0 || gathering.flush_at.is_some_and(|due| due <= now) {
-            add_ceilings(gathering, &mut self.outlines);
+            add_ceilings(gathering, &mut self.outlines, &self.children);
             send_news(gathering, &mut self.parents);
         }
         if is_wanted && gathering.open > 0 {
@@ -354,7 +358,7 @@ fn send_news(gathering: &mut Gathering, parents: &mut FxHashMap<ParentId, Parent
 }
 
 /// Lets the gateway rule out the labs that have not been heard.
-fn add_ceilings(gathering: &mut Gathering, outlines: &mut Outlines) {
+fn add_ceilings(gathering: &mut Gathering, outlines: &mut Outlines, children: &Children) {
     if outlines.is_empty() {
         return;
     }
@@ -365,6 +369,7 @@ fn add_ceilings(gathering: &mut Gathering, outlines: &mut Outlines) {
         if slot.standing != Standing::Covered
             && !is_early
             && !std::mem::replace(&mut slot.was_weighed, true)
+            && !children.might_decline(slot.target.lab, &gathering.terms)
             && let Some(ceilings) =
                 outlines.ceilings(&gathering.pack, &gathering.terms, slot.target)
         {

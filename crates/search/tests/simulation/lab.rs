@@ -84,7 +84,7 @@ impl Lab {
 
     /// All that the directory has recorded.
     pub fn recorded(&self) -> Pin {
-        Pin { deposits: self.deposits, retired: self.retired.len() as u32 }
+        Pin { deposits: self.deposits, retired: self.retired.len() as u32, after: 0 }
     }
 
     fn spectra_at(&self, pin: Pin) -> impl Iterator<Item = &Stored> {

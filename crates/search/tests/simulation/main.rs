@@ -88,12 +88,16 @@ fn send_batch_on_old_view(mesh: &mut Mesh, patience: Duration, may_miss_retireme
         })
         .collect();
     let options = lab::options(random);
-    let terms =
-        Terms { options: options.clone(), researcher: "r".into(), vouch: random.random_bool(0.1) };
+    let terms = Terms {
+        options: options.clone(),
+        researcher: "r".into(),
+        vouch: random.random_bool(0.1),
+        ..Terms::default()
+    };
     let cut_off = mesh.now + patience;
     Sent {
         fresh_counts: terms.vouch.then(|| mesh.labs.iter().map(|lab| lab.deposits).collect()),
-        id: mesh.submit(view.route(terms, Pack::new(&queries)), cut_off),
+        id: mesh.submit(view.route(terms, Pack::new(&queries), &Selection::default()), cut_off),
         queries,
         options,
         cut_off,
@@ -111,7 +115,8 @@ fn check(mesh: &Mesh, sent: &Sent) -> Vec<usize> {
         let members = answer.roster.iter().zip(0..);
         let covered = members.filter(|(_, rank)| !answer.missing.contains_key(rank));
         let all = covered.flat_map(|(member, rank)| {
-            let pin = Pin { deposits: member.deposits, retired: member.retired.len() as u32 };
+            let pin =
+                Pin { deposits: member.deposits, retired: member.retired.len() as u32, after: 0 };
             mesh.labs[member.id.0 as usize].hits(query, &sent.options, pin, rank)
         });
         lab::best(all.collect(), &sent.options)

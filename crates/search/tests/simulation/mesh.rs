@@ -147,7 +147,7 @@ impl Mesh {
             Brain::Lab(lab) => {
                 let lab = &self.labs[*lab];
                 leaf_link = Some(LeafLink::new(lab.id));
-                let reach = Up::Reach { version: 0, routes: vec![Route { lab: lab.id, cost }] };
+                let reach = Up::Reach { version: 0, routes: vec![Route::new(lab.id, cost)] };
                 (ChildKind::Lab(lab.id), None, vec![lab.publish(0, held), reach])
             }
             Brain::Aggregator(relay) => {

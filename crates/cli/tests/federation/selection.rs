@@ -1,0 +1,55 @@
+//! Searching some of the labs, and some of their deposits.
+
+use std::collections::BTreeMap;
+
+use api::{SearchAnswer, SearchRequest, Status};
+
+use crate::fixture::{Federation, PATIENCE, hits, library, request, spectrum};
+
+const PEAKS: [f64; 4] = [210.1, 320.2, 430.3, 640.4];
+
+fn missing(answer: &SearchAnswer) -> Vec<(&str, &str)> {
+    answer.coverage.missing.iter().map(|(lab, reason)| (&**lab, &**reason)).collect()
+}
+
+#[tokio::test]
+async fn options_choose_the_labs_and_the_range_of_their_deposits() {
+    let federation = Federation::of_labs(2).await;
+    let deposit = async |lab, peptide, peaks: usize| {
+        federation.deposit(lab, library(peptide, spectrum(500.0, &PEAKS[..peaks])).to_mgf()).await
+    };
+    deposit(0, "OLDK", 2).await;
+    deposit(1, "OTHERK", 3).await;
+    let plain = request(spectrum(500.0, &PEAKS));
+    let earlier = federation.search_through(&plain, &[1, 1]).await;
+    deposit(0, "NEWK", 4).await;
+    federation.search_through(&plain, &[2, 1]).await;
+    let search = async |request| federation.search(&request).await.unwrap();
+    let first_lab = || Some(vec!["lab-0000".to_owned()]);
+
+    let only = search(SearchRequest { labs: first_lab(), ..plain.clone() }).await;
+    assert_eq!(hits(&only), [("NEWK", "lab-0000"), ("OLDK", "lab-0000")]);
+    assert_eq!((only.status, missing(&only)), (Status::Partial, vec![("lab-0001", "excluded")]));
+
+    let without = search(SearchRequest { exclude_labs: first_lab(), ..plain.clone() }).await;
+    assert_eq!(hits(&without), [("OTHERK", "lab-0001")]);
+    assert_eq!(missing(&without), [("lab-0000", "excluded")]);
+
+    let counts = || Some(earlier.coverage.covered.clone());
+    assert_eq!(search(SearchRequest { as_of: counts(), ..plain.clone() }).await, earlier);
+
+    let since = search(SearchRequest { after: counts(), ..plain.clone() }).await;
+    assert_eq!(hits(&since), [("NEWK", "lab-0000")]);
+    assert_eq!(Vec::from_iter(since.coverage.covered.into_values()), [2, 1]);
+
+    let future = Some(BTreeMap::from([("lab-0000".to_owned(), 3)]));
+    let future = search(SearchRequest { as_of: future, ..plain.clone() }).await;
+    assert_eq!(missing(&future), [("lab-0000", "behind"), ("lab-0001", "excluded")]);
+
+    let misspelt = SearchRequest { exclude_labs: Some(vec!["lab-000".to_owned()]), ..plain };
+    let file = &federation.mesh.file;
+    let (url, body) = (format!("{}/v1/search", file.gateways[0]), serde_json::to_vec(&misspelt));
+    let token = &file.researchers[0].token;
+    let reply = federation.http.post(&url, token, body.unwrap().into(), PATIENCE).await.unwrap();
+    assert_eq!(reply.status, 400);
+}
