@@ -6,6 +6,8 @@
 
 mod builder;
 mod catalog;
+#[allow(dead_code, unused_imports, reason = "segments do not use it yet")]
+mod compact;
 mod error;
 mod folder;
 mod fragments;
