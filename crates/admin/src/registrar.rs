@@ -31,6 +31,7 @@ pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Resu
     let (endpoint, authority) = (folder.endpoint()?, folder.authority()?.lasting_days(days));
     let directory = DirectoryClient::new(endpoint.clone(), folder.settings.directory.clone());
     let registrar = Arc::new(Registrar { folder, authority, directory, joining: Mutex::new(()) });
+    net::raise_open_file_limit();
     let mut listener = endpoint.listen(listen).await?;
     tracing::info!(address = %listener.local_addr(), "the registrar is listening");
     let mut hours = tokio::time::interval(CHECK_OWN_CERTIFICATE);

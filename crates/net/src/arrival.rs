@@ -40,6 +40,11 @@ impl DatedStream {
         (DatedStream { socket, is_between_bursts: true, latest: latest.clone() }, latest)
     }
 
+    /// Closes the connection, and frees what the kernel holds for a client that does not read.
+    pub fn reset(self) {
+        let _ = socket2::SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
+    }
+
     /// How long the first unread byte has waited, if there is one. The kernel dates by the wall
     /// clock, so a jump of that clock can misdate the requests that are waiting just then.
     fn waited(&self) -> Option<Duration> {

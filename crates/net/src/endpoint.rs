@@ -7,9 +7,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 use crate::handshake::{Hello, Secured, Welcome};
 use crate::link::Link;
 use crate::session::Session;
@@ -135,7 +136,8 @@ impl Endpoint {
         }
         let (ready, connections) = mpsc::channel(64);
         let address = socket.local_addr()?;
-        tokio::spawn(self.clone().accept_all(socket, ready));
+        let handshakes = ConnectionLimit::new(within_open_file_limit(MAX_HANDSHAKES, 4));
+        tokio::spawn(self.clone().accept_all(socket, handshakes, ready));
         Ok(Listener { address, connections })
     }
 
@@ -143,29 +145,36 @@ impl Endpoint {
         self.0.tls.lock().clone()
     }
 
-    async fn accept_all(self, listener: TcpListener, ready: mpsc::Sender<Connection>) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    async fn accept_all(
+        self,
+        listener: TcpListener,
+        handshakes: ConnectionLimit,
+        ready: mpsc::Sender<Connection>,
+    ) {
         loop {
             let (socket, from) = tokio::select! {
                 accepted = socket::accept(&listener) => accepted,
                 () = ready.closed() => return,
             };
-            let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
+            let slot = handshakes.admit().await;
             let (endpoint, ready) = (self.clone(), ready.clone());
             tokio::spawn(async move {
-                let outcome = timeout(HANDSHAKE_TIMEOUT, endpoint.welcome(socket)).await;
-                match outcome.unwrap_or(Err(NetError::TimedOut)) {
-                    Ok(connection) => drop(ready.send(connection).await),
-                    Err(error) => tracing::debug!(%from, %error, "turned a connection away"),
-                }
-                drop(permit);
+                let serve = async {
+                    let outcome = timeout(HANDSHAKE_TIMEOUT, endpoint.welcome(socket, &slot)).await;
+                    match outcome.unwrap_or(Err(NetError::TimedOut)) {
+                        Ok(connection) => drop(ready.send(connection).await),
+                        Err(error) => tracing::debug!(%from, %error, "turned a connection away"),
+                    }
+                };
+                slot.evicted.run_until_cancelled(serve).await;
             });
         }
     }
 
-    async fn welcome(&self, socket: TcpStream) -> Result<Connection> {
+    async fn welcome(&self, socket: TcpStream, slot: &Slot) -> Result<Connection> {
         let mut secured = Secured::establish(socket, Session::acceptor(&self.tls())?).await?;
         let peer = secured.session.peer()?;
+        slot.used_by(peer.name.as_str().into());
         let hello = match secured.greeting().await.and_then(|hello| self.admit(&peer, hello)) {
             Ok(hello) => hello,
             Err(error) => {

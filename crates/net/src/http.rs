@@ -1,45 +1,43 @@
 //! Serves an axum router: plain on loopback, TLS anywhere else, and proof against slow clients.
 
-use std::future::poll_fn;
-use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::ConnectInfo;
-use bytes::Bytes;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use axum::http::HeaderMap;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 pub use crate::arrival::Arrival;
 use crate::arrival::{DatedStream, date_packets};
+use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 pub use crate::expiry::Expiry;
 use crate::expiry::PunctualStream;
+use crate::paced_body::PacedBody;
 use crate::{Endpoint, Result, socket, tls};
 
-const MAX_CONNECTIONS: u32 = 8192;
+const MAX_CONNECTIONS: usize = 8192;
+/// Each connection's buffer, and so the longest head of a request.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// The kernel takes no more than this of a response that its client does not read. The rest stays
+/// with the handler's body, where it can be counted.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 1 << 20;
 /// For a TLS handshake or a request's head, and so also for an idle connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
-/// A body may keep the server waiting this long, and earns the time back at [`SLOWEST_BODY`].
-const BODY_PATIENCE: Duration = Duration::from_secs(20);
-/// Bytes a second.
-const SLOWEST_BODY: f64 = 8192.0;
-/// How long the rest of a refused request is read and thrown away.
-const LINGER: Duration = Duration::from_secs(10);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 const CERTIFICATE_REFRESH: Duration = Duration::from_secs(10);
 
@@ -51,10 +49,19 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
+/// An extension of every request. Cancelling it resets the request's connection.
+#[derive(Clone, Debug)]
+pub struct Disconnect(pub CancellationToken);
+
+/// Who sent a request, if its headers prove that.
+type Identify = Arc<dyn Fn(&HeaderMap) -> Option<Arc<str>> + Send + Sync>;
+
 pub struct HttpListener {
     socket: TcpListener,
     address: SocketAddr,
     https: Option<Https>,
+    connections: ConnectionLimit,
+    identify: Identify,
 }
 
 struct Https {
@@ -70,9 +77,20 @@ impl HttpListener {
         let files = TlsFiles { certificate: config.certificate.clone(), key: config.key.clone() };
         let socket = socket::listen(address, socket::Patience::CLIENT).await?;
         date_packets(&socket)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         let address = socket.local_addr()?;
         let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
-        Ok(Self { socket, address, https })
+        let connections = ConnectionLimit::new(within_open_file_limit(MAX_CONNECTIONS, 2));
+        Ok(Self { socket, address, https, connections, identify: Arc::new(|_| None) })
+    }
+
+    /// Tells whose connection is whose. When the port is full, anonymous ones are closed first.
+    pub fn with_clients(
+        self,
+        identify: impl Fn(&HeaderMap) -> Option<Arc<str>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { identify: Arc::new(identify), ..self }
     }
 
     /// Serves TLS with this certificate instead, such as one that browsers trust, on any address.
@@ -88,14 +106,14 @@ impl HttpListener {
         format!("{}://{}", if self.https.is_some() { "https" } else { "http" }, self.address)
     }
 
-    /// Handlers can extract `ConnectInfo<SocketAddr>` and `Extension<Arrival>`, and give an [`Expiry`].
+    /// Handlers can extract `ConnectInfo<SocketAddr>`, an [`Arrival`] and a [`Disconnect`], and
+    /// give an [`Expiry`].
     pub async fn serve(self, router: Router) {
         self.serve_until(router, std::future::pending()).await;
     }
 
     /// Once `shutdown` is ready, takes no more requests and gives those under way 2 s to finish.
     pub async fn serve_until(mut self, router: Router, shutdown: impl Future<Output = ()>) {
-        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS as usize));
         let stopping = CancellationToken::new();
         let mut shutdown = pin!(shutdown);
         loop {
@@ -103,26 +121,30 @@ impl HttpListener {
                 accepted = socket::accept(&self.socket) => accepted,
                 () = &mut shutdown => break,
             };
-            let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
+            let slot = Arc::new(self.connections.admit().await);
             let acceptor = self.https.as_mut().map(Https::acceptor);
             let (router, stopping) = (router.clone(), stopping.child_token());
+            let identify = self.identify.clone();
             tokio::spawn(async move {
-                let (socket, arrival) = DatedStream::new(socket);
-                match acceptor {
-                    None => serve_connection(socket, from, arrival, router, stopping).await,
-                    Some(acceptor) => {
-                        if let Ok(Ok(stream)) = timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await
-                        {
-                            serve_connection(stream, from, arrival, router, stopping).await;
-                        }
+                let (mut socket, arrival) = DatedStream::new(socket);
+                let served =
+                    Served { from, arrival, slot: slot.clone(), identify, router, stopping };
+                let serve = async {
+                    let Some(acceptor) = acceptor else {
+                        return serve_connection(&mut socket, served).await;
+                    };
+                    if let Ok(Ok(tls)) = timeout(HEAD_TIMEOUT, acceptor.accept(&mut socket)).await {
+                        serve_connection(tls, served).await;
                     }
+                };
+                if slot.evicted.run_until_cancelled(serve).await.is_none() {
+                    socket.reset();
                 }
-                drop(slot);
             });
         }
         drop(self.socket);
         stopping.cancel();
-        let _ = timeout(SHUTDOWN_GRACE, slots.acquire_many(MAX_CONNECTIONS)).await;
+        let _ = timeout(SHUTDOWN_GRACE, self.connections.all_closed()).await;
     }
 }
 
@@ -144,15 +166,26 @@ impl Https {
     }
 }
 
-async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+/// What the requests of one connection share.
+struct Served {
     from: SocketAddr,
     arrival: Arc<Mutex<Arrival>>,
+    slot: Arc<Slot>,
+    identify: Identify,
     router: Router,
     stopping: CancellationToken,
+}
+
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    Served { from, arrival, slot, identify, router, stopping }: Served,
 ) {
     let (stream, expiry) = PunctualStream::new(stream);
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
+        if let Some(client) = identify(request.headers()) {
+            slot.used_by(client);
+        }
+        request.extensions_mut().insert(Disconnect(slot.evicted.clone()));
         request.extensions_mut().insert(ConnectInfo(from));
         request.extensions_mut().insert(*arrival.lock());
         let (response, expiry) = (router.clone().call(request.map(PacedBody::new)), expiry.clone());
@@ -162,82 +195,11 @@ async fn serve_connection(
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
+    builder.max_buf_size(READ_BUFFER_BYTES).writev(true);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     if stopping.run_until_cancelled(&mut connection).await.is_none() {
         connection.as_mut().graceful_shutdown();
         let _ = connection.await;
-    }
-}
-
-/// A request body that fails if it trickles. Time that the handler spends on other things is free.
-struct PacedBody {
-    /// `None` once it has ended or failed.
-    body: Option<Incoming>,
-    patience: Duration,
-    waiting: Option<Pin<Box<Sleep>>>,
-}
-
-impl PacedBody {
-    fn new(body: Incoming) -> Self {
-        Self { body: Some(body), patience: BODY_PATIENCE, waiting: None }
-    }
-}
-
-/// Many clients send all of a request before they look for an answer. Closing the connection on
-/// them would show a broken pipe in place of the reason for a refusal.
-impl Drop for PacedBody {
-    fn drop(&mut self) {
-        let Some(mut body) = self.body.take().filter(|body| !body.is_end_stream()) else { return };
-        let drain = async move {
-            while let Some(Ok(_)) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await
-            {
-            }
-        };
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(async { timeout(LINGER, drain).await });
-        }
-    }
-}
-
-impl Body for PacedBody {
-    type Data = Bytes;
-    type Error = io::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        let Some(body) = &mut self.body else { return Poll::Ready(None) };
-        let Poll::Ready(frame) = Pin::new(body).poll_frame(context) else {
-            let patience = self.patience;
-            ready!(
-                self.waiting
-                    .get_or_insert_with(|| Box::pin(sleep(patience)))
-                    .as_mut()
-                    .poll(context)
-            );
-            self.body = None;
-            let error =
-                io::Error::new(io::ErrorKind::TimedOut, "the request's body came too slowly");
-            return Poll::Ready(Some(Err(error)));
-        };
-        if let Some(waiting) = self.waiting.take() {
-            self.patience = waiting.deadline().saturating_duration_since(Instant::now());
-        }
-        if let Some(data) = frame.iter().flatten().find_map(Frame::data_ref) {
-            let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BODY);
-            self.patience = BODY_PATIENCE.min(self.patience + earned);
-        }
-        self.body.take_if(|_| frame.is_none());
-        Poll::Ready(frame.map(|frame| frame.map_err(io::Error::other)))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.as_ref().is_none_or(Incoming::is_end_stream)
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.as_ref().map_or_else(SizeHint::default, Incoming::size_hint)
     }
 }
 
@@ -261,7 +223,10 @@ mod tests {
         let (mut client, server) = tokio::io::duplex(4096);
         let (from, arrival) = (([127, 0, 0, 1], 1).into(), Arrival(std::time::Instant::now()));
         let arrival = Arc::new(Mutex::new(arrival));
-        tokio::spawn(serve_connection(server, from, arrival, router, CancellationToken::new()));
+        let slot = Arc::new(ConnectionLimit::new(1).admit().await);
+        let (identify, stopping): (Identify, _) = (Arc::new(|_| None), CancellationToken::new());
+        let served = Served { from, arrival, slot, identify, router, stopping };
+        tokio::spawn(serve_connection(server, served));
 
         let mut reply = Vec::new();
         client.write_all(b"GET /fresh HTTP/1.1\r\n\r\n").await.unwrap();

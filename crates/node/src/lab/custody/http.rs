@@ -33,6 +33,14 @@ pub fn router(custody: Arc<Custody>) -> Router {
         })
 }
 
+/// Names each curator by the hash of their token.
+pub fn curator_of(custody: Arc<Custody>) -> impl Fn(&HeaderMap) -> Option<Arc<str>> {
+    move |headers| {
+        let hash = blake3::Hash::from(directory::token_hash(bearer::token(headers)?));
+        custody.curators.contains(&hash).then(|| hash.to_hex().as_str().into())
+    }
+}
+
 fn authorize(custody: &Custody, headers: &HeaderMap) -> Result<(), Problem> {
     let token = bearer::token(headers).ok_or_else(|| {
         Problem::unauthorized("send a curator's token: Authorization: Bearer TOKEN")

@@ -141,6 +141,7 @@ impl Custody {
         tokio::spawn(upkeep::run(custody.clone()));
         tokio::spawn(indexing::merge_forever(custody.clone()));
         tokio::spawn(custody.searches.clone().save_forever());
+        let curators = curators.with_clients(http::curator_of(custody.clone()));
         tokio::spawn(curators.serve(http::router(custody.clone())));
         Ok(custody)
     }

@@ -1,0 +1,90 @@
+//! A request's body, which must keep coming.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+/// A body may keep the server waiting this long, and earns the time back at [`SLOWEST_BODY`].
+const BODY_PATIENCE: Duration = Duration::from_secs(20);
+/// Bytes a second.
+const SLOWEST_BODY: f64 = 8192.0;
+/// How long the rest of a refused request is read and thrown away.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// A request body that fails if it trickles. Time that the handler spends on other things is free.
+pub(crate) struct PacedBody {
+    /// `None` once it has ended or failed.
+    body: Option<Incoming>,
+    patience: Duration,
+    waiting: Option<Pin<Box<Sleep>>>,
+}
+
+impl PacedBody {
+    pub fn new(body: Incoming) -> Self {
+        Self { body: Some(body), patience: BODY_PATIENCE, waiting: None }
+    }
+}
+
+/// Many clients send all of a request before they look for an answer. Closing the connection on
+/// them would show a broken pipe in place of the reason for a refusal.
+impl Drop for PacedBody {
+    fn drop(&mut self) {
+        let Some(mut body) = self.body.take().filter(|body| !body.is_end_stream()) else { return };
+        let drain = async move {
+            while let Some(Ok(_)) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await
+            {
+            }
+        };
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async { timeout(LINGER, drain).await });
+        }
+    }
+}
+
+impl Body for PacedBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        let Some(body) = &mut self.body else { return Poll::Ready(None) };
+        let Poll::Ready(frame) = Pin::new(body).poll_frame(context) else {
+            let patience = self.patience;
+            ready!(
+                self.waiting
+                    .get_or_insert_with(|| Box::pin(sleep(patience)))
+                    .as_mut()
+                    .poll(context)
+            );
+            self.body = None;
+            let error =
+                io::Error::new(io::ErrorKind::TimedOut, "the request's body came too slowly");
+            return Poll::Ready(Some(Err(error)));
+        };
+        if let Some(waiting) = self.waiting.take() {
+            self.patience = waiting.deadline().saturating_duration_since(Instant::now());
+        }
+        if let Some(data) = frame.iter().flatten().find_map(Frame::data_ref) {
+            let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BODY);
+            self.patience = BODY_PATIENCE.min(self.patience + earned);
+        }
+        self.body.take_if(|_| frame.is_none());
+        Poll::Ready(frame.map(|frame| frame.map_err(io::Error::other)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.as_ref().is_none_or(Incoming::is_end_stream)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.as_ref().map_or_else(SizeHint::default, Incoming::size_hint)
+    }
+}
