@@ -2,12 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use net::NetConfig;
 use net::http::TlsFiles;
 use serde::{Deserialize, Serialize};
 
 pub use search::Tuning;
+
+const MAX_THREADS: usize = 1024;
+/// An aggregator or a leaf that waited longer would make every batch miss its deadline.
+const MAX_PAUSE_MS: u64 = 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -99,6 +103,25 @@ impl NodeConfig {
     pub fn load(path: &Path) -> anyhow::Result<NodeConfig> {
         let failure = || format!("cannot read the node configuration {}", path.display());
         toml::from_str(&std::fs::read_to_string(path).with_context(failure)?).with_context(failure)
+    }
+
+    /// Refuses the settings with which a node would start, and then abort or never answer.
+    pub fn check(&self) -> anyhow::Result<()> {
+        ensure!(!self.directory.is_empty(), "`directory` must list the directory's replicas");
+        for (key, pause) in [("nap_ms", self.tuning.nap_ms), ("tick_ms", self.tuning.tick_ms)] {
+            ensure!(pause <= MAX_PAUSE_MS, "`{key}` must be at most {MAX_PAUSE_MS}, not {pause}");
+        }
+        if let RoleConfig::Gateway(gateway) = &self.role {
+            ensure!(
+                gateway.threads.is_none_or(|threads| (1..=MAX_THREADS).contains(&threads)),
+                "`threads` must be from 1 to {MAX_THREADS}; leave it out for the default"
+            );
+            ensure!(
+                !gateway.aggregators.is_empty(),
+                "`aggregators` must list the regional aggregators"
+            );
+        }
+        Ok(())
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {

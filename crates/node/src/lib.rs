@@ -28,6 +28,8 @@ use crate::config::{NodeConfig, RoleConfig};
 ///
 /// `release_memory` hands what the allocator holds unused back to the system.
 pub fn run(config: &NodeConfig, release_memory: fn()) -> anyhow::Result<()> {
+    config.check()?;
+    net::raise_open_file_limit();
     // Labs and aggregators come in thousands, so they scale by number and keep to one thread.
     let (role, threads) = match &config.role {
         RoleConfig::Directory(_) => (Role::Directory, cores().min(4)),

@@ -7,7 +7,7 @@ use api::{MeshFile, MeshNode};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-use crate::fixture::{BINARY, eventually};
+use crate::fixture::{BINARY, PATIENCE, eventually};
 
 pub fn spectramesh(words: &str) -> Command {
     let mut command = Command::new(BINARY);
@@ -73,6 +73,18 @@ async fn up_stops_its_nodes_and_resumes() {
     launcher.kill().await.unwrap();
     if cfg!(target_os = "linux") {
         await_listening(&second.nodes, false).await;
+    }
+}
+
+#[tokio::test]
+async fn a_setting_that_cannot_work_is_refused_at_the_start() {
+    for setting in ["gateway.threads=0", "gateway.aggregators=[]", "leaf.nap_ms=60000"] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut up = spectramesh(&format!("up --labs 1 --set {setting} --dir"));
+        let output = tokio::time::timeout(PATIENCE, up.arg(dir.path()).output()).await;
+        let complaint = String::from_utf8(output.expect("it started").unwrap().stderr).unwrap();
+        let key = setting.split(['.', '=']).nth(1).unwrap();
+        assert!(complaint.contains(&format!("`{key}` must")), "{complaint}");
     }
 }
 

@@ -58,6 +58,7 @@ pub(super) fn apply(
         };
         section.expect("both are tables").insert(change.key.to_owned(), change.value);
     }
-    file.clone().try_into::<NodeConfig>().map_err(|error| refusal(&error))?;
+    let changed: NodeConfig = file.clone().try_into().map_err(|error| refusal(&error))?;
+    changed.check().map_err(|error| refusal(&error))?;
     Ok(file.to_string())
 }
