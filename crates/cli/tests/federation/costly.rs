@@ -17,7 +17,7 @@ async fn lab_and_ordinary_request(spectra: u64) -> (Federation, SearchRequest) {
 }
 
 /// Nearly every spectrum of the lab is a candidate for each of these, and no bound helps.
-fn costly(ordinary: &SearchRequest, spectra: usize, deadline_ms: i64) -> SearchRequest {
+pub fn costly(ordinary: &SearchRequest, spectra: usize, deadline_ms: i64) -> SearchRequest {
     SearchRequest {
         spectra: vec![ordinary.spectra[0].clone(); spectra],
         k: Some(100),

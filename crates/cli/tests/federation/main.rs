@@ -7,6 +7,7 @@ mod durability;
 mod exactness;
 mod fixture;
 mod launcher;
+mod one_client;
 mod outage;
 mod real_data;
 mod refusals;

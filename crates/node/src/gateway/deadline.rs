@@ -8,7 +8,7 @@ const WRITING: Duration = Duration::from_millis(10);
 const SOCKET_BYTES: usize = 512 << 10;
 /// which on a busy machine was seen to take half of this.
 const NANOS_PER_BYTE: u64 = 25;
-const USUAL_HIT_BYTES: usize = 150;
+pub(super) const USUAL_HIT_BYTES: usize = 150;
 
 #[derive(Clone, Copy)]
 pub(super) struct Deadline {

@@ -56,7 +56,7 @@ impl Desk {
         batch: Batch,
         cut_off: Instant,
         now: Instant,
-    ) -> Result<oneshot::Receiver<Answer>, Problem> {
+    ) -> Result<(BatchId, oneshot::Receiver<Answer>), Problem> {
         let ticket = self
             .admission
             .admit(&batch.terms.researcher, batch.pack.len(), now)
@@ -65,7 +65,14 @@ impl Desk {
         let (client, receiver) = oneshot::channel();
         let id = self.coordinator.submit(batch, cut_off, now);
         self.waiting.insert(id, Waiting { ticket, is_telling, client });
-        Ok(receiver)
+        Ok((id, receiver))
+    }
+
+    pub fn cancel(&mut self, id: BatchId, now: Instant) {
+        if let Some(waiting) = self.waiting.remove(&id) {
+            self.coordinator.cancel(id, now);
+            self.admission.finish(waiting.ticket, None, now);
+        }
     }
 
     pub fn remind(&mut self, reminder: Reminder, now: Instant) {

@@ -1,10 +1,14 @@
 //! A gateway: authenticates, prepares, admits or refuses, owns the deadline, and merges last.
 
 mod answer;
+mod costly;
 mod deadline;
 mod desk;
+mod fair_share;
 mod follower;
 mod peaks_endpoint;
+mod quotas;
+mod request_body;
 mod roll_call;
 mod search_endpoint;
 mod selection;
@@ -21,24 +25,21 @@ use directory::{DirectoryClient, Report};
 use net::http::HttpListener;
 use net::{Endpoint, Metrics};
 use parking_lot::RwLock;
-use tokio::sync::Semaphore;
 
 use self::desk::Desk;
 use self::follower::Knowledge;
-use crate::check_in;
+use self::quotas::Quotas;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 use crate::status::{self, Status};
 use crate::switchboard::Switchboard;
 use crate::trunk;
-
-/// The most request bytes held at once.
-const BODY_BUDGET: usize = 512 << 20;
+use crate::{bearer, check_in};
 
 struct Gateway {
     knowledge: RwLock<Knowledge>,
     switchboard: Arc<Switchboard<Desk>>,
-    body_budget: Semaphore,
+    quotas: Quotas,
     answered: AtomicU64,
     refused: AtomicU64,
     roll_calls: AtomicU64,
@@ -57,7 +58,7 @@ pub async fn run(
     let gateway = Arc::new(Gateway {
         knowledge: RwLock::default(),
         switchboard: Switchboard::start(Desk::new(&node.tuning), &node.tuning),
-        body_budget: Semaphore::new(BODY_BUDGET),
+        quotas: Quotas::new(tokio::runtime::Handle::current().metrics().num_workers()),
         answered: AtomicU64::new(0),
         refused: AtomicU64::new(0),
         roll_calls: AtomicU64::new(0),
@@ -83,6 +84,9 @@ pub async fn run(
         ));
     }
 
+    let own = gateway.clone();
+    let listener = listener
+        .with_clients(move |headers| own.knowledge.read().researcher(bearer::token(headers)?));
     let router = Router::new()
         .route("/v1/search", post(search_endpoint::search))
         .route("/v1/peaks", get(peaks_endpoint::peaks))
@@ -120,6 +124,10 @@ impl Status for Gateway {
         );
         let in_flight = self.switchboard.tell(|desk, _| desk.spectra_in_flight());
         metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
+        let help = "Memory held for requests and for answers that have not been read.";
+        metrics.gauge("request_memory_bytes", help, self.quotas.memory.held());
+        let help = "Costly searches under way, in full batches of the widest kind.";
+        metrics.gauge("costly_batches_in_flight", help, self.quotas.costly_batches_in_flight());
         metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
         metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
         let help = "Times that all labs were asked for their counts, for want of a directory.";

@@ -27,7 +27,7 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
         let terms = Terms { vouch: true, ..Terms::default() };
         let batch =
             gateway.knowledge.read().view.route(terms, Pack::new(&[]), &Selection::default());
-        if let Ok(answer) =
+        if let Ok((_, answer)) =
             gateway.switchboard.tell(|desk, now| desk.submit(batch, now + BUDGET, now))
             && let Ok(answer) = answer.await
         {

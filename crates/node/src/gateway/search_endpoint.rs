@@ -4,25 +4,26 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use api::{MAX_SEARCH_BODY_BYTES, Problem};
+use api::Problem;
 use axum::Extension;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
-use net::http::{Arrival, Expiry};
-use search::{Pack, Selection, Terms};
-use tokio::time::timeout;
+use bytes::Bytes;
+use net::http::{Arrival, Disconnect, Expiry};
+use search::{Answer, Batch, Pack, Selection, Terms};
+use tokio_util::sync::CancellationToken;
 
-use super::deadline::Deadline;
-use super::{BODY_BUDGET, Gateway, answer, roll_call, selection};
+use super::costly::CostlyBatch;
+use super::deadline::{Deadline, USUAL_HIT_BYTES};
+use super::fair_share::Claim;
+use super::quotas::{self, out_of_memory};
+use super::{Gateway, answer, request_body, roll_call, selection};
 use crate::bearer;
 
-/// No deadline is longer, so a body that takes longer could never be answered.
-const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
-/// Reading a larger body would hold up the other batches on its thread.
-const LARGE_BODY_BYTES: usize = 2 << 20;
+/// What a lab takes in an answer's coverage.
+const USUAL_LAB_BYTES: usize = 20;
 
 static TOO_LATE_JSON: LazyLock<String> =
     LazyLock::new(|| serde_json::to_string(&too_late()).expect("a problem is plain data"));
@@ -36,13 +37,49 @@ struct Search {
     deadline: Duration,
 }
 
+/// Who sent a request, and what it holds.
+struct Caller<'a> {
+    researcher: Arc<str>,
+    headers: &'a HeaderMap,
+    memory: Claim,
+    /// Cancelled when one of the request's claims goes to another researcher.
+    taken_back: &'a CancellationToken,
+}
+
+/// An answer keeps its claim on memory until the server has written its last byte.
+struct Unsent {
+    json: Vec<u8>,
+    _memory: Claim,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
+}
+
 pub(super) async fn search(
     State(gateway): State<Arc<Gateway>>,
     Extension(Arrival(arrival)): Extension<Arrival>,
+    Extension(Disconnect(disconnect)): Extension<Disconnect>,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    match answer(&gateway, arrival, &headers, body).await {
+    let outcome = async {
+        let researcher = authenticate(&gateway, &headers)?;
+        let taken_back = CancellationToken::new();
+        let memory = gateway.quotas.memory.claim(&researcher, &taken_back);
+        let mut caller = Caller { researcher, memory, taken_back: &taken_back, headers: &headers };
+        let answering = answer(&gateway, arrival, &mut caller, body);
+        let (json, last_start) =
+            taken_back.run_until_cancelled(answering).await.ok_or_else(quotas::taken_back)??;
+        let mut memory = caller.memory;
+        memory.resize(json.capacity()).map_err(out_of_memory)?;
+        // Once an answer has been begun, only closing its connection frees it.
+        memory.redirect(&disconnect).map_err(out_of_memory)?;
+        Ok::<_, Problem>((Bytes::from_owner(Unsent { json, _memory: memory }), last_start))
+    };
+    match outcome.await {
         Ok((json, last_start)) => {
             gateway.answered.fetch_add(1, Relaxed);
             let expiry = Expiry { at: last_start, problem: &TOO_LATE_JSON };
@@ -57,14 +94,13 @@ pub(super) async fn search(
 
 /// The answer, and the last moment at which to begin writing it.
 async fn answer(
-    gateway: &Gateway,
+    gateway: &Arc<Gateway>,
     arrival: Instant,
-    headers: &HeaderMap,
+    caller: &mut Caller<'_>,
     body: Body,
 ) -> Result<(Vec<u8>, Instant), Problem> {
-    let researcher = authenticate(gateway, headers)?;
-    let Search { ids, pack, options, selection, deadline } =
-        read(gateway, &researcher, body).await?;
+    let researcher = caller.researcher.clone();
+    let Search { ids, pack, options, selection, deadline } = read(gateway, caller, body).await?;
     let deadline = Deadline { arrival, length: deadline };
     let cut_off = deadline.cut_off(pack.len() * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
@@ -77,15 +113,51 @@ async fn answer(
         let terms = Terms { options, researcher, batch, vouch, ..Terms::default() };
         knowledge.view.route(terms, pack, &selection)
     };
+    // It can be as large as the body, whose memory is about to be given back.
+    drop(selection);
     let is_stale = batch.terms.vouch;
-    let answer = gateway.switchboard.tell(|desk, now| desk.submit(batch, cut_off, now))?;
-    let answer = answer.await.map_err(|_| Problem::unavailable("the gateway is stopping"))?;
+    caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
+    let answer = ask_labs(gateway, caller, batch, cut_off).await?;
     roll_call::follow_up(gateway, &answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
     let last_start = deadline.last_start(json.len());
     refuse_after(last_start)?;
     Ok((json, last_start))
+}
+
+async fn read(gateway: &Gateway, caller: &mut Caller<'_>, body: Body) -> Result<Search, Problem> {
+    let bytes = request_body::receive(body, &mut caller.memory).await?;
+    let parse = || {
+        gateway.switchboard.tell(|desk, now| desk.check(&caller.researcher, now))?;
+        prepare(&bytes)
+    };
+    gateway.quotas.parse(&caller.researcher, bytes.len(), parse).await
+}
+
+fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
+    let hits = batch.pack.len() * usize::from(batch.terms.options.k);
+    let id_bytes: usize = ids.iter().map(String::len).sum();
+    hits * USUAL_HIT_BYTES + id_bytes + batch.roster.len() * USUAL_LAB_BYTES
+}
+
+async fn ask_labs(
+    gateway: &Arc<Gateway>,
+    caller: &Caller<'_>,
+    batch: Batch,
+    cut_off: Instant,
+) -> Result<Answer, Problem> {
+    let (options, spectra) = (&batch.terms.options, batch.pack.len());
+    let admit =
+        || gateway.quotas.admit_costly(&caller.researcher, options, spectra, caller.taken_back);
+    let room = search::is_costly(options).then(admit).transpose()?;
+    let (id, answer) = gateway.switchboard.tell(|desk, now| desk.submit(batch, cut_off, now))?;
+    let answer =
+        async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
+    match room {
+        Some(room) => CostlyBatch::new(gateway, id, room).wait(answer, caller.headers).await,
+        None => answer.await,
+    }
 }
 
 fn refuse_after(moment: Instant) -> Result<(), Problem> {
@@ -110,52 +182,6 @@ pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc
     knowledge.researcher(token).ok_or_else(|| {
         Problem::unauthorized("this is not a researcher's token; ask the mesh's administrator")
     })
-}
-
-async fn read(gateway: &Gateway, researcher: &str, body: Body) -> Result<Search, Problem> {
-    let too_large = || {
-        Problem::too_large(format!(
-            "a request may take {MAX_SEARCH_BODY_BYTES} bytes; send fewer spectra in each batch"
-        ))
-    };
-    let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-    if announced > MAX_SEARCH_BODY_BYTES {
-        return Err(too_large());
-    }
-    // Memory is claimed as bytes come, so a client cannot hold much by promising much.
-    let mut bytes = Vec::with_capacity(announced.min(LARGE_BODY_BYTES));
-    let mut claims = Vec::new();
-    let receive = async {
-        let mut chunks = body.into_data_stream();
-        while let Some(chunk) = chunks.next().await {
-            let chunk =
-                chunk.map_err(|_| Problem::bad_request("the body was cut off; resend it"))?;
-            if bytes.len() + chunk.len() > MAX_SEARCH_BODY_BYTES {
-                return Err(too_large());
-            }
-            // A few huge bodies that never end must not shut out the ordinary ones.
-            let is_crowding = bytes.len() > LARGE_BODY_BYTES
-                && gateway.body_budget.available_permits() < BODY_BUDGET / 2;
-            let claim = gateway.body_budget.try_acquire_many(chunk.len() as u32).ok();
-            let claim = (claim.filter(|_| !is_crowding))
-                .ok_or_else(|| Problem::unavailable("too many requests are arriving; try again"))?;
-            match claims.first_mut() {
-                None => claims.push(claim),
-                Some(first) => first.merge(claim),
-            }
-            bytes.extend_from_slice(&chunk);
-        }
-        Ok(())
-    };
-    timeout(BODY_TIMEOUT, receive)
-        .await
-        .map_err(|_| Problem::unavailable("the request took too long to arrive; resend it"))??;
-    gateway.switchboard.tell(|desk, now| desk.check(researcher, now))?;
-    if bytes.len() > LARGE_BODY_BYTES {
-        tokio::task::block_in_place(|| prepare(&bytes))
-    } else {
-        prepare(&bytes)
-    }
 }
 
 fn prepare(body: &[u8]) -> Result<Search, Problem> {

@@ -1,8 +1,8 @@
 //! Which thread searches a round.
 //!
 //! Cheap rounds are searched where they arrive, since waking a thread would cost as much. Others
-//! are cut into parts for the lab's cores. Costly ones have threads of their own, of a lower priority,
-//! and so can never make an ordinary one wait.
+//! are cut into parts for the lab's cores. Costly ones have threads of their own, of a lower
+//! priority, and so can never make an ordinary one wait.
 
 use std::collections::VecDeque;
 use std::ops::Range;

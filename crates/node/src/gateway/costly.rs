@@ -1,0 +1,67 @@
+//! A costly batch is searched only for as long as somebody may still receive its answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::Problem;
+use axum::http::HeaderMap;
+use search::{Answer, BatchId};
+use tokio::time::sleep;
+
+use super::Gateway;
+use super::fair_share::Claim;
+use super::search_endpoint::authenticate;
+
+const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(500);
+/// A cancelled batch keeps its room while its labs may still be at work. Otherwise a client could
+/// start any number of batches a second by hanging up on each.
+const CANCELLATION_TIME: Duration = Duration::from_secs(1);
+
+/// Dropping this cancels the batch. The server drops a request whose client has hung up.
+pub(super) struct CostlyBatch {
+    gateway: Arc<Gateway>,
+    id: BatchId,
+    /// `None` once the batch has been answered.
+    room: Option<Claim>,
+}
+
+impl CostlyBatch {
+    pub fn new(gateway: &Arc<Gateway>, id: BatchId, room: Claim) -> CostlyBatch {
+        CostlyBatch { gateway: gateway.clone(), id, room: Some(room) }
+    }
+
+    /// Waits for `answer`, unless the token in `headers` is revoked first.
+    pub async fn wait(
+        mut self,
+        answer: impl Future<Output = Result<Answer, Problem>>,
+        headers: &HeaderMap,
+    ) -> Result<Answer, Problem> {
+        let revocation = async {
+            loop {
+                sleep(CHECK_TOKEN_EVERY).await;
+                if let Err(problem) = authenticate(&self.gateway, headers) {
+                    return problem;
+                }
+            }
+        };
+        let answer = tokio::select! {
+            answer = answer => answer?,
+            problem = revocation => return Err(problem),
+        };
+        self.room = None;
+        Ok(answer)
+    }
+}
+
+impl Drop for CostlyBatch {
+    fn drop(&mut self) {
+        let Some(room) = self.room.take() else { return };
+        self.gateway.switchboard.tell(|desk, now| desk.cancel(self.id, now));
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move {
+                sleep(CANCELLATION_TIME).await;
+                drop(room);
+            });
+        }
+    }
+}

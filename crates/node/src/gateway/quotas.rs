@@ -1,0 +1,120 @@
+//! What one researcher may take of a gateway: memory, threads, and room for costly searches.
+//!
+//! `search::Admission` protects the mesh from too many ordinary batches, and learns its limit. The
+//! limits here are fixed, because what they bound does its harm before anything could be learnt.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use api::Problem;
+use parking_lot::Mutex;
+use spectra::SearchOptions;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+use super::fair_share::{Claim, FairShare, Shortage};
+
+/// For bodies, for the hits of batches under way, and for answers that have not been read.
+const MEMORY_BYTES: usize = 384 << 20;
+const MEMORY_BYTES_FOR_ONE: usize = 128 << 20;
+/// In full batches of the widest kind. Our clients send four at once.
+const COSTLY_BATCHES: usize = 16;
+const COSTLY_BATCHES_FOR_ONE: usize = 8;
+/// The least that a costly batch counts for is one such part of a full one.
+const PARTS_OF_A_BATCH: usize = 32;
+/// Reading a larger body would hold up the other batches on its thread.
+const LARGE_BODY_BYTES: usize = 2 << 20;
+/// A body can take several times its size once it is parsed, so larger ones take turns.
+const HUGE_BODY_BYTES: usize = 8 << 20;
+
+pub struct Quotas {
+    pub memory: FairShare,
+    costly: FairShare,
+    /// An entry for each researcher who has ever searched here.
+    parsing: Mutex<HashMap<Arc<str>, Arc<Semaphore>>>,
+    parsing_threads_for_one: usize,
+    parsing_huge: Semaphore,
+}
+
+impl Quotas {
+    pub fn new(threads: usize) -> Quotas {
+        let parts = |batches| batches * PARTS_OF_A_BATCH;
+        Quotas {
+            memory: FairShare::new(MEMORY_BYTES, MEMORY_BYTES_FOR_ONE),
+            costly: FairShare::new(parts(COSTLY_BATCHES), parts(COSTLY_BATCHES_FOR_ONE)),
+            parsing: Mutex::default(),
+            parsing_threads_for_one: threads.div_ceil(2),
+            parsing_huge: Semaphore::new(1),
+        }
+    }
+
+    /// Room for a batch whose options are costly.
+    pub fn admit_costly(
+        &self,
+        researcher: &Arc<str>,
+        options: &SearchOptions,
+        spectra: usize,
+        taken_back: &CancellationToken,
+    ) -> Result<Claim, Problem> {
+        let parts = search::batch_cost(options, spectra) * PARTS_OF_A_BATCH as f64;
+        let mut claim = self.costly.claim(researcher, taken_back);
+        match claim.resize((parts.ceil() as usize).max(1)) {
+            Ok(()) => Ok(claim),
+            Err(Shortage::Own) => Err(Problem::too_many_requests(
+                "you have as many costly searches under way as one researcher may; send fewer at \
+                 once (--parallel), or use a narrower precursor tolerance and a k of at most 20",
+            )),
+            Err(Shortage::Shared) => Err(Problem::unavailable(
+                "this gateway has no room for another costly search; try again, or use a narrower \
+                 precursor tolerance and a k of at most 20",
+            )),
+        }
+    }
+
+    pub fn costly_batches_in_flight(&self) -> f64 {
+        self.costly.held() as f64 / PARTS_OF_A_BATCH as f64
+    }
+
+    /// Parses a body in the researcher's turn, so that their burst does not queue before others.
+    pub async fn parse<T>(
+        &self,
+        researcher: &Arc<str>,
+        bytes: usize,
+        parse: impl FnOnce() -> T,
+    ) -> T {
+        let new_turns = || Arc::new(Semaphore::new(self.parsing_threads_for_one));
+        let turns = self.parsing.lock().entry(researcher.clone()).or_insert_with(new_turns).clone();
+        let turn = turns.try_acquire();
+        let _turn = if turn.is_ok() {
+            turn.ok()
+        } else {
+            let turn = turns.acquire().await.ok();
+            // Lets the thread look at its sockets between two bodies of a burst.
+            tokio::task::yield_now().await;
+            turn
+        };
+        if bytes <= LARGE_BODY_BYTES {
+            return parse();
+        }
+        let _alone =
+            if bytes > HUGE_BODY_BYTES { self.parsing_huge.acquire().await.ok() } else { None };
+        tokio::task::block_in_place(parse)
+    }
+}
+
+pub fn out_of_memory(shortage: Shortage) -> Problem {
+    match shortage {
+        Shortage::Own => Problem::too_many_requests(
+            "your unfinished requests and unread answers take as much memory as one researcher may; \
+             send fewer batches at once (--parallel)",
+        ),
+        Shortage::Shared => Problem::unavailable("too many requests are under way; try again"),
+    }
+}
+
+pub fn taken_back() -> Problem {
+    Problem::too_many_requests(
+        "the gateway is full, and gave this request's place to a researcher who had less under way; \
+         send fewer batches at once (--parallel)",
+    )
+}

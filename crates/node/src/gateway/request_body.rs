@@ -1,0 +1,53 @@
+//! Receiving a search's body, within its researcher's share of memory.
+
+use std::time::Duration;
+
+use api::{MAX_SEARCH_BODY_BYTES, Problem};
+use axum::body::{Body, HttpBody};
+use futures::StreamExt;
+use tokio::time::timeout;
+
+use super::fair_share::Claim;
+use super::quotas::out_of_memory;
+
+/// No deadline is longer, so a body that takes longer could never be answered.
+const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);
+/// Beyond this, memory is claimed as bytes come, so that a promise of many holds little.
+const FIRST_CLAIM_BYTES: usize = 1 << 20;
+/// A researcher's large bodies leave this much of their share for their ordinary ones.
+const SPARED_BYTES: usize = 24 << 20;
+
+pub(super) async fn receive(body: Body, memory: &mut Claim) -> Result<Vec<u8>, Problem> {
+    timeout(BODY_TIMEOUT, collect(body, memory))
+        .await
+        .map_err(|_| Problem::unavailable("the request took too long to arrive; resend it"))?
+}
+
+async fn collect(body: Body, memory: &mut Claim) -> Result<Vec<u8>, Problem> {
+    let announced = body.size_hint().exact().map(|bytes| bytes.try_into().unwrap_or(usize::MAX));
+    let most = announced.unwrap_or(MAX_SEARCH_BODY_BYTES);
+    check_length(most)?;
+    let (mut bytes, mut chunks) = (Vec::new(), body.into_data_stream());
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|_| Problem::bad_request("the body was cut off; resend it"))?;
+        let needed = bytes.len() + chunk.len();
+        check_length(needed)?;
+        if needed > bytes.capacity() {
+            let capacity = (2 * bytes.capacity()).max(FIRST_CLAIM_BYTES).min(most).max(needed);
+            let spare = if capacity > FIRST_CLAIM_BYTES { SPARED_BYTES } else { 0 };
+            memory.resize_sparing(capacity, spare).map_err(out_of_memory)?;
+            bytes.reserve_exact(capacity - bytes.len());
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
+}
+
+fn check_length(bytes: usize) -> Result<(), Problem> {
+    if bytes <= MAX_SEARCH_BODY_BYTES {
+        return Ok(());
+    }
+    Err(Problem::too_large(format!(
+        "a request may take {MAX_SEARCH_BODY_BYTES} bytes; send fewer spectra in each batch"
+    )))
+}
