@@ -33,13 +33,14 @@ def bad_searches():
 
 
 def bad_deposits():
-    entry = b"BEGIN IONS\nPEPMASS=500\nCHARGE=2+\nSEQ=PEPK\n200.1 5\nEND IONS\n"
+    entry = b"BEGIN IONS\nPEPMASS=235.634\nCHARGE=2+\nSEQ=PEPK\n200.1 5\nEND IONS\n"
     yield "no body", b""
     yield "noise", random.Random(2).randbytes(5000)
     yield "cut off", entry + entry[:-12]
     yield "cut-off gzip", gzip.compress(entry * 500)[:-20]
     yield "a NaN", entry + entry.replace(b" 5", b" NaN")
     yield "a negative charge", entry.replace(b"2+", b"2-")
+    yield "a peptide 4.1 Da from its precursor", entry + entry.replace(b"235.634", b"237.684")
     yield "an endless line", entry + b"x" * (9 << 20)
     yield "a bomb of zeros", gzip.compress(bytes(16 << 20)) * 128
     yield "a bomb of blank lines", gzip.compress(entry) + gzip.compress(b"\n" * (16 << 20)) * 128

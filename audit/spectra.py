@@ -17,6 +17,9 @@ SLOT_SECONDS = 1.5
 # Filler seldom reaches a top k. These many entries of a large deposit do.
 RIVALS = 6000
 OXIDATION = ["M[Oxidation]", "M[UNIMOD:35]", "M(ox)", "M[+15.995]"]
+# A family's peptides share one m/z at two charges, which no real masses allow. A modification that
+# nobody knows hides a peptide's mass, so a lab takes the entry with a warning.
+UNWEIGHED = "[Unweighed]"
 
 
 @lru_cache(None)
@@ -103,6 +106,7 @@ def entries(name):
     for _ in range(120 if ".wordy." in name else 0):
         peptide = "".join(rng.choices("ADEFGH", k=1000))
         found.append(Entry(wordy(rng), peptide, peptide))
+    found = [Entry(spectrum, spelling + UNWEIGHED, peptide + UNWEIGHED) for spectrum, spelling, peptide in found]
     if flaw(name):
         found.insert(rng.randrange(1, len(found)), None)
     return found

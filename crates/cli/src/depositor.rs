@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use api::DepositReceipt;
 use client::report::printable;
 use client::{Lab, Upload};
-use formats::{Identifications, LibraryItem};
+use formats::{FixedModification, Identifications, LibraryItem, PeptideRules, Problem};
 use tokio::runtime::Runtime;
 
 use crate::connection::Connection;
@@ -32,6 +32,20 @@ impl LabChoice {
     }
 }
 
+#[derive(clap::Args)]
+pub struct FixedModifications {
+    /// A modification that the file leaves out, and its sites: Carbamidomethyl@C, TMT6plex@K,N-term
+    /// or +57.021464@C. It is added wherever the file has no other. Give each.
+    #[arg(long, value_name = "NAME@SITES", allow_hyphen_values = true)]
+    fixed_modification: Vec<FixedModification>,
+}
+
+impl FixedModifications {
+    pub fn rules(&self) -> PeptideRules {
+        PeptideRules { fixed: self.fixed_modification.clone(), ..PeptideRules::default() }
+    }
+}
+
 /// Which of a file's entries are deposited.
 #[derive(clap::Args)]
 pub struct Selection {
@@ -44,6 +58,8 @@ pub struct Selection {
     /// Make no q-value cut, because the identifications have been filtered already.
     #[arg(long, conflicts_with = "max_q")]
     prefiltered: bool,
+    #[command(flatten)]
+    fixed: FixedModifications,
 }
 
 impl Selection {
@@ -56,60 +72,99 @@ impl Selection {
     ) -> anyhow::Result<DepositReceipt> {
         let name = path.file_name().with_context(|| format!("{} is no file", path.display()))?;
         let name = &name.to_string_lossy();
-        let Some(table) = identifications else {
+        if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
             return Ok(lab.deposit(Upload { path, name, skip_invalid: self.skip_invalid }).await?);
-        };
+        }
+        // A deposit is its bytes, so whatever changes its content is done before they are sent.
+        // The same files and flags give the same bytes, so that depositing them again adds nothing.
         let library = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
-        let left_out = self.join(path, name, table, library.as_file())?;
+        let mut rewritten = Rewritten::to(library.as_file(), self.skip_invalid);
+        match identifications {
+            Some(table) => self.join(path, name, table, &mut rewritten)?,
+            None => self.modify(path, name, &mut rewritten)?,
+        }
+        let left_out = rewritten.finish()?;
         let saved = lab.deposit(Upload { path: library.path(), name, skip_invalid: false }).await?;
         Ok(DepositReceipt {
-            lab: saved.lab,
-            deposit: saved.deposit,
-            spectra: saved.spectra,
-            ..left_out
+            decoys: left_out.decoys,
+            skipped: left_out.skipped,
+            problems: left_out.problems,
+            ..saved
         })
     }
 
-    /// Writes the run's identified spectra as MGF, and returns a receipt for what it left out.
-    /// The same files give the same bytes, so that depositing them again adds nothing.
+    /// Writes the run's identified spectra.
     fn join(
         &self,
         run: &Path,
         name: &str,
         table: &Path,
-        library: &File,
-    ) -> anyhow::Result<DepositReceipt> {
+        out: &mut Rewritten<'_>,
+    ) -> anyhow::Result<()> {
         ensure!((0.0..=1.0).contains(&self.max_q), "--max-q must be from 0 to 1; 1% is 0.01");
-        let open = |path: &Path| {
-            File::open(path).with_context(|| format!("cannot read {}", path.display()))
-        };
         let max_q = (!self.prefiltered).then_some(self.max_q);
         let passing = Identifications::read(open(table)?, &table.to_string_lossy(), max_q)?;
-        let mut items = passing.annotate(open(run)?, name)?;
-        let (mut library, mut receipt) = (BufWriter::new(library), DepositReceipt::default());
-        for item in items.by_ref() {
-            match item {
-                Ok(LibraryItem::Entry(entry)) => {
-                    formats::mgf::write_entry(&mut library, &entry)?;
-                    receipt.spectra += 1;
+        let mut items = passing.annotate(open(run)?, name)?.with_rules(self.fixed.rules());
+        items.try_for_each(|item| out.add(item))?;
+        let (identified, others) = (out.receipt.spectra, items.unidentified());
+        ensure!(identified > 0, "no spectrum of {name} has an identification that passes");
+        println!("{name}: {identified} spectra are identified and {others} are not");
+        Ok(())
+    }
+
+    /// Writes the library with its fixed modifications, each entry in its old place.
+    fn modify(&self, library: &Path, name: &str, out: &mut Rewritten<'_>) -> anyhow::Result<()> {
+        let mut next_index = 0;
+        for item in formats::read_library(open(library)?, name)?.with_rules(self.fixed.rules()) {
+            if let Ok(LibraryItem::Entry(entry)) = &item {
+                for _ in next_index..entry.index {
+                    formats::mgf::write_placeholder(&mut out.mgf)?;
                 }
-                Ok(LibraryItem::Decoy { .. }) => receipt.decoys += 1,
-                Err(problem) if problem.fatal => bail!(problem),
-                Err(problem) => {
-                    ensure!(self.skip_invalid, "{problem}\n--skip-invalid goes on without it.");
-                    receipt.skipped += 1;
-                    receipt.problems.push(problem.to_string());
-                }
+                next_index = entry.index + 1;
+            }
+            out.add(item)?;
+        }
+        ensure!(out.receipt.spectra > 0, "{name} has no entry that can be deposited");
+        Ok(())
+    }
+}
+
+fn open(path: &Path) -> anyhow::Result<File> {
+    File::open(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The MGF that is deposited in place of a curator's file, and a receipt for what it leaves out.
+struct Rewritten<'a> {
+    mgf: BufWriter<&'a File>,
+    skip_invalid: bool,
+    receipt: DepositReceipt,
+}
+
+impl<'a> Rewritten<'a> {
+    fn to(file: &'a File, skip_invalid: bool) -> Self {
+        Self { mgf: BufWriter::new(file), skip_invalid, receipt: DepositReceipt::default() }
+    }
+
+    fn add(&mut self, item: Result<LibraryItem, Problem>) -> anyhow::Result<()> {
+        match item {
+            Ok(LibraryItem::Entry(entry)) => {
+                formats::mgf::write_entry(&mut self.mgf, &entry)?;
+                self.receipt.spectra += 1;
+            }
+            Ok(LibraryItem::Decoy { .. }) => self.receipt.decoys += 1,
+            Err(problem) if problem.fatal => bail!(problem),
+            Err(problem) => {
+                ensure!(self.skip_invalid, "{problem}\n--skip-invalid goes on without it.");
+                self.receipt.skipped += 1;
+                self.receipt.problems.push(problem.to_string());
             }
         }
-        library.flush()?;
-        ensure!(receipt.spectra > 0, "no spectrum of {name} has an identification that passes");
-        println!(
-            "{name}: {} spectra are identified and {} are not",
-            receipt.spectra,
-            items.unidentified()
-        );
-        Ok(receipt)
+        Ok(())
+    }
+
+    fn finish(mut self) -> anyhow::Result<DepositReceipt> {
+        self.mgf.flush()?;
+        Ok(self.receipt)
     }
 }
 

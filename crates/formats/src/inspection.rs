@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use crate::reader::Records;
-use crate::{FileError, Format, Problem};
+use crate::{FileError, Format, PeptideRules, Problem};
 
 const MAX_LISTED_PROBLEMS: usize = 1000;
 
@@ -27,15 +27,24 @@ pub struct Inspection {
 }
 
 /// Reads a whole file. An entry that names a peptide is held to a library's rules, any other to a query's.
-pub fn inspect(path: &Path) -> Result<Inspection, FileError> {
+pub fn inspect(path: &Path, rules: PeptideRules) -> Result<Inspection, FileError> {
     let name = path.display().to_string();
     let file = File::open(path).map_err(|error| FileError::unreadable(&name, error))?;
-    Inspection::of(file, &name)
+    Inspection::by_rules(file, &name, rules)
 }
 
 impl Inspection {
     pub fn of(source: impl Read + Send, file_name: &str) -> Result<Self, FileError> {
+        Self::by_rules(source, file_name, PeptideRules::default())
+    }
+
+    fn by_rules(
+        source: impl Read + Send,
+        file_name: &str,
+        rules: PeptideRules,
+    ) -> Result<Self, FileError> {
         let mut records = Records::open(source, file_name)?;
+        records.rules = rules;
         let format = records.format;
         let mut found = Self {
             format,
@@ -47,7 +56,7 @@ impl Inspection {
             warnings: Vec::new(),
             whole: true,
         };
-        for record in records.by_ref() {
+        while let Some(record) = records.next() {
             let verdict = record.and_then(|record| {
                 found.spectra += 1;
                 found.annotated += u64::from(record.peptide.is_some());
@@ -55,7 +64,7 @@ impl Inspection {
                 if record.peptide.is_none() && matches!(format, Format::Mgf | Format::MzMl) {
                     record.into_query(format).map(drop)
                 } else {
-                    record.into_library_item(format).map(drop)
+                    records.library_item(record).map(drop)
                 }
             });
             if let Err(finding) = verdict {

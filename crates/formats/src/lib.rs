@@ -8,9 +8,10 @@
 //! - A reader ends only at the file's clean end, or right after a [`Problem`] that says why.
 //! - Memory is bounded whatever the file holds: by one line, and by one entry's peaks.
 //! - Every spectrum handed out passes `Spectrum::validate`, and every peptide is canonical.
+//! - A library entry's precursor is within 4 Da of its peptide, unless that mass is unknown.
 //!
 //! ```
-//! let file = "BEGIN IONS\nPEPMASS=310.6\nCHARGE=2+\nSEQ=PEM(ox)PK\n244.17 80\nEND IONS\n";
+//! let file = "BEGIN IONS\nPEPMASS=309.15\nCHARGE=2+\nSEQ=PEM(ox)PK\n244.17 80\nEND IONS\n";
 //! let mut library = spectramesh_formats::read_library(file.as_bytes(), "run.mgf").unwrap();
 //! let Some(Ok(spectramesh_formats::LibraryItem::Entry(entry))) = library.next() else { panic!() };
 //! assert_eq!(entry.peptide, "PEM[Oxidation]PK");
@@ -37,7 +38,10 @@ mod text;
 pub use format::Format;
 pub use identifications::{AnnotatedRun, Identifications};
 pub use inspection::{Inspection, inspect};
-pub use peptide::{Composition, Peptide, PeptideError, PlacedModification};
+pub use peptide::{
+    Composition, FixedModification, FixedModificationError, Peptide, PeptideError,
+    PlacedModification,
+};
 pub use problem::{FileError, Problem};
 pub use reader::{LibraryReader, QueryReader, read_library, read_queries};
-pub use record::{LibraryItem, NamedSpectrum};
+pub use record::{LibraryItem, NamedSpectrum, PeptideRules};

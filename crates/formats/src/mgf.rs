@@ -25,6 +25,11 @@ pub fn write_entry(out: &mut impl Write, entry: &Entry) -> io::Result<()> {
     write_spectrum(out, &entry.spectrum)
 }
 
+/// Writes an entry that a lab leaves out, so that those after it keep their indexes.
+pub fn write_placeholder(out: &mut impl Write) -> io::Result<()> {
+    writeln!(out, "{BEGIN}\nDECOY=true\n{END}")
+}
+
 /// Writes a query spectrum so that reading gives back every double.
 pub fn write_query(out: &mut impl Write, id: &str, spectrum: &Spectrum) -> io::Result<()> {
     writeln!(out, "{BEGIN}")?;

@@ -2,7 +2,7 @@
 
 use std::{fmt, io};
 
-use crate::PeptideError;
+use crate::peptide::{Mismatch, PeptideError};
 
 /// Room for a profile spectrum, in 16 MB.
 pub(crate) const MAX_PEAKS: usize = 1_000_000;
@@ -79,6 +79,15 @@ pub(crate) enum Fault {
     SeveralPeptides,
     #[error("the peptide \"{text}\" cannot be read: {error}")]
     Peptide { text: String, error: PeptideError },
+    #[error("the peptide cannot take its fixed modifications: {0}")]
+    WithFixed(PeptideError),
+    #[error("\"{peptide}\" does not fit its precursor: {mismatch}")]
+    Mass { peptide: String, mismatch: Mismatch },
+    #[error(
+        "the mass of \"{0}\" is unknown, so it cannot be checked against the precursor; write \
+         each modification as a Unimod name or a mass"
+    )]
+    HiddenMass(String),
     #[error("the USI is over {} bytes long", spectra::Entry::MAX_USI_BYTES)]
     LongUsi,
     #[error("the peak \"{0}\" is malformed; give an m/z and an intensity")]

@@ -4,7 +4,7 @@ use std::io::Read;
 
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
-use crate::record::{LibraryItem, NamedSpectrum, Parser, Record};
+use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
 use crate::{Format, mgf, msp, mzml, mzspeclib};
 
 const MAX_WARNINGS: usize = 100;
@@ -39,6 +39,11 @@ impl QueryReader<'_> {
 }
 
 impl LibraryReader<'_> {
+    pub fn with_rules(mut self, rules: PeptideRules) -> Self {
+        self.0.rules = rules;
+        self
+    }
+
     /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
     pub fn warnings(&self) -> &[Problem] {
         &self.0.warnings
@@ -58,7 +63,7 @@ impl Iterator for LibraryReader<'_> {
     type Item = Result<LibraryItem, Problem>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let item = self.0.next()?.and_then(|record| record.into_library_item(self.0.format));
+        let item = self.0.next()?.and_then(|record| self.0.library_item(record));
         Some(item.map_err(|finding| finding.in_file(&self.0.file)))
     }
 }
@@ -66,6 +71,7 @@ impl Iterator for LibraryReader<'_> {
 pub(crate) struct Records<'a> {
     pub file: String,
     pub format: Format,
+    pub rules: PeptideRules,
     pub warnings: Vec<Problem>,
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
@@ -82,8 +88,16 @@ impl<'a> Records<'a> {
             Format::Msp | Format::Sptxt => Box::new(msp::Msp::new(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
-        let (file, warnings) = (file.to_owned(), Vec::new());
-        Ok(Self { file, format, warnings, parser: Some(parser), next_index: 0 })
+        let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
+        Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0 })
+    }
+
+    pub fn library_item(&mut self, record: Record) -> Result<LibraryItem, Finding> {
+        record.into_library_item(self.format, &self.rules, |warning| {
+            if self.warnings.len() < MAX_WARNINGS {
+                self.warnings.push(warning.in_file(&self.file));
+            }
+        })
     }
 }
 

@@ -5,7 +5,7 @@ use spectra::{Entry, Spectrum};
 use crate::Format;
 use crate::fields::Charge;
 use crate::peak_list::PeakList;
-use crate::peptide::{Peptide, PeptideError};
+use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
 use crate::text::excerpt;
 
@@ -25,6 +25,15 @@ pub enum LibraryItem {
     Decoy {
         index: u32,
     },
+}
+
+/// How a library's peptides are taken.
+#[derive(Clone, Debug, Default)]
+pub struct PeptideRules {
+    /// Added to every site of theirs on which the file has nothing.
+    pub fixed: Vec<FixedModification>,
+    /// Takes a peptide whatever its precursor, as version 0.1 did. For restoring its deposits.
+    pub any_mass: bool,
 }
 
 /// One format's parser. An `Err` is a fault outside any whole entry.
@@ -106,22 +115,36 @@ impl Record {
         Ok(NamedSpectrum { id, index: self.index, spectrum })
     }
 
-    pub fn into_library_item(mut self, format: Format) -> Result<LibraryItem, Finding> {
+    /// `warn` hears of an entry that is taken although its mass cannot be checked.
+    pub fn into_library_item(
+        mut self,
+        format: Format,
+        rules: &PeptideRules,
+        warn: impl FnOnce(Finding),
+    ) -> Result<LibraryItem, Finding> {
         let index = self.index;
         if self.decoy {
             return Ok(LibraryItem::Decoy { index });
         }
         let spectrum = self.take_spectrum(format)?;
         let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));
-        let peptide = peptide.map_err(|fault| self.finding(fault))?.into_proforma();
-        if spectrum.charge.is_none() {
-            return Err(self.finding(Fault::NoSingleCharge));
-        }
+        let peptide = peptide.map_err(|fault| self.finding(fault))?.with_fixed(&rules.fixed);
+        let peptide = peptide.map_err(|error| self.finding(Fault::WithFixed(error)))?;
+        let charge = spectrum.charge.ok_or_else(|| self.finding(Fault::NoSingleCharge))?;
         if self.usi.as_ref().is_some_and(|usi| usi.len() > Entry::MAX_USI_BYTES) {
             return Err(self.finding(Fault::LongUsi));
         }
+        if peptide.has_hidden_mass() {
+            warn(self.finding(Fault::HiddenMass(excerpt(peptide.proforma()))));
+        } else if !rules.any_mass
+            && let Some(mismatch) = peptide.mismatch(spectrum.precursor_mz, charge)
+        {
+            return Err(
+                self.finding(Fault::Mass { peptide: excerpt(peptide.proforma()), mismatch })
+            );
+        }
         let usi = self.usi.filter(|usi| !usi.is_empty());
-        Ok(LibraryItem::Entry(Entry { index, peptide, usi, spectrum }))
+        Ok(LibraryItem::Entry(Entry { index, peptide: peptide.into_proforma(), usi, spectrum }))
     }
 
     fn take_spectrum(&mut self, format: Format) -> Result<Spectrum, Finding> {

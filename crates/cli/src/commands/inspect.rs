@@ -6,10 +6,14 @@ use std::process::ExitCode;
 use formats::{Inspection, Problem};
 use serde_json::json;
 
+use crate::depositor::FixedModifications;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// An MGF, mzML, MSP, sptxt or mzSpecLib text file, gzipped or not.
     file: PathBuf,
+    #[command(flatten)]
+    fixed: FixedModifications,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
@@ -17,7 +21,7 @@ pub struct Arguments {
 
 /// Fails when the file cannot be read to its end. Faulty entries alone are reported, but are no failure.
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let inspection = match formats::inspect(&arguments.file) {
+    let inspection = match formats::inspect(&arguments.file, arguments.fixed.rules()) {
         Ok(inspection) => inspection,
         Err(error) if arguments.json => {
             eprintln!("error: {error}");

@@ -110,3 +110,26 @@ async fn another_labs_disk_is_not_taken_over() {
     assert!(!status.success());
     assert!(fs::read_to_string(lab.mesh.folder.log(LAB)).unwrap().contains("lab-0007"));
 }
+
+/// Version 0.1 did not hold a peptide against its precursor.
+#[tokio::test]
+async fn a_deposit_that_would_now_be_refused_can_still_be_restored() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    let mut entries = entries(1);
+    entries[7].peptide = "AK".into();
+    let mut bytes = Vec::new();
+    entries.iter().for_each(|entry| formats::mgf::write_entry(&mut bytes, entry).unwrap());
+    assert_eq!(curator.post("name=old.mgf", bytes.clone()).await.unwrap().status, 400);
+
+    lab.reboot(LAB, |data| {
+        let (library, digest) = (library::Library::open(data).unwrap(), blake3::hash(&bytes));
+        let entries = entries.into_iter().map(Ok::<_, ()>);
+        library.stage("old.mgf", digest.into(), entries).unwrap().unwrap();
+    });
+    curator.await_holding(1).await;
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.to_restore().await, [1]);
+    let receipt = curator.save("name=old.mgf", bytes).await;
+    assert_eq!((receipt.deposit, receipt.spectra, receipt.skipped), (1, SPECTRA.into(), 0));
+}

@@ -46,6 +46,8 @@ pub(super) enum Sites {
     Inline,
     MzTab(usize),
     FragPipe(usize),
+    /// Comet's modified peptide leaves out the fixed modifications, and this list has them all.
+    Comet(usize),
 }
 
 pub(super) struct Columns {
@@ -90,11 +92,13 @@ impl Columns {
         // FragPipe's "Modified Peptide" leaves out the fixed modifications.
         let (peptide, sites) = match (one("assignedmodifications"), any(&MODIFIED_PEPTIDE)) {
             (Some(list), _) => (any(&PEPTIDE), Sites::FragPipe(list)),
-            (None, Some(modified)) => (Some(modified), Sites::Inline),
-            (None, None) => {
-                let list = one("modifications").filter(|_| one("spectraref").is_some());
-                (any(&PEPTIDE), list.map_or(Sites::Inline, Sites::MzTab))
+            (None, None) if one("spectraref").is_some() => {
+                (any(&PEPTIDE), one("modifications").map_or(Sites::Inline, Sites::MzTab))
             }
+            (None, modified) => (
+                modified.or(any(&PEPTIDE)),
+                one("modifications").map_or(Sites::Inline, Sites::Comet),
+            ),
         };
         let q_value = any(&Q_VALUE).or(q_value_score.and_then(one));
         Ok(Self {
@@ -106,7 +110,7 @@ impl Columns {
             charge: any(&CHARGE),
             precursor_mz: any(&PRECURSOR),
             q_value: q_value.or_else(|| names.iter().position(|name| is_match_q_value(name))),
-            rank: any(&["rank", "optglobalrank"]),
+            rank: any(&["rank", "optglobalrank", "num"]),
             decoy: any(&DECOY),
             label: one("label"),
             proteins: any(&PROTEINS),

@@ -12,7 +12,7 @@ use self::table::{Match, Table};
 use crate::fields::Charge;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
-use crate::record::{LibraryItem, Record};
+use crate::record::{LibraryItem, PeptideRules, Record};
 use crate::text::excerpt;
 
 /// Leaves room for an engine's correction by three isotopes.
@@ -79,6 +79,11 @@ pub struct AnnotatedRun<'a> {
 }
 
 impl AnnotatedRun<'_> {
+    pub fn with_rules(mut self, rules: PeptideRules) -> Self {
+        self.records.rules = rules;
+        self
+    }
+
     /// How many spectra so far had no passing row, and were left out.
     pub fn unidentified(&self) -> u64 {
         self.unidentified
@@ -123,7 +128,7 @@ impl Iterator for AnnotatedRun<'_> {
                     let rows = self.claim(&record);
                     if !rows.is_empty() {
                         identify(&mut record, rows);
-                        break record.into_library_item(self.records.format);
+                        break self.records.library_item(record);
                     }
                     self.unidentified += 1;
                 }

@@ -124,7 +124,7 @@ impl TableReader {
     fn read_header(&mut self, cells: &[&str]) -> Result<(), String> {
         let columns = Columns::find(cells, self.q_value_score.as_deref())?;
         if self.max_q.is_some() && columns.q_value.is_none() {
-            return Err("no column has q-values; call it q-value, or turn the cut off if the table is filtered already".into());
+            return Err("no column has q-values; call it q-value, or pass --prefiltered if the table holds only accepted matches".into());
         }
         self.columns = Some(columns);
         Ok(())
@@ -206,7 +206,10 @@ impl<'a> Row<'a> {
     fn peptide(&self, notation: &str) -> Result<Peptide, PeptideError> {
         let list = |column| self.cell(Some(column)).unwrap_or_default();
         match self.columns.sites {
-            Sites::Inline => Peptide::parse(notation),
+            Sites::Comet(column) if SiteList::is_comets(list(column)) => {
+                Peptide::with_sites(notation, SiteList::Comet(list(column)))
+            }
+            Sites::Inline | Sites::Comet(_) => Peptide::parse(notation),
             Sites::MzTab(column) => Peptide::with_sites(notation, SiteList::Pride(list(column))),
             Sites::FragPipe(column) => {
                 Peptide::with_sites(notation, SiteList::FragPipe(list(column)))

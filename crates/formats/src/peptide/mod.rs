@@ -6,16 +6,20 @@
 //! - Parsing a canonical string gives the same string.
 
 mod composition;
+mod fixed;
 mod modification;
 mod notation;
+mod precursor;
 mod site_list;
 mod unimod;
 
 use spectra::Entry;
 
 pub use self::composition::{Composition, PlacedModification};
+pub use self::fixed::{FixedModification, FixedModificationError};
 use self::modification::Modification;
 pub(crate) use self::notation::alternatives;
+pub(crate) use self::precursor::Mismatch;
 pub(crate) use self::site_list::SiteList;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
@@ -49,6 +53,7 @@ pub struct Peptide {
     proforma: String,
     charge: Option<u8>,
     known_mass: f64,
+    has_hidden_mass: bool,
 }
 
 impl Peptide {
@@ -60,6 +65,16 @@ impl Peptide {
     pub(crate) fn with_sites(text: &str, list: SiteList<'_>) -> Result<Self, PeptideError> {
         let mut draft = notation::parse(text)?;
         draft.add_listed(list.parse(&draft.residues)?);
+        draft.finish()
+    }
+
+    /// With these on every site of theirs that carries nothing yet.
+    pub(crate) fn with_fixed(self, fixed: &[FixedModification]) -> Result<Self, PeptideError> {
+        if fixed.is_empty() {
+            return Ok(self);
+        }
+        let mut draft = Draft { charge: self.charge, ..notation::parse(&self.proforma)? };
+        fixed.iter().for_each(|fixed| fixed.apply(&mut draft));
         draft.finish()
     }
 
@@ -80,6 +95,11 @@ impl Peptide {
     /// The neutral monoisotopic mass, less any modification whose mass is unknown.
     pub(crate) fn known_mass(&self) -> f64 {
         self.known_mass
+    }
+
+    /// Whether it has a modification or a residue whose mass is unknown.
+    pub(crate) fn has_hidden_mass(&self) -> bool {
+        self.has_hidden_mass
     }
 }
 
@@ -185,7 +205,10 @@ impl Draft {
         let residues: f64 = self.residues.iter().map(|&residue| residue_mass(residue)).sum();
         let added: f64 =
             self.modifications.iter().filter_map(|(_, modification)| modification.mass()).sum();
-        Ok(Peptide { proforma, charge: self.charge, known_mass: WATER + residues + added })
+        let has_hidden_mass = self.residues.contains(&b'X')
+            || self.modifications.iter().any(|(_, modification)| modification.mass().is_none());
+        let known_mass = WATER + residues + added;
+        Ok(Peptide { proforma, charge: self.charge, known_mass, has_hidden_mass })
     }
 }
 

@@ -15,11 +15,14 @@ pub(crate) enum SiteList<'a> {
     Pride(&'a str),
     /// FragPipe's `N-term(42.0106), 5M(15.9949)`, counting from 1.
     FragPipe(&'a str),
+    /// Comet's and Crux's `1_V_42.010565_n,5_S_57.021464`, counting from 1. S is for static.
+    Comet(&'a str),
 }
 
 impl SiteList<'_> {
     pub(super) fn parse(self, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
-        let (Self::Nist(list) | Self::Pride(list) | Self::FragPipe(list)) = self;
+        let (Self::Nist(list) | Self::Pride(list) | Self::FragPipe(list) | Self::Comet(list)) =
+            self;
         match (self, list.trim()) {
             (_, "" | "0" | "null") => Ok(Vec::new()),
             _ if list.len() > MAX_LIST_BYTES => Err(PeptideError::TooLong),
@@ -34,7 +37,16 @@ impl SiteList<'_> {
             (Self::FragPipe(_), list) => {
                 list.split(',').map(|item| fragpipe(item.trim(), residues)).collect()
             }
+            (Self::Comet(_), list) => {
+                list.split(',').map(|item| comet(item.trim(), residues)).collect()
+            }
         }
+    }
+
+    /// Other engines have a column of the same name, with words in it and no sites.
+    pub(crate) fn is_comets(list: &str) -> bool {
+        let rest = list.trim_start_matches(|letter: char| letter.is_ascii_digit());
+        rest.len() < list.len() && matches!(rest.as_bytes(), [b'_', b'A'..=b'Z', b'_', ..])
     }
 }
 
@@ -155,6 +167,24 @@ fn fragpipe(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
         _ => leading_integer(position)
             .and_then(|position| counted_from_one(position as i64, residues)),
     };
+    shift_at(mass, site.ok_or_else(|| misfit(item))?, residues)
+}
+
+/// A last letter puts it on a terminus: a small one the peptide's, a capital the protein's.
+fn comet(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
+    let (site, mass) = match item.split('_').collect::<Vec<_>>()[..] {
+        [_, _, mass, "n" | "N"] => (Some(Site::NTerminus), mass),
+        [_, _, mass, "c" | "C"] => (Some(Site::CTerminus), mass),
+        [position, _, mass] => {
+            (position.parse().ok().and_then(|at| counted_from_one(at, residues)), mass)
+        }
+        _ => return Err(misfit(item)),
+    };
+    shift_at(mass, site.ok_or_else(|| misfit(item))?, residues)
+}
+
+/// In these lists a mass without a sign is a shift too.
+fn shift_at(mass: &str, site: Site, residues: &[u8]) -> Result<Placed, PeptideError> {
     let shift = if mass.starts_with(['+', '-']) { mass.to_owned() } else { format!("+{mass}") };
-    resolve(&shift, site.ok_or_else(|| misfit(item))?, residues, Termini::Distinct)
+    resolve(&shift, site, residues, Termini::Distinct)
 }

@@ -154,6 +154,16 @@ pub(super) fn by_mass(shift: f64, decimals: usize, place: Place) -> Option<&'sta
     fitting.min_by(|a, b| miss(a).total_cmp(&miss(b)))
 }
 
+/// The likeliest of the usual modifications that has a wanted mass and may sit at one of the places.
+pub(super) fn usual_at(
+    places: impl Iterator<Item = Place> + Clone,
+    is_wanted: impl Fn(f64) -> bool,
+) -> Option<&'static Known> {
+    let mut usual = UNIMOD.usual.iter().map(|&(index, sites)| (&UNIMOD.all[index], sites));
+    let has_place = |sites| places.clone().any(|place| allow(sites, place));
+    usual.find(|&(known, sites)| is_wanted(known.mass) && has_place(sites)).map(|(known, _)| known)
+}
+
 impl Known {
     pub fn fits(&self, place: Place) -> bool {
         allow(self.common_sites, place) || allow(self.rare_sites, place)

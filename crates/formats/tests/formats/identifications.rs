@@ -1,7 +1,7 @@
 use spectramesh_formats::{FileError, Identifications, LibraryItem, Problem};
 
 use crate::samples::{MGF, MZTAB, TSV, mzml};
-use crate::{as_entry, assert_problem};
+use crate::{any_mass, as_entry, assert_problem};
 
 fn annotate(
     table: &str,
@@ -9,7 +9,7 @@ fn annotate(
     run_name: &str,
 ) -> Result<Vec<Result<LibraryItem, Problem>>, FileError> {
     let passing = Identifications::read(table.as_bytes(), "table", Some(0.01))?;
-    Ok(passing.annotate(run.as_bytes(), run_name)?.collect())
+    Ok(passing.annotate(run.as_bytes(), run_name)?.with_rules(any_mass()).collect())
 }
 
 /// The index, peptide and charge of each entry.
@@ -66,6 +66,15 @@ fn each_engines_table_is_understood() {
             "file,scan,charge,percolator q-value,sequence\n,8,2,0.01,PEM[15.99]K\n,7,2,0.011,AAK",
         ),
         (
+            "Comet",
+            "scan,num,charge,q-value,modified_peptide,modifications\n\
+             8,1,2,0,K.PEM[15.9949]K.-,3_V_15.994900\n8,2,2,0,K.AAK.-,-",
+        ),
+        (
+            "MaxQuant",
+            "Scan number,Modified sequence,Modifications,Q-value\n8,_PEM(ox)K_,Oxidation (M),0",
+        ),
+        (
             "psm_utils",
             "peptidoform,spectrum_id,run,is_decoy,qvalue\nPEM[Oxidation]K/2,8,run,False,0.001",
         ),
@@ -75,6 +84,25 @@ fn each_engines_table_is_understood() {
             ["1 PEM[Oxidation]K/2"],
             "{engine}"
         );
+    }
+}
+
+#[test]
+fn comets_list_adds_the_fixed_modifications_and_repeats_no_variable_one() {
+    for (inline, list, expected) in [
+        ("-.ACK.-", "2_S_57.021464", "AC[Carbamidomethyl]K"),
+        ("R.CM*K.A", "1_S_57.021464,2_V_15.994900", "C[Carbamidomethyl]M[Oxidation]K"),
+        ("-.n[42.0106]ACK.-", "1_V_42.010565_N,2_S_57.021464", "[Acetyl]-AC[Carbamidomethyl]K"),
+        (
+            "K.KAK.-",
+            "1_S_229.162932_n,1_S_229.162932,3_S_229.162932",
+            "[TMT6plex]-K[TMT6plex]AK[TMT6plex]",
+        ),
+        ("K.AAKc[-0.9840].-", "3_V_-0.984016_c", "AAK-[Amidated]"),
+        ("K.Q[-17.0265]AK.-", "1_V_-17.026549", "[Gln->pyro-Glu]-QAK"),
+    ] {
+        let table = format!("scan\tq\tmodified_peptide\tmodifications\n8\t0\t{inline}\t{list}\n");
+        assert_eq!(summary(&table, &mzml(), "run.mzML"), [format!("1 {expected}/2")]);
     }
 }
 

@@ -8,14 +8,22 @@ mod mgf;
 mod mutations;
 mod mzml;
 mod peptides;
+mod precursors;
 mod real_files;
 mod samples;
 
 use spectra::{Entry, Spectrum};
-use spectramesh_formats::{LibraryItem, NamedSpectrum, Problem, read_library, read_queries};
+use spectramesh_formats::{
+    LibraryItem, NamedSpectrum, PeptideRules, Problem, read_library, read_queries,
+};
+
+/// For the tests of syntax, whose precursors are made up. `precursors` tests the masses.
+fn any_mass() -> PeptideRules {
+    PeptideRules { any_mass: true, ..PeptideRules::default() }
+}
 
 fn library(file: impl AsRef<[u8]>) -> Vec<Result<LibraryItem, Problem>> {
-    read_library(file.as_ref(), "file").unwrap().collect()
+    read_library(file.as_ref(), "file").unwrap().with_rules(any_mass()).collect()
 }
 
 fn queries(file: impl AsRef<[u8]>) -> Vec<Result<NamedSpectrum, Problem>> {

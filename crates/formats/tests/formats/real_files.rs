@@ -31,13 +31,16 @@ fn every_file_gives_its_count_and_only_its_known_problems() {
     let counts: serde_json::Value =
         serde_json::from_slice(&fs::read(folder.join("counts.json")).unwrap()).unwrap();
     for (name, expected) in counts.as_object().unwrap() {
-        let found = inspect(&folder.join(name)).unwrap();
+        let found = inspect(&folder.join(name), Default::default()).unwrap();
         assert_eq!(found.format.to_string(), expected["format"], "{name}");
         assert_eq!(found.spectra, expected["ms2_spectra"], "{name}");
         assert_eq!(found.annotated, expected["annotated"], "{name}");
         assert_eq!(found.whole, expected.get("truncated_entries").is_none(), "{name}");
         let problems_and_decoys = match name.as_str() {
             "libraries/nist_cho_hcd.msp.gz" | "libraries/metamorpheus.msp" => (1, 0),
+            // Two peptides lack their Carbamidomethyl, and one has lost its first methionine.
+            "libraries/proteometools_seq.mgf.gz" => (2, 0),
+            "libraries/winnow_unimod_seq.mgf.gz" => (1, 0),
             "libraries/pride_export_seq.mgf.gz" => (161, 4),
             "libraries/spectrast_fetal_brain_consensus_decoy.mzSpecLib.txt" => (0, 5),
             "queries/hct116_missing_pepmass.mgf.gz" => (3, 0),
@@ -113,4 +116,21 @@ fn a_run_and_its_table_become_a_library() {
         (entries.len(), entries[0].peptide.as_str()),
         (132, "C[Carbamidomethyl]VFEMPNENDKLNDMEPSK")
     );
+}
+
+#[test]
+fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
+    let Some(table) = read("identifications/yeast_hcd.comet.txt") else { return };
+    let run = read("queries/yeast_hcd.mzML").unwrap();
+    let identifications = Identifications::read(&table[..], "comet.txt", None).unwrap();
+    let mut peptides = Vec::new();
+    for item in identifications.annotate(&run[..], "yeast_hcd.mzML").unwrap() {
+        match item {
+            Ok(LibraryItem::Entry(entry)) => peptides.push(entry.peptide),
+            Ok(LibraryItem::Decoy { .. }) => {}
+            // Comet gives matches of one score the same rank.
+            Err(problem) => assert!(problem.message.contains("several peptides"), "{problem}"),
+        }
+    }
+    assert_eq!(peptides[0], "RGNVC[Carbamidomethyl]GDAK");
 }

@@ -1,7 +1,7 @@
 //! From an uploaded file to a staged deposit. All of this blocks.
 
 use directory::RecordedDeposit;
-use formats::{LibraryItem, LibraryReader};
+use formats::{LibraryItem, LibraryReader, PeptideRules};
 use library::{Library, Manifest};
 use spectra::Entry;
 
@@ -33,6 +33,22 @@ pub fn stage(
     submission: Submission,
     recorded: Option<RecordedDeposit>,
 ) -> Result<(Manifest, Remarks), Refusal> {
+    match stage_by_rules(library, &submission, recorded.clone(), PeptideRules::default()) {
+        // Version 0.1 took a peptide whatever its precursor, and its deposits must stay restorable.
+        Err(Refusal::ReadDifferently { .. }) => {
+            let rules = PeptideRules { any_mass: true, ..PeptideRules::default() };
+            stage_by_rules(library, &submission, recorded, rules)
+        }
+        staged => staged,
+    }
+}
+
+fn stage_by_rules(
+    library: &Library,
+    submission: &Submission,
+    recorded: Option<RecordedDeposit>,
+    rules: PeptideRules,
+) -> Result<(Manifest, Remarks), Refusal> {
     let Submission { name, skip_invalid, upload } = submission;
     let held = match library.secure(&upload.digest) {
         Err(library::Error::Damaged(_)) => None,
@@ -40,22 +56,28 @@ pub fn stage(
     };
     let file = upload.file.read().map_err(library::Error::from)?;
     let mut entries = Entries {
-        reader: formats::read_library(file, &name)
-            .map_err(|error| Refusal::Unreadable(error.to_string()))?,
+        reader: formats::read_library(file, name)
+            .map_err(|error| Refusal::Unreadable(error.to_string()))?
+            .with_rules(rules),
         // Bytes that were taken once are taken again, so nobody need recall the flags of old.
-        skip_invalid: skip_invalid || recorded.is_some() || held.is_some(),
+        skip_invalid: *skip_invalid || recorded.is_some() || held.is_some(),
         recorded,
         found: 0,
         remarks: Remarks::default(),
     };
     let staged = match held {
         Some(manifest) => Ok(entries.try_for_each(|entry| entry.map(drop)).map(|()| manifest)),
-        None => library.stage(&name, upload.digest, &mut entries),
+        None => library.stage(name, upload.digest, &mut entries),
     };
     let Remarks { decoys, skipped, problems, .. } = &entries.remarks;
     if let Err(library::Error::Empty) = staged {
         let first = problems.first().map(|first| format!(": {first}")).unwrap_or_default();
-        return Err(Refusal::Empty { name, decoys: *decoys, skipped: *skipped, first });
+        return Err(Refusal::Empty {
+            name: name.clone(),
+            decoys: *decoys,
+            skipped: *skipped,
+            first,
+        });
     }
     entries.remarks.warnings = entries.reader.warnings().iter().map(ToString::to_string).collect();
     Ok((staged??, entries.remarks))
