@@ -2,6 +2,13 @@
 // much as is read of it. An entry is either `{spectrum}` or `{problem}`; nothing is dropped unsaid.
 
 import { mzmlEntries } from "./mzml.js";
+import { chargesOf, massOf, onlyCharge, peaksOfLines } from "./numbers.js";
+
+const MAX_PRECURSOR_MZ = 40000;
+/** Between entries prose is harmless, but these mean that an entry has lost its first line. */
+const DEBRIS = /^(\d|BEGIN IONS|END IONS)|\0/i;
+/** Ion mobility comes as `1/K0=0.9`, so a digit alone does not make a peak. */
+const FIELD = /^([^\d=][^=]*|\d\/[^=]*)=(.*)$/;
 
 export async function* entriesOfFile(blob) {
   const [first, second] = new Uint8Array(await blob.slice(0, 2).arrayBuffer());
@@ -22,9 +29,9 @@ export async function* entriesOfFile(blob) {
 }
 
 export function spectrumOfPeaks(text, precursor, charge) {
-  const precursor_mz = Number(precursor);
+  const precursor_mz = massOf("The precursor m/z", precursor);
   const peaks = peaksOfLines(text.split("\n").filter((line) => line.trim()));
-  return checked({ id: "Pasted peaks", precursor_mz, charge: Number(charge) || null, ...peaks });
+  return checked({ id: "Pasted peaks", precursor_mz, charge: onlyCharge(chargesOf(charge)), ...peaks });
 }
 
 async function* chunksOf(bytes) {
@@ -43,53 +50,64 @@ async function* linesOf(chunks) {
 }
 
 async function* mgfEntries(chunks) {
-  const shared = {};
+  let sharedCharge;
   let entry = null;
   let count = 0;
+  let isDebrisReported = false;
+  const finish = (whole, read) => ({ id: whole.fields.TITLE?.at(-1) || `index=${count}`, read });
   for await (const lines of linesOf(chunks)) {
     for (const line of lines.map((untrimmed) => untrimmed.trim())) {
-      const field = /^([A-Za-z_][^=]*)=(.*)$/.exec(line);
-      if (line === "BEGIN IONS") {
-        if (entry) throw new Error(`Entry ${count} has no END IONS.`);
-        entry = { fields: { CHARGE: shared.CHARGE }, peaks: [] };
-      } else if (line === "END IONS" && entry) {
-        const { fields, peaks } = entry;
-        yield { id: fields.TITLE ?? `index=${count}`, read: () => mgfSpectrum(fields, peaks) };
+      const field = FIELD.exec(line);
+      if (/^BEGIN IONS(\s|$)/i.test(line)) {
+        if (entry) {
+          yield finish(entry, () => fail("END IONS is missing before the next BEGIN IONS"));
+          count++;
+        }
+        entry = { fields: {}, peaks: [], sharedCharge };
+        isDebrisReported = false;
+      } else if (entry && /^END IONS([\s\x1a]|$)/i.test(line)) {
+        const whole = entry;
+        yield finish(whole, () => mgfSpectrum(whole));
         entry = null;
         count++;
+      } else if (!line || /^[#;!/]/.test(line)) {
+        continue;
       } else if (field) {
-        (entry?.fields ?? shared)[field[1].toUpperCase()] = field[2].trim();
-      } else if (line && !/^[#;!/]/.test(line)) {
-        entry?.peaks.push(line);
+        const [key, value] = [field[1].trim().toUpperCase(), field[2].trim()];
+        if (entry) (entry.fields[key] ??= []).push(value);
+        else if (key === "CHARGE") sharedCharge = value;
+      } else if (entry) {
+        entry.peaks.push(line);
+      } else if (DEBRIS.test(line) && !isDebrisReported) {
+        isDebrisReported = true;
+        yield { id: line.slice(0, 40), read: () => fail("this line belongs to no entry") };
       }
     }
   }
   if (entry) throw new Error(`The file is cut off in entry ${count}.`);
 }
 
-function mgfSpectrum(fields, peaks) {
-  if (fields.CHARGE?.includes("-")) throw new Error("the charge is negative");
-  const charges = fields.CHARGE?.match(/\d+(\.\d*)?/g) ?? [];
-  const charge = (charges.length === 1 && Math.round(charges[0])) || null;
-  return { precursor_mz: parseFloat(fields.PEPMASS), charge, ...peaksOfLines(peaks) };
+function fail(reason) {
+  throw new Error(reason);
 }
 
-function peaksOfLines(lines) {
-  const pairs = lines.map((line) => {
-    const [mz, intensity] = line.trim().split(/[\s,;]+/).map(Number);
-    if (!Number.isFinite(mz + intensity)) {
-      throw new Error(`"${line.slice(0, 40)}" is not an m/z and an intensity`);
-    }
-    return [mz, intensity];
-  });
-  return { mz: pairs.map(([mz]) => mz), intensity: pairs.map(([, intensity]) => intensity) };
+function mgfSpectrum({ fields, peaks, sharedCharge }) {
+  // Mascot allows `PEPMASS=m/z intensity charge`. The first such line with an m/z counts.
+  const precursors = (fields.PEPMASS ?? []).map((value) => value.split(/\s+/));
+  const [precursor] = precursors.filter(([mz]) => massOf("PEPMASS", mz) !== 0);
+  const inPeptide = /\/(\d+)$/.exec(fields.SEQ?.[0] ?? "")?.[1];
+  const stated = [fields.CHARGE?.join(" "), precursor?.[2], inPeptide].map(chargesOf);
+  const charges = stated.find((some) => some.length > 0) ?? chargesOf(fields.CHARGE ? "" : sharedCharge);
+  return { precursor_mz: Number(precursor?.[0]), charge: onlyCharge(charges), ...peaksOfLines(peaks) };
 }
 
 function checked(spectrum) {
-  const { precursor_mz, charge, mz, intensity } = spectrum;
-  if (!(precursor_mz > 0)) throw new Error("there is no precursor m/z");
-  if (charge < 0) throw new Error("the charge is negative");
-  if (mz.length !== intensity.length) throw new Error("the peak arrays differ in length");
-  if (![...mz, ...intensity].every(Number.isFinite)) throw new Error("a peak is not a number");
+  const { precursor_mz, mz, intensity } = spectrum;
+  if (!precursor_mz) fail("there is no precursor m/z");
+  if (precursor_mz < 0 || precursor_mz > MAX_PRECURSOR_MZ) {
+    fail(`the precursor m/z must be above 0 and at most ${MAX_PRECURSOR_MZ}`);
+  }
+  if (mz.length !== intensity.length) fail("the peak arrays differ in length");
+  if (![...mz, ...intensity.map(Math.fround)].every(Number.isFinite)) fail("a peak is not a finite number");
   return spectrum;
 }

@@ -1,6 +1,7 @@
 // The MS2 spectra of an mzML file. The browser's XML parser cannot stream, so the text is cut
 // into `<spectrum>` elements, and each is parsed alone.
 
+import { chargesOf, massOf, onlyCharge } from "./numbers.js";
 import { linear, positiveIntegers, shortLogged } from "./numpress.js";
 
 const MS_LEVEL = "MS:1000511";
@@ -57,8 +58,8 @@ function termsOf(element, groups) {
 async function spectrumOf(element, groups) {
   const ion = termsOf(element.querySelector("selectedIon"), groups);
   const spectrum = {
-    precursor_mz: Number(ion.get(SELECTED_ION_MZ)),
-    charge: Number(ion.get(CHARGE)) || null,
+    precursor_mz: massOf("the selected ion m/z", ion.get(SELECTED_ION_MZ)),
+    charge: onlyCharge(chargesOf(ion.get(CHARGE))),
     mz: [],
     intensity: [],
   };
@@ -66,6 +67,9 @@ async function spectrumOf(element, groups) {
     const terms = termsOf(array, groups);
     const name = Object.keys(ARRAYS).find((kind) => terms.has(ARRAYS[kind]));
     if (name) spectrum[name] = await decode(array.querySelector("binary").textContent, terms);
+  }
+  if (Number(element.getAttribute("defaultArrayLength")) > 0 && spectrum.mz.length === 0) {
+    throw new Error("the m/z array is missing or empty");
   }
   return spectrum;
 }

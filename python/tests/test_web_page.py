@@ -1,10 +1,12 @@
 """The web page, in headless Chromium."""
 
 import json
+import re
 import shutil
+import subprocess
 
 import pytest
-from conftest import PATIENT, PEPTIDES, USI, spectrum_of
+from conftest import BINARY, PATIENT, PEPTIDES, USI, spectrum_of
 from playwright.sync_api import expect, sync_playwright
 
 import spectramesh.spectra
@@ -96,16 +98,47 @@ def test_two_thousand_labs_fit_on_the_screen_and_their_text_stays_text(page, que
     expect(page.locator("#lab-notes")).to_contain_text("lab-1907: missing, stalled")
 
 
-def test_the_page_reads_real_files_as_pyteomics_does(page, real_queries):
+def entries_on(page, path):
     read = """async (field) => {
         const entries = [];
         for await (const entry of (await import("/web/files.js")).entriesOfFile(field.files[0])) entries.push(entry);
         return JSON.stringify(entries);
     }"""
     page.locator("#file").evaluate("field => field.onchange = null")
+    page.set_input_files("#file", path)
+    return json.loads(page.locator("#file").evaluate(read))
+
+
+def test_the_page_refuses_the_entries_that_the_command_line_refuses_and_no_others(page, tmp_path):
+    peaks = ["102,09204 5", "102,09204", "102.1,5", "102.1;5", "102.1 5,5", "0x10 5", "102.1", "102.1 NaN", "102.1 1e39",
+             "Infinity 5", "1_0 5", "102.1 5 2+", '102.1 5"y1"', "102.1 5; 103.1 6;", "102.1 5; 103,1 6", "1e2\t.5", "1/K0=0.9",
+             "# 1,5", "102,1 5 note=x"]
+    headers = ["PEPMASS=500,25", "PEPMASS=500abc", "PEPMASS=", "PEPMASS=-500", "PEPMASS=40001", "PEPMASS=500 1e4 2-",
+               "PEPMASS=500 1e4 2+", "PEPMASS=0\nPEPMASS=500", "PEPMASS=500\nPEPMASS=x"]
+    charges = ["2.5", "2-", "-2", "two", "300", "2+ and 3+", "2.0+", "0", "", "Mr", "2-\nCHARGE=2+"]
+    bodies = [f"PEPMASS=500\n{line}" for line in peaks] + headers + [f"PEPMASS=500\nCHARGE={z}" for z in charges]
+    text = "".join(f"BEGIN IONS\nTITLE=e{n}\n{body}\n200.1 5\nEND IONS\n" for n, body in enumerate(bodies))
+    path = tmp_path / "odd.mgf"
+    path.write_text("BEGIN IONS\nTITLE=unclosed\nPEPMASS=500\n" + text + "200.1 5\nEND IONS\n")
+
+    problems = json.loads(subprocess.check_output([BINARY, "inspect", path, "--json"]))["problems"]
+    refused = [re.search(r'\((\w+)\):|"(200.1 5)" belongs', problem) for problem in problems]
+    on_page = [entry["problem"].split(":")[0] for entry in entries_on(page, path) if "problem" in entry]
+    assert on_page == [found[1] or found[2] for found in refused]
+    assert "e0" in on_page and "e11" not in on_page
+
+
+def test_pasted_peaks_with_decimal_commas_are_refused(page):
+    page.click("#paste summary")
+    page.fill("#paste [name=precursor]", "500.25")
+    page.fill("#paste [name=peaks]", "102,09204\t1200")
+    page.click("#paste button")
+    expect(page.locator("#error")).to_contain_text("decimal points")
+
+
+def test_the_page_reads_real_files_as_pyteomics_does(page, real_queries):
     for path, count in real_queries.items():
-        page.set_input_files("#file", path)
-        entries = json.loads(page.locator("#file").evaluate(read))
+        entries = entries_on(page, path)
         assert len(entries) == count, path
         for entry, expected in zip(entries, spectramesh.spectra.entries_of(path)):
             if isinstance(expected, spectramesh.SpectrumError):

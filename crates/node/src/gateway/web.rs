@@ -38,6 +38,7 @@ pub fn router(example: Option<&Path>) -> anyhow::Result<Router> {
         "gateway.js",
         "ions.js",
         "mzml.js",
+        "numbers.js",
         "numpress.js",
         "plot.js",
         "result.js"
