@@ -10,3 +10,40 @@ pub fn printable(text: &str) -> Cow<'_, str> {
         text.into()
     }
 }
+
+/// A lab's text as a cell that no spreadsheet runs as a formula: an apostrophe goes before it.
+/// Spreadsheets may strip blanks and quotes first, and some split a line at commas or semicolons.
+pub fn inert(text: &str) -> Cow<'_, str> {
+    let text = printable(text);
+    let is_formula = |cell: &str| {
+        let is_ignored = |letter: char| letter.is_whitespace() || letter == '"';
+        cell.trim_start_matches(is_ignored).starts_with(['=', '+', '-', '@'])
+    };
+    if !text.split([',', ';']).any(is_formula) {
+        return text;
+    }
+    let guard = |cell| if is_formula(cell) { "'" } else { "" };
+    text.split_inclusive([',', ';']).flat_map(|cell| [guard(cell), cell]).collect::<String>().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::inert;
+
+    #[test]
+    fn a_formula_is_disarmed_and_ordinary_text_is_left_alone() {
+        for (text, cell) in [
+            ("=cmd|'/c calc'!A1", "'=cmd|'/c calc'!A1"),
+            ("\t@SUM(A1)", "' @SUM(A1)"),
+            ("\"+1\"", "'\"+1\""),
+            ("mzspec:x;=1+1,-2", "mzspec:x;'=1+1,'-2"),
+        ] {
+            assert_eq!(inert(text), cell);
+        }
+        for text in
+            ["mzspec:PXD1:run:scan:7:PEM[+15.99]K/2", "[Acetyl]-PEPK", "Ada, ada@hill.example"]
+        {
+            assert_eq!(inert(text), text);
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{ErrorKind, stdout};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -116,6 +117,14 @@ impl Options {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let started = Instant::now();
+    if let Some(output) = &arguments.output {
+        let is_an_input = arguments.files.iter().any(|input| is_same_file(input, output));
+        ensure!(
+            !is_an_input,
+            "{} is one of the files to search; give -o another name",
+            output.display()
+        );
+    }
     let format = match &arguments.output {
         Some(path) => Format::of_path(path)
             .with_context(|| format!("{} must end in {}", path.display(), Format::ENDINGS))?,
@@ -143,6 +152,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     sum_up(&arguments, &summary, started.elapsed());
     let falls_short = arguments.require_complete && !summary.coverage.has_all_wanted();
     Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
+}
+
+/// Under any spelling of their paths, and through links.
+fn is_same_file(one: &Path, other: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    identity(one).is_some_and(|one| Some(one) == identity(other))
 }
 
 fn draft_beside(path: &Path) -> anyhow::Result<tempfile::NamedTempFile> {

@@ -1,5 +1,6 @@
 //! What administrators and labs' operators do, through the commands, on real processes.
 
+mod files;
 mod joining;
 mod operator;
 mod revoking;

@@ -11,6 +11,7 @@ use reqwest::Url;
 
 use super::{Layout, Run, missing_labs, printable};
 use crate::AnsweredBatch;
+use crate::text::inert;
 
 const SOFTWARE: &str = concat!("[,, SpectraMesh, ", env!("CARGO_PKG_VERSION"), "]");
 #[rustfmt::skip]
@@ -83,9 +84,9 @@ impl Layout for MzTab {
                 self.rows += 1;
                 let Hit { score, charge, precursor_mz, matched_peaks, deposit, index, .. } = hit;
                 let (sequence, modifications) = take_apart(&hit.peptide);
-                let (peptide, lab) = (or_null(&hit.peptide), or_null(&hit.lab));
-                let usi = or_null(hit.usi.as_deref().unwrap_or_default());
-                let contact = or_null(answer.contacts.get(&hit.lab).map_or("", String::as_str));
+                let (peptide, lab) = (labs_text(&hit.peptide), or_null(&hit.lab));
+                let usi = labs_text(hit.usi.as_deref().unwrap_or_default());
+                let contact = labs_text(answer.contacts.get(&hit.lab).map_or("", String::as_str));
                 writeln!(
                     out,
                     "PSM\t{sequence}\t{}\tnull\tnull\t{lab}\t{deposit}\t{SOFTWARE}\t{score:.6}\t\
@@ -104,10 +105,15 @@ fn or_null(text: &str) -> String {
     if text.trim().is_empty() { "null".to_owned() } else { printable(text).into_owned() }
 }
 
+/// For text that a lab chose: mzTab is opened in spreadsheets too.
+fn labs_text(text: &str) -> String {
+    or_null(&inert(text))
+}
+
 /// The `sequence` and `modifications` cells.
 fn take_apart(peptide: &str) -> (String, String) {
     let Ok(Composition { sequence, modifications }) = Composition::of(peptide) else {
-        return (or_null(peptide), or_null(""));
+        return (labs_text(peptide), or_null(""));
     };
     let describe = |modification: &PlacedModification| {
         let position = modification.position.map_or("null".to_owned(), |at| at.to_string());

@@ -8,6 +8,7 @@ use std::io::{self, Write};
 
 use super::{Layout, Run, missing_labs, printable};
 use crate::AnsweredBatch;
+use crate::text::inert;
 
 pub struct Tsv;
 
@@ -54,9 +55,9 @@ impl Layout for Tsv {
             for (hit, rank) in result.hits.iter().zip(1..) {
                 let api::Hit { score, charge, precursor_mz, matched_peaks, deposit, index, .. } =
                     hit;
-                let (peptide, lab) = (cell(&hit.peptide), cell(&hit.lab));
-                let usi = cell(hit.usi.as_deref().unwrap_or_default());
-                let contact = cell(answer.contacts.get(&hit.lab).map_or("", String::as_str));
+                let (peptide, lab) = (labs_cell(&hit.peptide), cell(&hit.lab));
+                let usi = labs_cell(hit.usi.as_deref().unwrap_or_default());
+                let contact = labs_cell(answer.contacts.get(&hit.lab).map_or("", String::as_str));
                 writeln!(
                     out,
                     "{query}\t{rank}\t{score:.6}\t{peptide}\t{charge}\t{precursor_mz}\t{matched_peaks}\t\
@@ -67,6 +68,11 @@ impl Layout for Tsv {
         }
         Ok(())
     }
+}
+
+/// For text that a lab chose. The researcher's own ids stay as they are, for joining tables.
+fn labs_cell(text: &str) -> String {
+    cell(&inert(text)).into_owned()
 }
 
 /// Readers take a quote at the start of a cell, and only there, as quoting.
