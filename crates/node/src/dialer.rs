@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use net::{Connection, Endpoint, Service};
+use net::{Connection, Endpoint, NetError, Service};
 use tokio::time::{Instant, sleep};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -14,13 +14,24 @@ pub async fn keep_dialling<Served: Future<Output = anyhow::Result<()>>>(
     endpoint: Endpoint,
     address: String,
     lanes: usize,
+    serve: impl FnMut(Vec<Connection>) -> Served,
+) {
+    keep_dialling_and_report(endpoint, address, lanes, serve, |_| {}).await;
+}
+
+/// Like [`keep_dialling`], and says why whenever no connection comes about.
+pub async fn keep_dialling_and_report<Served: Future<Output = anyhow::Result<()>>>(
+    endpoint: Endpoint,
+    address: String,
+    lanes: usize,
     mut serve: impl FnMut(Vec<Connection>) -> Served,
+    report: impl Fn(&NetError),
 ) {
     let mut pause = FIRST_PAUSE;
     loop {
         let started = Instant::now();
         let dials = (0..lanes).map(|_| endpoint.dial(&address, Service::Search));
-        match futures::future::try_join_all(dials).await {
+        match futures::future::try_join_all(dials).await.inspect_err(&report) {
             Ok(connections) => {
                 tracing::info!(address, "connected to an aggregator");
                 let error = serve(connections).await.err().map(|error| format!("{error:#}"));

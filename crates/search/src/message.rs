@@ -61,6 +61,12 @@ impl Route {
     /// The lab is stalled or gone, and asking yields only the reason and its ceilings.
     pub const DOWN: u8 = 8;
 
+    /// What a lab's node offers on its `choice` of leaf. One that `is_catching_up` would refuse
+    /// most asks, so every tier prefers any path to another of the lab's nodes.
+    pub fn cost_of(choice: u8, is_catching_up: bool) -> u8 {
+        if is_catching_up { Self::DOWN / 2 + choice.min(1) } else { choice }
+    }
+
     /// To a lab that declines nothing.
     pub fn new(lab: LabId, cost: u8) -> Route {
         Route { lab, cost, guard: Guard::None }

@@ -168,3 +168,25 @@ async fn a_running_node_that_waits_for_a_silent_peer_says_so() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_refilling_node_never_tells_the_administrator_that_it_is_well() {
+    let mut lab = Lab::of_nodes(2).await;
+    lab.curator(A).deposit(1).await;
+    lab.mesh.pause(B);
+    lab.mesh.kill(A);
+    let (directory, killed) = (lab.mesh.directory().unwrap(), std::time::Instant::now());
+    lab.reboot(A, wipe);
+    let report = async || {
+        let since_the_kill = killed.elapsed();
+        let asked = std::time::Instant::now();
+        let mut sightings = directory.sightings().await.into_iter();
+        let seen = sightings
+            .find(|seen| seen.node.name == A && seen.age + asked.elapsed() < since_the_kill);
+        seen.map(|seen| seen.report.trouble).ok_or("it has not checked in".to_owned())
+    };
+    assert!(eventually(report).await.is_some());
+
+    lab.mesh.resume(B);
+    eventually(async || report().await?.map_or(Ok(()), Err)).await;
+}

@@ -90,3 +90,19 @@ async fn every_node_has_health_metrics_and_json_logs_and_stops_cleanly() {
         assert!(lines.iter().any(|line| line["message"] == "stopping"), "{name}: {log}");
     }
 }
+
+#[tokio::test]
+async fn a_lab_that_reaches_no_leaf_is_unwell() {
+    let mut operator = Operator::of_labs(1).await;
+    let plan = &operator.mesh.plan;
+    let leaves = plan.nodes_of(0)[0].leaves.iter().map(|&leaf| plan.nodes[leaf].name.clone());
+    let leaves: Vec<String> = leaves.collect();
+    let url = operator.mesh.node("lab-0000").unwrap().status_url.clone().unwrap() + "/healthz";
+    let health = async || get(&url).await;
+
+    leaves.iter().for_each(|leaf| operator.mesh.kill(leaf));
+    let says_so = |(status, text): &(u16, String)| *status == 503 && text.contains("leaves");
+    eventually("it says that it is cut off", health, says_so).await;
+    operator.mesh.restart(&leaves[1]).unwrap();
+    eventually("one leaf is enough", health, |(status, _)| *status == 200).await;
+}

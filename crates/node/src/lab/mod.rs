@@ -3,6 +3,7 @@
 mod cancellation;
 mod crew;
 mod custody;
+mod leaf_links;
 mod preference;
 mod round;
 mod showcase;
@@ -22,7 +23,7 @@ use self::preference::Preference;
 use self::showcase::Showcase;
 use crate::check_in;
 use crate::config::{LabConfig, NodeConfig};
-use crate::dialer::keep_dialling;
+use crate::dialer::keep_dialling_and_report;
 
 struct Lab {
     id: LabId,
@@ -59,10 +60,14 @@ pub async fn run(
         publishes_summary: !config.withhold_summary,
     });
     for (leaf, place) in config.leaves.iter().zip(0..Route::DOWN / 2) {
-        let lab = lab.clone();
-        tokio::spawn(keep_dialling(endpoint.clone(), leaf.clone(), 1, move |mut lanes| {
-            uplink::serve(lab.clone(), lanes.remove(0), place)
-        }));
+        let (lab, custody) = (lab.clone(), lab.custody.clone());
+        tokio::spawn(keep_dialling_and_report(
+            endpoint.clone(),
+            leaf.clone(),
+            1,
+            move |mut lanes| uplink::serve(lab.clone(), lanes.remove(0), place),
+            move |error| custody.leaf_links.note_failure(error),
+        ));
     }
     shutdown.await;
     lab.custody.close().await;

@@ -18,6 +18,7 @@ const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
 
 /// `place` is 0 on the lab's first choice of leaf.
 pub(super) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
+    let _open = lab.custody.leaf_links.open();
     let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
     let outcome = tokio::select! {
         outcome = publish(&lab, &sender, place) => outcome,
@@ -33,7 +34,8 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
     let mut choice = lab.preference.link(place);
     let (mut published, mut offered) = (None, None);
     loop {
-        let Holdings { snapshot, through, retired, .. } = holdings.borrow_and_update().clone();
+        let Holdings { snapshot, through, retired, is_catching_up, .. } =
+            holdings.borrow_and_update().clone();
         if published.is_none_or(|published| published < through) {
             let (after, retired) = (published.unwrap_or(0), retired.len() as u32);
             let with_summary =
@@ -48,7 +50,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             // A snapshot keeps merged-away segments on the disk.
             drop(snapshot);
         }
-        let cost = choice.cost();
+        let cost = Route::cost_of(choice.cost(), is_catching_up);
         if offered.replace(cost) != Some(cost) {
             let routes = vec![Route::new(lab.id, cost)];
             sender.send(wire::encode_up(&[Up::Reach { version: 0, routes }])).await?;

@@ -31,6 +31,8 @@ impl Relay {
                 Outcome::Missing(Reason::Unreachable) => true,
                 // The fault may lie in the path between the lab and one of its leaves.
                 Outcome::Missing(Reason::Stalled) => !self.is_root,
+                // The lab's other nodes may have dialled other leaves.
+                Outcome::Missing(Reason::Behind) => !self.is_root,
                 Outcome::Late => !self.is_root && troubled.len() <= MAX_LATE_TOGETHER,
                 _ => false,
             };

@@ -26,10 +26,13 @@ impl Status for Custody {
                 if lost.len() > MAX_NAMED { ", ..." } else { "" },
             ));
         }
-        state.hindrance().or_else(|| match (*self.is_open.borrow(), state.has_caught_up) {
-            (true, true) => None,
-            (true, false) => Some("the lab is refilling or rebuilding its index".to_owned()),
-            (false, _) => Some(Refusal::NotReconciled.to_string()),
+        let cut_off = || self.leaf_links.trouble();
+        state.hindrance().or_else(cut_off).or_else(|| {
+            match (*self.is_open.borrow(), state.has_caught_up) {
+                (true, true) => None,
+                (true, false) => Some("the lab is refilling or rebuilding its index".to_owned()),
+                (false, _) => Some(Refusal::NotReconciled.to_string()),
+            }
         })
     }
 

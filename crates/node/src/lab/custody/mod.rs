@@ -38,6 +38,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use vouching::Witnesses;
 
+use super::leaf_links::LeafLinks;
 use crate::config::LabConfig;
 use crate::moment::Moment;
 
@@ -46,6 +47,8 @@ const MAX_UPLOADS: usize = 32;
 const MAX_UNSETTLED: usize = 64;
 /// Each takes a thread, and memory for a run of the index.
 const MAX_PARSERS: usize = 2;
+
+const CATCHING_UP: &str = "it is starting, refilling or rebuilding its index";
 
 /// What this node can search.
 #[derive(Clone)]
@@ -59,10 +62,13 @@ pub struct Holdings {
     pub retired: Arc<[u32]>,
     /// A recorded deposit is lost, and waits for the operator to restore it.
     pub damaged: bool,
+    /// The node has not had all its lab's deposits since it started, or has lost some.
+    pub is_catching_up: bool,
 }
 
 pub struct Custody {
     pub has_new_complaint: Arc<Notify>,
+    pub leaf_links: LeafLinks,
     lab: String,
     curators: Vec<blake3::Hash>,
     library: Library,
@@ -161,7 +167,13 @@ impl Custody {
             .await?
             .with_context(|| format!("cannot open the lab's data in {}", data_dir.display()))?;
         let snapshot = library.index().snapshot();
-        let holdings = Holdings { snapshot, through: 0, retired: Arc::default(), damaged: false };
+        let holdings = Holdings {
+            snapshot,
+            through: 0,
+            retired: Arc::default(),
+            damaged: false,
+            is_catching_up: true,
+        };
         let state = State {
             ledger: Ledger::default(),
             snapshot: holdings.snapshot.clone(),
@@ -170,10 +182,11 @@ impl Custody {
             witnesses: Witnesses::among(config.peers.len()),
             has_caught_up: false,
             obstacle: None,
-            complaint: None,
+            complaint: Some(CATCHING_UP),
         };
         Ok(Custody {
             has_new_complaint: Arc::default(),
+            leaf_links: LeafLinks::default(),
             lab,
             curators,
             library,
@@ -286,7 +299,8 @@ impl Custody {
         state.has_caught_up |= state.ledger.is_current();
         let complaint = match state.ledger.lost().is_empty() {
             false => Some("deposits must be restored"),
-            true => state.obstacle.as_ref().map(|_| "it lacks deposits, and cannot catch up"),
+            true if state.obstacle.is_some() => Some("it lacks deposits, and cannot catch up"),
+            true => (!state.has_caught_up).then_some(CATCHING_UP),
         };
         if std::mem::replace(&mut state.complaint, complaint) != complaint {
             self.has_new_complaint.notify_one();
@@ -297,10 +311,12 @@ impl Custody {
             through: if ledger.is_reconciled() { ledger.through() } else { 0 },
             retired: ledger.retired().clone(),
             damaged: !ledger.lost().is_empty(),
+            is_catching_up: complaint.is_some(),
         };
         self.holdings.send_if_modified(|holdings| {
             let is_same = Arc::ptr_eq(&holdings.snapshot, &next.snapshot)
                 && (holdings.through, holdings.damaged) == (next.through, next.damaged)
+                && holdings.is_catching_up == next.is_catching_up
                 && holdings.retired == next.retired;
             *holdings = next;
             !is_same

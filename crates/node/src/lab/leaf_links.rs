@@ -1,0 +1,48 @@
+//! Whether a lab's node can be searched at all, for `/healthz`.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use net::NetError;
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub struct LeafLinks {
+    open: AtomicUsize,
+    /// Why the latest try failed. A leaf's own words come before any other, for they say more.
+    failure: Mutex<Option<(bool, String)>>,
+}
+
+/// A link counts for as long as this lives.
+pub struct OpenLink<'a>(&'a LeafLinks);
+
+impl LeafLinks {
+    pub fn open(&self) -> OpenLink<'_> {
+        self.open.fetch_add(1, Relaxed);
+        *self.failure.lock() = None;
+        OpenLink(self)
+    }
+
+    pub fn note_failure(&self, error: &NetError) {
+        let (mut failure, is_refusal) =
+            (self.failure.lock(), matches!(error, NetError::Refused(_)));
+        if is_refusal || !matches!(*failure, Some((true, _))) {
+            *failure = Some((is_refusal, error.to_string()));
+        }
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        (self.open.load(Relaxed) == 0).then(|| {
+            let trouble = "the node reaches none of its `leaves`, so nobody can search it";
+            match &*self.failure.lock() {
+                Some((_, reason)) => format!("{trouble}: {reason}"),
+                None => trouble.to_owned(),
+            }
+        })
+    }
+}
+
+impl Drop for OpenLink<'_> {
+    fn drop(&mut self) {
+        self.0.open.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,56 @@
+//! A lab's node that has just returned must not cost the lab its coverage while a peer can answer.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use spectra::{LabId, Query};
+use spectramesh_search::*;
+
+const LAB: LabId = LabId(0);
+
+/// A regional aggregator that has been asked for the lab, with two leaves that offer these costs.
+fn regional(costs: [u8; 2], now: Instant) -> (Relay, [ChildId; 2]) {
+    let mut relay = Relay::new(Tuning::default());
+    let parent = relay.add_parent(now);
+    let leaves = costs.map(|cost| {
+        let leaf = relay.add_child(ChildKind::Aggregator, now);
+        relay.hear_child(leaf, Up::Reach { version: 0, routes: vec![Route::new(LAB, cost)] }, now);
+        leaf
+    });
+    let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
+    let ask = Ask {
+        id: 1,
+        budget_ms: 900,
+        is_first_wave: false,
+        terms: Terms::default().into(),
+        targets: [Target { lab: LAB, rank: 0, pin: Pin::default() }].into(),
+        probes: Probes::all(Arc::new(Pack::new(&[query]))),
+    };
+    relay.hear_parent(parent, Down::Ask(ask), now);
+    (relay, leaves)
+}
+
+fn next_ask(relay: &mut Relay, now: Instant) -> Option<(ChildId, Ask)> {
+    relay.poll(now).into_iter().find_map(|command| match command {
+        Command::SendDown(leaf, ref frame) if let [.., Down::Ask(ask)] = &frame[..] => {
+            Some((leaf, ask.clone()))
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn a_peers_second_leaf_comes_before_the_first_leaf_of_a_node_that_is_catching_up() {
+    let now = Instant::now();
+    let (mut relay, leaves) = regional([Route::cost_of(0, true), Route::cost_of(1, false)], now);
+    assert_eq!(next_ask(&mut relay, now).unwrap().0, leaves[1]);
+}
+
+#[test]
+fn a_lab_that_is_behind_at_one_leaf_is_asked_at_another() {
+    let now = Instant::now();
+    let (mut relay, leaves) = regional([0, 1], now);
+    let (first, ask) = next_ask(&mut relay, now).unwrap();
+    relay.hear_child(first, Up::Reply(Reply::refusing(&ask, Reason::Behind)), now);
+    assert_eq!(next_ask(&mut relay, now).map(|(leaf, _)| leaf), Some(leaves[1]));
+}
