@@ -190,7 +190,7 @@ class Faults:
             if lost and may_retire:
                 may_retire, number = False, lost.pop()["deposit"]
                 self.record.note("retirement", lab=lab, deposit=number)
-                self.mesh.command("admin", "retire", lab, str(number))
+                self.mesh.command("admin", "retire", lab, str(number), "--yes")
             for deposit in lost:
                 self.load.deposit(lab, deposit["name"])
             clean = clean + 1 if listed is not None and not lost else 0

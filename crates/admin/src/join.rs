@@ -1,11 +1,14 @@
 //! The lab's side of an invitation.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
+use anyhow::{Context, ensure};
 use net::{CertificateRequest, Credentials, Endpoint, NetConfig};
 use node::config::{LabConfig, NodeConfig, RoleConfig};
+use node::enrolment;
 
+use crate::registrar::ALREADY_USED;
 use crate::{Invitation, Token};
 
 /// Where the lab's node is to live.
@@ -20,33 +23,32 @@ pub struct Placement {
 
 pub struct Joined {
     pub config: PathBuf,
-    /// Nothing if the node had joined before.
-    pub curator_token: Option<Token>,
+    pub outcome: Joining,
+}
+
+pub enum Joining {
+    /// With the token of its curators.
+    New(Token),
+    /// The node had joined on an earlier invitation. It has a new key, and keeps all else.
+    NewKey,
+    /// It had joined on this very invitation.
+    Repeated,
 }
 
 /// Makes the node's key, has it certified, and writes its configuration. If this is cut short at
 /// any point, running it again finishes it.
 pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Result<Joined> {
     let dir = std::path::absolute(&placement.dir)?;
-    let (config, files) = (dir.join("node.toml"), NetConfig::in_dir(&dir));
-    if config.exists() {
-        let lab = Endpoint::new(&NodeConfig::load(&config)?.net)?.identity().lab.clone();
-        let is_same = lab.is_some_and(|(_, name)| name == invitation.lab);
-        anyhow::ensure!(is_same, "{} belongs to another node; choose a new --dir", dir.display());
-        return Ok(Joined { config, curator_token: None });
-    }
-
-    let request_file = dir.join("node.csr");
-    if !request_file.exists() {
-        let CertificateRequest { request, key } = CertificateRequest::generate()?;
-        net::replace_file(&files.key, &key, 0o600)?;
-        net::replace_file(&request_file, &request, 0o644)?;
-    }
+    let config = dir.join("node.toml");
+    fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
     let guest_dir = tempfile::tempdir_in(&dir)?;
     let guest = Endpoint::new(&invitation.guest.save(guest_dir.path())?)?;
-    let request = fs::read_to_string(&request_file)?;
-    let certificate = node::enrolment::apply(&guest, &invitation.registrar, request).await?;
-    let (authority, key) = (invitation.guest.authority, fs::read_to_string(&files.key)?);
+    let application = Application::in_dir(&dir, guest.identity().serial);
+    if config.exists() {
+        let outcome = join_again(&invitation, &guest, &application, &config).await?;
+        return Ok(Joined { config, outcome });
+    }
+    let credentials = application.submit(&invitation, &guest).await?;
 
     let token = Token::generate();
     let lab = LabConfig {
@@ -58,7 +60,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         data_dir: std::path::absolute(placement.data_dir.unwrap_or_else(|| dir.join("data")))?,
         directory: invitation.directory,
         registrar: Some(invitation.registrar),
-        net: Credentials { authority, certificate, key }.save(&dir)?,
+        net: credentials.save(&dir)?,
         role: RoleConfig::Lab(lab),
         tuning: Default::default(),
     };
@@ -66,5 +68,81 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     let mut table = toml::Table::try_from(node)?;
     table.remove("tuning");
     crate::folder::write_toml(&config, &table)?;
-    Ok(Joined { config, curator_token: Some(token) })
+    application.finish()?;
+    Ok(Joined { config, outcome: Joining::New(token) })
+}
+
+/// The old key is not certified again: it may have been revoked because it was stolen.
+async fn join_again(
+    invitation: &Invitation,
+    guest: &Endpoint,
+    application: &Application,
+    config: &Path,
+) -> anyhow::Result<Joining> {
+    let files = NodeConfig::load(config)?.net;
+    // A try that was cut short has passed this check, and may have left half a pair of files.
+    if !application.key.exists() {
+        let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
+        let lab = Endpoint::new(&files)?.identity().lab.clone();
+        let is_same = is_same_mesh && lab.is_some_and(|(_, name)| name == invitation.lab);
+        ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
+        if application.request.exists() {
+            return Ok(Joining::Repeated);
+        }
+    }
+    let credentials = match application.submit(invitation, guest).await {
+        Err(error) if error.to_string().ends_with(ALREADY_USED) => {
+            application.abandon()?;
+            // Version 0.1 did not note which invitation its request was for.
+            let old_request = fs::read_to_string(config.with_file_name("node.csr"));
+            enrolment::apply(guest, &invitation.registrar, old_request.map_err(|_| error)?).await?;
+            return Ok(Joining::Repeated);
+        }
+        submitted => submitted?,
+    };
+    net::replace_file(&files.key, &credentials.key, 0o600)?;
+    net::replace_file(&files.certificate, &credentials.certificate, 0o644)?;
+    application.finish()?;
+    Ok(Joining::NewKey)
+}
+
+/// The files of one invitation's request. The registrar answers the same request again, so they
+/// are written before it is asked. Once the key is in its place, the request alone stays, and
+/// shows that this invitation was used here.
+struct Application {
+    request: PathBuf,
+    key: PathBuf,
+}
+
+impl Application {
+    fn in_dir(dir: &Path, invitation: u64) -> Application {
+        let file = |ending| dir.join(format!("invitation-{invitation}.{ending}"));
+        Application { request: file("csr"), key: file("key") }
+    }
+
+    async fn submit(
+        &self,
+        invitation: &Invitation,
+        guest: &Endpoint,
+    ) -> anyhow::Result<Credentials> {
+        let key_in_place = NetConfig::in_dir(self.key.parent().expect("it is in a folder")).key;
+        if !self.request.exists() {
+            let CertificateRequest { request, key } = CertificateRequest::generate()?;
+            net::replace_file(&self.key, &key, 0o600)?;
+            net::replace_file(&self.request, &request, 0o644)?;
+        }
+        let key = fs::read_to_string(if self.key.exists() { &self.key } else { &key_in_place })?;
+        let request = fs::read_to_string(&self.request)?;
+        let certificate = enrolment::apply(guest, &invitation.registrar, request).await?;
+        Ok(Credentials { authority: invitation.guest.authority.clone(), certificate, key })
+    }
+
+    fn finish(&self) -> io::Result<()> {
+        if self.key.exists() { fs::remove_file(&self.key) } else { Ok(()) }
+    }
+
+    fn abandon(&self) -> io::Result<()> {
+        fs::remove_file(&self.request)?;
+        self.finish()
+    }
 }

@@ -18,6 +18,8 @@ use crate::invitation::{Redemption, Stub, Terms};
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
 const LONGEST_VISIT: Duration = Duration::from_secs(60);
 
+pub(crate) const ALREADY_USED: &str = "the invitation has been used; ask for another";
+
 struct Registrar {
     folder: AdminFolder,
     authority: Authority,
@@ -77,7 +79,7 @@ impl Registrar {
         let record = self.folder.record("invitations", guest.serial);
         let mut stub: Stub = read_toml(&record).ok().context("the invitation is unknown here")?;
         if let Some(earlier) = stub.redeemed {
-            ensure!(earlier.request == request, "the invitation has been used; ask for another");
+            ensure!(earlier.request == request, ALREADY_USED);
             return Ok(earlier.certificate);
         }
         ensure!(!stub.has_expired(), "the invitation has expired; ask for another");

@@ -4,6 +4,7 @@
 //! command starts only the threads that it needs.
 
 mod commands;
+mod confirmation;
 mod connection;
 mod depositor;
 mod lab_selection;

@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use directory::NewResearcher;
 use net::{Identity, Role};
 
+use crate::confirmation::Confirmation;
 use crate::logging::Logging;
 
 #[derive(clap::Args)]
@@ -65,7 +66,12 @@ enum Task {
         node: String,
     },
     /// Give up a deposit that is lost for good. Answers then say that they are without it.
-    Retire { lab: String, deposit: u32 },
+    Retire {
+        lab: String,
+        deposit: u32,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
     /// Restart a directory that refuses to recover. THIS CAN LOSE ACKNOWLEDGED DEPOSITS.
     ///
     /// After a majority has restarted, the directory waits for every slot, since any of them may
@@ -171,7 +177,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 println!("Revoked certificate {serial}.");
             }
         }
-        Task::Retire { lab, deposit } => {
+        Task::Retire { lab, deposit, confirmation } => {
+            confirmation.ask(&question_before_retiring(&folder()?, &lab, deposit).await?)?;
             directory()?.retire_deposit(&lab, deposit).await?;
             println!("Retired deposit {deposit} of {lab}.");
         }
@@ -181,6 +188,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Says whether the lab has reported a loss, since a deposit that it still has can be mended.
+async fn question_before_retiring(
+    folder: &AdminFolder,
+    lab: &str,
+    deposit: u32,
+) -> anyhow::Result<String> {
+    let labs = folder.overview().await?.labs.unwrap_or_default();
+    let report = match labs.into_iter().find(|line| line.name == lab).map(|line| line.trouble) {
+        Some(Some(trouble)) => format!("The state of {lab} is \"{trouble}\".\n"),
+        Some(None) => format!("{lab} reports NO lost deposit.\n"),
+        None => String::new(),
+    };
+    Ok(format!(
+        "{report}A retired deposit is never searched again, and its file cannot be deposited \
+         again.\nRetire deposit {deposit} of {lab} for good?"
+    ))
 }
 
 impl Invite {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use admin::{Invitation, Joined, Placement};
+use admin::{Invitation, Joined, Joining, Placement};
 use node::config::{LabConfig, NodeConfig};
 
 use crate::logging::Logging;
@@ -49,15 +49,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let placement = Placement { dir: arguments.dir, data_dir: arguments.data_dir, lab };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let Joined { config, curator_token } = runtime.block_on(admin::join(invitation, placement))?;
+    let Joined { config, outcome } = runtime.block_on(admin::join(invitation, placement))?;
     drop(runtime);
 
-    println!("{name} is a member. Its node's configuration is {}.", config.display());
-    if let Some(token) = curator_token {
-        println!(
-            "Its curators deposit with this token, which is shown only now:\n{}",
+    let path = config.display();
+    match outcome {
+        Joining::New(token) => println!(
+            "{name} is a member. Its node's configuration is {path}.\n\
+             Its curators deposit with this token, which is shown only now:\n{}",
             token.secret
-        );
+        ),
+        Joining::NewKey => println!(
+            "{name} is a member again, with a new key. Its deposits, its curators' tokens and \
+             {path} are as they were. If its node is running, restart it."
+        ),
+        Joining::Repeated => println!(
+            "{name} has joined on this invitation before, so nothing was changed in {path}. If \
+             its certificate has been revoked since, ask for a new invitation."
+        ),
     }
     if !arguments.no_start {
         arguments.logging.start();

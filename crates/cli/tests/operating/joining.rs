@@ -81,3 +81,34 @@ async fn a_running_lab_renews_its_certificate_and_one_revocation_covers_both() {
     operator.run("admin revoke-certificate old.pem");
     operator.await_text("hill.log", "lost the link").await;
 }
+
+#[tokio::test]
+async fn a_revoked_node_says_so_and_a_new_invitation_gives_it_a_new_key() {
+    let operator = Operator::of_labs(1).await;
+    let (address, listen, query) = (free_address(), free_address(), operator.write_run());
+    let _registrar = operator.registrar(&address, 365).await;
+    let invite = format!("admin invite hill --registrar {address}");
+    let join = format!("join hill.invitation --dir hill --listen {listen} --no-start");
+    let health = async || get(&format!("http://{listen}/healthz")).await;
+    let key = || fs::read_to_string(operator.path("hill/node.key")).unwrap();
+    operator.run(&invite);
+    let token = operator.run(&join);
+    let lab = operator.start("hill", "node --config hill/node.toml");
+    operator.run(&format!("deposit run.mgf --url http://{listen} --token {token}"));
+    eventually("the lab is well", health, |(status, _)| *status == 200).await;
+
+    let revoked_key = key();
+    operator.run("admin revoke-certificate hill");
+    let says_so = |(status, text): &(u16, String)| *status == 503 && text.contains("revoked");
+    eventually("it says that it is revoked", health, says_so).await;
+    assert!(operator.run(&join).contains("nothing was changed"));
+    drop(lab);
+
+    operator.run(&invite);
+    assert!(operator.run(&join).contains("new key"));
+    assert_ne!(key(), revoked_key);
+    let _lab = operator.start("hill", "node --config hill/node.toml");
+    let covered = async || operator.search(&query).await["coverage"]["covered"]["hill"].clone();
+    eventually("its deposit is searched again", covered, |count| *count == 1).await;
+    operator.run(&format!("deposits --url http://{listen} --token {token}"));
+}

@@ -30,9 +30,12 @@ async fn answers_follow_a_retired_deposit_a_revoked_node_and_a_revoked_lab() {
     let query = operator.write_run();
     let coverage = async || operator.search(&query).await["coverage"].clone();
 
-    operator.run("admin retire lab-0000 1");
+    let question = operator.fail("admin retire lab-0000 1");
+    assert!(question.contains("for good?") && question.contains("--yes"), "{question}");
+    assert_eq!(operator.status()["labs"][0]["retired"], 0);
+    operator.run("admin retire lab-0000 1 --yes");
     eventually("a retirement shows", coverage, |now| now["retired"]["lab-0000"][0] == 1).await;
-    assert!(operator.fail("admin retire lab-0000 99").contains("none numbered 99"));
+    assert!(operator.fail("admin retire lab-0000 99 --yes").contains("none numbered 99"));
 
     operator.run("admin revoke-certificate lab-0001");
     eventually("a revoked node is missing", coverage, |now| now["missing"]["lab-0001"].is_string())
