@@ -14,6 +14,9 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_spectramesh");
 /// Only a hang takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+/// These tests' peptides are made up. An unknown modification keeps a lab from checking their mass.
+const UNWEIGHED: &str = "[Unweighed]";
+
 pub struct Federation {
     pub mesh: Mesh,
     pub http: Http,
@@ -26,7 +29,8 @@ pub fn spectrum(precursor_mz: f64, mz: &[f64]) -> Spectrum {
 }
 
 pub fn library(peptide: &str, spectrum: Spectrum) -> Deposit {
-    Deposit::Explicit([Entry { index: 0, peptide: peptide.into(), usi: None, spectrum }].into())
+    let peptide = format!("{peptide}{UNWEIGHED}");
+    Deposit::Explicit([Entry { index: 0, peptide, usi: None, spectrum }].into())
 }
 
 pub fn request(spectrum: Spectrum) -> SearchRequest {
@@ -36,7 +40,11 @@ pub fn request(spectrum: Spectrum) -> SearchRequest {
 
 /// The first spectrum's hits, as `(peptide, lab)`.
 pub fn hits(answer: &SearchAnswer) -> Vec<(&str, &str)> {
-    answer.results[0].hits.iter().map(|hit| (&*hit.peptide, &*hit.lab)).collect()
+    answer.results[0]
+        .hits
+        .iter()
+        .map(|hit| (hit.peptide.trim_end_matches(UNWEIGHED), &*hit.lab))
+        .collect()
 }
 
 pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Result<T, String>) -> T {
