@@ -1,0 +1,46 @@
+name: CI
+
+on:
+  push:
+    branches: [main]
+    tags: ["v*"]
+  pull_request:
+
+permissions:
+  contents: read
+
+env:
+  # The oldest Rust that builds this, as `rust-version` in Cargo.toml states.
+  RUSTUP_TOOLCHAIN: "1.95"
+
+jobs:
+  test:
+    runs-on: ubuntu-24.04
+    # Debian has Chromium as an ordinary package, and its C library is the oldest that we build for.
+    container: rust:1.95-bookworm
+    timeout-minutes: 90
+    steps:
+      - uses: actions/checkout@v4
+      - run: rustup toolchain install --profile minimal --component clippy,rustfmt "$RUSTUP_TOOLCHAIN"
+      - run: bash .ci/run
+      # This check needs the advisory database, so it is not in `.ci/run`.
+      - run: target/tools/bin/cargo-deny check advisories
+      - uses: actions/upload-artifact@v4
+        with:
+          name: wheels
+          path: target/wheels/
+
+  release:
+    if: startsWith(github.ref, 'refs/tags/v')
+    needs: test
+    runs-on: ubuntu-24.04
+    permissions:
+      contents: write
+    steps:
+      - uses: actions/download-artifact@v4
+        with:
+          name: wheels
+      - run: unzip -j ./*manylinux*.whl '*/scripts/spectramesh' && mv spectramesh spectramesh-linux-x86_64
+      - run: gh release create "$GITHUB_REF_NAME" --repo "$GITHUB_REPOSITORY" --generate-notes ./*.whl spectramesh-linux-x86_64
+        env:
+          GH_TOKEN: ${{ github.token }}
