@@ -2,7 +2,7 @@
 //!
 //! A *group* is up to 16 like replicates of one peptide, each in a *lane*. A *block* is up to 256
 //! groups of one charge, in order of precursor. The lanes of a group share most of their peaks, so
-//! a block has one [posting](posting) for each place where a group has peaks: about 15 for a
+//! a block has one [posting] for each place where a group has peaks: about 15 for a
 //! spectrum of 46 peaks. One sum over postings bounds the scores of a whole group.
 //!
 //! Nothing here trusts a block's bytes. Damaged postings can give a wrong score but no panic, and
