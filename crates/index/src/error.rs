@@ -9,8 +9,10 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     #[error("cannot use {path}: {source}; check the disk's free space and permissions")]
     Io { path: PathBuf, source: io::Error },
-    #[error("{path} is damaged ({fault}); restart the lab to rebuild it from the deposit log")]
-    Damaged { path: PathBuf, fault: &'static str },
+    #[error("the system gave no memory for the index: {0}")]
+    Memory(io::Error),
+    #[error("a part of the index is damaged ({0}), and must be built again from the deposit log")]
+    Damaged(&'static str),
     #[error("entry {index} cannot be indexed: {fault}")]
     InvalidEntry { index: u32, fault: &'static str },
     #[error("the index holds other content as deposit {0}; clear it and build it again")]

@@ -1,75 +1,149 @@
-//! The index's folder. A file there is either a finished segment or a draft, which is rubbish once
-//! the process that was writing it has gone.
+//! The index's files: `ID.layer` for each layer, and `ID-START.segment` for each of its segments.
+//!
+//! They are written in place and never changed, and one that a crash cut short fails its checksum.
+//! An index that lives in memory alone has no folder, and then nothing here does anything.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::memory::Memory;
+use crate::stored::Place;
 use crate::{Error, Result};
 
-const SEGMENT_ENDING: &str = "segment";
-const DRAFT_ENDING: &str = "draft";
+const LAYER: &str = "layer";
+const SEGMENT: &str = "segment";
+/// What version 0.1 called a file that it was writing.
+const DRAFT: &str = "draft";
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(crate) enum Name {
+    Layer(u64),
+    /// Its layer, and where its range starts.
+    Segment(u64, Place),
+}
+
+impl Name {
+    pub fn layer(self) -> u64 {
+        let (Name::Layer(id) | Name::Segment(id, _)) = self;
+        id
+    }
+
+    fn text(self) -> String {
+        match self {
+            Name::Layer(id) => format!("{id:08}.{LAYER}"),
+            Name::Segment(id, start) => format!("{id:08}-{start:010x}.{SEGMENT}"),
+        }
+    }
+
+    fn parse(text: &str) -> Option<Name> {
+        let (stem, _) = text.split_once('.')?;
+        let name = match stem.split_once('-') {
+            Some((id, start)) => {
+                Name::Segment(id.parse().ok()?, u64::from_str_radix(start, 16).ok()?)
+            }
+            None => Name::Layer(stem.parse().ok()?),
+        };
+        (name.text() == text && name.layer() < u64::MAX / 2).then_some(name)
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct Folder {
-    path: PathBuf,
-    next_serial: AtomicU64,
+    path: Option<PathBuf>,
+    next_id: AtomicU64,
 }
 
 impl Folder {
-    /// Removes the drafts, and lists the segments.
-    pub fn open(path: &Path) -> Result<(Folder, Vec<PathBuf>)> {
+    /// Lists the files of each layer, in order, and removes those of earlier versions.
+    pub fn open(path: &Path) -> Result<(Folder, BTreeMap<u64, Vec<Name>>)> {
         fs::create_dir_all(path).map_err(Error::at(path))?;
-        let (mut segments, mut next_serial) = (Vec::new(), 0);
+        let mut layers = BTreeMap::<u64, Vec<Name>>::new();
         for entry in fs::read_dir(path).map_err(Error::at(path))? {
             let file = entry.map_err(Error::at(path))?.path();
-            let serial = file.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
-            let Some(serial) = serial else { continue };
-            next_serial = next_serial.max(serial.saturating_add(1));
-            match file.extension().and_then(|ending| ending.to_str()) {
-                Some(SEGMENT_ENDING) => segments.push(file),
-                Some(DRAFT_ENDING) => remove(&file),
-                _ => {}
+            if let Some(name) = file.file_name().and_then(|text| Name::parse(text.to_str()?)) {
+                layers.entry(name.layer()).or_default().push(name);
+            } else if file.extension().is_some_and(|ending| ending == SEGMENT || ending == DRAFT) {
+                fs::remove_file(&file).map_err(Error::at(&file))?;
             }
         }
-        Ok((Folder { path: path.to_owned(), next_serial: next_serial.into() }, segments))
+        layers.values_mut().for_each(|names| names.sort_unstable());
+        let next_id = layers.last_key_value().map_or(0, |(id, _)| id + 1).into();
+        Ok((Folder { path: Some(path.to_owned()), next_id }, layers))
     }
 
-    pub fn draft(&self) -> Result<Draft> {
-        let serial = self.next_serial.fetch_add(1, Ordering::Relaxed);
-        let path = self.path.join(format!("{serial:08}.{DRAFT_ENDING}"));
-        let file = File::create_new(&path).map_err(Error::at(&path))?;
-        Ok(Draft { file, path, published: false })
+    pub fn new_layer_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
     }
-}
 
-/// A file that removes itself unless it is published.
-pub(crate) struct Draft {
-    pub file: File,
-    pub path: PathBuf,
-    published: bool,
-}
-
-impl Draft {
-    /// Makes the file a segment, in one atomic step, and returns its new path.
-    pub fn publish(mut self) -> Result<PathBuf> {
-        let path = self.path.with_extension(SEGMENT_ENDING);
-        fs::rename(&self.path, &path).map_err(Error::at(&path))?;
-        self.published = true;
-        Ok(path)
+    fn with_file<T: Default>(
+        &self,
+        name: Name,
+        work: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> Result<T> {
+        let Some(folder) = &self.path else { return Ok(T::default()) };
+        let path = folder.join(name.text());
+        work(&path).map_err(Error::at(&path))
     }
-}
 
-impl Drop for Draft {
-    fn drop(&mut self) {
-        if !self.published {
-            remove(&self.path);
+    pub fn read(&self, name: Name) -> Result<Memory> {
+        let read = self.with_file(name, |path| {
+            let mut file = File::open(path)?;
+            let mut memory = Memory::zeroed(file.metadata()?.len() as usize)?;
+            file.read_exact(&mut memory).map(|()| Some(memory))
+        });
+        read?.ok_or(Error::Damaged("it has no file"))
+    }
+
+    /// A file that `must_last` survives a power cut. After an error there is no file.
+    pub fn write(&self, name: Name, bytes: &[u8], must_last: bool) -> Result<()> {
+        let written = self.with_file(name, |path| {
+            let mut file = File::create(path)?;
+            file.write_all(bytes)?;
+            if must_last {
+                file.sync_data()?;
+                path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())?;
+            }
+            Ok(())
+        });
+        written.inspect_err(|_| self.remove(name))
+    }
+
+    /// Writes the file again unless it holds exactly `bytes`, and says whether it did.
+    pub fn repair(&self, name: Name, bytes: &[u8]) -> Result<bool> {
+        self.with_file(name, |path| {
+            if holds(path, bytes).unwrap_or(false) {
+                return Ok(false);
+            }
+            path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            // A new file gets new sectors, and a crash meanwhile loses nothing that was of use.
+            let _ = fs::remove_file(path);
+            fs::write(path, bytes).map(|()| true)
+        })
+    }
+
+    /// A file that will not go costs only space: the next start finds it unused and tries again.
+    pub fn remove(&self, name: Name) {
+        let removed = self.with_file(name, |path| match fs::remove_file(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        });
+        if let Err(error) = removed {
+            tracing::warn!(%error, "cannot remove an index file");
         }
     }
 }
 
-/// A file that will not go costs only space: the next start finds it superseded and tries again.
-pub(crate) fn remove(path: &Path) {
-    if let Err(error) = fs::remove_file(path) {
-        tracing::warn!(path = %path.display(), %error, "cannot remove an index file");
+fn holds(path: &Path, bytes: &[u8]) -> io::Result<bool> {
+    const STEP: usize = 128 << 10;
+    let (mut file, mut buffer) = (File::open(path)?, vec![0; STEP]);
+    for expected in bytes.chunks(STEP) {
+        file.read_exact(&mut buffer[..expected.len()])?;
+        if buffer[..expected.len()] != *expected {
+            return Ok(false);
+        }
     }
+    Ok(file.read(&mut buffer)? == 0)
 }

@@ -4,38 +4,48 @@
 //! that a crash or a bad disk damaged fails its checksum, [`Index::open`] drops it, and the owner
 //! builds the missing deposits again.
 
+mod alarm;
 mod builder;
 mod catalog;
-#[allow(dead_code, unused_imports, reason = "segments do not use it yet")]
+mod checksum;
+#[allow(dead_code, unused_imports, reason = "the kernel is still to come")]
 mod compact;
+mod cuts;
 mod error;
 mod folder;
-mod fragments;
-mod kernel;
+mod layer;
+#[allow(dead_code, reason = "the kernel is still to come")]
 mod matcher;
-mod merge;
+mod memory;
 mod pace;
+#[allow(dead_code, reason = "the kernel is still to come")]
 mod prefetch;
 mod probe;
 mod ranking;
+mod recovery;
 mod row;
+mod rows;
 mod scan;
 mod searcher;
 mod segment;
 mod simd;
 mod snapshot;
+mod sort;
+mod stored;
 mod sweep;
 mod tuning;
 mod window;
+mod writer;
 
 pub use builder::{SegmentBuilder, Staged};
-pub use catalog::Index;
+pub use catalog::{Bulk, Index, Scrubbed};
 pub use error::{Error, Result};
 pub use pace::Stopped;
 pub use probe::{Probe, Scope};
 pub use searcher::Searcher;
 pub use simd::Simd;
 pub use snapshot::Snapshot;
+pub use sort::Sorter;
 pub use tuning::Tuning;
 
 #[cfg(target_endian = "big")]

@@ -68,7 +68,8 @@ impl Row {
 
     #[inline]
     pub fn len(&self) -> usize {
-        ((self.facts & !OUTSIZE) >> NORM_BITS) as usize
+        // Damage must not make it reach past the row.
+        (((self.facts & !OUTSIZE) >> NORM_BITS) as usize).min(MAX_PEAKS)
     }
 
     #[inline]

@@ -3,8 +3,13 @@
 use spectra::{Hit, SearchOptions, TopK, score};
 
 use crate::pace::Pace;
+use crate::segment::Detail;
+use crate::stored::Stored;
 use crate::window::Windows;
 use crate::{Probe, Scope, Snapshot, Stopped};
+
+/// Enough that the scan asks before every block whether to go on.
+const BLOCK_WORK: u32 = 1024;
 
 #[derive(Default)]
 pub(crate) struct Scan {
@@ -26,20 +31,23 @@ impl Scan {
         self.best.drain().for_each(drop);
         pace.spend(1)?;
         let query = probe.query.unpack();
-        for segment in snapshot.segments() {
-            let windows = self.windows.of(options, query.key, query.charge, segment.charges());
-            for (block, rows) in windows.flat_map(|(charge, keys)| segment.window(charge, keys)) {
-                for record in rows.map(|row| block.record(row)) {
-                    pace.spend(1)?;
-                    let deposit = segment.deposit_of(record);
-                    if !scope.holds(deposit) {
-                        continue;
-                    }
-                    let peaks = record.row.peaks();
-                    let found = score::cosine(&query.peaks, &peaks, options.fragment);
-                    if found.millionths >= probe.threshold.max(self.best.threshold(options)) {
-                        self.best.offer(record.hit(deposit, found).into(), options);
-                    }
+        let windows = self.windows.of(options, query.key, query.charge, snapshot.charges());
+        for (charge, keys) in windows {
+            for (_, segment, keys) in snapshot.segments_in(charge, &keys) {
+                for block in segment.blocks_in(charge, &keys) {
+                    pace.spend(BLOCK_WORK)?;
+                    let offer = |spectrum: Stored<'_>| {
+                        if !scope.holds(spectrum.deposit) {
+                            return;
+                        }
+                        let found = score::cosine(&query.peaks, &spectrum.peaks, options.fragment);
+                        if found.millionths >= probe.threshold.max(self.best.threshold(options)) {
+                            self.best.offer(spectrum.hit(found).into(), options);
+                        }
+                    };
+                    segment
+                        .visit_block(block, &keys, Detail::WithPeaks, offer)
+                        .map_err(|_| Stopped)?;
                 }
             }
         }

@@ -2,7 +2,6 @@
 
 use spectra::{HitRef, SearchOptions};
 
-use crate::kernel::Kernel;
 use crate::matcher::Matcher;
 use crate::pace::Pace;
 use crate::scan::Scan;
@@ -15,9 +14,9 @@ pub struct Searcher(Method);
 #[allow(clippy::large_enum_variant, reason = "a searcher is made once")]
 enum Method {
     Scan(Scan),
-    /// The kernel for a lab that has a fragment index, and the sweep for one that has none.
+    /// The scan for a lab that has compact segments, and the sweep for one that has none.
     Fast {
-        kernel: Kernel,
+        scan: Scan,
         sweep: Sweep,
     },
 }
@@ -37,8 +36,7 @@ impl Searcher {
 
     /// The quickest searcher that uses no wider instructions than `limit`.
     pub fn up_to(limit: Simd) -> Searcher {
-        let (kernel, sweep) = (Kernel::up_to(limit), Sweep::new(Matcher::up_to(limit)));
-        Searcher(Method::Fast { kernel, sweep })
+        Searcher(Method::Fast { scan: Scan::default(), sweep: Sweep::new(Matcher::up_to(limit)) })
     }
 
     /// For each probe, emits the exact top k among the hits that score at least its threshold and
@@ -58,17 +56,16 @@ impl Searcher {
     ) -> Result<(), Stopped> {
         let mut pace = Pace::new(keep_going);
         match &mut self.0 {
-            Method::Fast { kernel, .. } if snapshot.has_fragment_index() => {
-                kernel.search(snapshot, scope, options, probes, &mut pace, &mut emit)
-            }
-            Method::Fast { sweep, .. } => {
+            Method::Fast { sweep, .. } if !snapshot.has_compact() => {
                 sweep.search(snapshot, scope, options, probes, &mut pace, emit)
             }
-            Method::Scan(scan) => probes.iter().enumerate().try_for_each(|(place, probe)| {
-                let hits = scan.search(snapshot, scope, options, probe, &mut pace)?;
-                hits.for_each(|hit| emit(place, (&hit).into()));
-                Ok(())
-            }),
+            Method::Scan(scan) | Method::Fast { scan, .. } => {
+                probes.iter().enumerate().try_for_each(|(place, probe)| {
+                    let hits = scan.search(snapshot, scope, options, probe, &mut pace)?;
+                    hits.for_each(|hit| emit(place, (&hit).into()));
+                    Ok(())
+                })
+            }
         }
     }
 }

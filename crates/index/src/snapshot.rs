@@ -1,90 +1,223 @@
-//! An index at one moment. It keeps its segments readable even after a merge has removed them.
+//! An index at one moment. It keeps its segments readable even after a merge has replaced them.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use spectra::bins::bin_of;
 use spectra::{Outline, Peaks, SearchOptions};
 
-use crate::segment::Segment;
+use crate::layer::{HeldDeposit, Layer};
+use crate::segment::{Detail, Segment};
+use crate::stored::{Place, Stored, place_of};
 use crate::window::Windows;
 
 #[derive(Default)]
 pub struct Snapshot {
     /// Largest first.
+    layers: Vec<Layer>,
+    /// The layers that merges are at work on.
+    inputs: BTreeSet<u64>,
     segments: Vec<Arc<Segment>>,
+    /// For each layer that has any, its segments of one layout.
+    compact: Vec<Vec<Route>>,
+    rows: Vec<Vec<Route>>,
+    charges: Vec<u8>,
 }
 
+/// The places that one of a snapshot's segments answers for.
+struct Route {
+    places: Range<Place>,
+    segment: usize,
+}
+
+/// A segment's number in its snapshot, the segment, and the keys to search in it.
+pub(crate) type Found<'a> = (usize, &'a Segment, RangeInclusive<u32>);
+
 impl Snapshot {
-    pub(crate) fn new(mut segments: Vec<Arc<Segment>>) -> Snapshot {
-        segments.sort_by_key(|segment| Reverse(segment.rows()));
-        Snapshot { segments }
+    pub(crate) fn new(mut layers: Vec<Layer>) -> Snapshot {
+        layers.sort_by_key(|layer| (Reverse(layer.header.spectra), layer.id()));
+        let mut snapshot = Snapshot::default();
+        for layer in &layers {
+            if layer.is_unfinished() {
+                snapshot.inputs.extend(&layer.header.inputs);
+            }
+            let (mut compact, mut rows) = (Vec::new(), Vec::new());
+            for (segment, places) in layer.ranges() {
+                let routes = if segment.compact().is_some() { &mut compact } else { &mut rows };
+                routes.push(Route { places, segment: snapshot.segments.len() });
+                snapshot.segments.push(segment.clone());
+                snapshot.charges.extend(segment.charges());
+            }
+            snapshot.compact.extend((!compact.is_empty()).then_some(compact));
+            snapshot.rows.extend((!rows.is_empty()).then_some(rows));
+        }
+        snapshot.charges.sort_unstable();
+        snapshot.charges.dedup();
+        Snapshot { layers, ..snapshot }
     }
 
-    pub(crate) fn segments(&self) -> &[Arc<Segment>] {
-        &self.segments
+    pub(crate) fn layers(&self) -> &[Layer] {
+        &self.layers
     }
 
-    pub(crate) fn has_fragment_index(&self) -> bool {
-        self.segments.iter().any(|segment| segment.has_fragment_index())
+    /// Each held deposit is in exactly one of these: the whole layers, and the outputs of merges.
+    fn holders(&self) -> impl Iterator<Item = &Layer> {
+        self.layers.iter().filter(|layer| !self.is_input(layer))
+    }
+
+    pub(crate) fn is_input(&self, layer: &Layer) -> bool {
+        self.inputs.contains(&layer.id())
+    }
+
+    pub(crate) fn deposit(&self, number: u32) -> Option<&HeldDeposit> {
+        self.holders().find_map(|layer| layer.header.deposit(number))
+    }
+
+    #[allow(dead_code, reason = "the kernel is still to come")]
+    #[inline]
+    pub(crate) fn segment(&self, number: usize) -> &Segment {
+        &self.segments[number]
+    }
+
+    /// The charges that occur, rising.
+    #[inline]
+    pub(crate) fn charges(&self) -> &[u8] {
+        &self.charges
+    }
+
+    pub(crate) fn has_compact(&self) -> bool {
+        !self.compact.is_empty()
+    }
+
+    /// The segments that answer for some of `keys`. Each must be searched for those keys only: it
+    /// may hold others, which a merge has already copied to another.
+    #[inline]
+    pub(crate) fn segments_in(
+        &self,
+        charge: u8,
+        keys: &RangeInclusive<u32>,
+    ) -> impl Iterator<Item = Found<'_>> + use<'_> {
+        self.compact_segments(charge, keys).chain(self.row_segments(charge, keys))
+    }
+
+    #[inline]
+    pub(crate) fn compact_segments(
+        &self,
+        charge: u8,
+        keys: &RangeInclusive<u32>,
+    ) -> impl Iterator<Item = Found<'_>> + use<'_> {
+        self.follow(&self.compact, charge, keys)
+    }
+
+    #[inline]
+    pub(crate) fn row_segments(
+        &self,
+        charge: u8,
+        keys: &RangeInclusive<u32>,
+    ) -> impl Iterator<Item = Found<'_>> + use<'_> {
+        self.follow(&self.rows, charge, keys)
+    }
+
+    #[inline]
+    fn follow<'a>(
+        &'a self,
+        layers: &'a [Vec<Route>],
+        charge: u8,
+        keys: &RangeInclusive<u32>,
+    ) -> impl Iterator<Item = Found<'a>> + use<'a> {
+        let (low, high) = (place_of(charge, *keys.start()), place_of(charge, *keys.end()));
+        layers.iter().flat_map(move |routes| {
+            let first = routes.partition_point(|route| route.places.end <= low);
+            routes[first..].iter().map_while(move |Route { places, segment }| {
+                let keys = places.start.max(low) as u32..=(places.end - 1).min(high) as u32;
+                (places.start <= high).then(|| (*segment, &*self.segments[*segment], keys))
+            })
+        })
     }
 
     pub fn spectra(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.rows()).sum()
+        self.holders().map(|layer| layer.header.spectra).sum()
     }
 
-    /// The spectra in each segment, largest first.
-    pub fn segment_rows(&self) -> Vec<u64> {
-        self.segments.iter().map(|segment| segment.rows()).collect()
+    /// The spectra in each layer, largest first. A merge under way counts as its output.
+    pub fn layer_sizes(&self) -> Vec<u64> {
+        self.holders().map(|layer| layer.header.spectra).collect()
     }
 
-    /// The size of the segment files, all of which is mapped.
+    /// The size of the segments, in memory and as files alike.
     pub fn bytes(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.file_bytes()).sum()
+        self.segments.iter().map(|segment| segment.bytes().len() as u64).sum()
+    }
+
+    /// Whether a search or a scrub has found damage in memory.
+    pub fn is_damaged(&self) -> bool {
+        self.segments.iter().any(|segment| segment.is_damaged())
+    }
+
+    /// The digest of the deposit that is held under this number.
+    pub fn digest_of(&self, number: u32) -> Option<[u8; 32]> {
+        self.deposit(number).map(|deposit| deposit.digest)
     }
 
     /// The (number, digest) of each deposit held, in order of number.
     pub fn deposits(&self) -> Vec<(u32, [u8; 32])> {
-        let held = self.segments.iter().flat_map(|segment| segment.deposits());
+        let held = self.holders().flat_map(|layer| &layer.header.deposits);
         let mut deposits: Vec<_> = held.map(|deposit| (deposit.number, deposit.digest)).collect();
         deposits.sort_unstable();
         deposits
     }
 
-    /// The outline of the deposits numbered above `after_deposit`.
-    pub fn outline(&self, after_deposit: u32, with_summary: bool) -> Outline {
+    /// The outline of the deposits numbered above `after_deposit`, unless damage hides some of it.
+    pub fn outline(&self, after_deposit: u32, with_summary: bool) -> crate::Result<Outline> {
         let mut outline = Outline::new(with_summary);
-        for segment in &self.segments {
-            let deposits = segment.deposits();
-            let older = deposits.partition_point(|deposit| deposit.number <= after_deposit);
-            if older == 0 && !with_summary {
-                segment.note_bins(&mut outline.bins);
-            } else if older < deposits.len() {
-                let records = segment.records();
-                for record in records.filter(|&record| segment.deposit_of(record) > after_deposit) {
-                    outline.add(*record.key, record.charge, || record.row.peaks());
+        let detail = if with_summary { Detail::WithPeaks } else { Detail::WithoutPeaks };
+        let is_later = |layer: &&Layer| {
+            layer.header.deposits.last().is_some_and(|last| last.number > after_deposit)
+        };
+        for (segment, places) in self.layers.iter().filter(is_later).flat_map(Layer::ranges) {
+            let mut last_bin = None;
+            segment.visit(&places, detail, |Stored { charge, key, deposit, peaks, .. }| {
+                let bin = Some(bin_of(key, charge));
+                if deposit > after_deposit && (with_summary || bin != last_bin) {
+                    outline.add(key, charge, || peaks);
+                    last_bin = bin;
                 }
-            }
+            })?;
         }
-        outline
+        Ok(outline)
     }
 
-    /// A library spectrum's prepared peaks. Slow: it reads through the deposit's whole segment.
+    /// A library spectrum's prepared peaks. Slow: it reads the identities of the deposit's layer.
     pub fn peaks_of(&self, deposit: u32, index: u32) -> Option<Peaks> {
-        let segment = self.segments.iter().find(|segment| segment.deposit(deposit).is_some())?;
-        let mut records = segment.records();
-        records
-            .find(|&record| (segment.deposit_of(record), record.label.index) == (deposit, index))
-            .map(|record| record.row.peaks())
+        let layers = self.layers.iter().filter(|layer| layer.header.deposit(deposit).is_some());
+        layers.flat_map(Layer::ranges).find_map(|(segment, places)| {
+            let (mut place, mut peaks) = (None, None);
+            let locate = |found: Stored<'_>| {
+                if (found.deposit, found.index) == (deposit, index) {
+                    place = Some(found.place());
+                }
+            };
+            segment.visit(&places, Detail::WithoutPeaks, locate).ok()?;
+            let read = segment.visit(&(place?..place? + 1), Detail::WithPeaks, |found| {
+                if (found.deposit, found.index) == (deposit, index) {
+                    peaks = Some(found.peaks);
+                }
+            });
+            read.ok().and(peaks)
+        })
     }
 
     /// How many spectra lie in a query's windows. `charge` is 0 when unknown.
     pub fn candidates(&self, options: &SearchOptions, key: u32, charge: u8) -> u64 {
-        let (mut windows, mut candidates) = (Windows::default(), 0);
-        for segment in &self.segments {
-            for (charge, keys) in windows.of(options, key, charge, segment.charges()) {
-                let blocks = segment.window(charge, keys);
-                candidates += blocks.map(|(_, rows)| rows.len() as u64).sum::<u64>();
+        let mut candidates = 0;
+        for (charge, keys) in Windows::default().of(options, key, charge, &self.charges) {
+            for (_, segment, keys) in self.segments_in(charge, &keys) {
+                let places = place_of(charge, *keys.start())..place_of(charge, *keys.end()) + 1;
+                // What is damaged goes uncounted.
+                let _ = segment.visit(&places, Detail::WithoutPeaks, |_| candidates += 1);
             }
         }
         candidates
@@ -93,6 +226,6 @@ impl Snapshot {
 
 impl fmt::Debug for Snapshot {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Snapshot").field("segment_rows", &self.segment_rows()).finish()
+        formatter.debug_struct("Snapshot").field("layer_sizes", &self.layer_sizes()).finish()
     }
 }

@@ -5,6 +5,7 @@
 //! searchable, which takes no time worth measuring. Only the log is precious: whatever the index
 //! lacks, `confirm` rebuilds.
 
+mod bulk;
 mod disk;
 mod error;
 mod format;
@@ -13,6 +14,7 @@ mod log;
 #[cfg(test)]
 mod tests;
 
+pub use bulk::Prefilled;
 pub use disk::Draft;
 pub use error::{Damage, Error};
 pub use library::Library;

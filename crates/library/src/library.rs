@@ -1,27 +1,28 @@
 //! The log and the index, kept in step.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use index::{Index, Staged};
-use spectra::Entry;
+use spectra::{Bins, Entry};
 
 use crate::disk::{Disk, Draft, RealDisk};
 use crate::log::file::{self, DepositWriter};
 use crate::log::{Condition, Log, block};
 use crate::{Damage, Digest, Error, Manifest};
 
+const INDEX_FOLDER: &str = "index";
+
 /// Methods that return a `Result` or change the index wait for the disk. The others do not.
 pub struct Library {
     log: Log,
     index: Index,
     /// Segments of deposits that are durable and wait for their numbers.
-    staged: Mutex<HashMap<Digest, Staged>>,
-    /// What the index holds under each number. Locked while the index changes.
-    indexed: Mutex<HashMap<u32, Digest>>,
+    pub(crate) staged: Mutex<HashMap<Digest, Staged>>,
+    /// Deposits that this process has prefilled and not yet confirmed. It need not read them back.
+    pub(crate) prefilled: Mutex<HashMap<Digest, Manifest>>,
 }
 
 impl Library {
@@ -30,11 +31,19 @@ impl Library {
         Library::open_on(Arc::new(RealDisk), folder)
     }
 
+    /// The same with an empty index that has no files. Those of an earlier run are removed.
+    pub fn open_with_index_in_memory(folder: &Path) -> Result<Library, Error> {
+        let log = Log::open(Arc::new(RealDisk), folder)?;
+        Index::remove(folder.join(INDEX_FOLDER))?;
+        Ok(Library::new(log, Index::in_memory()))
+    }
+
     pub(crate) fn open_on(disk: Arc<dyn Disk>, folder: &Path) -> Result<Library, Error> {
-        let log = Log::open(disk, folder)?;
-        let index = Index::open(folder.join("index"))?;
-        let indexed = Mutex::new(index.deposits().into_iter().collect());
-        Ok(Library { log, index, staged: Mutex::default(), indexed })
+        Ok(Library::new(Log::open(disk, folder)?, Index::open(folder.join(INDEX_FOLDER))?))
+    }
+
+    fn new(log: Log, index: Index) -> Library {
+        Library { log, index, staged: Mutex::default(), prefilled: Mutex::default() }
     }
 
     /// Makes a deposit durable and builds its segment. After the first `Err` among the entries,
@@ -45,18 +54,26 @@ impl Library {
         digest: Digest,
         entries: impl Iterator<Item = Result<Entry, E>>,
     ) -> Result<Result<Manifest, E>, Error> {
-        self.stage_in_order(self.log.file_count() as u32 + 1, name, digest, entries)
+        let order = self.log.file_count() as u32 + 1;
+        let mut builder = self.index.builder();
+        let (writer, spectra) = match self.write(digest, entries, |entry| builder.push(entry))? {
+            Ok(written) => written,
+            Err(problem) => return Ok(Err(problem)),
+        };
+        let segment = builder.finish()?;
+        let manifest = self.commit(writer, name, spectra, segment.bins().clone(), order)?;
+        self.staged.lock().unwrap().insert(digest, segment);
+        Ok(Ok(manifest))
     }
 
-    fn stage_in_order<E>(
+    /// Writes a deposit's entries to a draft, shows each to `also`, and counts them.
+    pub(crate) fn write<E>(
         &self,
-        order: u32,
-        name: &str,
         digest: Digest,
         entries: impl Iterator<Item = Result<Entry, E>>,
-    ) -> Result<Result<Manifest, E>, Error> {
+        mut also: impl FnMut(&Entry),
+    ) -> Result<Result<(DepositWriter, u64), E>, Error> {
         let mut writer = DepositWriter::new(self.log.draft()?, digest)?;
-        let mut builder = self.index.builder();
         let mut spectra = 0;
         for entry in entries {
             let entry = match entry {
@@ -65,18 +82,24 @@ impl Library {
                 Err(problem) => return Ok(Err(problem)),
             };
             writer.push(&entry)?;
-            builder.push(&entry);
+            also(&entry);
             spectra += 1;
         }
-        if spectra == 0 {
-            return Err(Error::Empty);
-        }
-        let segment = builder.finish()?;
-        let bins = segment.bins().clone();
-        let manifest = Manifest { name: name.to_owned(), spectra, bins, order };
+        if spectra == 0 { Err(Error::Empty) } else { Ok(Ok((writer, spectra))) }
+    }
+
+    pub(crate) fn commit(
+        &self,
+        writer: DepositWriter,
+        name: &str,
+        spectra: u64,
+        bins: Bins,
+        order: u32,
+    ) -> Result<Manifest, Error> {
+        let (digest, manifest) =
+            (writer.digest, Manifest { name: name.to_owned(), spectra, bins, order });
         self.log.commit(writer.finish(&manifest)?, &digest)?;
-        self.staged.lock().unwrap().insert(digest, segment);
-        Ok(Ok(manifest))
+        Ok(manifest)
     }
 
     /// Like [`stage`](Self::stage), for a copy of the file that another node [`export`]ed.
@@ -110,9 +133,18 @@ impl Library {
     /// Makes sure that a file which was merely found in the log is whole and durable. A process that
     /// was killed may have left it named but not yet synced.
     pub fn secure(&self, digest: &Digest) -> Result<Manifest, Error> {
+        if let Some(manifest) = self.prefilled.lock().unwrap().get(digest) {
+            return Ok(manifest.clone());
+        }
         let manifest = self.log.verify(digest)?;
         self.log.sync_names()?;
         Ok(manifest)
+    }
+
+    /// Deposits that are found unrecorded at boot are recorded in this order.
+    pub fn order_of(&self, digest: &Digest) -> Option<u32> {
+        let prefilled = self.prefilled.lock().unwrap().get(digest).map(|manifest| manifest.order);
+        prefilled.or_else(|| Some(self.verify(digest).ok()?.order))
     }
 
     /// Visits a deposit's entries, with every peak as it was deposited.
@@ -145,9 +177,8 @@ impl Library {
 
     /// Does the slow part of [`confirm`](Self::confirm), if it has one.
     pub fn prepare(&self, digest: &Digest, number: u32) -> Result<(), Error> {
-        let indexed = self.indexed.lock().unwrap();
-        if !indexed.contains_key(&number) && !self.staged.lock().unwrap().contains_key(digest) {
-            drop(indexed);
+        let is_indexed = self.index.digest_of(number).is_some();
+        if !is_indexed && !self.staged.lock().unwrap().contains_key(digest) {
             let segment = self.rebuild(digest)?;
             self.staged.lock().unwrap().insert(*digest, segment);
         }
@@ -156,15 +187,16 @@ impl Library {
 
     /// Makes a deposit searchable under its number. Doing so again changes nothing.
     pub fn confirm(&self, digest: &Digest, number: u32) -> Result<(), Error> {
-        let mut indexed = self.indexed.lock().unwrap();
         let segment = self.staged.lock().unwrap().remove(digest);
-        if let Some(held) = indexed.get(&number) {
-            return if held == digest { Ok(()) } else { Err(Error::Renumbered(number)) };
+        self.prefilled.lock().unwrap().remove(digest);
+        if let Some(held) = self.index.digest_of(number) {
+            return if held == *digest { Ok(()) } else { Err(Error::Renumbered(number)) };
         }
         let segment = segment.map_or_else(|| self.rebuild(digest), Ok)?;
-        self.index.install(number, *digest, segment)?;
-        indexed.insert(number, *digest);
-        Ok(())
+        self.index.install(number, *digest, segment).map_err(|error| match error {
+            index::Error::NumberTaken(number) => Error::Renumbered(number),
+            error => error.into(),
+        })
     }
 
     /// Drops the segment of a deposit that will never be confirmed.
@@ -180,29 +212,7 @@ impl Library {
 
     /// Empties the index. Every deposit must then be confirmed again.
     pub fn clear_index(&self) {
-        let mut indexed = self.indexed.lock().unwrap();
         self.index.clear();
-        indexed.clear();
-    }
-
-    /// Fills a lab that has never run, from any number of threads. At its first boot the lab records
-    /// these deposits by rising `number`, so if those count from 1, the index is ready at once.
-    pub fn prefill(
-        &self,
-        number: u32,
-        name: &str,
-        digest: Digest,
-        entries: impl Iterator<Item = Entry>,
-    ) -> Result<Manifest, Error> {
-        let entries = entries.map(Ok::<_, Infallible>);
-        let Ok(manifest) = self.stage_in_order(number, name, digest, entries)?;
-        self.confirm(&digest, number)?;
-        Ok(manifest)
-    }
-
-    /// Merges a prefilled index into one segment.
-    pub fn merge_all(&self) -> Result<(), Error> {
-        Ok(self.index.merge_all()?)
     }
 
     pub fn index(&self) -> &Index {

@@ -97,6 +97,11 @@ pub struct LabConfig {
     /// The most threads that search at once; by default one for each core, up to 16. They start
     /// only when there is work for them.
     pub search_threads: Option<usize>,
+    /// Seconds from one check of the whole index to the next; by default an hour.
+    pub scrub_every_s: Option<u64>,
+    /// Keeps no copy of the index on the disk. It is then built from the log at every start.
+    #[serde(default)]
+    pub index_in_memory: bool,
 }
 
 impl NodeConfig {
@@ -120,6 +125,9 @@ impl NodeConfig {
                 !gateway.aggregators.is_empty(),
                 "`aggregators` must list the regional aggregators"
             );
+        }
+        if let RoleConfig::Lab(lab) = &self.role {
+            ensure!(lab.scrub_every_s != Some(0), "`scrub_every_s` must be at least 1");
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ mod trunk;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use library::Library;
 use net::{Endpoint, Role};
 use parking_lot::Mutex;
 use tokio::runtime::Builder;
@@ -26,8 +27,13 @@ use crate::config::{NodeConfig, RoleConfig};
 
 /// Runs a node until SIGINT or SIGTERM.
 ///
-/// `release_memory` hands what the allocator holds unused back to the system.
-pub fn run(config: &NodeConfig, release_memory: fn()) -> anyhow::Result<()> {
+/// `release_memory` hands what the allocator holds unused back to the system. A lab opens its own
+/// `library`, unless the caller has just filled it.
+pub fn run(
+    config: &NodeConfig,
+    library: Option<Library>,
+    release_memory: fn(),
+) -> anyhow::Result<()> {
     config.check()?;
     net::raise_open_file_limit();
     // Labs and aggregators come in thousands, so they scale by number and keep to one thread.
@@ -51,13 +57,13 @@ pub fn run(config: &NodeConfig, release_memory: fn()) -> anyhow::Result<()> {
         _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     };
     let runtime = runtime.context("cannot start the node's threads")?;
-    let outcome = runtime.block_on(serve(config, role));
+    let outcome = runtime.block_on(serve(config, role, library));
     // Whatever is still under way is as safe to abandon as it is in a crash.
     runtime.shutdown_background();
     outcome
 }
 
-async fn serve(config: &NodeConfig, role: Role) -> anyhow::Result<()> {
+async fn serve(config: &NodeConfig, role: Role, library: Option<Library>) -> anyhow::Result<()> {
     let endpoint = Endpoint::new(&config.net)?;
     let identity = endpoint.identity().clone();
     anyhow::ensure!(identity.role == role, "a {role} cannot run on the certificate of {identity}");
@@ -72,7 +78,7 @@ async fn serve(config: &NodeConfig, role: Role) -> anyhow::Result<()> {
         RoleConfig::Directory(own) => replica::run(config, own, endpoint, shutdown).await,
         RoleConfig::Gateway(own) => gateway::run(config, own, endpoint, shutdown).await,
         RoleConfig::Aggregator(own) => aggregator::run(config, own, endpoint, shutdown).await,
-        RoleConfig::Lab(own) => lab::run(config, own, endpoint, shutdown).await,
+        RoleConfig::Lab(own) => lab::run(config, own, library, endpoint, shutdown).await,
     }
 }
 

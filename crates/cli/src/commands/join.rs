@@ -70,7 +70,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     if !arguments.no_start {
         arguments.logging.start();
-        node::run(&NodeConfig::load(&config)?, || mimalloc::collect(true))?;
+        node::run(&NodeConfig::load(&config)?, None, || mimalloc::collect(true))?;
     }
     Ok(ExitCode::SUCCESS)
 }

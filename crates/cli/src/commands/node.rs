@@ -20,6 +20,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = NodeConfig::load(&arguments.config)?;
     testbed::mesh::follow_launcher();
     arguments.logging.start();
-    node::run(&config, || mimalloc::collect(true))?;
+    let library = testbed::mesh::prefill_own_lab(&arguments.config, &config)?;
+    if library.is_some() {
+        mimalloc::collect(true);
+    }
+    node::run(&config, library, || mimalloc::collect(true))?;
     Ok(ExitCode::SUCCESS)
 }

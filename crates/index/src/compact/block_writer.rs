@@ -19,7 +19,7 @@ pub(super) struct BlockWriter {
     // The open block, in the order in which its groups came.
     charge: u8,
     groups: Vec<Group>,
-    postings: Vec<Unsorted>,
+    postings: Vec<Batch>,
     columns: Vec<u8>,
     labels: Vec<u8>,
     /// One group's peaks, each as `position << 12 | lane << 8 | weight`.
@@ -36,7 +36,7 @@ struct Group {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Unsorted {
+struct Batch {
     posting: Posting,
     cell: u16,
     /// 0 for a single.
@@ -123,7 +123,7 @@ impl BlockWriter {
                 Column::write(lanes, peaks, &mut self.columns);
                 (0, highest.div_ceil(WHOLE_SHARE) as u8)
             };
-            self.postings.push(Unsorted {
+            self.postings.push(Batch {
                 posting: Posting { weight, place, group, bin: bin as u8 },
                 cell: cell_of(bin) as u16,
                 column_bytes: (self.columns.len() - column_start) as u16,
@@ -159,11 +159,11 @@ impl BlockWriter {
         for (nth, postings) in sorted.chunks(Line::POSTINGS).enumerate() {
             let first_column = out.len();
             let mut line = Line { columns: (first_column - start) as u32, ..Line::zeroed() };
-            for (slot, unsorted) in line.postings.iter_mut().zip(postings) {
-                let (column, bytes) = (out.len(), usize::from(unsorted.column_bytes));
-                *slot = unsorted.posting;
+            for (slot, batch) in line.postings.iter_mut().zip(postings) {
+                let (column, bytes) = (out.len(), usize::from(batch.column_bytes));
+                *slot = batch.posting;
                 slot.place |= if bytes == 0 { 0 } else { ((column - first_column) / 2) as u8 };
-                let source = &self.columns[unsorted.column_start as usize..];
+                let source = &self.columns[batch.column_start as usize..];
                 out.extend_from_slice(&source[..Column::MAX_BYTES]);
                 out.truncate(column + bytes);
             }
@@ -212,16 +212,16 @@ fn scale_and_shares(members: &[Member<'_>]) -> (u8, [u32; LANES]) {
 }
 
 /// The directory, and the postings in order of cell and then of group.
-fn sort_by_cell(postings: &[Unsorted]) -> (Vec<u16>, Vec<Unsorted>) {
-    let cells = postings.iter().map(|unsorted| usize::from(unsorted.cell) + 1).max().unwrap_or(0);
+fn sort_by_cell(postings: &[Batch]) -> (Vec<u16>, Vec<Batch>) {
+    let cells = postings.iter().map(|batch| usize::from(batch.cell) + 1).max().unwrap_or(0);
     let mut starts = vec![0u16; cells + 1];
-    postings.iter().for_each(|unsorted| starts[usize::from(unsorted.cell)] += 1);
+    postings.iter().for_each(|batch| starts[usize::from(batch.cell)] += 1);
     (1..=cells).for_each(|cell| starts[cell] += starts[cell - 1]);
-    let mut sorted = vec![Unsorted::default(); postings.len()];
-    for unsorted in postings.iter().rev() {
-        let start = &mut starts[usize::from(unsorted.cell)];
+    let mut sorted = vec![Batch::default(); postings.len()];
+    for batch in postings.iter().rev() {
+        let start = &mut starts[usize::from(batch.cell)];
         *start -= 1;
-        sorted[usize::from(*start)] = *unsorted;
+        sorted[usize::from(*start)] = *batch;
     }
     // Each line has one slot that holds no posting.
     starts.iter_mut().for_each(|start| *start += *start / Line::POSTINGS as u16);

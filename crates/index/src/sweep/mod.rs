@@ -23,7 +23,8 @@ use crate::matcher::{Matcher, SIFT_ROWS, Sifted, bits};
 use crate::pace::Pace;
 use crate::prefetch;
 use crate::ranking::Ranking;
-use crate::segment::{Record, Segment};
+use crate::rows::Record;
+use crate::segment::Segment;
 use crate::{Probe, Scope, Snapshot, Stopped};
 
 const PROBES_AT_ONCE: usize = 256;
@@ -191,9 +192,13 @@ impl<'a> Flight<'a> {
             if found.millionths < self.threshold {
                 continue;
             }
-            let deposit = segment.deposit_of(record);
+            let deposit = segment.deposit_of(record.label.deposit);
             if job.scope.holds(deposit) {
-                let kth_score = self.best.offer(record.hit(deposit, found), job.options);
+                let Ok(hit) = record.hit(deposit, found) else {
+                    segment.mark_damaged();
+                    return Err(Stopped);
+                };
+                let kth_score = self.best.offer(hit, job.options);
                 self.threshold = self.threshold.max(kth_score);
             }
         }

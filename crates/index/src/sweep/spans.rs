@@ -7,7 +7,8 @@ use spectra::SearchOptions;
 use crate::matcher::SIFT_ROWS;
 use crate::prefetch;
 use crate::row::Row;
-use crate::segment::{BLOCK_ROWS, Block, Keys, Segment};
+use crate::rows::{BLOCK_ROWS, Block, Keys, Table};
+use crate::segment::Segment;
 use crate::window::Windows;
 use crate::{Probe, Snapshot};
 
@@ -20,6 +21,8 @@ const QUEUE: usize = 256;
 pub(super) struct Span<'a> {
     pub probe: usize,
     pub segment: &'a Segment,
+    table: &'a Table,
+    body: &'a [u8],
     keys: &'a Keys,
     /// The window's first key, and the first beyond it.
     window: [u32; 2],
@@ -34,14 +37,13 @@ impl<'a> Span<'a> {
         let (block, first) = (places.start / BLOCK_ROWS, places.start % BLOCK_ROWS);
         let count = places.len().min(BLOCK_ROWS - first).min(most);
         places.start += count;
-        (self.segment.block(self.keys.first_block + block), first..first + count)
+        (self.table.block(self.keys.first_block + block, self.body), first..first + count)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Locator {
     windows: Windows,
-    charges: Vec<u8>,
 }
 
 impl Locator {
@@ -54,21 +56,17 @@ impl Locator {
         places: Range<usize>,
         spans: &mut Vec<Span<'a>>,
     ) {
-        self.charges.clear();
-        self.charges.extend(snapshot.segments().iter().flat_map(|segment| segment.charges()));
-        self.charges.sort_unstable();
-        self.charges.dedup();
-
         spans.clear();
-        spans.reserve(places.len() * snapshot.segments().len());
+        spans.reserve(places.len() * snapshot.layers().len());
         for probe in places {
             let query = probes[probe].query;
             let mut add = |charge, keys: RangeInclusive<u32>| {
-                let window = [*keys.start(), keys.end().saturating_add(1)];
-                for segment in snapshot.segments() {
-                    let Some(keys) = segment.key_table().of_charge(charge) else { continue };
+                for (_, segment, keys) in snapshot.row_segments(charge, &keys) {
+                    let window = [*keys.start(), keys.end().saturating_add(1)];
+                    let Some((table, body)) = segment.rows() else { continue };
+                    let Some(keys) = table.keys_of(charge) else { continue };
                     window.into_iter().for_each(|key| keys.ask_for_bucket(key));
-                    spans.push(Span { probe, segment, keys, window, places: 0..0 });
+                    spans.push(Span { probe, segment, table, body, keys, window, places: 0..0 });
                 }
             };
             let (key, charge) = (query.key(), query.charge());
@@ -76,7 +74,7 @@ impl Locator {
                 // One window overlaps no other.
                 options.windows(key, charge).for_each(|keys| add(charge, keys));
             } else {
-                let windows = self.windows.of(options, key, charge, &self.charges);
+                let windows = self.windows.of(options, key, charge, snapshot.charges());
                 windows.for_each(|(charge, keys)| add(charge, keys));
             }
         }

@@ -37,7 +37,8 @@ fn random_options(random: &mut StdRng) -> SearchOptions {
 fn check_a_lab(seed: u64) {
     let mut chemistry = Chemistry::new(seed);
     let fragment_index_rows = *[0, 0, 1000, u64::MAX].choose(&mut chemistry.random).unwrap();
-    let tuning = Tuning { fragment_index_rows, ..Tuning::default() };
+    let segment_spectra = *[128, 32_000].choose(&mut chemistry.random).unwrap();
+    let tuning = Tuning { fragment_index_rows, segment_spectra, ..Tuning::default() };
     let dir = tempfile::tempdir().unwrap();
     let index = Index::open_tuned(dir.path(), tuning).unwrap();
     let mut deposits = Vec::new();
@@ -49,6 +50,10 @@ fn check_a_lab(seed: u64) {
         install(&index, number, &deposits[number as usize - 1]);
         if chemistry.random.random_bool(0.4) {
             index.merge_all().unwrap();
+        }
+        // A merge may be left half done.
+        for _ in 0..chemistry.random.random_range(0..3) {
+            index.merge_step().unwrap();
         }
     }
 

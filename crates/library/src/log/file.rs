@@ -42,7 +42,7 @@ fn checksum(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> [u8; 4] {
 
 pub struct DepositWriter {
     draft: Draft,
-    digest: Digest,
+    pub digest: Digest,
     frames: u64,
     block: BlockEncoder,
 }

@@ -3,9 +3,11 @@
 use std::fs;
 use std::io::Read;
 
+use spectra::{PrecursorTolerance, SearchOptions};
 use tempfile::tempdir;
 
 use super::*;
+use crate::Prefilled;
 
 #[test]
 fn every_peak_comes_back_after_a_restart() {
@@ -46,7 +48,8 @@ fn a_faulty_entry_leaves_nothing_behind() {
 fn a_lost_index_is_rebuilt_from_the_log() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
-    library.prefill(1, "run.mgf", digest(1), entries(1, 300).into_iter()).unwrap();
+    stage(&library, 1, 300).unwrap();
+    library.confirm(&digest(1), 1).unwrap();
     let before = searchable(&library);
     drop(library);
 
@@ -58,10 +61,41 @@ fn a_lost_index_is_rebuilt_from_the_log() {
 }
 
 #[test]
+fn an_index_in_memory_is_rebuilt_in_one_layer_without_the_deposit_that_fails() {
+    let folder = tempdir().unwrap();
+    let library = Library::open_with_index_in_memory(folder.path()).unwrap();
+    let deposit =
+        |seed: u8| Prefilled { number: seed.into(), name: "run".into(), digest: digest(seed) };
+    let entries_of = |number| Ok::<_, Error>(entries(number as u8, 2000).into_iter());
+    library.prefill(&[1, 2, 3].map(deposit), 2, entries_of).unwrap();
+    assert_eq!(library.index().snapshot().layer_sizes(), [6000]);
+    assert!(!folder.path().join("index").exists());
+    drop(library);
+
+    // Its first blocks are whole, and reach the sorter before the damage is met.
+    let path = folder.path().join("log").join(crate::hex(&digest(2)) + ".deposit");
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 9]).unwrap();
+    let library = Library::open_with_index_in_memory(folder.path()).unwrap();
+    assert_eq!(searchable(&library), 0);
+    library.rebuild_all(&[1, 2, 3].map(|seed| (seed.into(), digest(seed))), 2).unwrap();
+    let snapshot = library.index().snapshot();
+    assert_eq!(snapshot.deposits(), [(1, digest(1)), (3, digest(3))]);
+    let everything =
+        SearchOptions { precursor: PrecursorTolerance::Da(2000.0), ..Default::default() };
+    assert_eq!(
+        (snapshot.layer_sizes(), snapshot.candidates(&everything, 0, 0)),
+        (vec![4000], 4000)
+    );
+    assert!(!library.holds(&digest(2)));
+}
+
+#[test]
 fn a_number_never_silently_changes_its_content() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
-    library.prefill(1, "run.mgf", digest(1), entries(1, 30).into_iter()).unwrap();
+    stage(&library, 1, 30).unwrap();
+    library.confirm(&digest(1), 1).unwrap();
     stage(&library, 2, 1).unwrap();
     assert!(matches!(library.confirm(&digest(2), 1), Err(Error::Renumbered(1))));
     library.clear_index();

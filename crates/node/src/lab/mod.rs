@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use directory::{DirectoryClient, Report};
+use library::Library;
 use net::Endpoint;
 use search::Route;
 use spectra::LabId;
@@ -37,13 +38,15 @@ struct Lab {
 pub async fn run(
     node: &NodeConfig,
     config: &LabConfig,
+    library: Option<Library>,
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let id = endpoint.identity().lab_id().context("the certificate names no lab")?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
     let custody =
-        Custody::start(config, endpoint.clone(), directory.clone(), &node.data_dir).await?;
+        Custody::start(config, library, endpoint.clone(), directory.clone(), &node.data_dir)
+            .await?;
     let (own, news) = (custody.clone(), custody.has_new_complaint.clone());
     tokio::spawn(check_in::forever(endpoint.clone(), directory, news, move || Report {
         trouble: own.complaint().map(String::from),

@@ -41,13 +41,13 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             let with_summary =
                 lab.publishes_summary && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
             let frame = tokio::task::spawn_blocking(move || {
-                let outline = Box::new(snapshot.outline(after, with_summary));
-                wire::encode_up(&[Up::Outline { after, through, retired, outline }])
+                let outline = Box::new(snapshot.outline(after, with_summary)?);
+                anyhow::Ok(wire::encode_up(&[Up::Outline { after, through, retired, outline }]))
             });
-            sender.send(frame.await?).await?;
+            sender.send(frame.await??).await?;
             published = Some(through);
         } else {
-            // A snapshot keeps merged-away segments on the disk.
+            // A snapshot keeps merged-away segments in memory.
             drop(snapshot);
         }
         let cost = Route::cost_of(choice.cost(), is_catching_up);

@@ -70,7 +70,7 @@ pub(super) fn arrivals(
             }
             elapsed += pass.elapsed;
             asked += options.frame;
-            most_segments = most_segments.max(labs[0].segment_rows().len());
+            most_segments = most_segments.max(labs[0].layer_sizes().len());
         }
         (elapsed.as_secs_f64() * 1e6 / (asked - first) as f64, most_segments)
     };
@@ -80,7 +80,7 @@ pub(super) fn arrivals(
         let busy = ask_while(&|| !curator.is_finished());
         curator.join().expect("a deposit panicked").map(|()| busy)
     })?;
-    library.merge_all()?;
+    library.index().merge_all()?;
     let started = Instant::now();
     let (us_per_query_when_quiet, _) = ask_while(&|| started.elapsed() < duration / 3);
     let ratio = us_per_query / us_per_query_when_quiet;
@@ -95,9 +95,7 @@ fn keep_depositing(options: &Options, library: &Library, duration: Duration) -> 
     while Instant::now() < end {
         let next = end.min(Instant::now() + DEPOSIT_EVERY);
         number += 1;
-        let entries = (0..DEPOSIT_SPECTRA).map(|index| source.entry(number, index));
-        library.prefill(number, "generated", fill::digest(number), entries)?;
-        fill::merge_what_is_due(library)?;
+        fill::deposit(library, &source, number, DEPOSIT_SPECTRA)?;
         thread::sleep(next.saturating_duration_since(Instant::now()));
     }
     Ok(())

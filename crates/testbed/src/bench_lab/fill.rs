@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use generator::{LabProfile, LabSource};
-use library::{Digest, Library};
+use library::{Digest, Library, Prefilled};
 use rayon::prelude::*;
 
 use super::Options;
 
 /// Present only in a lab that holds exactly what its folder's name says.
 const FILLED: &str = "filled";
+const NAME: &str = "generated";
 /// An unmerged lab takes the last twentieth of its deposits one by one. That is nearly the most
 /// that a full lab ever holds outside its largest segment.
 const RECENT_ONE_IN: usize = 20;
@@ -36,29 +37,38 @@ fn fill(options: &Options, lab: u32, folder: &Path) -> Result<()> {
     if library.index().snapshot().spectra() == options.spectra {
         return Ok(());
     }
-    let source = source(options, lab);
-    let deposit = |&(number, spectra): &(u32, u32)| {
-        // A new version of the index needs building again, but the log has not changed.
-        if library.holds(&digest(number)) {
-            return library.confirm(&digest(number), number);
-        }
-        let entries = (0..spectra).map(|index| source.entry(number, index));
-        library.prefill(number, "generated", digest(number), entries).map(drop)
+    let (source, sizes) = (source(options, lab), deposit_sizes(options));
+    let recent = if options.unmerged { sizes.len().div_ceil(RECENT_ONE_IN) } else { 0 };
+    let (old, recent) = sizes.split_at(sizes.len() - recent);
+    let threads = rayon::current_num_threads().div_ceil(options.labs as usize);
+    // A new version of the index needs building again, but the log has not changed.
+    let logged = old.iter().map(|&(number, _)| (number, digest(number)));
+    library.rebuild_all(&logged.collect::<Vec<_>>(), threads)?;
+    let prefilled = |&(number, _): &(u32, u32)| Prefilled {
+        number,
+        name: NAME.to_owned(),
+        digest: digest(number),
     };
-    let deposits = deposit_sizes(options);
-    let recent = if options.unmerged { deposits.len().div_ceil(RECENT_ONE_IN) } else { 0 };
-    let (old, recent) = deposits.split_at(deposits.len() - recent);
-    old.par_iter().with_max_len(1).try_for_each(deposit)?;
-    library.merge_all()?;
-    for one in recent {
-        deposit(one)?;
-        merge_what_is_due(&library)?;
+    library.prefill(&old.iter().map(prefilled).collect::<Vec<_>>(), threads, |number| {
+        let (source, (_, spectra)) = (&source, sizes[number as usize - 1]);
+        anyhow::Ok((0..spectra).map(move |index| source.entry(number, index)))
+    })?;
+    for &(number, spectra) in recent {
+        deposit(&library, &source, number, spectra)?;
     }
     Ok(fs::write(folder.join(FILLED), "")?)
 }
 
-/// What a lab's node does after each deposit.
-pub(super) fn merge_what_is_due(library: &Library) -> Result<()> {
+/// Takes in one deposit, and merges what is then due, as a lab's node does.
+pub(super) fn deposit(
+    library: &Library,
+    source: &LabSource,
+    number: u32,
+    spectra: u32,
+) -> Result<()> {
+    let entries = (0..spectra).map(|index| anyhow::Ok(source.entry(number, index)));
+    library.stage(NAME, digest(number), entries)??;
+    library.confirm(&digest(number), number)?;
     while library.index().merge_step()? {}
     Ok(())
 }

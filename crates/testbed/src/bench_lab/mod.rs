@@ -128,7 +128,7 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
     let mut report = Report {
         spectra: options.spectra,
         labs: options.labs,
-        segments: labs[0].segment_rows(),
+        segments: labs[0].layer_sizes(),
         prepared_only: !options.raw_peaks,
         frame: options.frame,
         candidates_per_query: stand.candidates_per_query(&open_probes),

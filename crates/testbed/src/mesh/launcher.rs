@@ -16,7 +16,7 @@ use spectra::LabId;
 
 use super::folder::Launch;
 use super::ports::Ports;
-use super::prefill::prefill;
+use super::prefill::{is_filling, prefill};
 use super::readiness::Readiness;
 use super::setup::Setup;
 use super::{Folder, LaunchError, LocalMesh, MeshOptions, Plan, process};
@@ -169,7 +169,8 @@ impl Mesh {
         let (mut least, mut progressed, mut told) = (u64::MAX, Instant::now(), Instant::now());
         while let Some(lack) = readiness.lack().await {
             self.ensure_all_running()?;
-            if lack.amount < least {
+            if lack.amount < least || self.running.keys().any(|node| is_filling(&self.folder, node))
+            {
                 (least, progressed) = (lack.amount, Instant::now());
             }
             if partial_will_do && lack.answering && progressed.elapsed() > PATIENCE_WITH_OLD_LABS {

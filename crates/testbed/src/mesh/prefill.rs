@@ -1,12 +1,32 @@
 //! Fills labs before they first run, through the storage that they run on.
+//!
+//! The launcher does it, except for a lab whose index is in memory alone. That index would be lost
+//! with the launcher's copy, so such a lab finds an order beside its configuration and fills itself.
 
 use std::fs;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
-use library::Library;
+use library::{Library, Prefilled};
+use node::config::{NodeConfig, RoleConfig};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
-use super::{Duty, Folder, LaunchError, Plan, PlannedLab, PlannedNode};
+use super::{Collection, Duty, Folder, LaunchError, MeshOptions, Plan, PlannedNode};
+
+/// The mark is kept apart from the data: a lab whose disk was emptied must find it empty.
+const MARK: &str = "prefilled";
+const ORDER: &str = "prefill.json";
+/// A lab that fills itself gives way to the nodes that already run.
+const NICENESS: i32 = 19;
+
+#[derive(Serialize, Deserialize)]
+struct Order {
+    options: MeshOptions,
+    lab: usize,
+    lab_name: String,
+}
 
 /// Fills each local lab node that has not been filled yet. Gives up soon after `abandoned` is set.
 pub(super) fn prefill(
@@ -14,40 +34,118 @@ pub(super) fn prefill(
     folder: &Folder,
     abandoned: &AtomicBool,
 ) -> Result<(), LaunchError> {
-    // The mark is kept apart from the data: a lab whose disk was emptied must find it empty.
-    let mark = |node: &PlannedNode| folder.node(&node.name).join("prefilled");
-    let mut unfilled: Vec<(&PlannedNode, &PlannedLab)> = plan
-        .local_nodes()
-        .filter_map(|node| match node.duty {
-            Duty::Lab { lab } => Some((node, &plan.labs[lab])),
-            _ => None,
-        })
-        .filter(|(node, lab)| lab.collection.prefilled_spectra > 0 && !mark(node).exists())
-        .collect();
+    let size = |lab: usize| plan.labs[lab].collection.prefilled_spectra;
+    let mut unfilled: Vec<(&PlannedNode, usize)> = Vec::new();
+    for node in plan.local_nodes() {
+        let Duty::Lab { lab } = node.duty else { continue };
+        if size(lab) == 0 || folder.node(&node.name).join(MARK).exists() {
+            continue;
+        }
+        let order = folder.node(&node.name).join(ORDER);
+        let _ = fs::remove_file(&order);
+        if NodeConfig::load(&folder.config(&node.name)).is_ok_and(|config| is_in_memory(&config)) {
+            let (options, lab_name) = (plan.options.clone(), plan.labs[lab].name.clone());
+            let text = serde_json::to_vec(&Order { options, lab, lab_name });
+            fs::write(&order, text.expect("it is valid JSON")).map_err(LaunchError::at(&order))?;
+        } else {
+            unfilled.push((node, lab));
+        }
+    }
     if unfilled.is_empty() {
         return Ok(());
     }
-    let spectra: u64 = unfilled.iter().map(|(_, lab)| lab.collection.prefilled_spectra).sum();
+    let spectra: u64 = unfilled.iter().map(|&(_, lab)| size(lab)).sum();
     let peaks = if plan.options.prepared_only() { "prepared peaks only" } else { "all peaks" };
     eprintln!("Filling {} lab nodes with {spectra} spectra ({peaks})...", unfilled.len());
 
-    // The largest go first, because their merges take longest.
-    unfilled.sort_by_key(|(_, lab)| std::cmp::Reverse(lab.collection.prefilled_spectra));
+    // The largest go first, and each has threads for its size, so that all end at about one time.
+    unfilled.sort_by_key(|&(_, lab)| std::cmp::Reverse(size(lab)));
     unfilled.into_iter().par_bridge().try_for_each(|(node, lab)| {
-        let data = folder.data(&node.name);
-        fs::remove_dir_all(&data).map_err(LaunchError::at(&data))?;
+        let threads = (2 * cores() as u64 * size(lab)).div_ceil(spectra) as usize;
+        let (data, lab) = (folder.data(&node.name), &plan.labs[lab]);
+        empty(&data)?;
         let library = Library::open(&data)?;
-        (1..=lab.collection.prefilled_deposits()).into_par_iter().try_for_each(|number| {
-            if abandoned.load(Ordering::Relaxed) {
-                return Err(LaunchError::NotReady("the launch was abandoned".to_owned()));
-            }
-            // There is no file to take a digest of, so the name stands for it.
-            let name = format!("generated-{}-{}-{number}", plan.options.seed, lab.name);
-            let digest = blake3::hash(name.as_bytes()).into();
-            library.prefill(number, &name, digest, lab.collection.deposit(number).entries())?;
-            Ok(())
-        })?;
-        library.merge_all()?;
-        fs::write(mark(node), "").map_err(LaunchError::at(&mark(node)))
+        fill(&library, plan.options.seed, &lab.name, &lab.collection, threads, abandoned)?;
+        mark_filled(&folder.node(&node.name))
     })
+}
+
+/// Whether a node has still to fill itself, during which it does not answer.
+pub(super) fn is_filling(folder: &Folder, node: &str) -> bool {
+    folder.node(node).join(ORDER).exists()
+}
+
+/// Called by every node as it starts: fills its library if its launcher left an order to.
+pub fn prefill_own_lab(
+    config_path: &Path,
+    config: &NodeConfig,
+) -> Result<Option<Library>, LaunchError> {
+    let path = config_path.with_file_name(ORDER);
+    if !is_in_memory(config) || !path.exists() {
+        return Ok(None);
+    }
+    let order = fs::read(&path).and_then(|text| Ok(serde_json::from_slice(&text)?));
+    let Order { options, lab, lab_name } = order.map_err(LaunchError::at(&path))?;
+    let (collection, began) = (Collection::all(&options).swap_remove(lab), Instant::now());
+    empty(&config.data_dir)?;
+    let library = Library::open_with_index_in_memory(&config.data_dir)?;
+    let work = || {
+        // On Linux this holds for one thread, and for those that it starts.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(NICENESS);
+        // One more than the cores, since each now and then waits for the disk.
+        fill(&library, options.seed, &lab_name, &collection, cores() + 1, &AtomicBool::new(false))
+    };
+    std::thread::scope(|scope| scope.spawn(work).join().expect("filling does not panic"))?;
+    mark_filled(path.parent().expect("a file has a folder"))?;
+    fs::remove_file(&path).map_err(LaunchError::at(&path))?;
+    let (spectra, seconds) = (collection.prefilled_spectra, began.elapsed().as_secs_f64());
+    eprintln!("Filled {lab_name} with {spectra} spectra in {seconds:.1} s.");
+    Ok(Some(library))
+}
+
+fn fill(
+    library: &Library,
+    seed: u64,
+    lab_name: &str,
+    collection: &Collection,
+    threads: usize,
+    abandoned: &AtomicBool,
+) -> Result<(), LaunchError> {
+    // There is no file to take a digest of, so the name stands for it.
+    let deposit = |number| {
+        let name = format!("generated-{seed}-{lab_name}-{number}");
+        Prefilled { number, digest: blake3::hash(name.as_bytes()).into(), name }
+    };
+    let deposits: Vec<_> = (1..=collection.prefilled_deposits()).map(deposit).collect();
+    let contents: Vec<_> = deposits.iter().map(|one| collection.deposit(one.number)).collect();
+    library.prefill(&deposits, threads, |number| match abandoned.load(Ordering::Relaxed) {
+        true => Err(LaunchError::NotReady("the launch was abandoned".to_owned())),
+        false => Ok(contents[number as usize - 1].entries()),
+    })
+}
+
+fn is_in_memory(config: &NodeConfig) -> bool {
+    matches!(&config.role, RoleConfig::Lab(lab) if lab.index_in_memory)
+}
+
+/// Keeps the folder itself, which may be a link to another disk.
+fn empty(folder: &Path) -> Result<(), LaunchError> {
+    let remove_all = || {
+        fs::create_dir_all(folder)?;
+        fs::read_dir(folder)?.try_for_each(|entry| match entry?.path() {
+            path if path.is_dir() => fs::remove_dir_all(path),
+            path => fs::remove_file(path),
+        })
+    };
+    remove_all().map_err(LaunchError::at(folder))
+}
+
+fn mark_filled(node_folder: &Path) -> Result<(), LaunchError> {
+    let mark = node_folder.join(MARK);
+    fs::write(&mark, "").map_err(LaunchError::at(&mark))
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

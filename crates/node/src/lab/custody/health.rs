@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use net::Metrics;
 
 use super::Custody;
+use super::indexing::Scrubs;
 use super::refusal::Refusal;
 use crate::status::Status;
 
@@ -46,6 +47,11 @@ impl Status for Custody {
         metrics.gauge("catching_up_stuck", "1 while a peer or the disk prevents it.", is_stuck);
         metrics.gauge("deposits_unsettled", "Deposits without a number.", state.unsettled.len());
         metrics.gauge("spectra_indexed", "Spectra in the index.", state.snapshot.spectra());
+        metrics.gauge("index_bytes", "The memory that the index takes.", state.snapshot.bytes());
+        let Scrubs { passes, repaired_files, rebuilds } = state.scrubs;
+        metrics.counter("index_scrubs", "Checks of the whole index.", passes);
+        metrics.counter("index_files_repaired", "Damaged files written again.", repaired_files);
+        metrics.counter("index_rebuilds", "Rebuilds after damage in memory.", rebuilds);
         metrics.counter("queries_received", "Query spectra received.", queries);
     }
 }

@@ -1,7 +1,7 @@
-//! Keeps the index equal to the recorded deposits, and merged.
+//! Keeps the index equal to the recorded deposits, merged, and free of damage.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use directory::RecordedDeposit;
 use index::Snapshot;
@@ -11,6 +11,16 @@ use tokio::sync::MutexGuard;
 use super::Custody;
 
 const PAUSE_AFTER_FAILED_MERGE: Duration = Duration::from_secs(30);
+const DEFAULT_SCRUB_EVERY_S: u64 = 3600;
+/// After each segment the scrub rests this many times as long as it worked.
+const SCRUB_REST: u32 = 3;
+
+#[derive(Clone, Copy, Default)]
+pub struct Scrubs {
+    pub passes: u64,
+    pub repaired_files: u64,
+    pub rebuilds: u64,
+}
 
 impl Custody {
     /// Makes a recorded deposit that the log holds searchable, from the next `publish` on.
@@ -39,6 +49,38 @@ impl Custody {
         Ok(())
     }
 
+    /// Indexes together those of these deposits that the index lacks, so that installing each is
+    /// then quick. One by one, a whole lab would take many times as long and more memory.
+    pub(super) async fn index_together(self: &Arc<Self>, records: &[RecordedDeposit]) {
+        let deposits: Vec<_> = records.iter().map(|one| (one.number, one.digest)).collect();
+        let rebuilding =
+            self.on_disk(move |library| library.rebuild_all(&deposits, crate::cores()));
+        if let Err(error) = rebuilding.await {
+            tracing::warn!(%error, "cannot build the index in one piece");
+        }
+    }
+
+    /// Rewrites the index without these deposits, while the others stay searchable. After that, no
+    /// file of the index holds anything of them. It costs nothing if none did.
+    #[allow(dead_code, reason = "withdrawals are still to come")]
+    pub(super) async fn purge_index(self: &Arc<Self>, numbers: &[u32]) -> index::Result<()> {
+        loop {
+            let numbers = numbers.to_vec();
+            if !self.on_disk(move |library| library.index().purge_step(&numbers)).await? {
+                return Ok(());
+            }
+            self.take_up_merge().await;
+        }
+    }
+
+    /// Lets go of the segments that a step of a merge has replaced.
+    async fn take_up_merge(self: &Arc<Self>) {
+        let before = self.refresh_snapshot(&self.installing.lock().await).await;
+        self.publish();
+        // Handing memory back to the system takes milliseconds.
+        self.on_disk(move |_| drop(before)).await;
+    }
+
     async fn rebuild_index(self: &Arc<Self>, installing: &MutexGuard<'_, ()>) {
         // First, so that no holdings pair the emptied index with the old count.
         {
@@ -49,11 +91,13 @@ impl Custody {
         self.publish();
         self.on_disk(Library::clear_index).await;
         self.refresh_snapshot(installing).await;
+        // The old index must leave the memory before the new one is built.
+        self.publish();
         self.has_gaps.notify_one();
     }
 
     /// Takes up the index's latest snapshot, and returns the one before. The index holds its lock
-    /// while it renames files, so even this is work for the disk.
+    /// while it writes a file, so even this is work for the disk.
     async fn refresh_snapshot(self: &Arc<Self>, _installing: &MutexGuard<'_, ()>) -> Arc<Snapshot> {
         let snapshot = self.on_disk(|library| library.index().snapshot()).await;
         std::mem::replace(&mut self.state().snapshot, snapshot)
@@ -61,17 +105,17 @@ impl Custody {
 }
 
 pub async fn merge_forever(custody: Arc<Custody>) {
+    let listener = Arc::downgrade(&custody);
+    custody.library.index().on_damage(move || {
+        listener.upgrade().inspect(|custody| custody.has_merges.notify_one());
+    });
     loop {
         match custody.on_disk(|library| library.index().merge_step()).await {
-            Ok(true) => {
-                let before = custody.refresh_snapshot(&custody.installing.lock().await).await;
-                custody.publish();
-                // The last reference to the merged segments may free gigabytes.
-                custody.on_disk(move |_| drop(before)).await;
-            }
+            Ok(true) => custody.take_up_merge().await,
             Ok(false) => custody.has_merges.notified().await,
-            Err(error @ index::Error::Damaged { .. }) => {
+            Err(error @ index::Error::Damaged(_)) => {
                 tracing::warn!(%error, "rebuilding the index from the log");
+                custody.state().scrubs.rebuilds += 1;
                 custody.rebuild_index(&custody.installing.lock().await).await;
                 tokio::time::sleep(PAUSE_AFTER_FAILED_MERGE).await;
             }
@@ -79,6 +123,32 @@ pub async fn merge_forever(custody: Arc<Custody>) {
                 tracing::warn!(%error, "a merge failed; searches go on over the old segments");
                 tokio::time::sleep(PAUSE_AFTER_FAILED_MERGE).await;
             }
+        }
+    }
+}
+
+/// Damage in memory raises the index's alarm, and so is left to [`merge_forever`].
+pub async fn scrub_forever(custody: Arc<Custody>, every_s: Option<u64>) {
+    let interval = Duration::from_secs(every_s.unwrap_or(DEFAULT_SCRUB_EVERY_S));
+    let mut last_began = Instant::now();
+    loop {
+        tokio::time::sleep(interval.saturating_sub(last_began.elapsed())).await;
+        last_began = Instant::now();
+        let scrub = |library: &Library| {
+            let mut since = Instant::now();
+            library.index().scrub(|| {
+                // Capped, for the scrub may have waited for a merge, or the process been paused.
+                std::thread::sleep((since.elapsed() * SCRUB_REST).min(Duration::from_secs(1)));
+                since = Instant::now();
+            })
+        };
+        match custody.on_disk(scrub).await {
+            Ok(scrubbed) => {
+                let scrubs = &mut custody.state().scrubs;
+                scrubs.passes += 1;
+                scrubs.repaired_files += scrubbed.repaired_files;
+            }
+            Err(error) => tracing::warn!(%error, "the index failed its check"),
         }
     }
 }

@@ -108,6 +108,7 @@ struct State {
     has_caught_up: bool,
     /// Why the latest try to catch up failed, if not because a deposit is lost.
     obstacle: Option<String>,
+    scrubs: indexing::Scrubs,
     complaint: Option<&'static str>,
 }
 
@@ -127,6 +128,7 @@ impl Custody {
     /// The holdings stay empty until the directory has been read.
     pub async fn start(
         config: &LabConfig,
+        library: Option<Library>,
         endpoint: Endpoint,
         directory: DirectoryClient,
         data_dir: &Path,
@@ -137,7 +139,8 @@ impl Custody {
         );
         // Before the disk is touched: a second copy of a running node must stop here.
         let curators = HttpListener::bind(&config.http_listen, &endpoint).await?;
-        let custody = Arc::new(Custody::open(config, endpoint, directory, data_dir).await?);
+        let custody =
+            Arc::new(Custody::open(config, library, endpoint, directory, data_dir).await?);
         if let Some(address) = &config.peer_listen {
             tokio::spawn(peers::serve(custody.clone(), custody.endpoint.listen(address).await?));
         }
@@ -146,6 +149,7 @@ impl Custody {
         }
         tokio::spawn(upkeep::run(custody.clone()));
         tokio::spawn(indexing::merge_forever(custody.clone()));
+        tokio::spawn(indexing::scrub_forever(custody.clone(), config.scrub_every_s));
         tokio::spawn(custody.searches.clone().save_forever());
         let curators = curators.with_clients(http::curator_of(custody.clone()));
         tokio::spawn(curators.serve(http::router(custody.clone())));
@@ -154,6 +158,7 @@ impl Custody {
 
     async fn open(
         config: &LabConfig,
+        library: Option<Library>,
         endpoint: Endpoint,
         directory: DirectoryClient,
         data_dir: &Path,
@@ -163,7 +168,16 @@ impl Custody {
             .collect::<Result<_, _>>()
             .context("each of `curator_token_hashes` must be 64 hexadecimal digits")?;
         let (folder, owner) = (data_dir.to_owned(), lab.clone());
-        let library = spawn_blocking(move || open_library(&folder, &owner))
+        let is_in_memory = config.index_in_memory;
+        let open = move || {
+            claim_folder(&folder, &owner)?;
+            anyhow::Ok(match library {
+                Some(library) => library,
+                None if is_in_memory => Library::open_with_index_in_memory(&folder)?,
+                None => Library::open(&folder)?,
+            })
+        };
+        let library = spawn_blocking(open)
             .await?
             .with_context(|| format!("cannot open the lab's data in {}", data_dir.display()))?;
         let snapshot = library.index().snapshot();
@@ -183,6 +197,7 @@ impl Custody {
             has_caught_up: false,
             obstacle: None,
             complaint: Some(CATCHING_UP),
+            scrubs: indexing::Scrubs::default(),
         };
         Ok(Custody {
             has_new_complaint: Arc::default(),
@@ -326,7 +341,7 @@ impl Custody {
 
 /// Refuses another lab's disk, whose deposits would otherwise be recorded as this lab's own. The
 /// owner is a file's name and not its content, which corruption could turn into a false alarm.
-fn open_library(folder: &Path, lab: &str) -> anyhow::Result<Library> {
+fn claim_folder(folder: &Path, lab: &str) -> anyhow::Result<()> {
     const MARK: &str = "belongs-to-";
     fs::create_dir_all(folder)?;
     for file in fs::read_dir(folder)? {
@@ -337,5 +352,5 @@ fn open_library(folder: &Path, lab: &str) -> anyhow::Result<Library> {
     if let Err(error) = fs::write(folder.join(format!("{MARK}{lab}")), []) {
         tracing::warn!(%error, "cannot mark the disk as this lab's");
     }
-    Ok(Library::open(folder)?)
+    Ok(())
 }

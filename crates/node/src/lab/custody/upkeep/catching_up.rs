@@ -31,17 +31,21 @@ async fn catch_up(custody: &Arc<Custody>) -> bool {
         is_hindered = true;
         custody.state().obstacle = Some(obstacle);
     };
-    for record in wanted {
+    let first_held = wanted.iter().position(|record| custody.library.holds(&record.digest));
+    for (nth, record) in wanted.iter().enumerate() {
+        if Some(nth) == first_held && nth + 1 < wanted.len() {
+            custody.index_together(&wanted[nth..]).await;
+        }
         let is_held = match custody.library.holds(&record.digest) {
             true => Ok(true),
             false => sources.fetch(record.digest).await.map_err(&mut hinder),
         };
         // A silent peer is no proof of a loss, and an operator who is told of one may retire the
         // deposit, which cannot be undone.
-        note_loss(custody, &record, is_held == Ok(false));
+        note_loss(custody, record, is_held == Ok(false));
         if is_held != Ok(true) {
             is_done = false;
-        } else if let Err(error) = custody.install(&record).await {
+        } else if let Err(error) = custody.install(record).await {
             tracing::warn!(deposit = record.number, %error, "cannot index a deposit");
             is_done = false;
             match error {

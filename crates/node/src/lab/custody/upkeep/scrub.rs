@@ -15,7 +15,9 @@ const REST: u32 = 9;
 pub async fn check_at_boot(custody: &Arc<Custody>) {
     let checking = custody.on_disk(|library| {
         let began = Instant::now();
-        for digest in library.digests().iter().take_while(|_| began.elapsed() < BOOT_BUDGET) {
+        let mut digests = library.digests();
+        digests.retain(|digest| library.is_unchecked(digest));
+        for digest in digests.iter().take_while(|_| began.elapsed() < BOOT_BUDGET) {
             // The library remembers what it finds.
             let _ = library.verify(digest);
         }

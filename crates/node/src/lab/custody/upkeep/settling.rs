@@ -13,7 +13,7 @@ pub async fn settle_inherited(custody: &Arc<Custody>) {
     let mut digests = custody.library.digests();
     digests.retain(|digest| custody.state().ledger.find(digest).is_none());
     let in_order = custody.on_disk(|library| {
-        digests.sort_by_cached_key(|digest| library.verify(digest).map(|found| found.order).ok());
+        digests.sort_by_cached_key(|digest| library.order_of(digest));
         digests
     });
     for digest in in_order.await {

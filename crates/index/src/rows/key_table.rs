@@ -1,12 +1,14 @@
 //! From a precursor key to its place in a segment, in two trips to memory and no search.
 
-use super::Segment;
+use super::Block;
+use super::record::Label;
+use crate::compact::Damaged;
 use crate::prefetch;
 
 /// Keys that are compared at once. A bucket seldom has more.
 const STRIDE: usize = 16;
 
-/// About six bytes a spectrum, made when a segment is first swept.
+/// About six bytes a spectrum.
 pub(crate) struct KeyTable {
     /// Indexed by charge.
     charges: Vec<Keys>,
@@ -26,15 +28,18 @@ pub(crate) struct Keys {
 }
 
 impl KeyTable {
-    pub fn new(segment: &Segment) -> KeyTable {
+    pub fn new<'a>(blocks: impl Iterator<Item = Block<'a>>) -> Result<KeyTable, Damaged> {
         let mut charges = Vec::new();
-        for (number, block) in segment.blocks().enumerate() {
+        for (number, block) in blocks.enumerate() {
             let first_of_its_charge = || Keys { first_block: number, ..Keys::default() };
             charges.resize_with(usize::from(block.charge()) + 1, first_of_its_charge);
-            charges[usize::from(block.charge())].keys.extend(block.keys());
+            charges[usize::from(block.charge())].keys.extend(block.labels().iter().map(Label::key));
+        }
+        if !charges.iter().all(|one| one.keys.is_sorted() && one.keys.last() != Some(&u32::MAX)) {
+            return Err(Damaged);
         }
         charges.iter_mut().for_each(Keys::make_buckets);
-        KeyTable { charges }
+        Ok(KeyTable { charges })
     }
 
     #[inline]

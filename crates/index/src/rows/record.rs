@@ -1,0 +1,111 @@
+//! One library spectrum: its peaks, and what a hit says about it.
+
+use std::mem::offset_of;
+
+use bytemuck::{Pod, Zeroable, bytes_of};
+use spectra::score::Match;
+use spectra::{HitRef, Peaks, precursor_key};
+
+use crate::compact::Damaged;
+use crate::row::Row;
+use crate::stored::Stored;
+
+/// Which spectrum a row is.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
+pub(crate) struct Label {
+    pub precursor_mz: f64,
+    /// 0 until the row is merged out of its deposit's own segment.
+    pub deposit: u32,
+    pub index: u32,
+    /// Where its [`Annotation`] starts. Replicates in one block share theirs.
+    pub annotation: u32,
+    /// Of the fields above, and of the annotation's texts.
+    pub checksum: u32,
+}
+
+impl Label {
+    pub fn key(&self) -> u32 {
+        precursor_key(self.precursor_mz)
+    }
+
+    #[inline]
+    pub fn checksum_with(&self, annotation: Annotation<'_>) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&bytes_of(self)[..offset_of!(Label, checksum)]);
+        hasher.update(annotation.peptide);
+        hasher.update(annotation.usi);
+        hasher.finalize()
+    }
+}
+
+/// A peptide and a USI, stored as two 16-bit lengths and then the two texts.
+#[derive(Clone, Copy)]
+pub(crate) struct Annotation<'a> {
+    pub peptide: &'a [u8],
+    /// Empty if there is none.
+    pub usi: &'a [u8],
+}
+
+impl<'a> Annotation<'a> {
+    /// Appends this to `out`, and returns where it starts.
+    pub fn write(self, out: &mut Vec<u8>) -> u32 {
+        let start = out.len() as u32;
+        out.extend((self.peptide.len() as u16).to_le_bytes());
+        out.extend((self.usi.len() as u16).to_le_bytes());
+        out.extend(self.peptide);
+        out.extend(self.usi);
+        start
+    }
+
+    #[inline]
+    pub fn read(annotations: &'a [u8], start: u32) -> Option<Annotation<'a>> {
+        let (lengths, texts) = annotations.get(start as usize..)?.split_first_chunk::<4>()?;
+        let [peptide_bytes, usi_bytes]: [u16; 2] = bytemuck::pod_read_unaligned(lengths);
+        let (peptide, rest) = texts.split_at_checked(usize::from(peptide_bytes))?;
+        Some(Annotation { peptide, usi: rest.get(..usize::from(usi_bytes))? })
+    }
+}
+
+/// References to a spectrum's parts, none of which is read until it is asked for.
+#[derive(Clone, Copy)]
+pub(crate) struct Record<'a> {
+    pub charge: u8,
+    pub row: &'a Row,
+    pub label: &'a Label,
+    pub annotations: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    /// Its texts, once they and its label have passed their checksum.
+    #[inline]
+    fn annotation(self) -> Result<Annotation<'a>, Damaged> {
+        let annotation = Annotation::read(self.annotations, self.label.annotation);
+        annotation
+            .filter(|&read| self.label.checksum_with(read) == self.label.checksum)
+            .ok_or(Damaged)
+    }
+
+    pub fn stored(self, peaks: Peaks) -> Result<Stored<'a>, Damaged> {
+        let Annotation { peptide, usi } = self.annotation()?;
+        let Label { precursor_mz, deposit, index, .. } = *self.label;
+        let (charge, key) = (self.charge, self.label.key());
+        Ok(Stored { charge, key, precursor_mz, deposit, index, peptide, usi, peaks })
+    }
+
+    #[inline]
+    pub fn hit(self, deposit: u32, found: Match) -> Result<HitRef<'a>, Damaged> {
+        let Annotation { peptide, usi } = self.annotation()?;
+        Ok(HitRef {
+            score: found.millionths,
+            lab: 0,
+            deposit,
+            index: self.label.index,
+            peptide,
+            charge: self.charge,
+            precursor_mz: self.label.precursor_mz,
+            matched_peaks: found.matched_peaks,
+            usi,
+        })
+    }
+}
