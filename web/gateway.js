@@ -28,12 +28,18 @@ async function call(path, token, timeoutMs, request) {
   }
 }
 
-/** Searches one batch, and waits its turn when the gateway is busy. */
+/** Searches one batch, and waits its turn when the gateway is busy. A late answer is dropped. */
 export async function search(token, spectra, options) {
-  for (let attempt = 1; ; attempt++) {
+  for (let attempt = 1, lateAnswers = 0; ; attempt++) {
     try {
-      const request = { method: "POST", body: JSON.stringify({ ...options, spectra }) };
-      return await call("v1/search", token, options.deadline_ms + TRAVEL_TIME_MS, request);
+      // The gateway does not count the way there and back, so after a late answer it is given less time.
+      const deadline_ms = Math.ceil((options.deadline_ms * (8 - Math.min(lateAnswers, 4))) / 8);
+      const request = { method: "POST", body: JSON.stringify({ ...options, deadline_ms, spectra }) };
+      const sent = performance.now();
+      const answer = await call("v1/search", token, options.deadline_ms + TRAVEL_TIME_MS, request);
+      if (performance.now() - sent <= options.deadline_ms) return answer;
+      lateAnswers++;
+      if (attempt === ATTEMPTS) throw new Error("The answers came after the deadline. Raise it in the settings.");
     } catch (error) {
       if (!error.retryAfter || attempt === ATTEMPTS) throw error;
       await new Promise((wake) => setTimeout(wake, error.retryAfter * 1000 * (1 + Math.random())));

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -12,6 +13,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import sync_playwright
 from pyteomics import mass
 
 BINARY = os.environ.get("SPECTRAMESH_BINARY", str(Path(__file__).parents[2] / "target/debug/spectramesh"))
@@ -67,7 +69,11 @@ class Mesh:
         return [BINARY, *map(str, arguments), "--mesh", str(self.folder)]
 
     def run(self, *arguments, status=0):
-        done = subprocess.run(self.command(*arguments), capture_output=True, text=True, timeout=300)
+        return self.run_alone(*arguments, "--mesh", self.folder, status=status)
+
+    def run_alone(self, *arguments, status=0):
+        """Without `--mesh`."""
+        done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=300)
         assert done.returncode == status, done.stderr
         return done
 
@@ -110,6 +116,12 @@ def running(folder, *flags):
     finally:
         up.terminate()
         up.wait()
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
 
 
 @pytest.fixture(scope="session")

@@ -2,22 +2,15 @@
 
 import json
 import re
-import shutil
 import subprocess
 
 import pytest
 from conftest import BINARY, PATIENT, PEPTIDES, USI, spectrum_of
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 import spectramesh.spectra
 
 expect.set_options(timeout=60_000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
 
 
 @pytest.fixture

@@ -35,6 +35,8 @@ pub(crate) struct Attempt {
     pub url: String,
     /// How often this request has already run out of time.
     pub timeouts: u32,
+    /// How many of its answers have come late.
+    pub late_answers: u32,
 }
 
 /// Why one attempt failed.
@@ -42,6 +44,8 @@ pub(crate) enum Setback {
     Refused(Problem),
     Unreachable(String),
     TimedOut,
+    /// An answer came, but after the deadline.
+    Late,
     /// No other node and no later time would do better.
     Final(Error),
 }
@@ -59,17 +63,18 @@ impl Failover {
         let nodes = self.access.urls.len();
         let mut node = self.last_success().node;
         let mut first_failure = None;
-        let (mut failures, mut timeouts) = (0, 0);
+        let (mut failures, mut timeouts, mut late_answers) = (0, 0, 0);
         let mut retry_after = Duration::ZERO;
         loop {
             let url = self.access.urls[node].trim_end_matches('/');
-            let setback = match attempt(Attempt { url: url.to_owned(), timeouts }).await {
-                Ok(value) => {
-                    *self.last_success.lock().unwrap() = Success { node, at: Instant::now() };
-                    return Ok(value);
-                }
-                Err(setback) => setback,
-            };
+            let setback =
+                match attempt(Attempt { url: url.to_owned(), timeouts, late_answers }).await {
+                    Ok(value) => {
+                        *self.last_success.lock().unwrap() = Success { node, at: Instant::now() };
+                        return Ok(value);
+                    }
+                    Err(setback) => setback,
+                };
             failures += 1;
             let mut pauses = failures % nodes == 0;
             let mut next = (node + 1) % nodes;
@@ -79,6 +84,12 @@ impl Failover {
                 Setback::TimedOut => {
                     timeouts += 1;
                     format!("{url} did not answer in time")
+                }
+                Setback::Late => {
+                    late_answers += 1;
+                    format!(
+                        "{url} answered after the deadline; a slow line needs a higher --deadline-ms"
+                    )
                 }
                 Setback::Refused(problem) => {
                     let asked = Duration::from_secs(problem.retry_after.unwrap_or(0).into());

@@ -1,7 +1,7 @@
 //! Searching through any of a mesh's gateways.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use api::{SearchAnswer, SearchRequest};
 use bytes::Bytes;
@@ -10,8 +10,8 @@ use reqwest::header::CONTENT_TYPE;
 use crate::failover::{Failover, Setback, exchange};
 use crate::{Access, Error};
 
-/// Added to the deadline for the way there and back. It doubles after each attempt that ran out
-/// of time, so a paused gateway is left quickly and a slow line still gets through.
+/// How long after the deadline a reply is still read, so that a refusal's reason is heard and the
+/// connection can be used again. It doubles after each attempt that ran out of time.
 const TRAVEL_TIME: Duration = Duration::from_millis(500);
 
 /// A researcher's connection to the mesh. Clones share their connections.
@@ -30,15 +30,26 @@ impl Gateways {
     }
 
     /// Searches one batch. The answer may be partial: see its coverage.
+    ///
+    /// An answer that comes after the deadline, by this machine's clock, is dropped, and the batch
+    /// is sent again.
     pub async fn search(&self, request: &SearchRequest) -> Result<SearchAnswer, Error> {
-        let body = &Bytes::from(serde_json::to_vec(request).expect("a request is valid JSON"));
+        let first_body = &to_json(request);
         let attempt = self.failover.call(|attempt| async move {
             let url = attempt.url;
+            let body = match attempt.late_answers {
+                0 => first_body.clone(),
+                late_answers => to_json(&leaving_time_to_travel(request, late_answers)),
+            };
             let post = (self.failover.http.post(format!("{url}/v1/search")))
                 .header(CONTENT_TYPE, "application/json")
                 .timeout(request.deadline() + TRAVEL_TIME * (1 << attempt.timeouts.min(7)))
-                .body(body.clone());
+                .body(body);
+            let sent = Instant::now();
             let answer: SearchAnswer = exchange(&url, post).await?;
+            if sent.elapsed() > request.deadline() {
+                return Err(Setback::Late);
+            }
             if answer.results.len() != request.spectra.len() {
                 let reason = "it did not return one result for each spectrum".to_owned();
                 return Err(Setback::Final(Error::Unintelligible { url, reason }));
@@ -47,4 +58,15 @@ impl Gateways {
         });
         attempt.await
     }
+}
+
+fn to_json(request: &SearchRequest) -> Bytes {
+    serde_json::to_vec(request).expect("a request is valid JSON").into()
+}
+
+/// The gateway's deadline does not count the way there and back, which may be why answers are late.
+/// So each late answer takes an eighth off the deadline that the gateway is given, down to half.
+fn leaving_time_to_travel(request: &SearchRequest, late_answers: u32) -> SearchRequest {
+    let deadline = request.deadline() * (8 - late_answers.min(4)) / 8;
+    SearchRequest { deadline_ms: Some(deadline.as_millis().max(1) as i64), ..request.clone() }
 }

@@ -16,6 +16,7 @@ enum Step {
     Reply(Value),
     Refuse(Problem),
     Hang,
+    ReplyAfter(Duration, Value),
 }
 
 struct Node {
@@ -37,6 +38,10 @@ impl Node {
             match step {
                 Step::Reply(json) => Json(json).into_response(),
                 Step::Refuse(problem) => problem.into_response(),
+                Step::ReplyAfter(delay, json) => {
+                    tokio::time::sleep(delay).await;
+                    Json(json).into_response()
+                }
                 Step::Hang => std::future::pending().await,
             }
         };
@@ -117,6 +122,18 @@ async fn a_researcher_over_their_share_waits_instead_of_going_elsewhere() {
     let gateways = Gateways::new(access(&[&limiting.url, &other.url])).unwrap();
     gateways.search(&request()).await.unwrap();
     assert_eq!((limiting.requests(), other.requests()), (2, 0));
+}
+
+#[tokio::test]
+async fn a_late_answer_is_dropped_and_the_next_try_leaves_time_for_the_way() {
+    let Step::Reply(complete) = covering(&["a", "b"]) else { unreachable!() };
+    let late = Step::ReplyAfter(request().deadline(), complete);
+    let node = Node::following(vec![late, covering(&["a"])]).await;
+    let answer = Gateways::new(access(&[&node.url])).unwrap().search(&request()).await.unwrap();
+    assert_eq!(answer.status, Status::Partial);
+    let last: SearchRequest =
+        serde_json::from_slice(node.bodies.lock().unwrap().last().unwrap()).unwrap();
+    assert!(last.deadline() < request().deadline());
 }
 
 #[tokio::test]

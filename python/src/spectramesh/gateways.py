@@ -14,7 +14,7 @@ from urllib.parse import SplitResult, urlsplit
 
 from .errors import MeshError, Rejected, Unavailable
 
-#: Seconds on top of the deadline for the way there and back; doubled after each time-out.
+#: Seconds after the deadline for which a reply is still awaited; doubled after each time-out.
 TRAVEL_TIME = 1.0
 
 
@@ -30,13 +30,14 @@ class Gateways:
         self._last_success = time.monotonic()
 
     def search(self, request: dict[str, Any]) -> Any:
-        body = json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
+        """An answer that comes after the deadline, by this machine's clock, is dropped."""
+        body, late_answers = _to_json(request), 0
         deadline, travel_time = request.get("deadline_ms", 1000) / 1000, TRAVEL_TIME
         gateway, failures, started = self._preferred, 0, time.monotonic()
         while True:
             url, status, retry_after = self._urls[gateway], None, 0.0
             try:
-                status, retry_after, reply = self._post(url, body, max(0, deadline) + travel_time)
+                status, retry_after, reply, taken = self._post(url, body, max(0, deadline) + travel_time)
             except ssl.SSLCertVerificationError as error:
                 raise MeshError(f"cannot trust {url.geturl()}; pass the mesh's authority as ca=") from error
             except (OSError, http.client.HTTPException) as error:
@@ -44,11 +45,16 @@ class Gateways:
                 if isinstance(error, TimeoutError):
                     travel_time *= 2
             else:
-                if status == 200:
+                if status == 200 and taken <= deadline:
                     self._preferred, self._last_success = gateway, time.monotonic()
                     return json.loads(reply)
                 reason = _detail(reply)
-                if status not in (408, 429) and status < 500:
+                if status == 200:
+                    reason = "it answered after the deadline; a slow line needs a higher deadline_ms"
+                    # The gateway does not count the way there and back, so it is given less time.
+                    late_answers = min(late_answers + 1, 4)
+                    body = _to_json({**request, "deadline_ms": max(1, int(deadline * 125 * (8 - late_answers)))})
+                elif status not in (408, 429) and status < 500:
                     raise Rejected(status, reason)
 
             failures += 1
@@ -62,19 +68,26 @@ class Gateways:
             if status != 429:
                 gateway = (gateway + 1) % len(self._urls)
 
-    def _post(self, url: SplitResult, body: bytes, timeout: float) -> tuple[int, float, bytes]:
+    def _post(self, url: SplitResult, body: bytes, timeout: float) -> tuple[int, float, bytes, float]:
+        """The status, the pause that it asks for, the body, and the seconds from sending to its end."""
         connection = (
             http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._tls)
             if url.scheme == "https"
             else http.client.HTTPConnection(url.netloc, timeout=timeout)
         )
         try:
+            connection.connect()
+            sent = time.monotonic()
             connection.request("POST", f"{url.path.rstrip('/')}/v1/search", body, self._headers)
             response = connection.getresponse()
-            retry_after = response.getheader("Retry-After", "")
-            return response.status, int(retry_after) if retry_after.isdigit() else 0, response.read()
+            retry_after, reply = response.getheader("Retry-After", ""), response.read()
+            return response.status, int(retry_after) if retry_after.isdigit() else 0, reply, time.monotonic() - sent
         finally:
             connection.close()
+
+
+def _to_json(request: dict[str, Any]) -> bytes:
+    return json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
 
 
 def _detail(reply: bytes) -> str:

@@ -1,0 +1,92 @@
+"""A gateway that is stopped at its write answers late. None of our clients hands such an answer on.
+
+`audit.brink` counts how often that happens by chance. Here it is staged: a proxy stops the gateway
+as soon as an answer's head has come, and lets it go on just after the deadline. The answer is too
+large for the sockets' buffers, so the gateway is in the middle of writing it.
+"""
+
+import http.client
+import http.server
+import json
+import os
+import signal
+import threading
+import time
+from urllib.parse import urlsplit
+
+import pytest
+from conftest import PEPTIDES, mgf_entry, spectrum_of
+from playwright.sync_api import expect
+
+import spectramesh
+
+DEADLINE_MS = 2000
+LATE_BY_MS = 5
+#: The proxy writes this over every lab's name in the late answer's hits.
+STAIN = b'"lab":"old-'
+
+
+class Proxy(http.server.BaseHTTPRequestHandler):
+    def relay(self):
+        began, server = time.monotonic(), self.server
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        gateway = http.client.HTTPConnection(server.gateway)
+        gateway.request(self.command, self.path, body, dict(self.headers))
+        response = gateway.getresponse()
+        is_late = self.command == "POST" and response.status == 200 and not server.late_answers
+        if is_late:
+            os.kill(server.pid, signal.SIGSTOP)
+            time.sleep(max(0, began + (DEADLINE_MS + LATE_BY_MS) / 1000 - time.monotonic()))
+            os.kill(server.pid, signal.SIGCONT)
+        answer = response.read()
+        if is_late:
+            answer = answer.replace(b'"lab":"lab-', STAIN)
+            server.late_answers.append(answer)
+        self.send_response_only(response.status)
+        for header in response.getheaders():
+            self.send_header(*header)
+        self.end_headers()
+        self.wfile.write(answer)
+
+    do_GET = do_POST = relay
+
+
+@pytest.fixture
+def proxy(mesh):
+    """Its address. Fails its test unless exactly one answer with hits was made late."""
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        (server.pid,) = [node["pid"] for node in mesh.manifest["nodes"] if node.get("status_url") == mesh.url]
+        server.gateway, server.late_answers = urlsplit(mesh.url).netloc, []
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+    assert [STAIN in answer for answer in server.late_answers] == [True]
+
+
+@pytest.fixture
+def batch(tmp_path):
+    """With 100 hits each, these make an answer of 1.4 MB."""
+    path = tmp_path / "batch.mgf"
+    path.write_text("".join(mgf_entry(spectrum_of(next(iter(PEPTIDES)), seed), TITLE=seed) for seed in range(100)))
+    return path
+
+
+def test_the_command_line_asks_again(mesh, proxy, batch):
+    options = ["--url", proxy, "--token", mesh.token, "-k", 100, "--precursor-da", 50, "--deadline-ms", DEADLINE_MS]
+    found = json.loads(mesh.run_alone("search", batch, *options, "--json").stdout.splitlines()[-1])
+    assert {hit["lab"][:4] for result in found["results"] for hit in result["hits"]} == {"lab-"}
+
+
+def test_the_python_client_asks_again(mesh, proxy, batch):
+    answer = spectramesh.Client(proxy, mesh.token).search(batch, k=100, precursor_da=50, deadline_ms=DEADLINE_MS)
+    assert {hit.lab[:4] for result in answer.results for hit in result.hits} == {"lab-"}
+
+
+def test_the_web_page_asks_again(mesh, proxy, batch, browser):
+    with browser.new_page() as page:
+        page.goto(f"{proxy}/#token={mesh.token}")
+        for name, value in {"k": 100, "precursor": 50, "precursor_unit": "da", "deadline_ms": DEADLINE_MS}.items():
+            page.locator(f"#options [name={name}]").evaluate(f"field => field.value = '{value}'")
+        page.set_input_files("input[type=file]", batch)
+        expect(page.locator("#hits tbody tr").first).to_contain_text("lab-", timeout=60_000)
+        assert "old-" not in page.locator("#hits").inner_text()
