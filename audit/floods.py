@@ -18,6 +18,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from . import wire
 from .mesh import Mesh
@@ -28,21 +29,31 @@ MAX_GATEWAY_BYTES = 10 ** 9
 # How soon a lab must be idle once the clients of costly searches have gone.
 CANCEL_SECONDS = 3
 PROCESSES = multiprocessing.get_context("spawn")
+LONG_HEAD = b"POST /v1/search HTTP/1.1\r\nX-Long: " + b"x" * 15000
 
 
-def search(token, seed, size, **options):
+class Flood(NamedTuple):
+    """So many connections, which send the openings in turn and read nothing."""
+    url: str
+    count: int
+    openings: list
+    renew: bool = False  # Those that the server has closed are replaced every second.
+    pause: float = 0  # Between two connections.
+
+
+def search(token, seed, size, charge=2, **options):
     rng = random.Random(seed)
-    queries = [{"id": f"q{number}", "precursor_mz": round(rng.uniform(450, 900), 4), "charge": 2,
+    queries = [{"id": f"q{number}", "precursor_mz": round(rng.uniform(450, 900), 4), "charge": charge,
                 "mz": [round(rng.uniform(150, 1400), 4) for _ in range(60)],
                 "intensity": [rng.randrange(100, 9999) for _ in range(60)]} for number in range(size)]
     return wire.message("POST", "/v1/search", token, json.dumps({"spectra": queries, **options}).encode(),
                         {"Connection": "close" if not options else None})
 
 
-def hold(url, count, opening, seconds, renew, reports):
-    """Opens `count` connections, sends `opening` on each and reads nothing. `renew` replaces the closed ones."""
+def hold(flood, reports):
+    url, count, openings, renew, pause = flood
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    until, links, poller, opened = time.time() + seconds, {}, select.poll(), 0
+    until, links, poller, opened = time.time() + FLOOD_SECONDS, {}, select.poll(), 0
     while True:
         for _ in range(count - len(links)):
             if time.time() > until:
@@ -51,10 +62,11 @@ def hold(url, count, opening, seconds, renew, reports):
                 link = wire.connect(url, 2)
                 links[link.fileno()], opened = link, opened + 1
                 poller.register(link, select.POLLRDHUP)
-                link.sendall(opening)
+                link.sendall(openings[(opened - 1) % len(openings)])
+                time.sleep(pause)
             except OSError:
                 pass  # Turning us away is allowed.
-        time.sleep(max(0, min(1 if renew else seconds, until - time.time())))
+        time.sleep(max(0, min(1 if renew else FLOOD_SECONDS, until - time.time())))
         if time.time() >= until:
             break
         for number, _ in poller.poll(0):
@@ -101,11 +113,10 @@ class Floods:
         assert all(answer["status"] == "complete" for answer in calm), "the calm mesh gave a partial answer"
         self.answers = [answer["results"] for answer in calm]
 
-    def flood(self, targets, meanwhile=lambda: None, renew=False):
-        """Each target is a URL, a count and what to send."""
+    def flood(self, targets, meanwhile=lambda: None):
         reports = PROCESSES.Queue()
         for target in targets:
-            PROCESSES.Process(target=hold, args=(*target, FLOOD_SECONDS, renew, reports)).start()
+            PROCESSES.Process(target=hold, args=(target, reports)).start()
         time.sleep(FLOOD_SECONDS / 3)
         problems = self.deposit() + (meanwhile() or [])
         floods = [reports.get(timeout=120) for _ in targets]
@@ -125,14 +136,14 @@ class Floods:
     def idle(self, opening=b""):
         """No token, at the gateways and at a lab."""
         urls = [*self.urls, self.mesh.labs["lab-0000"]["deposit_url"]]
-        return self.flood([(url, 9000, opening) for url in urls], renew=True)
+        return self.flood([Flood(url, 9000, [opening], renew=True) for url in urls])
 
     def long_heads(self):
-        return self.idle(b"POST /v1/search HTTP/1.1\r\nX-Long: " + b"x" * 15000)
+        return self.idle(LONG_HEAD)
 
     def idle_with_token(self):
         request = wire.message("GET", "/healthz", self.token, headers={"Connection": None})
-        return self.flood([(url, 9000, request) for url in self.urls], renew=True)
+        return self.flood([Flood(url, 9000, [request], renew=True) for url in self.urls])
 
     def idle_at_nodes(self):
         """At the registrar and at every directory replica, while a lab joins through both."""
@@ -154,38 +165,66 @@ class Floods:
         process = self.mesh.spawn([binary, "admin", "serve", "--listen", registrar, "--mesh", folder / "mesh"], "registrar")
         try:
             time.sleep(1)
-            return self.flood([(f"//{address}", 9000, b"") for address in [registrar, *replicas]], join, renew=True)
+            return self.flood([Flood(f"//{each}", 9000, [b""], renew=True) for each in [registrar, *replicas]], join)
         finally:
             process.kill()
 
-    def unfinished(self, tokens=None):
-        halves = [wire.message("POST", "/v1/search", token, b" " * 1_900_000, {"Content-Length": 2_000_000})
-                  for token in tokens or [self.token]]
-        return self.flood([(self.urls[0], 340, half) for half in halves])
+    def halves(self, token):
+        """Large bodies, and then smaller and smaller ones for whatever room those leave."""
+        def half(size):
+            return wire.message("POST", "/v1/search", token, b" " * size, {"Content-Length": size + 1})
+
+        return Flood(self.urls[0], 340, [half(1_900_000)] * 300 + [half(1_000_000 >> n // 2) for n in range(40)])
+
+    def unfinished(self):
+        return self.flood([self.halves(self.token)])
 
     def unfinished_from_many(self):
-        return self.unfinished(self.others)
+        return self.flood([self.halves(token) for token in self.others])
+
+    def unread_answers(self, token):
+        """Every answer has 20,000 hits. They are asked for slowly enough to be served."""
+        request = search(token, 0, 200, k=100, distinct="spectrum", precursor_da=0.1, deadline_ms=60000)
+        return Flood(self.urls[0], 1000, [request], pause=0.008)
 
     def unread(self):
-        """Every answer has 20,000 hits. Each connection asks three times, since most are refused at first."""
-        request = search(self.token, 0, 200, k=100, distinct="spectrum", precursor_da=0.5, deadline_ms=60000)
-        return self.flood([(self.urls[0], 1000, request * 3)])
+        return self.needing("200", self.flood([self.unread_answers(self.token)]))
 
-    def abandoned(self):
-        request = search(self.token, 0, 200, precursor_da=500, deadline_ms=60000)
-        result = self.flood([(url, 550, request) for url in self.urls])
+    def everything(self):
+        """Several parties at one gateway, for the sum of what they can make it hold."""
+        heads = Flood(self.urls[0], 9000, [LONG_HEAD], renew=True)
+        return self.flood([heads, *map(self.halves, self.others[:3]), *map(self.unread_answers, self.others[3:5])])
+
+    def costly(self, size, **options):
+        request = search(self.token, 0, size, charge=None, deadline_ms=60000, **options)
+        return [Flood(url, 550, [request]) for url in self.urls]
+
+    def abandoned(self, size=200):
+        result = self.needing("open", self.flood(self.costly(size, precursor_da=500, fragment_da=0.5)))
         return self.then_idle(result, "its clients had gone")
+
+    def abandoned_small(self):
+        return self.abandoned(size=5)
+
+    def nearly_costly(self):
+        """The most work that does not count as costly."""
+        return self.then_idle(self.flood(self.costly(200, precursor_ppm=490, k=20)), "its clients had gone")
 
     def revoked(self):
         """The clients stay, and their token goes. The last scene, since the token is lost."""
-        request, result = search(self.token, 0, 200, precursor_da=500, deadline_ms=60000), {"problems": []}
+        seen = {"problems": []}
 
         def revoke():
             self.mesh.command("admin", "revoke-researcher", self.mesh.file["researchers"][1]["name"])
-            self.then_idle(result, "the token was revoked")
-            return result["problems"]
+            return self.then_idle(seen, "the token was revoked")["problems"]
 
-        return {**self.flood([(url, 550, request) for url in self.urls], revoke), "lab_cores": result["lab_cores"]}
+        result = self.flood(self.costly(200, precursor_da=500, fragment_da=0.5), revoke)
+        return {**seen, **result}
+
+    def needing(self, state, result):
+        if not any(flood.get(state) for flood in result["floods"]):
+            result["problems"].append(f"the flood did not provoke its case: no connection ended as {state}")
+        return result
 
     def then_idle(self, result, after):
         def seconds_used():
@@ -225,7 +264,7 @@ def peak_bytes(pid):
 
 
 SCENES = ["idle", "long_heads", "idle_with_token", "idle_at_nodes", "unfinished", "unfinished_from_many", "unread",
-          "abandoned", "revoked"]
+          "everything", "abandoned", "abandoned_small", "nearly_costly", "revoked"]
 
 
 def main():
