@@ -7,6 +7,7 @@ mod deposit;
 mod mesh_file;
 mod openapi;
 mod peaks;
+mod policy;
 mod problem;
 mod request;
 mod scanner;
@@ -18,9 +19,10 @@ pub use deposit::{DepositList, DepositReceipt, DepositRecord};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};
+pub use policy::{LabPolicy, Permission, PolicyChange};
 pub use problem::Problem;
 pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
     MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest,
 };
-pub use search_log::{SearchLog, Searcher};
+pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, Searcher};

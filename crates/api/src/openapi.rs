@@ -8,8 +8,8 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
-    DepositList, DepositReceipt, HitPeaks, PeaksRequest, Problem, SearchAnswer, SearchLog,
-    SearchRequest,
+    DepositList, DepositReceipt, HitPeaks, LabPolicy, PeaksRequest, PolicyChange, Problem,
+    SearchAnswer, SearchLog, SearchRequest,
 };
 
 #[derive(OpenApi)]
@@ -18,7 +18,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, peaks, deposit, list_deposits, list_searches),
+    paths(search, peaks, deposit, list_deposits, list_searches, policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -48,10 +48,11 @@ fn search() {}
 
 /// Ask a lab for the peaks of a hit.
 ///
-/// Labs show none unless they choose to. Those that do ration them, and log who asked.
+/// Labs show none unless they choose to. Those that do show them to trusted researchers only,
+/// ration them, and log who asked.
 #[utoipa::path(get, path = "/v1/peaks", tag = "gateway", params(PeaksRequest), responses(
     (status = 200, description = "The peaks that were scored.", body = HitPeaks),
-    (status = 403, description = "The lab does not show peaks.", body = Problem, content_type = "application/problem+json"),
+    (status = 403, description = "The lab does not show peaks, or not to this researcher.", body = Problem, content_type = "application/problem+json"),
     (status = 404, description = "There is no such lab or spectrum.", body = Problem, content_type = "application/problem+json"),
     (status = 429, description = "The lab's ration is used up; see Retry-After.", body = Problem, content_type = "application/problem+json"),
     (status = 503, description = "The lab cannot be reached; see Retry-After.", body = Problem, content_type = "application/problem+json"),
@@ -95,3 +96,22 @@ fn list_deposits() {}
     )
 )]
 fn list_searches() {}
+
+/// Show who may search the lab.
+#[utoipa::path(get, path = "/v1/policy", tag = "lab", responses(
+    (status = 200, description = "The policy in force at this node.", body = LabPolicy),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+))]
+fn policy() {}
+
+/// Change who may search the lab.
+///
+/// It is safe to send the same change again.
+#[utoipa::path(patch, path = "/v1/policy", tag = "lab", request_body = PolicyChange, responses(
+    (status = 200, description = "Saved, and in force at all the lab's nodes.", body = LabPolicy),
+    (status = 202, description = "Saved, and in force at all but `unreached_nodes`.", body = LabPolicy),
+    (status = 400, description = "The change is wrong.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+))]
+fn change_policy() {}

@@ -7,6 +7,9 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SearchLog {
     pub lab: String,
+    /// The spectra that a researcher who is not trusted may send the lab in a day.
+    #[serde(default)]
+    pub daily_budget: u64,
     pub searchers: Vec<Searcher>,
 }
 
@@ -18,7 +21,32 @@ pub struct Searcher {
     pub first: u64,
     /// The time of the day's last batch, in seconds since 1970.
     pub last: u64,
+    /// The batches that were searched.
     pub batches: u64,
     /// The query spectra that were routed to this lab.
     pub spectra: u64,
+    /// The spectra charged to the day's budget, by all the lab's nodes together.
+    #[serde(default)]
+    pub budget_used: u64,
+    #[serde(default)]
+    pub declined: DeclineCounts,
+    /// The options of the batches, searched or declined, the commonest first.
+    #[serde(default)]
+    pub options: Vec<OptionsUsed>,
+}
+
+/// How many requests were declined, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeclineCounts {
+    pub access: u64,
+    pub options: u64,
+    pub budget: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OptionsUsed {
+    /// Those that differ from the defaults, as in `k=100 precursor_da=500`; or `defaults`; or
+    /// `other` for all sets of options beyond a day's first few.
+    pub options: String,
+    pub batches: u64,
 }

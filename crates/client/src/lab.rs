@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use api::{DepositList, DepositReceipt, SearchLog};
+use api::{DepositList, DepositReceipt, LabPolicy, PolicyChange, SearchLog};
 use futures::TryStreamExt;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use serde::de::DeserializeOwned;
@@ -52,6 +52,23 @@ impl Lab {
     /// Who searched the node that answers, on the last `days` days on which anyone did.
     pub async fn searches(&self, days: u32) -> Result<SearchLog, Error> {
         self.get(&format!("/v1/searches?days={days}")).await
+    }
+
+    pub async fn policy(&self) -> Result<LabPolicy, Error> {
+        self.get("/v1/policy").await
+    }
+
+    /// Returns the new policy. It is in force at all the lab's nodes but its `unreached_nodes`.
+    pub async fn change_policy(&self, change: &PolicyChange) -> Result<LabPolicy, Error> {
+        let body = &serde_json::to_string(change).expect("a change is valid JSON");
+        let attempt = self.failover.call(|Attempt { url, .. }| async move {
+            let patch = (self.failover.http.patch(format!("{url}/v1/policy")))
+                .header(CONTENT_TYPE, "application/json")
+                .timeout(SILENCE)
+                .body(body.clone());
+            exchange(&url, patch).await
+        });
+        attempt.await
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

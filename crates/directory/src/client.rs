@@ -145,6 +145,20 @@ impl DirectoryClient {
         self.administer(Command::RevokeResearcher(name.to_owned())).await
     }
 
+    /// Puts researchers in a group, or takes them out of it.
+    pub async fn set_group(
+        &self,
+        group: &str,
+        researchers: &[String],
+        is_member: bool,
+    ) -> Result<(), DirectoryError> {
+        for some in researchers.chunks(MAX_MEMBERS_AT_ONCE) {
+            let (group, researchers) = (group.to_owned(), some.to_vec());
+            self.administer(Command::SetGroup { group, researchers, is_member }).await?;
+        }
+        Ok(())
+    }
+
     pub async fn revoke_certificate(&self, serial: u64) -> Result<(), DirectoryError> {
         self.administer(Command::RevokeCertificate(serial)).await
     }

@@ -18,3 +18,4 @@ pub use client::DirectoryClient;
 pub use error::DirectoryError;
 pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
+pub use state::check_name;

@@ -1,5 +1,6 @@
 //! What goes into the directory and what comes out of it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use net::{Identity, Revoked};
@@ -102,6 +103,7 @@ pub struct ResearcherUpdate {
     pub name: String,
     pub token_hash: [u8; 32],
     pub revoked: bool,
+    pub groups: Vec<String>,
 }
 
 /// What was revoked after some revision. A revocation is never undone.
@@ -149,6 +151,8 @@ pub struct Roster {
     pub labs: Vec<LabSummary>,
     pub researchers: u64,
     pub revoked_researchers: u64,
+    /// The researchers in each group.
+    pub groups: BTreeMap<String, Vec<String>>,
     pub revoked_certificates: Vec<u64>,
 }
 

@@ -87,6 +87,16 @@ pub struct LabConfig {
     /// The `peer_listen` addresses of the lab's other nodes.
     #[serde(default)]
     pub peers: Vec<String>,
+    /// Answers every researcher with any options, until `spectramesh policy` first changes the
+    /// policy. By default the lab is guarded: it answers standard searches, within the budget.
+    #[serde(default)]
+    pub trust_everyone: bool,
+    /// The spectra that a researcher who is not trusted may send the lab in a day, 1,000,000 by
+    /// default. `spectramesh policy budget` replaces it.
+    pub daily_budget: Option<u64>,
+    /// Where the node keeps the lab's policy; by default `policy.toml` beside its certificate. It
+    /// does not belong in `data_dir`: a lost or restored disk must not let anybody back in.
+    pub policy_file: Option<PathBuf>,
     /// Keeps the summary at the lab, which then is asked whenever its bins match.
     #[serde(default)]
     pub withhold_summary: bool,

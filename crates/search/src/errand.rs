@@ -12,6 +12,7 @@ use spectra::LabId;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Errand {
     pub researcher: CompactString,
+    pub groups: Vec<CompactString>,
     pub lab: LabId,
     pub deposit: u32,
     pub index: u32,
@@ -29,6 +30,8 @@ pub enum Showing {
     Peaks(Vec<(u32, u8)>),
     /// The lab shows no peaks.
     Withheld,
+    /// The lab does not trust the researcher.
+    Declined,
     /// The lab shows no more peaks for so many seconds.
     Rationed(u32),
     NotHeld,

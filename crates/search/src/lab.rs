@@ -3,11 +3,15 @@
 //! The lab's node owns the sockets, the index and the threads. It hands each frame from a leaf to a
 //! [`LeafLink`], and carries out the [`FrameActions`] that come back.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use compact_str::CompactString;
 use spectra::LabId;
 
-use crate::{Ask, Down, Errand, Lag, Reason, Reminder, Reply, Up, is_costly};
+use crate::{
+    Access, Ask, Decline, Down, Errand, Lag, Reason, Reminder, Reply, Showing, Terms, Up, is_costly,
+};
 
 /// What a lab's node can search at the moment when a frame is read.
 pub struct LabState<'a> {
@@ -35,6 +39,22 @@ pub struct FrameActions {
     pub reminder: Option<Reminder>,
     /// A gateway knows of records that this node lacks, or the reverse: it should read the directory.
     pub needs_sync: bool,
+    /// For the lab's log of who searched.
+    pub log: Vec<LogEntry>,
+    /// For the same log: who was refused the peaks of a hit, and why.
+    pub declined_errands: Vec<(CompactString, Decline)>,
+}
+
+/// A batch that the lab searches or declines.
+#[derive(Debug)]
+pub struct LogEntry {
+    pub terms: Arc<Terms>,
+    /// The batch's spectra that reached the lab.
+    pub spectra: u32,
+    /// The search is of some later deposits only.
+    pub has_after: bool,
+    /// How much of the researcher's budget is now used, or 0 for one who has no budget.
+    pub outcome: Result<u64, Decline>,
 }
 
 /// One lab node's end of its link to one leaf.
@@ -57,6 +77,7 @@ impl LeafLink {
         &mut self,
         messages: Vec<Down>,
         state: &LabState,
+        access: &mut Access,
         now: Instant,
     ) -> FrameActions {
         let mut actions = FrameActions::default();
@@ -71,17 +92,42 @@ impl LeafLink {
                 }
                 Down::Reminder(_) => {}
                 Down::Cancel(id) => actions.cancelled.push(id),
-                Down::Errand(id, errand) => actions.errands.push((id, errand)),
+                Down::Errand(id, errand) => match access.check_errand(&errand) {
+                    Ok(()) => actions.errands.push((id, errand)),
+                    Err(decline) => {
+                        actions.replies.push(Up::Shown(id, Showing::Declined));
+                        actions.declined_errands.push((errand.researcher, decline));
+                    }
+                },
                 Down::Ask(mut ask) => {
                     self.lag.discount(&mut ask);
-                    match self.check(&ask, state) {
-                        Ok(()) => actions.add_search(ask),
+                    let verdict = self.admit(&ask, state, access);
+                    actions.add_to_log(&ask, verdict);
+                    match verdict {
+                        Ok(_) => actions.add_search(ask),
                         Err(reason) => actions.refuse(&ask, reason),
                     }
                 }
             }
         }
         actions
+    }
+
+    /// Whether the ask is searched, and if so the budget used. The policy comes first, so that
+    /// nobody waits for a lab that would decline anyway, and the charge last.
+    fn admit(&self, ask: &Ask, state: &LabState, access: &mut Access) -> Result<u64, Reason> {
+        let Terms { researcher, batch, spectra, .. } = &*ask.terms;
+        let spectra = u32::from(*spectra).max(ask.probes.len() as u32);
+        // A gateway's roll call has no spectra, and is nobody's search.
+        let has_budget = spectra > 0 && access.check(&ask.terms).map_err(Reason::Declined)?;
+        self.check(ask, state)?;
+        if !has_budget || ask.probes.is_empty() {
+            return Ok(0);
+        }
+        if ask.budget_ms == 0 {
+            return Err(Reason::Deadline);
+        }
+        access.budgets.charge(researcher, *batch, spectra).map_err(Reason::Declined)
     }
 
     /// Whether the node can answer for exactly the ask's pin.
@@ -107,6 +153,20 @@ impl LeafLink {
 }
 
 impl FrameActions {
+    fn add_to_log(&mut self, ask: &Ask, verdict: Result<u64, Reason>) {
+        let outcome = match verdict {
+            Ok(used) if !ask.probes.is_empty() => Ok(used),
+            Err(Reason::Declined(decline)) => Err(decline),
+            _ => return,
+        };
+        self.log.push(LogEntry {
+            terms: ask.terms.clone(),
+            spectra: ask.probes.len() as u32,
+            has_after: ask.targets.iter().any(|target| target.pin.after > 0),
+            outcome,
+        });
+    }
+
     fn add_search(&mut self, ask: Ask) {
         let is_alike = |group: &&mut Vec<Ask>| {
             group[0].targets[0].pin == ask.targets[0].pin

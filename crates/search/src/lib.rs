@@ -12,6 +12,7 @@
 //!   and a covered lab stays covered. So the k-th score of a list never falls, and it is safe to
 //!   withhold whatever lies strictly below it.
 
+mod access;
 mod admission;
 mod allowance;
 mod atlas;
@@ -33,13 +34,14 @@ mod view;
 mod wave;
 pub mod wire;
 
+pub use access::{Access, Budgets, Permission, Policy, Usage};
 pub use admission::{Admission, Pace, Refusal, Ticket};
 pub use coordinator::{BatchId, Coordinator};
 pub use cost::{batch_cost, is_costly, relative_cost};
 pub use errand::{Errand, Showing};
 pub use hits::Hits;
 pub use inquiry::Answer;
-pub use lab::{FrameActions, LabState, LeafLink};
+pub use lab::{FrameActions, LabState, LeafLink, LogEntry};
 pub use lag::Lag;
 pub use message::{
     Ask, Decline, Down, Guard, Outcome, Pin, Reason, Reply, Route, Target, Terms, Up,

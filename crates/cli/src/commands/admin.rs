@@ -1,5 +1,6 @@
 //! `spectramesh admin`: what a mesh's administrator does.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -55,7 +56,22 @@ enum Task {
     /// Write an invitation for a new lab, or for another node of a member.
     Invite(Invite),
     /// Give a researcher a token, which is printed once. An earlier one stops working.
-    AddResearcher { name: String },
+    AddResearcher {
+        name: String,
+        /// Also put the researcher in this group. Give each.
+        #[arg(long, value_name = "NAME", value_delimiter = ',')]
+        group: Vec<String>,
+    },
+    /// Put researchers in a group, which labs can then allow, trust or block as a whole.
+    AddToGroup(Members),
+    /// Take researchers out of a group.
+    RemoveFromGroup(Members),
+    /// List the groups and their researchers.
+    Groups {
+        /// Print one JSON object.
+        #[arg(long)]
+        json: bool,
+    },
     /// Withdraw a researcher's token.
     RevokeResearcher { name: String },
     /// Expel a lab, with all its nodes, for good.
@@ -86,6 +102,13 @@ enum Task {
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
+}
+
+#[derive(clap::Args)]
+struct Members {
+    group: String,
+    #[arg(required = true, value_name = "RESEARCHER")]
+    researchers: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -154,13 +177,26 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
         }
         Task::Invite(invite) => invite.write(&folder()?)?,
-        Task::AddResearcher { name } => {
+        Task::AddResearcher { name, group: groups } => {
+            groups.iter().try_for_each(|group| directory::check_name(group))?;
             let token = Token::generate();
             let researcher = NewResearcher { name: name.clone(), token_hash: token.hash };
             directory()?.add_researchers(vec![researcher]).await?;
             eprintln!("The token of {name}, which is shown only now:");
             println!("{}", token.secret);
+            for group in groups {
+                directory()?.set_group(&group, std::slice::from_ref(&name), true).await?;
+            }
         }
+        Task::AddToGroup(Members { group, researchers }) => {
+            directory()?.set_group(&group, &researchers, true).await?;
+            println!("Added {} to group {group}.", researchers.join(", "));
+        }
+        Task::RemoveFromGroup(Members { group, researchers }) => {
+            directory()?.set_group(&group, &researchers, false).await?;
+            println!("Removed {} from group {group}.", researchers.join(", "));
+        }
+        Task::Groups { json } => print_groups(&directory()?.roster().await?.groups, json),
         Task::RevokeResearcher { name } => {
             directory()?.revoke_researcher(&name).await?;
             println!("Revoked the token of {name}.");
@@ -206,6 +242,16 @@ async fn question_before_retiring(
         "{report}A retired deposit is never searched again, and its file cannot be deposited \
          again.\nRetire deposit {deposit} of {lab} for good?"
     ))
+}
+
+fn print_groups(groups: &BTreeMap<String, Vec<String>>, as_json: bool) {
+    if as_json {
+        println!("{}", serde_json::json!({ "groups": groups }));
+    } else if groups.is_empty() {
+        println!("There are no groups. `spectramesh admin add-to-group` makes one.");
+    } else {
+        groups.iter().for_each(|(group, members)| println!("{group}: {}", members.join(", ")));
+    }
 }
 
 impl Invite {

@@ -58,6 +58,10 @@ pub struct MergeArguments {
 
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     arguments.options.network_faults |= arguments.workload.slowdown.slow_link.is_some();
+    // Every batch is checked and charged, but a few researchers stand for thousands here, and
+    // would use up the usual budget in seconds.
+    arguments.options.guarded = true;
+    arguments.options.set.insert(0, "lab.daily_budget=1000000000".to_owned());
     let scratch = tempfile::Builder::new().prefix("spectramesh-bench-").tempdir()?;
     let threads = std::thread::available_parallelism()?.get().min(4);
     let runtime =

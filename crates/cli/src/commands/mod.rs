@@ -12,6 +12,7 @@ mod inspect;
 mod join;
 mod node;
 mod openapi;
+mod policy;
 mod search;
 mod searches;
 mod status;
@@ -38,6 +39,8 @@ pub enum Command {
     Watch(watch::Arguments),
     /// List a lab's deposits.
     Deposits(deposits::Arguments),
+    /// Show or change who may search a lab, and with which options.
+    Policy(Box<policy::Arguments>),
     /// List who searched a lab.
     Searches(searches::Arguments),
     /// Count a file's spectra and list what is wrong with it.
@@ -77,6 +80,7 @@ impl Command {
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),
+            Self::Policy(arguments) => policy::run(*arguments),
             Self::Searches(arguments) => searches::run(arguments),
             Self::Demo(arguments) => demo::run(arguments),
             Self::Up(arguments) => up::run(*arguments),

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use api::Searcher;
+use api::{DeclineCounts, OptionsUsed, Searcher};
 use client::report::printable;
 use time::OffsetDateTime;
 
@@ -27,13 +27,29 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         println!("{}", serde_json::to_string(&log)?);
         return Ok(ExitCode::SUCCESS);
     }
-    println!("day (UTC)   first  last      batches       spectra  researcher");
-    for Searcher { researcher, first, last, batches, spectra } in &log.searchers {
-        let first = OffsetDateTime::from_unix_timestamp(i64::try_from(*first)?)?;
-        let last = OffsetDateTime::from_unix_timestamp(i64::try_from(*last)?)?;
+    println!(
+        "day (UTC)   first  last      batches       spectra  budget used  declined  researcher"
+    );
+    for row in &log.searchers {
+        let Searcher { batches, spectra, budget_used, .. } = row;
+        let first = OffsetDateTime::from_unix_timestamp(i64::try_from(row.first)?)?;
+        let last = OffsetDateTime::from_unix_timestamp(i64::try_from(row.last)?)?;
         let [from, to] = [first, last].map(|at| format!("{:02}:{:02}", at.hour(), at.minute()));
-        let (day, researcher) = (first.date(), printable(researcher));
-        println!("{day}  {from}  {to}  {batches:10}  {spectra:12}  {researcher}");
+        let (day, researcher) = (first.date(), printable(&row.researcher));
+        let DeclineCounts { access, options, budget } = row.declined;
+        let declined = access + options + budget;
+        println!(
+            "{day}  {from}  {to}  {batches:10}  {spectra:12}  {budget_used:11}  {declined:8}  {researcher}"
+        );
+        if declined > 0 {
+            println!(
+                "    declined: {access} blocked, {options} not standard, {budget} over budget"
+            );
+        }
+        for OptionsUsed { options, batches } in &row.options {
+            println!("    options of {batches} batches: {}", printable(options));
+        }
     }
+    println!("The budget is {} spectra a day for each researcher.", log.daily_budget);
     Ok(ExitCode::SUCCESS)
 }

@@ -1,5 +1,6 @@
 //! The federation from end to end, on real processes, sockets and disks.
 
+mod access;
 mod admission;
 mod benchmark;
 mod costly;

@@ -22,6 +22,7 @@ pub enum Command {
     RevokeLab(String),
     RevokeResearcher(String),
     RevokeCertificate(u64),
+    SetGroup { group: String, researchers: Vec<String>, is_member: bool },
 }
 
 /// The deposit's number for `RecordDeposit`, and 0 for the other commands.
@@ -51,6 +52,10 @@ impl Command {
             | Command::RevokeLab(name)
             | Command::RevokeResearcher(name) => check_name(name),
             Command::RevokeCertificate(_) => Ok(()),
+            Command::SetGroup { group, researchers, .. } => {
+                require(researchers.len() <= MAX_MEMBERS_AT_ONCE, "too many researchers at once")?;
+                researchers.iter().chain([group]).try_for_each(|name| check_name(name))
+            }
         }
     }
 
@@ -60,6 +65,7 @@ impl Command {
             Command::RecordDeposit { deposit, .. } => deposit.bins.serialized_size(),
             Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
             Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
+            Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
             _ => 0,
         }
     }
@@ -75,6 +81,10 @@ impl std::fmt::Display for Command {
             Command::RevokeLab(name) => write!(out, "revoke lab {name}"),
             Command::RevokeResearcher(name) => write!(out, "revoke researcher {name}"),
             Command::RevokeCertificate(serial) => write!(out, "revoke certificate {serial}"),
+            Command::SetGroup { group, researchers, is_member } => {
+                let (verb, way) = if *is_member { ("add", "to") } else { ("remove", "from") };
+                write!(out, "{verb} {} researchers {way} group {group}", researchers.len())
+            }
         }
     }
 }
@@ -83,7 +93,8 @@ pub(super) fn require(holds: bool, otherwise: impl ToString) -> Result<(), Direc
     if holds { Ok(()) } else { Err(DirectoryError::Invalid(otherwise.to_string())) }
 }
 
-fn check_name(name: &str) -> Result<(), DirectoryError> {
+/// The rule for the names of labs, researchers and groups.
+pub fn check_name(name: &str) -> Result<(), DirectoryError> {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte);
     require(
         (1..=MAX_MEMBER_NAME).contains(&name.len()) && name.bytes().all(allowed),

@@ -41,6 +41,7 @@ impl State {
                         name: name.clone(),
                         token_hash: researcher.token_hash,
                         revoked: researcher.revoked,
+                        groups: researcher.groups.iter().cloned().collect(),
                     });
                 }
             }

@@ -3,18 +3,19 @@
 mod command;
 mod delta;
 pub mod format1;
+mod groups;
 mod lab;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 use self::command::require;
-pub use self::command::{Command, MAX_MEMBERS_AT_ONCE, Outcome};
+pub use self::command::{Command, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
 use self::lab::Lab;
 use crate::{DirectoryError, Ledger, NewDeposit, NewLab, NewResearcher, Roster};
 
@@ -38,6 +39,7 @@ struct Researcher {
     token_hash: [u8; 32],
     revoked: bool,
     revision: u64,
+    groups: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +67,9 @@ impl State {
             Command::RevokeLab(name) => self.revoke_lab(&name)?,
             Command::RevokeResearcher(name) => self.revoke_researcher(name)?,
             Command::RevokeCertificate(serial) => self.revoke(Revocation::Certificate(serial)),
+            Command::SetGroup { group, researchers, is_member } => {
+                self.set_group(&group, &researchers, is_member)?;
+            }
         }
         Ok(0)
     }
@@ -100,6 +105,7 @@ impl State {
             labs: self.labs.iter().map(|(id, lab)| lab.summary(*id)).collect(),
             researchers: (self.researchers.len() - revoked_researchers) as u64,
             revoked_researchers: revoked_researchers as u64,
+            groups: self.groups(),
             revoked_certificates: self.revocations_since(0).certificates,
         }
     }
@@ -215,11 +221,14 @@ impl State {
     }
 
     fn set_researcher(&mut self, name: String, token_hash: [u8; 32], revoked: bool) {
+        self.change_researcher(name, |one| (one.token_hash, one.revoked) = (token_hash, revoked));
+    }
+
+    fn change_researcher(&mut self, name: String, change: impl FnOnce(&mut Researcher)) {
         self.revision += 1;
         self.changes.insert(self.revision, Subject::Researcher(name.clone()));
-        let researcher = Researcher { token_hash, revoked, revision: self.revision };
-        if let Some(old) = self.researchers.insert(name, researcher) {
-            self.changes.remove(&old.revision);
-        }
+        let researcher = self.researchers.entry(name).or_default();
+        self.changes.remove(&std::mem::replace(&mut researcher.revision, self.revision));
+        change(researcher);
     }
 }

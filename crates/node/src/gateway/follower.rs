@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use compact_str::CompactString;
 use directory::{Delta, DirectoryClient};
 use net::Endpoint;
 use search::{Member, View};
@@ -29,6 +30,7 @@ pub struct Knowledge {
     as_of: Option<Moment>,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
+    groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
 }
 
 impl Knowledge {
@@ -50,6 +52,10 @@ impl Knowledge {
         self.names_by_token.get(&directory::token_hash(token)).cloned()
     }
 
+    pub fn groups_of(&self, researcher: &str) -> Vec<CompactString> {
+        self.groups_by_name.get(researcher).cloned().unwrap_or_default()
+    }
+
     /// Takes in at once what need not settle, and returns the rest.
     fn learn(&mut self, delta: Delta) -> Vec<(Member, bool)> {
         for researcher in delta.researchers {
@@ -57,6 +63,8 @@ impl Knowledge {
             if let Some(old_token) = self.tokens_by_name.remove(&name) {
                 self.names_by_token.remove(&old_token);
             }
+            let groups = researcher.groups.into_iter().map(CompactString::from);
+            self.groups_by_name.insert(name.clone(), groups.collect());
             if !researcher.revoked {
                 self.tokens_by_name.insert(name.clone(), researcher.token_hash);
                 self.names_by_token.insert(researcher.token_hash, name);

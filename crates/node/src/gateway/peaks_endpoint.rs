@@ -31,12 +31,21 @@ pub(super) async fn peaks(
         return Err(not_held());
     }
 
-    let errand = Errand { researcher: (*researcher).into(), lab: member.id, deposit, index };
+    let groups = gateway.knowledge.read().groups_of(&researcher);
+    let errand =
+        Errand { researcher: (*researcher).into(), groups, lab: member.id, deposit, index };
     let showing = gateway.switchboard.tell(|desk, now| desk.send_errand(errand, now));
     match tokio::time::timeout(Errand::PATIENCE, showing).await {
         Ok(Ok(Showing::Peaks(peaks))) => Ok(Json(HitPeaks::of(&peaks))),
         Ok(Ok(Showing::Withheld)) => {
             Err(Problem::forbidden(format!("{lab} does not show the peaks of its hits")))
+        }
+        Ok(Ok(Showing::Declined)) => {
+            let contact = Some(&*member.contact).filter(|contact| !contact.is_empty());
+            Err(Problem::forbidden(format!(
+                "{lab} shows peaks, if at all, only to researchers whom it trusts; ask {}",
+                contact.unwrap_or("the mesh's administrator")
+            )))
         }
         Ok(Ok(Showing::Rationed(seconds))) => {
             let minutes = seconds.div_ceil(60);

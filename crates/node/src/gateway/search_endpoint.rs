@@ -109,8 +109,9 @@ async fn answer(
         let knowledge = gateway.knowledge.read();
         let vouch = !knowledge.is_fresh();
         selection::check(&selection, &knowledge.view)?;
+        let groups = knowledge.groups_of(&researcher);
         let (researcher, batch) = ((*researcher).into(), rand::random());
-        let terms = Terms { options, researcher, batch, vouch, ..Terms::default() };
+        let terms = Terms { options, researcher, groups, batch, vouch, ..Terms::default() };
         knowledge.view.route(terms, pack, &selection)
     };
     // It can be as large as the body, whose memory is about to be given back.

@@ -1,5 +1,6 @@
 //! A lab's node: it keeps the lab's deposits (`custody`), and searches them for its leaves.
 
+mod access;
 mod cancellation;
 mod crew;
 mod custody;
@@ -18,6 +19,7 @@ use net::Endpoint;
 use search::Route;
 use spectra::LabId;
 
+use self::access::AccessStore;
 use self::crew::Crew;
 use self::custody::Custody;
 use self::preference::Preference;
@@ -44,9 +46,18 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let id = endpoint.identity().lab_id().context("the certificate names no lab")?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
-    let custody =
-        Custody::start(config, library, endpoint.clone(), directory.clone(), &node.data_dir)
-            .await?;
+    let access = AccessStore::open(node, config, &endpoint.identity().name)?;
+    let custody = Custody::start(
+        config,
+        library,
+        endpoint.clone(),
+        directory.clone(),
+        &node.data_dir,
+        access,
+    )
+    .await?;
+    // Before any leaf is dialled: the policy may have changed while this node was down.
+    custody.catch_up_on_access().await;
     let (own, news) = (custody.clone(), custody.has_new_complaint.clone());
     tokio::spawn(check_in::forever(endpoint.clone(), directory, news, move || Report {
         trouble: own.complaint().map(String::from),

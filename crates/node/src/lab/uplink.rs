@@ -32,6 +32,7 @@ pub(super) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> a
 async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<()> {
     let mut holdings = lab.custody.holdings();
     let mut choice = lab.preference.link(place);
+    let mut policy = lab.custody.access.watch_policy();
     let (mut published, mut offered) = (None, None);
     loop {
         let Holdings { snapshot, through, retired, is_catching_up, .. } =
@@ -51,12 +52,15 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             drop(snapshot);
         }
         let cost = Route::cost_of(choice.cost(), is_catching_up);
-        if offered.replace(cost) != Some(cost) {
-            let routes = vec![Route::new(lab.id, cost)];
+        let guard = policy.borrow_and_update().policy.guard();
+        let route = Route { lab: lab.id, cost, guard };
+        if offered.replace(route) != Some(route) {
+            let routes = vec![route];
             sender.send(wire::encode_up(&[Up::Reach { version: 0, routes }])).await?;
         }
         tokio::select! {
             changed = holdings.changed() => changed?,
+            changed = policy.changed() => changed?,
             () = choice.changed() => {}
         }
     }
@@ -99,7 +103,9 @@ fn handle_frame(
         damaged: holdings.damaged,
         leased_count: &|| lab.custody.vouches_for(),
     };
-    let actions = link.handle_frame(messages, &state, Instant::now());
+    let actions = (lab.custody.access)
+        .with(|access| link.handle_frame(messages, &state, access, Instant::now()));
+    lab.custody.note_searches(&actions);
     if !actions.replies.is_empty() {
         send_or_close(replies, wire::encode_up(&actions.replies));
     }
@@ -113,10 +119,6 @@ fn handle_frame(
         lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
     }
     for asks in actions.searches {
-        // A gateway's roll call has no spectra, and is nobody's search.
-        for ask in asks.iter().filter(|ask| !ask.probes.is_empty()) {
-            lab.custody.note_search(&ask.terms.researcher, ask.probes.len() as u32);
-        }
         let round = Round::new(asks, holdings.clone(), replies.clone(), cancellations);
         lab.crew.search(round, link.queue_delay());
     }

@@ -77,8 +77,13 @@ mod tests {
             child
         });
         relay.poll(now);
-        let errand =
-            |lab| Errand { researcher: "ada".into(), lab: LabId(lab), deposit: 1, index: 0 };
+        let errand = |lab| Errand {
+            researcher: "ada".into(),
+            groups: Vec::new(),
+            lab: LabId(lab),
+            deposit: 1,
+            index: 0,
+        };
         let shown = |commands: Vec<Command>| match &commands[..] {
             [Command::SendUp(_, up)] if let [Up::Shown(id, showing)] = &up[..] => {
                 Some((*id, showing.clone()))

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use spectra::*;
-use spectramesh_search::{Ask, Outcome, Pin, Reply, Up};
+use spectramesh_search::{Access, Ask, Budgets, Member, Outcome, Pin, Policy, Reply, Up};
 
 pub struct Stored {
     pub deposit: u32,
@@ -50,6 +50,10 @@ pub fn options(random: &mut StdRng) -> SearchOptions {
     }
 }
 
+pub fn access(policy: Policy) -> Access {
+    Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) }
+}
+
 impl Lab {
     pub fn new(random: &mut StdRng, number: u32) -> Lab {
         // Names do not sort as ids do.
@@ -87,10 +91,17 @@ impl Lab {
         Pin { deposits: self.deposits, retired: self.retired.len() as u32, after: 0 }
     }
 
+    /// The lab as a gateway's view has it.
+    pub fn member(&self, deposits: u32, retired: &[u32]) -> Member {
+        let (name, contact, retired) = (self.name.as_str().into(), "".into(), retired.into());
+        Member { id: self.id, name, contact, deposits, retired, latest: [].into() }
+    }
+
     fn spectra_at(&self, pin: Pin) -> impl Iterator<Item = &Stored> {
         let retired = &self.retired[..pin.retired as usize];
         (self.spectra.iter()).filter(move |stored| {
-            stored.deposit <= pin.deposits && !retired.contains(&stored.deposit)
+            (pin.after + 1..=pin.deposits).contains(&stored.deposit)
+                && !retired.contains(&stored.deposit)
         })
     }
 
@@ -138,7 +149,11 @@ impl Lab {
     pub fn answer(&self, ask: &Ask, held: Pin) -> Reply {
         let (target, options) = (ask.targets[0], &ask.terms.options);
         assert_eq!(target.lab, self.id);
-        let searched = Pin { deposits: target.pin.deposits.min(held.deposits), ..held };
+        let searched = Pin {
+            deposits: target.pin.deposits.min(held.deposits),
+            after: target.pin.after,
+            ..held
+        };
         let outcomes = [(target.rank, Outcome::Covered)].into();
         let mut reply = Reply { id: ask.id, outcomes, ..Reply::default() };
         for probe in ask.probes.pack().iter() {

@@ -2,6 +2,7 @@
 //!
 //! A failure names its seed; `SIMULATION_SEED=N` replays that schedule alone.
 
+mod access;
 mod lab;
 mod mesh;
 
@@ -75,9 +76,9 @@ fn send_batch_on_old_view(mesh: &mut Mesh, patience: Duration, may_miss_retireme
         view.add_bins(lab.id, &lab.outline(0, Pin { retired: 0, ..lab.recorded() }).bins);
         let deposits = lab.deposits.saturating_sub(mesh.random.random_bool(0.2).into());
         let unseen = usize::from(may_miss_retirements && mesh.random.random_bool(0.2));
-        let retired = lab.retired[..lab.retired.len().saturating_sub(unseen)].into();
-        let (name, contact) = (lab.name.as_str().into(), "".into());
-        view.set_member(Member { id: lab.id, name, contact, deposits, retired, latest: [].into() });
+        view.set_member(
+            lab.member(deposits, &lab.retired[..lab.retired.len().saturating_sub(unseen)]),
+        );
     }
     let random = &mut mesh.random;
     let queries: Vec<Query> = (0..random.random_range(0..4))

@@ -29,6 +29,8 @@ pub struct Node {
     pub paused_until: Instant,
     /// At a lab's node: the records that it has caught up with.
     held: Pin,
+    /// At a lab's node. The nodes of a lab do not share their budgets here.
+    pub access: Access,
     alarm: Option<Instant>,
 }
 
@@ -118,6 +120,7 @@ impl Mesh {
             is_hostile,
             paused_until,
             held,
+            access: lab::access(Policy::for_everyone(Permission::Trusted)),
             alarm: None,
         });
         self.connect_all();
@@ -143,11 +146,13 @@ impl Mesh {
 
     fn connect(&mut self, parent: NodeId, child: NodeId, cost: u8) {
         let (now, held, mut leaf_link) = (self.now, self.nodes[child].held, None);
+        let guard = self.nodes[child].access.policy.guard();
         let (kind, parent_id, greeting) = match &mut self.nodes[child].brain {
             Brain::Lab(lab) => {
                 let lab = &self.labs[*lab];
                 leaf_link = Some(LeafLink::new(lab.id));
-                let reach = Up::Reach { version: 0, routes: vec![Route::new(lab.id, cost)] };
+                let reach =
+                    Up::Reach { version: 0, routes: vec![Route { lab: lab.id, cost, guard }] };
                 (ChildKind::Lab(lab.id), None, vec![lab.publish(0, held), reach])
             }
             Brain::Aggregator(relay) => {
@@ -297,7 +302,7 @@ impl Mesh {
         };
         let leaf_link = self.links[link].leaf_link.as_mut().expect("the child is a lab");
         let FrameActions { mut replies, searches, needs_sync, .. } =
-            leaf_link.handle_frame(messages, &state, self.now);
+            leaf_link.handle_frame(messages, &state, &mut self.nodes[node].access, self.now);
         if needs_sync {
             self.schedule(self.now + ms(200), node, Event::Sync);
         }

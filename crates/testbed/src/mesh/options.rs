@@ -38,6 +38,11 @@ pub struct MeshOptions {
     /// The share of labs that hold only a narrow band of masses.
     #[arg(long, default_value_t = 0.0, value_name = "SHARE", help_heading = "Labs")]
     pub specialists: f64,
+    /// Labs answer only standard searches, within a daily budget, as a lab that joins does. Without
+    /// it they trust every researcher. `bench mesh` always guards its labs.
+    #[arg(long, help_heading = "Labs")]
+    #[serde(default)]
+    pub guarded: bool,
     /// Labs publish no summary, so that no score ceiling can rule them out.
     #[arg(long, help_heading = "Labs")]
     pub withhold_summaries: bool,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{QuerySpectrum, SearchAnswer, SearchRequest, Status};
+use api::{Coverage, QuerySpectrum, SearchAnswer, SearchRequest, Status};
 use bytes::Bytes;
 use futures::StreamExt;
 use generator::{QueryMix, World};
@@ -73,14 +73,36 @@ impl<'a> Readiness<'a> {
         })
     }
 
-    async fn probe_gateway(&self, gateway: &str) -> Option<Lack> {
+    async fn ask(&self, gateway: &str, body: Bytes) -> Result<SearchAnswer, String> {
         let (url, token) = (format!("{gateway}/v1/search"), &self.mesh.file.researchers[0].token);
-        let reply = self.http.post(&url, token, self.probe.clone(), TIME_LIMIT).await;
-        let answer = reply.map_err(|error| error.to_string()).and_then(|reply| {
-            serde_json::from_slice::<SearchAnswer>(&reply.body)
-                .map_err(|_| String::from_utf8_lossy(&reply.body).into_owned())
-        });
-        let answer = match answer {
+        let reply = self.http.post(&url, token, body, TIME_LIMIT).await;
+        let reply = reply.map_err(|error| error.to_string())?;
+        serde_json::from_slice(&reply.body)
+            .map_err(|_| String::from_utf8_lossy(&reply.body).into_owned())
+    }
+
+    /// A lab that declines the probe has been reached. Its count then comes from a spectrum without
+    /// peaks, which costs no budget. One that declines even that is taken to be ready.
+    async fn probe(&self, gateway: &str) -> Result<SearchAnswer, String> {
+        const NO_PEAKS: &str = r#"{"spectra": [{"precursor_mz": 500, "mz": [], "intensity": []}]}"#;
+        let mut answer = self.ask(gateway, self.probe.clone()).await?;
+        let coverage = &mut answer.coverage;
+        if coverage.declined.is_empty() {
+            return Ok(answer);
+        }
+        let counts = self.ask(gateway, NO_PEAKS.into()).await?.coverage.covered;
+        for (lab, _) in coverage.missing.extract_if(.., |_, why| why == Coverage::DECLINED) {
+            let count = counts.get(&lab).copied().unwrap_or(u32::MAX);
+            coverage.covered.insert(lab, count);
+        }
+        if coverage.has_all_wanted() {
+            answer.status = Status::Complete;
+        }
+        Ok(answer)
+    }
+
+    async fn probe_gateway(&self, gateway: &str) -> Option<Lack> {
+        let answer = match self.probe(gateway).await {
             Ok(answer) => answer,
             Err(reply) => {
                 let description = format!("{gateway} does not answer: {reply}");

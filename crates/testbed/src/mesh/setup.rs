@@ -149,6 +149,7 @@ impl<'a> Setup<'a> {
                     curator_token_hashes: vec![token_hash.to_string()],
                     peer_listen: self.listen_address(node),
                     peers: self.addresses(peers),
+                    trust_everyone: !options.guarded,
                     withhold_summary: options.withhold_summaries,
                     ..Default::default()
                 };

@@ -16,20 +16,26 @@ use serde::Deserialize;
 use super::deposit::Saved;
 use super::intake::Submission;
 use super::refusal::Refusal;
-use super::{Custody, upload};
+use super::{Custody, policy_endpoint, upload};
 use crate::{bearer, status};
 
 pub fn router(custody: Arc<Custody>) -> Router {
     Router::new()
         .route("/v1/deposits", get(list_deposits).post(deposit))
         .route("/v1/searches", get(list_searches))
+        .route("/v1/policy", get(policy_endpoint::show).patch(policy_endpoint::change))
         .with_state(custody.clone())
         .merge(status::router(custody.endpoint.clone(), custody))
         .method_not_allowed_fallback(async || {
-            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use GET here, or POST for a deposit")
+            Problem::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "use GET here, POST for a deposit, or PATCH for the policy",
+            )
         })
         .fallback(async || {
-            Problem::not_found("a lab serves /v1/deposits, /v1/searches, /healthz and /metrics")
+            Problem::not_found(
+                "a lab serves /v1/deposits, /v1/searches, /v1/policy, /healthz and /metrics",
+            )
         })
 }
 
@@ -41,7 +47,7 @@ pub fn curator_of(custody: Arc<Custody>) -> impl Fn(&HeaderMap) -> Option<Arc<st
     }
 }
 
-fn authorize(custody: &Custody, headers: &HeaderMap) -> Result<(), Problem> {
+pub(super) fn authorize(custody: &Custody, headers: &HeaderMap) -> Result<(), Problem> {
     let token = bearer::token(headers).ok_or_else(|| {
         Problem::unauthorized("send a curator's token: Authorization: Bearer TOKEN")
     })?;
@@ -157,7 +163,12 @@ async fn list_searches(
     let (lab, searches) = (custody.lab.clone(), custody.searches.clone());
     // It can come to a million rows, so even its JSON is kept off the async thread.
     let _turn = custody.parsing.acquire().await;
-    let answer =
-        move |_: &_| Json(SearchLog { lab, searchers: searches.read(days) }).into_response();
+    let access = custody.access.clone();
+    let answer = move |_: &_| {
+        let mut searchers = searches.read(days);
+        access.fill_in_todays_use(&mut searchers);
+        let daily_budget = access.with(|access| access.budgets.limit);
+        Json(SearchLog { lab, daily_budget, searchers }).into_response()
+    };
     Ok(custody.on_disk(answer).await)
 }

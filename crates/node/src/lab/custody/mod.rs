@@ -11,6 +11,7 @@ mod indexing;
 mod intake;
 mod ledger;
 mod peers;
+mod policy_endpoint;
 mod refusal;
 mod search_log;
 mod upkeep;
@@ -31,13 +32,14 @@ use library::{Digest, Library};
 use net::Endpoint;
 use net::http::HttpListener;
 use peers::Peer;
-use search::Reminder;
+use search::{FrameActions, Reminder};
 use search_log::SearchLog;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use vouching::Witnesses;
 
+use super::access::AccessStore;
 use super::leaf_links::LeafLinks;
 use crate::config::LabConfig;
 use crate::moment::Moment;
@@ -69,6 +71,7 @@ pub struct Holdings {
 pub struct Custody {
     pub has_new_complaint: Arc<Notify>,
     pub leaf_links: LeafLinks,
+    pub access: Arc<AccessStore>,
     lab: String,
     curators: Vec<blake3::Hash>,
     library: Library,
@@ -132,6 +135,7 @@ impl Custody {
         endpoint: Endpoint,
         directory: DirectoryClient,
         data_dir: &Path,
+        access: Arc<AccessStore>,
     ) -> anyhow::Result<Arc<Custody>> {
         ensure!(
             config.peers.is_empty() || config.peer_listen.is_some(),
@@ -140,18 +144,20 @@ impl Custody {
         // Before the disk is touched: a second copy of a running node must stop here.
         let curators = HttpListener::bind(&config.http_listen, &endpoint).await?;
         let custody =
-            Arc::new(Custody::open(config, library, endpoint, directory, data_dir).await?);
+            Arc::new(Custody::open(config, library, endpoint, directory, data_dir, access).await?);
         if let Some(address) = &config.peer_listen {
             tokio::spawn(peers::serve(custody.clone(), custody.endpoint.listen(address).await?));
         }
         for peer in &custody.peers {
             tokio::spawn(peers::compare_forever(custody.clone(), peer.clone()));
+            tokio::spawn(peers::follow_access_forever(custody.clone(), peer.clone()));
         }
         tokio::spawn(upkeep::run(custody.clone()));
         tokio::spawn(indexing::merge_forever(custody.clone()));
         tokio::spawn(indexing::scrub_forever(custody.clone(), config.scrub_every_s));
         tokio::spawn(custody.searches.clone().save_forever());
         let curators = curators.with_clients(http::curator_of(custody.clone()));
+        tokio::spawn(custody.access.clone().save_budgets_forever());
         tokio::spawn(curators.serve(http::router(custody.clone())));
         Ok(custody)
     }
@@ -162,6 +168,7 @@ impl Custody {
         endpoint: Endpoint,
         directory: DirectoryClient,
         data_dir: &Path,
+        access: Arc<AccessStore>,
     ) -> anyhow::Result<Custody> {
         let (_, lab) = endpoint.identity().lab.clone().context("the certificate is not a lab's")?;
         let curators = (config.curator_token_hashes.iter().map(blake3::Hash::from_hex))
@@ -202,6 +209,7 @@ impl Custody {
         Ok(Custody {
             has_new_complaint: Arc::default(),
             leaf_links: LeafLinks::default(),
+            access,
             lab,
             curators,
             library,
@@ -253,16 +261,18 @@ impl Custody {
         (holds_all && state.witnesses.suffice(Moment::now())).then_some(highest)
     }
 
-    /// Adds a batch to the log of who searched.
-    pub fn note_search(&self, researcher: &str, spectra: u32) {
-        self.searches.note(researcher, spectra);
-        self.queries_received.fetch_add(spectra.into(), Ordering::Relaxed);
+    /// Adds what one frame brought to the log of who searched.
+    pub fn note_searches(&self, actions: &FrameActions) {
+        self.searches.note(&actions.log, &actions.declined_errands);
+        let searched = actions.log.iter().filter(|entry| entry.outcome.is_ok());
+        let spectra = searched.map(|entry| u64::from(entry.spectra)).sum();
+        self.queries_received.fetch_add(spectra, Ordering::Relaxed);
     }
 
-    /// Saves the last minute of the search log. Deposits need no such care.
+    /// Saves the last minute of the budgets and the search log. Deposits need no such care.
     pub async fn close(&self) {
-        let searches = self.searches.clone();
-        let _ = spawn_blocking(move || searches.save()).await;
+        let (access, searches) = (self.access.clone(), self.searches.clone());
+        let _ = spawn_blocking(move || (access.save_budgets(), searches.save())).await;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

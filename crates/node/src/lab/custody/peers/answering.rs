@@ -8,6 +8,7 @@ use library::Digest;
 use net::Listener;
 use tokio::sync::Semaphore;
 
+use super::access;
 use super::link::{Link, LinkError, Message, PATIENCE};
 use crate::lab::custody::Custody;
 use crate::lab::custody::MAX_UNSETTLED;
@@ -55,6 +56,10 @@ async fn answer(custody: &Arc<Custody>, link: &mut Link) -> Result<(), LinkError
             true => link.send_file(custody, digest).await,
             false => link.send(Message::Lacking).await,
         },
+        Message::AskAccess { cursor, waits } => {
+            access::answer_question(custody, link, cursor, waits).await
+        }
+        Message::SetPolicy(policy) => access::save_policy(custody, link, policy).await,
         _ => Err(LinkError::Unexpected),
     }
 }

@@ -13,6 +13,7 @@ use net::{Connection, FrameReceiver, FrameSender, Identity};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::lab::access::{AccessNews, Cursor, PolicyVersion, VersionedPolicy};
 use crate::lab::custody::{Custody, upload};
 
 const VERSION: u8 = 1;
@@ -45,6 +46,16 @@ pub enum Message {
     End,
     /// Sent each second by a node that owes a message and is waiting for its disk.
     Working,
+    /// "What do you know of the policy and the budgets beyond this?" Answered by `Access`; if the
+    /// asker `waits`, only once there is urgent news or a second has passed.
+    AskAccess {
+        cursor: Cursor,
+        waits: bool,
+    },
+    Access(Box<AccessNews>),
+    /// Answered by `PolicySaved`, with the version that the peer then has.
+    SetPolicy(VersionedPolicy),
+    PolicySaved(PolicyVersion),
 }
 
 impl Message {

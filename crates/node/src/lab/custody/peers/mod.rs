@@ -3,12 +3,14 @@
 //!
 //! In a lab of one node, everything here succeeds at once.
 
+mod access;
 mod answering;
 mod link;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+pub use access::follow_access_forever;
 pub use answering::serve;
 use directory::RecordedDeposit;
 use futures::StreamExt;

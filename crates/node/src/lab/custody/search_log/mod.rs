@@ -4,6 +4,8 @@
 //! before it reached any sensible bound. A batch only adds to its row in memory. The rows are
 //! saved once a minute and never synced: a crash costs the last minute.
 
+mod row;
+
 use std::collections::HashMap;
 use std::fs;
 use std::io;
@@ -13,10 +15,14 @@ use std::time::{Duration, Instant, SystemTime};
 
 use api::Searcher;
 use compact_str::CompactString;
+use search::{Decline, LogEntry};
 use serde::{Deserialize, Serialize};
+use spectra::SearchOptions;
 use tokio::sync::Notify;
 
-const VERSION: u8 = 1;
+use self::row::{Row, RowOfFormat1};
+
+const VERSION: u8 = 2;
 const DAYS_KEPT: u32 = 90;
 const MAX_ROWS: usize = 10_000;
 const MAX_NAME_BYTES: usize = 128;
@@ -24,15 +30,6 @@ const MAX_NAME_BYTES: usize = 128;
 const OTHERS: &str = "(others)";
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
-
-/// Times are seconds since 1970.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Row {
-    first: u64,
-    last: u64,
-    batches: u64,
-    spectra: u64,
-}
 
 #[derive(Default, Serialize, Deserialize)]
 struct Rows(HashMap<CompactString, Row>);
@@ -42,11 +39,7 @@ impl Rows {
         let researcher = &researcher[..researcher.floor_char_boundary(MAX_NAME_BYTES)];
         let has_room = self.0.len() < MAX_ROWS || researcher == OTHERS;
         match self.0.get_mut(researcher) {
-            Some(row) => {
-                (row.first, row.last) = (row.first.min(more.first), row.last.max(more.last));
-                row.batches = row.batches.saturating_add(more.batches);
-                row.spectra = row.spectra.saturating_add(more.spectra);
-            }
+            Some(row) => row.add(more),
             None if has_room => drop(self.0.insert(researcher.into(), more)),
             None => self.add(OTHERS, more),
         }
@@ -55,6 +48,7 @@ impl Rows {
 
 pub struct SearchLog {
     folder: PathBuf,
+    default_options: SearchOptions,
     /// By day. It holds more than one only around midnight, or when the clock jumps.
     unsaved: Mutex<Vec<(u64, Rows)>>,
     has_unsaved: Notify,
@@ -64,14 +58,27 @@ pub struct SearchLog {
 impl SearchLog {
     pub fn in_folder(folder: PathBuf) -> SearchLog {
         let (unsaved, has_unsaved, saving) = Default::default();
-        SearchLog { folder, unsaved, has_unsaved, saving }
+        SearchLog {
+            folder,
+            default_options: SearchOptions::default(),
+            unsaved,
+            has_unsaved,
+            saving,
+        }
     }
 
-    pub fn note(&self, researcher: &str, spectra: u32) {
-        self.note_at(now(), researcher, spectra);
+    pub fn note(&self, batches: &[LogEntry], declined_errands: &[(CompactString, Decline)]) {
+        let time = now();
+        for entry in batches {
+            let row = Row::of_batch(time, entry, &self.default_options);
+            self.note_at(time, &entry.terms.researcher, row);
+        }
+        for (researcher, decline) in declined_errands {
+            self.note_at(time, researcher, Row::of_decline(time, *decline));
+        }
     }
 
-    fn note_at(&self, time: u64, researcher: &str, spectra: u32) {
+    fn note_at(&self, time: u64, researcher: &str, row: Row) {
         let today = time / SECONDS_PER_DAY;
         let mut unsaved = self.unsaved.lock().unwrap();
         let place = unsaved.iter().position(|(day, _)| *day == today).unwrap_or_else(|| {
@@ -79,7 +86,6 @@ impl SearchLog {
             unsaved.push((today, Rows::default()));
             unsaved.len() - 1
         });
-        let row = Row { first: time, last: time, batches: 1, spectra: spectra.into() };
         unsaved[place].1.add(researcher, row);
     }
 
@@ -110,7 +116,7 @@ impl SearchLog {
     fn add_to_file(&self, day: u64, more: Rows) -> io::Result<()> {
         let path = self.folder.join(format!("day-{day:06}"));
         let mut rows = read_rows(&path);
-        more.0.iter().for_each(|(researcher, row)| rows.add(researcher, *row));
+        more.0.into_iter().for_each(|(researcher, row)| rows.add(&researcher, row));
         let draft = self.folder.join("draft");
         fs::create_dir_all(&self.folder)?;
         fs::write(&draft, postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?)?;
@@ -124,13 +130,7 @@ impl SearchLog {
         self.save();
         let files = self.latest_first().into_iter().take(days as usize);
         let mut searchers: Vec<_> = (files.flat_map(|path| read_rows(&path).0))
-            .map(|(researcher, Row { first, last, batches, spectra })| Searcher {
-                researcher: researcher.into(),
-                first,
-                last,
-                batches,
-                spectra,
-            })
+            .map(|(researcher, row)| row.describe(researcher.into()))
             .collect();
         searchers.sort_by(|a, b| (b.last, &a.researcher).cmp(&(a.last, &b.researcher)));
         searchers
@@ -147,13 +147,17 @@ impl SearchLog {
 
 fn read_rows(path: &Path) -> Rows {
     let Ok(bytes) = fs::read(path) else { return Rows::default() };
-    match postcard::from_bytes(&bytes) {
-        Ok((VERSION, rows)) => rows,
-        _ => {
-            tracing::warn!(?path, "a day of the search log is corrupt or not of format {VERSION}");
-            Rows::default()
-        }
-    }
+    let rows = match bytes.split_first() {
+        Some((&VERSION, body)) => postcard::from_bytes(body).ok(),
+        Some((1, body)) => postcard::from_bytes::<Vec<(CompactString, RowOfFormat1)>>(body)
+            .ok()
+            .map(|rows| Rows(rows.into_iter().map(|(name, row)| (name, row.into())).collect())),
+        _ => None,
+    };
+    rows.unwrap_or_else(|| {
+        tracing::warn!(?path, "a day of the search log is corrupt or of a later format");
+        Rows::default()
+    })
 }
 
 fn now() -> u64 {
@@ -164,15 +168,30 @@ fn now() -> u64 {
 mod tests {
     use super::*;
 
+    fn note(log: &SearchLog, time: u64, researcher: &str, spectra: u32) {
+        let entry = LogEntry { terms: Arc::default(), spectra, has_after: false, outcome: Ok(0) };
+        log.note_at(time, researcher, Row::of_batch(time, &entry, &log.default_options));
+    }
+
+    #[test]
+    fn a_day_that_release_0_1_saved_is_added_to() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("day-000000"), b"\x01\x01\x03ada\x0a\x14\x02\x64").unwrap();
+        let log = SearchLog::in_folder(folder.path().into());
+        note(&log, 30, "ada", 5);
+        let row = &log.read(1)[0];
+        assert_eq!((row.first, row.last, row.batches, row.spectra), (10, 30, 3, 105));
+    }
+
     #[test]
     fn a_days_batches_add_up_across_a_restart() {
         let folder = tempfile::tempdir().unwrap();
         let log = SearchLog::in_folder(folder.path().into());
-        log.note_at(100, "ada", 200);
-        log.note_at(SECONDS_PER_DAY, "ada", 1);
+        note(&log, 100, "ada", 200);
+        note(&log, SECONDS_PER_DAY, "ada", 1);
         log.save();
         let log = SearchLog::in_folder(folder.path().into());
-        log.note_at(160, "ada", 5);
+        note(&log, 160, "ada", 5);
         let rows: Vec<_> =
             log.read(7).iter().map(|row| (row.first, row.last, row.batches, row.spectra)).collect();
         assert_eq!(rows, [(SECONDS_PER_DAY, SECONDS_PER_DAY, 1, 1), (100, 160, 2, 205)]);
@@ -182,12 +201,12 @@ mod tests {
     fn rows_and_days_are_bounded_and_no_batch_of_a_kept_day_goes_uncounted() {
         let folder = tempfile::tempdir().unwrap();
         let log = SearchLog::in_folder(folder.path().into());
-        (0..MAX_ROWS + 50).for_each(|n| log.note_at(0, &format!("researcher-{n}"), 1));
+        (0..MAX_ROWS + 50).for_each(|n| note(&log, 0, &format!("researcher-{n}"), 1));
         let rows = log.read(1);
         assert!(rows.len() <= MAX_ROWS + 1);
         assert_eq!(rows.iter().map(|row| row.batches).sum::<u64>(), MAX_ROWS as u64 + 50);
 
-        (1..=100).for_each(|day| log.note_at(day * SECONDS_PER_DAY, "ada", 1));
+        (1..=100).for_each(|day| note(&log, day * SECONDS_PER_DAY, "ada", 1));
         let rows = log.read(u32::MAX);
         assert_eq!((rows.len(), rows[0].last), (DAYS_KEPT as usize, 100 * SECONDS_PER_DAY));
     }

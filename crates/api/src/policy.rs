@@ -1,0 +1,46 @@
+//! A lab's policy, as its curators read and change it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// `blocked`: no search at all. `standard`: standard searches, within the daily budget.
+/// `trusted`: any options, with no budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Permission {
+    Blocked,
+    Standard,
+    Trusted,
+}
+
+/// Who may search a lab. A researcher's own entry counts first, then those of their groups, and
+/// then `everyone`. Of several groups, a blocked one decides; otherwise the one that allows most does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LabPolicy {
+    pub lab: String,
+    pub everyone: Permission,
+    pub groups: BTreeMap<String, Permission>,
+    pub researchers: BTreeMap<String, Permission>,
+    /// The spectra that a researcher who is not trusted may send the lab in a day (UTC).
+    pub daily_budget: u64,
+    /// After a change: the lab's nodes that could not be told, by their addresses. Each follows the
+    /// old policy until it reaches one of the others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreached_nodes: Vec<String>,
+}
+
+/// What is not mentioned stays as it is. An entry of `null` is removed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PolicyChange {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub everyone: Option<Permission>,
+    #[schema(value_type = Object, example = json!({"core": "trusted", "visitors": null}))]
+    pub groups: BTreeMap<String, Option<Permission>>,
+    #[schema(value_type = Object, example = json!({"ada": "trusted", "bo": null}))]
+    pub researchers: BTreeMap<String, Option<Permission>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub daily_budget: Option<u64>,
+}

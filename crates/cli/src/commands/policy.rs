@@ -1,0 +1,145 @@
+//! `spectramesh policy`: who may search a lab, and with which options.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use api::{LabPolicy, Permission, PolicyChange};
+
+use crate::depositor::LabChoice;
+
+/// The exit status when a change has not reached all the lab's nodes.
+const NOT_EVERYWHERE: u8 = 3;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+#[command(after_help = "\
+A researcher's own entry counts first, then those of their groups, and then the one for everyone.
+To open the lab to one group alone:
+
+  spectramesh policy allow --group consortium
+  spectramesh policy block --everyone")]
+pub struct Arguments {
+    #[command(subcommand)]
+    task: Option<Task>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Show the policy. This is the default.
+    Show(Common),
+    /// Answer their standard searches, within the daily budget.
+    Allow(Who),
+    /// Answer their searches with any options, and with no budget.
+    Trust(Who),
+    /// Decline all their searches.
+    Block(Who),
+    /// Remove their entries, so that their groups or the entry for everyone decide.
+    Remove(Who),
+    /// Set how many spectra a researcher who is not trusted may send the lab in a day.
+    Budget {
+        spectra: u64,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    lab: LabChoice,
+}
+
+#[derive(clap::Args)]
+struct Who {
+    /// Researchers, by the names that the mesh's administrator gave them.
+    #[arg(value_name = "RESEARCHER", required_unless_present_any = ["group", "everyone"])]
+    researchers: Vec<String>,
+    /// A group that the mesh's administrator has made. Give each.
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    group: Vec<String>,
+    /// All researchers who have no entry, and none of whose groups has one.
+    #[arg(long)]
+    everyone: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+impl Who {
+    fn get(self, permission: Option<Permission>) -> (Option<PolicyChange>, Common) {
+        let entries =
+            |names: Vec<String>| names.into_iter().map(|name| (name, permission)).collect();
+        let change = PolicyChange {
+            everyone: permission.filter(|_| self.everyone),
+            groups: entries(self.group),
+            researchers: entries(self.researchers),
+            daily_budget: None,
+        };
+        (Some(change), self.common)
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (change, common) = match arguments.task.unwrap_or(Task::Show(arguments.common)) {
+        Task::Show(common) => (None, common),
+        Task::Allow(who) => who.get(Some(Permission::Standard)),
+        Task::Trust(who) => who.get(Some(Permission::Trusted)),
+        Task::Block(who) => who.get(Some(Permission::Blocked)),
+        Task::Remove(who) => {
+            ensure!(
+                !who.everyone,
+                "there is always an entry for everyone; use allow, trust or block"
+            );
+            who.get(None)
+        }
+        Task::Budget { spectra, common } => {
+            (Some(PolicyChange { daily_budget: Some(spectra), ..Default::default() }), common)
+        }
+    };
+    let (runtime, lab) = common.lab.connect()?;
+    let policy = match &change {
+        Some(change) => runtime.block_on(lab.change_policy(change))?,
+        None => runtime.block_on(lab.policy())?,
+    };
+    if common.json {
+        println!("{}", serde_json::to_string(&policy)?);
+    } else {
+        print(&policy);
+    }
+    if policy.unreached_nodes.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    eprintln!(
+        "warning: the change is saved, but these nodes of the lab could not be told: {}. Each gets \
+         it as soon as it reaches another node. Stop any of them that runs and cannot, because it \
+         still follows the old policy.",
+        policy.unreached_nodes.join(", ")
+    );
+    Ok(ExitCode::from(NOT_EVERYWHERE))
+}
+
+fn print(policy: &LabPolicy) {
+    let LabPolicy { lab, everyone, groups, researchers, daily_budget, .. } = policy;
+    let line = |who: &str, permission: &Permission| {
+        let allowed = match permission {
+            Permission::Blocked => "blocked: no searches",
+            Permission::Standard => "allowed: standard searches, within the budget",
+            Permission::Trusted => "trusted: any options, and no budget",
+        };
+        println!("  {who:32}  {allowed}");
+    };
+    let list = |kind: &str, entries: &BTreeMap<String, Permission>| {
+        entries.iter().for_each(|(name, permission)| line(&format!("{kind} {name}"), permission));
+    };
+    println!("Who may search {lab}:");
+    list("researcher", researchers);
+    list("group", groups);
+    let has_entries = !researchers.is_empty() || !groups.is_empty();
+    line(if has_entries { "everyone else" } else { "everyone" }, everyone);
+    println!("The budget is {daily_budget} spectra a day for each researcher.");
+}

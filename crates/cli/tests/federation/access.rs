@@ -1,0 +1,187 @@
+//! Guarded labs: their policies, their budgets and their logs.
+
+use std::process::{Command, Output};
+
+use api::{DeclineCause, SearchAnswer, SearchLog, SearchRequest, Status};
+use serde_json::json;
+use testbed::mesh::MeshOptions;
+
+use crate::fixture::{BINARY, Federation, PATIENCE, eventually, hits, library, request, spectrum};
+
+const PEAKS: [f64; 4] = [210.1, 320.2, 430.3, 640.4];
+const LAB: &str = "lab-0000";
+
+/// The first lab holds the query, and any other is empty.
+async fn guarded(options: MeshOptions) -> (Federation, SearchRequest) {
+    let counts = Vec::from_iter((0..options.labs).map(|lab| u32::from(lab == 0)));
+    let federation = Federation::with(MeshOptions { guarded: true, ..options }).await;
+    federation.deposit(0, library("PEPTIDEK", spectrum(500.0, &PEAKS)).to_mgf()).await;
+    // Outside every bin, so that it costs no budget.
+    federation.search_through(&request(spectrum(900.0, &PEAKS)), &counts).await;
+    (federation, request(spectrum(500.0, &PEAKS)))
+}
+
+fn try_to_run(federation: &Federation, line: &str) -> Output {
+    let mut command = Command::new(BINARY);
+    command.args(line.split(' ')).arg("--mesh").arg(federation.mesh.folder.path());
+    command.current_dir(federation.mesh.folder.path()).output().unwrap()
+}
+
+fn run(federation: &Federation, line: &str) -> String {
+    let output = try_to_run(federation, line);
+    assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Why the first lab declined, if it did.
+fn decline(answer: &SearchAnswer) -> Option<DeclineCause> {
+    let declined = answer.coverage.declined.iter().find(|declined| declined.labs.contains(LAB))?;
+    assert_eq!((&*answer.coverage.missing[LAB], hits(answer)), ("declined", vec![]));
+    Some(declined.cause)
+}
+
+/// The first lab's word on a search, once it can give one.
+async fn verdict(federation: &Federation, request: &SearchRequest) -> Option<DeclineCause> {
+    eventually("the lab's word", async || {
+        let answer = federation.search(request).await?;
+        match answer.coverage.missing.get(LAB) {
+            Some(reason) if reason != "declined" => Err(reason.clone()),
+            _ => Ok(decline(&answer)),
+        }
+    })
+    .await
+}
+
+async fn await_verdict(mesh: &Federation, request: &SearchRequest, wanted: Option<DeclineCause>) {
+    eventually("the change", async || {
+        let got = verdict(mesh, request).await;
+        if got == wanted { Ok(()) } else { Err(format!("{got:?} and not {wanted:?}")) }
+    })
+    .await;
+}
+
+fn with(request: &SearchRequest, options: serde_json::Value) -> SearchRequest {
+    let mut request = json!(request);
+    request.as_object_mut().unwrap().extend(options.as_object().unwrap().clone());
+    serde_json::from_value(request).unwrap()
+}
+
+#[tokio::test]
+async fn a_guarded_lab_answers_standard_searches_and_declines_any_other() {
+    let (federation, plain) = guarded(MeshOptions { labs: 2, ..Default::default() }).await;
+    let standard = [
+        json!({}),
+        json!({"k": 1, "min_score": 0.5, "distinct": "peptide", "precursor_ppm": 20}),
+        json!({"isotope_errors": [2, 0, 1], "fragment_da": 0.5}),
+        json!({"as_of": {LAB: 1, "lab-0001": 0}, "after": {LAB: 0}}),
+    ];
+    for options in standard {
+        let answer = federation.search_through(&with(&plain, options), &[1, 0]).await;
+        assert_eq!(hits(&answer), [("PEPTIDEK", LAB)]);
+    }
+    let others = [
+        json!({"k": 11}),
+        json!({"distinct": "spectrum"}),
+        json!({"precursor_ppm": 19.9}),
+        json!({"precursor_ppm": 20.1}),
+        json!({"precursor_da": 0.01}),
+        json!({"isotope_errors": [-1, 0]}),
+        json!({"isotope_errors": [3]}),
+        json!({"fragment_da": 0.0201}),
+        json!({"fragment_ppm": 20}),
+    ];
+    for options in &others {
+        let answer = federation.search(&with(&plain, options.clone())).await.unwrap();
+        assert_eq!(decline(&answer), Some(DeclineCause::Options), "{options}");
+        assert_eq!(answer.status, Status::Partial);
+        assert_eq!(answer.coverage.missing["lab-0001"], "declined", "though it has no bin");
+    }
+
+    let log: SearchLog =
+        serde_json::from_str(&run(&federation, "searches --lab lab-0000 --json")).unwrap();
+    let row = &log.searchers[0];
+    assert_eq!((log.daily_budget, row.budget_used), (1_000_000, 4));
+    assert!(row.declined.options >= others.len() as u64, "{row:?}");
+    assert!(row.options.iter().any(|used| used.options == "k=11"), "{row:?}");
+
+    let file = library("PEPTIDEK", spectrum(500.0, &PEAKS)).to_mgf();
+    std::fs::write(federation.mesh.folder.path().join("run.mgf"), file).unwrap();
+    let output =
+        try_to_run(&federation, "search run.mgf -k 50 --require-complete --time-limit 9999");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(3));
+    assert!(said.contains("k of at most 10") && said.contains("For lab-0000, ask"), "{said}");
+    run(&federation, "search run.mgf --exclude-labs lab-0001 --require-complete -o first.json");
+    assert!(run(&federation, "search run.mgf --as-of first.json").contains("PEPTIDEK"));
+    assert!(!run(&federation, "search run.mgf --after first.json --json").contains("PEPTIDEK"));
+}
+
+#[tokio::test]
+async fn a_policy_follows_groups_covers_peaks_and_outlasts_a_lost_disk() {
+    let set = vec!["lab.peaks_shown_per_hour=100".to_owned()];
+    let (mut federation, plain) = guarded(MeshOptions { labs: 1, set, ..Default::default() }).await;
+    let (wide, elsewhere) = (with(&plain, json!({"k": 100})), request(spectrum(900.0, &PEAKS)));
+    let peaks_status = async |federation: &Federation| {
+        let file = &federation.mesh.file;
+        let url = format!("{}/v1/peaks?lab={LAB}&deposit=1&index=0", file.gateways[0]);
+        federation.http.get(&url, &file.researchers[0].token, PATIENCE).await.unwrap().status
+    };
+    assert_eq!(peaks_status(&federation).await, 403);
+
+    run(&federation, "policy trust --group core --lab lab-0000");
+    run(&federation, "policy block --everyone --lab lab-0000");
+    assert_eq!(verdict(&federation, &plain).await, Some(DeclineCause::Access));
+    await_verdict(&federation, &elsewhere, Some(DeclineCause::Access)).await;
+
+    run(&federation, "admin add-to-group core researcher-0000 researcher-0001");
+    assert_eq!(run(&federation, "admin groups"), "core: researcher-0000, researcher-0001\n");
+    await_verdict(&federation, &wide, None).await;
+    assert_eq!(peaks_status(&federation).await, 200);
+
+    run(&federation, "admin remove-from-group core researcher-0000");
+    await_verdict(&federation, &plain, Some(DeclineCause::Access)).await;
+
+    federation.mesh.kill(LAB);
+    std::fs::remove_dir_all(&federation.mesh.node(LAB).unwrap().data_dir).unwrap();
+    federation.mesh.restart(LAB).unwrap();
+    assert_eq!(verdict(&federation, &plain).await, Some(DeclineCause::Access));
+    assert!(run(&federation, "policy --lab lab-0000").contains("group core"));
+}
+
+#[tokio::test]
+async fn a_budget_and_a_policy_hold_across_restarts_and_a_labs_nodes() {
+    let set = vec!["lab.daily_budget=3".to_owned()];
+    let options = MeshOptions { labs: 1, lab_replicas: 2, set, ..Default::default() };
+    let (mut federation, one) = guarded(options).await;
+    let two = SearchRequest { spectra: vec![one.spectra[0].clone(); 2], ..one.clone() };
+    let nodes =
+        Vec::from_iter(federation.mesh.plan.nodes_of(0).iter().map(|node| node.name.clone()));
+    assert_eq!(verdict(&federation, &two).await, None);
+    for node in &nodes {
+        let file = federation.mesh.node(node).unwrap().data_dir.join("budgets");
+        eventually("its saving", async || file.exists().then_some(()).ok_or(node.clone())).await;
+    }
+
+    // Whichever node was charged, each alone knows of it after a crash.
+    nodes.iter().for_each(|node| federation.mesh.kill(node));
+    for node in &nodes {
+        federation.mesh.restart(node).unwrap();
+        assert_eq!(verdict(&federation, &two).await, Some(DeclineCause::Budget), "{node}");
+        federation.mesh.kill(node);
+    }
+
+    federation.mesh.restart(&nodes[0]).unwrap();
+    assert_eq!(verdict(&federation, &one).await, None);
+    assert_eq!(verdict(&federation, &one).await, Some(DeclineCause::Budget));
+    let output = try_to_run(&federation, "policy budget 4 --lab lab-0000");
+    assert_eq!(output.status.code(), Some(3), "one node is down");
+
+    // The other comes back, and learns of both the charge and the change.
+    federation.mesh.restart(&nodes[1]).unwrap();
+    let policy_file = federation.mesh.folder.node(&nodes[1]).join("policy.toml");
+    eventually("the policy", async || policy_file.exists().then_some(()).ok_or(String::new()))
+        .await;
+    federation.mesh.kill(&nodes[0]);
+    assert_eq!(verdict(&federation, &two).await, Some(DeclineCause::Budget));
+    assert_eq!(verdict(&federation, &one).await, None);
+}

@@ -1,0 +1,217 @@
+//! How many spectra each researcher has sent a lab today, counted by all its nodes together.
+//!
+//! Each node counts what it has charged and refunded. Those counts only grow, so nodes can pass
+//! them on in any order and keep the larger of two. A charge therefore waits for no disk and no peer.
+//!
+//! A hedge brings a batch a second time, to the same node or to another. The same node remembers
+//! the batch. Two nodes tell each other which batches they charged for, and if both did, the one
+//! with the higher number refunds it.
+
+use std::collections::VecDeque;
+
+use compact_str::CompactString;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Decline;
+
+/// Five seconds of a full mesh. A hedge follows its batch within a fraction of one.
+const RECENT_BATCHES: usize = 2048;
+/// A change is urgent once a researcher has spent one part in this many of the budget since the
+/// last. That bounds what a crash can forget, and what another node can be unaware of.
+const URGENT_PARTS: u64 = 100;
+
+/// One node's counts for one researcher, in spectra.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Count {
+    node: u64,
+    charged: u64,
+    refunded: u64,
+}
+
+#[derive(Default)]
+struct Account {
+    counts: SmallVec<[Count; 1]>,
+    /// The revision of its latest change.
+    revision: u64,
+    since_urgent: u64,
+}
+
+impl Account {
+    fn used(&self) -> u64 {
+        let net = self.counts.iter().map(|count| count.charged.saturating_sub(count.refunded));
+        net.fold(0, u64::saturating_add)
+    }
+
+    fn count_of(&mut self, node: u64) -> &mut Count {
+        let place = self.counts.iter().position(|count| count.node == node).unwrap_or_else(|| {
+            self.counts.push(Count { node, ..Count::default() });
+            self.counts.len() - 1
+        });
+        &mut self.counts[place]
+    }
+}
+
+/// A batch that this node has charged for, and not refunded.
+struct Charge {
+    researcher: CompactString,
+    spectra: u32,
+    revision: u64,
+}
+
+/// What one node knows of the day's use, or of its changes after some revision.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// It has every change up to this one.
+    pub revision: u64,
+    /// More changes follow.
+    pub is_partial: bool,
+    node: u64,
+    day: u64,
+    accounts: Vec<(CompactString, SmallVec<[Count; 1]>)>,
+    /// Those that `node` has charged for.
+    batches: Vec<u64>,
+}
+
+pub struct Budgets {
+    /// The spectra that each researcher may send in a day.
+    pub limit: u64,
+    /// Differs between the nodes of a lab, and stays the same over restarts.
+    node: u64,
+    day: u64,
+    accounts: FxHashMap<CompactString, Account>,
+    /// The batches that are paid for: here, or else at another node.
+    paid: FxHashMap<u64, Option<Charge>>,
+    /// Their order of arrival.
+    recent: VecDeque<u64>,
+    revision: u64,
+    urgent_revision: u64,
+}
+
+impl Budgets {
+    pub fn new(limit: u64, node: u64, day: u64) -> Budgets {
+        let (accounts, paid, recent) = Default::default();
+        Budgets { limit, node, day, accounts, paid, recent, revision: 0, urgent_revision: 0 }
+    }
+
+    /// Every budget starts again if `day` is not the current one.
+    pub fn set_day(&mut self, day: u64) {
+        if std::mem::replace(&mut self.day, day) != day {
+            self.accounts.clear();
+            self.paid.values_mut().for_each(|charge| *charge = None);
+        }
+    }
+
+    pub fn used(&self, researcher: &str) -> u64 {
+        self.accounts.get(researcher).map_or(0, Account::used)
+    }
+
+    /// Rises with every change.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// The latest change that should be saved, and reach the other nodes, without delay.
+    pub fn urgent_revision(&self) -> u64 {
+        self.urgent_revision
+    }
+
+    /// Charges for a batch unless that has been done, and returns the budget used. A batch that
+    /// does not fit costs nothing.
+    pub fn charge(
+        &mut self,
+        researcher: &CompactString,
+        batch: u64,
+        spectra: u32,
+    ) -> Result<u64, Decline> {
+        let used = self.used(researcher);
+        if self.paid.contains_key(&batch) {
+            return Ok(used);
+        }
+        let used = used.saturating_add(spectra.into());
+        if used > self.limit {
+            return Err(Decline::Budget);
+        }
+        let own = self.node;
+        self.change(researcher, |account| account.count_of(own).charged += u64::from(spectra));
+        let charge = Charge { researcher: researcher.clone(), spectra, revision: self.revision };
+        self.remember(batch, Some(charge));
+        Ok(used)
+    }
+
+    /// The changes after `revision`, oldest first, for at most `most_accounts` researchers.
+    pub fn usage_since(&self, revision: u64, most_accounts: usize) -> Usage {
+        let mut changed: Vec<_> =
+            self.accounts.iter().filter(|(_, account)| account.revision > revision).collect();
+        changed.sort_unstable_by_key(|(_, account)| account.revision);
+        let first_left = changed.get(most_accounts).map(|(_, account)| account.revision);
+        let is_new = |charge: &Charge| charge.revision > revision;
+        let batches = self.paid.iter().filter(|(_, charge)| charge.as_ref().is_some_and(is_new));
+        Usage {
+            revision: first_left.map_or(self.revision, |left| left - 1),
+            is_partial: first_left.is_some(),
+            node: self.node,
+            day: self.day,
+            accounts: (changed.into_iter().take(most_accounts))
+                .map(|(researcher, account)| (researcher.clone(), account.counts.clone()))
+                .collect(),
+            batches: batches.map(|(batch, _)| *batch).collect(),
+        }
+    }
+
+    /// Takes in what another node knows, or what this one saved before a restart.
+    pub fn merge(&mut self, usage: Usage) {
+        if usage.day != self.day {
+            return;
+        }
+        for (researcher, counts) in usage.accounts {
+            counts.into_iter().for_each(|count| self.merge_count(&researcher, count));
+        }
+        let own = self.node;
+        for batch in usage.batches {
+            let Some(charge) = self.paid.get_mut(&batch) else {
+                self.remember(batch, None);
+                continue;
+            };
+            if let Some(Charge { researcher, spectra, .. }) = charge.take_if(|_| own > usage.node) {
+                self.change(&researcher, |all| all.count_of(own).refunded += u64::from(spectra));
+            }
+        }
+    }
+
+    fn merge_count(&mut self, researcher: &CompactString, new: Count) {
+        let has_it = |old: &Count| {
+            old.node == new.node && old.charged >= new.charged && old.refunded >= new.refunded
+        };
+        if !self.accounts.get(researcher).is_some_and(|account| account.counts.iter().any(has_it)) {
+            self.change(researcher, |account| {
+                let old = account.count_of(new.node);
+                old.charged = old.charged.max(new.charged);
+                old.refunded = old.refunded.max(new.refunded);
+            });
+        }
+    }
+
+    fn change(&mut self, researcher: &CompactString, change: impl FnOnce(&mut Account)) {
+        let account = self.accounts.entry(researcher.clone()).or_default();
+        let before = account.used();
+        change(account);
+        self.revision += 1;
+        account.revision = self.revision;
+        account.since_urgent = account.since_urgent.saturating_add(account.used().abs_diff(before));
+        if account.since_urgent >= self.limit / URGENT_PARTS {
+            (account.since_urgent, self.urgent_revision) = (0, self.revision);
+        }
+    }
+
+    fn remember(&mut self, batch: u64, charge: Option<Charge>) {
+        if self.recent.len() == RECENT_BATCHES
+            && let Some(oldest) = self.recent.pop_front()
+        {
+            self.paid.remove(&oldest);
+        }
+        self.recent.push_back(batch);
+        self.paid.insert(batch, charge);
+    }
+}

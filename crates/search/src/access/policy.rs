@@ -1,0 +1,93 @@
+//! Who may search a lab, and with which options.
+
+use std::collections::BTreeMap;
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+
+use crate::Guard;
+
+/// What a lab allows a researcher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Permission {
+    /// No search at all.
+    Blocked,
+    /// Standard searches, within the daily budget.
+    #[default]
+    Standard,
+    /// Any options, with no budget.
+    Trusted,
+}
+
+/// The default is that of a guarded lab: standard searches for everyone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Policy {
+    /// For the researchers whom neither list concerns.
+    pub everyone: Permission,
+    /// Replaces the budget in the node's configuration.
+    pub daily_budget: Option<u64>,
+    pub groups: BTreeMap<CompactString, Permission>,
+    pub researchers: BTreeMap<CompactString, Permission>,
+}
+
+impl Policy {
+    pub fn for_everyone(everyone: Permission) -> Policy {
+        Policy { everyone, ..Policy::default() }
+    }
+
+    /// A researcher's own entry counts first, and then those of their groups. Of several groups, a
+    /// blocked one decides; otherwise the one that allows most does.
+    pub fn permission(&self, researcher: &str, groups: &[CompactString]) -> Permission {
+        let of_groups = || {
+            let listed = groups.iter().filter_map(|group| self.groups.get(group));
+            listed.max_by_key(|permission| match permission {
+                Permission::Standard => 0,
+                Permission::Trusted => 1,
+                Permission::Blocked => 2,
+            })
+        };
+        *self.researchers.get(researcher).or_else(of_groups).unwrap_or(&self.everyone)
+    }
+
+    /// What the lab tells the tiers above it.
+    pub fn guard(&self) -> Guard {
+        let is_given = |permission| {
+            let mut listed = self.groups.values().chain(self.researchers.values());
+            self.everyone == permission || listed.any(|given| *given == permission)
+        };
+        if is_given(Permission::Blocked) {
+            Guard::Any
+        } else if is_given(Permission::Standard) {
+            Guard::NonStandard
+        } else {
+            Guard::None
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Permission::{Blocked, Standard, Trusted};
+    use super::*;
+
+    #[test]
+    fn a_name_counts_before_groups_and_groups_before_everyone() {
+        let groups = [("students", Standard), ("core", Trusted), ("rivals", Blocked)];
+        let policy = Policy {
+            everyone: Blocked,
+            groups: groups.map(|(group, permission)| (group.into(), permission)).into(),
+            researchers: [("ada".into(), Standard)].into(),
+            daily_budget: None,
+        };
+        let of = |researcher, groups: &[&str]| {
+            policy.permission(researcher, &Vec::from_iter(groups.iter().map(|&one| one.into())))
+        };
+        assert_eq!(of("bo", &["unlisted"]), Blocked);
+        assert_eq!(of("bo", &["students"]), Standard);
+        assert_eq!(of("bo", &["core", "students"]), Trusted);
+        assert_eq!(of("bo", &["rivals", "core"]), Blocked);
+        assert_eq!([of("ada", &["rivals"]), of("ada", &["core"])], [Standard; 2]);
+    }
+}
