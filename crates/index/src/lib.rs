@@ -8,17 +8,15 @@ mod alarm;
 mod builder;
 mod catalog;
 mod checksum;
-#[allow(dead_code, unused_imports, reason = "the kernel is still to come")]
 mod compact;
 mod cuts;
 mod error;
 mod folder;
+mod kernel;
 mod layer;
-#[allow(dead_code, reason = "the kernel is still to come")]
 mod matcher;
 mod memory;
 mod pace;
-#[allow(dead_code, reason = "the kernel is still to come")]
 mod prefetch;
 mod probe;
 mod ranking;

@@ -17,12 +17,9 @@ impl<'a> Ranking<'a> {
     pub fn offer(&mut self, hit: HitRef<'a>, options: &SearchOptions) -> u32 {
         let k = usize::from(options.k);
         let rank = |hit: &HitRef<'_>| (Reverse(hit.score), hit.deposit, hit.index);
-        let prefix = hit.peptide.first_chunk().map_or(0, |&bytes| u32::from_le_bytes(bytes));
-        let is_twin = |(held_prefix, held): &(u32, HitRef<'_>)| {
-            *held_prefix == prefix && held.peptide == hit.peptide
-        };
+        let prefix = prefix_of(hit.peptide);
         let twin = match options.distinct {
-            Distinct::Peptide => self.hits.iter().position(is_twin),
+            Distinct::Peptide => self.place_of(hit.peptide),
             Distinct::Spectrum => None,
         };
         // The place that the hit must win: its twin's, a new one, or the last.
@@ -40,8 +37,21 @@ impl<'a> Ranking<'a> {
         self.threshold(k)
     }
 
+    /// The score of the first hit of this peptide, or 0.
     #[inline]
-    fn threshold(&self, k: usize) -> u32 {
+    pub fn score_of(&self, peptide: &[u8]) -> u32 {
+        self.place_of(peptide).map_or(0, |place| self.hits[place].1.score)
+    }
+
+    #[inline]
+    fn place_of(&self, peptide: &[u8]) -> Option<usize> {
+        let prefix = prefix_of(peptide);
+        self.hits.iter().position(|(held, hit)| *held == prefix && hit.peptide == peptide)
+    }
+
+    /// The score below which no hit can enter any more.
+    #[inline]
+    pub fn threshold(&self, k: usize) -> u32 {
         self.hits.get(k - 1).map_or(0, |(_, last)| last.score)
     }
 
@@ -55,4 +65,9 @@ impl<'a> Ranking<'a> {
     pub fn drain(&mut self) -> impl Iterator<Item = HitRef<'a>> {
         self.hits.drain(..).map(|(_, hit)| hit)
     }
+}
+
+#[inline]
+fn prefix_of(peptide: &[u8]) -> u32 {
+    peptide.first_chunk().map_or(0, |&bytes| u32::from_le_bytes(bytes))
 }

@@ -33,7 +33,7 @@ impl Scan {
         let query = probe.query.unpack();
         let windows = self.windows.of(options, query.key, query.charge, snapshot.charges());
         for (charge, keys) in windows {
-            for (_, segment, keys) in snapshot.segments_in(charge, &keys) {
+            for (segment, keys) in snapshot.segments_in(charge, &keys) {
                 for block in segment.blocks_in(charge, &keys) {
                     pace.spend(BLOCK_WORK)?;
                     let offer = |spectrum: Stored<'_>| {

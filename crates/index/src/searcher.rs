@@ -2,8 +2,10 @@
 
 use spectra::{HitRef, SearchOptions};
 
+use crate::kernel::Kernel;
 use crate::matcher::Matcher;
 use crate::pace::Pace;
+use crate::ranking::Ranking;
 use crate::scan::Scan;
 use crate::sweep::Sweep;
 use crate::{Probe, Scope, Simd, Snapshot, Stopped};
@@ -14,9 +16,9 @@ pub struct Searcher(Method);
 #[allow(clippy::large_enum_variant, reason = "a searcher is made once")]
 enum Method {
     Scan(Scan),
-    /// The scan for a lab that has compact segments, and the sweep for one that has none.
+    /// The kernel for compact segments, and the sweep for segments of rows.
     Fast {
-        scan: Scan,
+        kernel: Kernel,
         sweep: Sweep,
     },
 }
@@ -36,7 +38,8 @@ impl Searcher {
 
     /// The quickest searcher that uses no wider instructions than `limit`.
     pub fn up_to(limit: Simd) -> Searcher {
-        Searcher(Method::Fast { scan: Scan::default(), sweep: Sweep::new(Matcher::up_to(limit)) })
+        let (kernel, sweep) = (Kernel::up_to(limit), Sweep::new(Matcher::up_to(limit)));
+        Searcher(Method::Fast { kernel, sweep })
     }
 
     /// For each probe, emits the exact top k among the hits that score at least its threshold and
@@ -59,13 +62,41 @@ impl Searcher {
             Method::Fast { sweep, .. } if !snapshot.has_compact() => {
                 sweep.search(snapshot, scope, options, probes, &mut pace, emit)
             }
-            Method::Scan(scan) | Method::Fast { scan, .. } => {
-                probes.iter().enumerate().try_for_each(|(place, probe)| {
-                    let hits = scan.search(snapshot, scope, options, probe, &mut pace)?;
-                    hits.for_each(|hit| emit(place, (&hit).into()));
-                    Ok(())
-                })
+            Method::Fast { kernel, .. } if !snapshot.has_rows() => {
+                let finish = &mut |place, hits: &mut Ranking<'_>| {
+                    hits.drain().for_each(|hit| emit(place, hit));
+                };
+                kernel.search(snapshot, scope, options, probes, &mut pace, finish)
             }
+            Method::Fast { kernel, sweep } => {
+                // The compact segments hold most of the lab, so their hits spare the sweep most work.
+                let mut best: Vec<_> = probes.iter().map(|_| Ranking::default()).collect();
+                let mut raised = probes.to_vec();
+                kernel.search(
+                    snapshot,
+                    scope,
+                    options,
+                    probes,
+                    &mut pace,
+                    &mut |place, hits| {
+                        let threshold = &mut raised[place].threshold;
+                        *threshold = hits.threshold(options.k.into()).max(*threshold);
+                        best[place] = std::mem::take(hits);
+                    },
+                )?;
+                sweep.search(snapshot, scope, options, &raised, &mut pace, |place, hit| {
+                    best[place].offer(hit, options);
+                })?;
+                for (place, hits) in best.iter_mut().enumerate() {
+                    hits.drain().for_each(|hit| emit(place, hit));
+                }
+                Ok(())
+            }
+            Method::Scan(scan) => probes.iter().enumerate().try_for_each(|(place, probe)| {
+                let hits = scan.search(snapshot, scope, options, probe, &mut pace)?;
+                hits.for_each(|hit| emit(place, (&hit).into()));
+                Ok(())
+            }),
         }
     }
 }

@@ -33,8 +33,8 @@ struct Route {
     segment: usize,
 }
 
-/// A segment's number in its snapshot, the segment, and the keys to search in it.
-pub(crate) type Found<'a> = (usize, &'a Segment, RangeInclusive<u32>);
+/// A segment, and the keys to search in it.
+pub(crate) type Found<'a> = (&'a Segment, RangeInclusive<u32>);
 
 impl Snapshot {
     pub(crate) fn new(mut layers: Vec<Layer>) -> Snapshot {
@@ -76,16 +76,14 @@ impl Snapshot {
         self.holders().find_map(|layer| layer.header.deposit(number))
     }
 
-    #[allow(dead_code, reason = "the kernel is still to come")]
-    #[inline]
-    pub(crate) fn segment(&self, number: usize) -> &Segment {
-        &self.segments[number]
-    }
-
     /// The charges that occur, rising.
     #[inline]
     pub(crate) fn charges(&self) -> &[u8] {
         &self.charges
+    }
+
+    pub(crate) fn has_rows(&self) -> bool {
+        !self.rows.is_empty()
     }
 
     pub(crate) fn has_compact(&self) -> bool {
@@ -133,7 +131,7 @@ impl Snapshot {
             let first = routes.partition_point(|route| route.places.end <= low);
             routes[first..].iter().map_while(move |Route { places, segment }| {
                 let keys = places.start.max(low) as u32..=(places.end - 1).min(high) as u32;
-                (places.start <= high).then(|| (*segment, &*self.segments[*segment], keys))
+                (places.start <= high).then(|| (&*self.segments[*segment], keys))
             })
         })
     }
@@ -214,7 +212,7 @@ impl Snapshot {
     pub fn candidates(&self, options: &SearchOptions, key: u32, charge: u8) -> u64 {
         let mut candidates = 0;
         for (charge, keys) in Windows::default().of(options, key, charge, &self.charges) {
-            for (_, segment, keys) in self.segments_in(charge, &keys) {
+            for (segment, keys) in self.segments_in(charge, &keys) {
                 let places = place_of(charge, *keys.start())..place_of(charge, *keys.end()) + 1;
                 // What is damaged goes uncounted.
                 let _ = segment.visit(&places, Detail::WithoutPeaks, |_| candidates += 1);

@@ -120,6 +120,7 @@ impl<'a> Block<'a> {
 
     #[inline(always)]
     pub fn label(self, group: u8) -> Result<Label<'a>, Damaged> {
-        Label::parse(group, self.label_bytes(group)?)
+        let onward = self.bytes.get(self.head().labels[usize::from(group)] as usize..);
+        Label::parse(group, self.label_bytes(group)?, onward.ok_or(Damaged)?)
     }
 }

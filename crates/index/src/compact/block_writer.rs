@@ -5,7 +5,7 @@ use spectra::MAX_PEAKS;
 
 use super::block::ALIGNMENT;
 use super::cells::{BIN_POSITIONS, cell_of};
-use super::label::{self, Member};
+use super::label::{self, Label, Member};
 use super::posting::{Column, Line, MAX_OFFSET, MIN_SINGLE_OFFSET, Posting};
 use super::{BlockEntry, GROUPS, Head, LANES, ones};
 
@@ -19,7 +19,7 @@ pub(super) struct BlockWriter {
     // The open block, in the order in which its groups came.
     charge: u8,
     groups: Vec<Group>,
-    postings: Vec<Batch>,
+    postings: Vec<Unsorted>,
     columns: Vec<u8>,
     labels: Vec<u8>,
     /// One group's peaks, each as `position << 12 | lane << 8 | weight`.
@@ -36,7 +36,7 @@ struct Group {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Batch {
+struct Unsorted {
     posting: Posting,
     cell: u16,
     /// 0 for a single.
@@ -123,7 +123,7 @@ impl BlockWriter {
                 Column::write(lanes, peaks, &mut self.columns);
                 (0, highest.div_ceil(WHOLE_SHARE) as u8)
             };
-            self.postings.push(Batch {
+            self.postings.push(Unsorted {
                 posting: Posting { weight, place, group, bin: bin as u8 },
                 cell: cell_of(bin) as u16,
                 column_bytes: (self.columns.len() - column_start) as u16,
@@ -159,21 +159,20 @@ impl BlockWriter {
         for (nth, postings) in sorted.chunks(Line::POSTINGS).enumerate() {
             let first_column = out.len();
             let mut line = Line { columns: (first_column - start) as u32, ..Line::zeroed() };
-            for (slot, batch) in line.postings.iter_mut().zip(postings) {
-                let (column, bytes) = (out.len(), usize::from(batch.column_bytes));
-                *slot = batch.posting;
+            for (slot, unsorted) in line.postings.iter_mut().zip(postings) {
+                let (column, bytes) = (out.len(), usize::from(unsorted.column_bytes));
+                *slot = unsorted.posting;
                 slot.place |= if bytes == 0 { 0 } else { ((column - first_column) / 2) as u8 };
-                let source = &self.columns[batch.column_start as usize..];
+                let source = &self.columns[unsorted.column_start as usize..];
                 out.extend_from_slice(&source[..Column::MAX_BYTES]);
                 out.truncate(column + bytes);
             }
             out[start + entry.lines_start() + nth * size_of::<Line>()..][..size_of::<Line>()]
                 .copy_from_slice(bytes_of(&line));
         }
-        // The last column is read as far as any other.
-        let bytes = (out.len() - start + self.labels.len().max(Column::READ_BYTES))
-            .next_multiple_of(ALIGNMENT);
         out.append(&mut self.labels);
+        // The last label is read as far as any other.
+        let bytes = (out.len() - start + Label::READ_BYTES).next_multiple_of(ALIGNMENT);
         out.resize(start + bytes, 0);
 
         entry.bytes = bytes as u32;
@@ -212,16 +211,16 @@ fn scale_and_shares(members: &[Member<'_>]) -> (u8, [u32; LANES]) {
 }
 
 /// The directory, and the postings in order of cell and then of group.
-fn sort_by_cell(postings: &[Batch]) -> (Vec<u16>, Vec<Batch>) {
-    let cells = postings.iter().map(|batch| usize::from(batch.cell) + 1).max().unwrap_or(0);
+fn sort_by_cell(postings: &[Unsorted]) -> (Vec<u16>, Vec<Unsorted>) {
+    let cells = postings.iter().map(|unsorted| usize::from(unsorted.cell) + 1).max().unwrap_or(0);
     let mut starts = vec![0u16; cells + 1];
-    postings.iter().for_each(|batch| starts[usize::from(batch.cell)] += 1);
+    postings.iter().for_each(|unsorted| starts[usize::from(unsorted.cell)] += 1);
     (1..=cells).for_each(|cell| starts[cell] += starts[cell - 1]);
-    let mut sorted = vec![Batch::default(); postings.len()];
-    for batch in postings.iter().rev() {
-        let start = &mut starts[usize::from(batch.cell)];
+    let mut sorted = vec![Unsorted::default(); postings.len()];
+    for unsorted in postings.iter().rev() {
+        let start = &mut starts[usize::from(unsorted.cell)];
         *start -= 1;
-        sorted[usize::from(*start)] = *batch;
+        sorted[usize::from(*start)] = *unsorted;
     }
     // Each line has one slot that holds no posting.
     starts.iter_mut().for_each(|start| *start += *start / Line::POSTINGS as u16);

@@ -49,8 +49,9 @@ pub(crate) struct Label<'a> {
     group: u8,
     header: Header,
     bytes: &'a [u8],
-    /// The squared norm, and below it the key's distance from the lowest.
-    pub facts: &'a [[u8; 4]],
+    /// For each lane, the squared norm and below it the key's distance from the lowest. They run
+    /// on past the group's last lane.
+    facts: &'a [[u8; 4]; LANES],
     pub peptide: &'a [u8],
     rest: &'a [u8],
 }
@@ -60,19 +61,34 @@ pub(crate) struct Label<'a> {
 pub(crate) struct VerifiedLabel<'a>(Label<'a>);
 
 impl<'a> Label<'a> {
+    /// This much is read from the start of any label, however short.
+    pub const READ_BYTES: usize = size_of::<Header>() + 4 * LANES;
+
+    /// `onward` starts where `bytes` do, and runs to the end of the block.
     #[inline(always)]
-    pub(super) fn parse(group: u8, bytes: &'a [u8]) -> Result<Label<'a>, Damaged> {
+    pub(super) fn parse(
+        group: u8,
+        bytes: &'a [u8],
+        onward: &'a [u8],
+    ) -> Result<Label<'a>, Damaged> {
         let (header, rest) = bytes.split_at_checked(size_of::<Header>()).ok_or(Damaged)?;
         let header: Header = pod_read_unaligned(header);
         let lanes = usize::from(header.lanes).min(LANES);
-        let (facts, rest) = rest.split_at_checked(4 * lanes).ok_or(Damaged)?;
+        let facts = onward.get(size_of::<Header>()..Label::READ_BYTES).ok_or(Damaged)?;
+        let facts = facts.as_chunks().0.first_chunk().expect("a word for each lane");
+        let rest = rest.get(4 * lanes..).ok_or(Damaged)?;
         let (peptide, rest) = rest.split_at_checked(header.peptide_bytes.into()).ok_or(Damaged)?;
-        Ok(Label { group, header, bytes, facts: facts.as_chunks().0, peptide, rest })
+        Ok(Label { group, header, bytes, facts, peptide, rest })
     }
 
     #[inline(always)]
     pub fn lanes(&self) -> usize {
-        self.facts.len()
+        usize::from(self.header.lanes).min(LANES)
+    }
+
+    #[inline(always)]
+    pub fn facts(&self) -> [u32; LANES] {
+        bytemuck::cast(*self.facts)
     }
 
     /// The key and the squared norm in one of [`Self::facts`].

@@ -73,14 +73,14 @@ impl Sweep {
         Sweep { locator: Locator::default(), matcher: Box::new(matcher) }
     }
 
-    pub fn search(
+    pub fn search<'a>(
         &mut self,
-        snapshot: &Snapshot,
+        snapshot: &'a Snapshot,
         scope: Scope<'_>,
         options: &SearchOptions,
         probes: &[Probe<'_>],
         pace: &mut Pace<'_>,
-        mut emit: impl FnMut(usize, HitRef<'_>),
+        mut emit: impl FnMut(usize, HitRef<'a>),
     ) -> Result<(), Stopped> {
         let job =
             &mut Job { scope, options, probes, pace, matcher: &mut self.matcher, loaded: None };
@@ -209,7 +209,7 @@ impl<'a> Flight<'a> {
     fn finish(
         &mut self,
         job: &mut Job<'_, '_>,
-        emit: &mut impl FnMut(usize, HitRef<'_>),
+        emit: &mut impl FnMut(usize, HitRef<'a>),
     ) -> Result<(), Stopped> {
         self.settle(job)?;
         self.best.drain().for_each(|hit| emit(self.place, hit));

@@ -61,7 +61,7 @@ impl Locator {
         for probe in places {
             let query = probes[probe].query;
             let mut add = |charge, keys: RangeInclusive<u32>| {
-                for (_, segment, keys) in snapshot.row_segments(charge, &keys) {
+                for (segment, keys) in snapshot.row_segments(charge, &keys) {
                     let window = [*keys.start(), keys.end().saturating_add(1)];
                     let Some((table, body)) = segment.rows() else { continue };
                     let Some(keys) = table.keys_of(charge) else { continue };

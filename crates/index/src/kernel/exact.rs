@@ -1,0 +1,82 @@
+//! One lane's exact score, from the pairs of its group.
+//!
+//! The score takes pairs greedily, each peak at most once. But most pairs have no rival, and are
+//! simply added up. Only the others are sorted.
+
+use std::hint::select_unpredictable;
+
+use super::lookups::Lookups;
+use super::shortlist::Pair;
+use crate::compact::Block;
+use crate::compact::cells::BIN_POSITIONS;
+
+// A rival is `!product | query peak | position | column`, which orders rivals as the score does.
+// The last two name the library peak.
+const COLUMN_BITS: u32 = 20;
+const LIBRARY_BITS: u32 = 22 + COLUMN_BITS;
+const PRODUCT_SHIFT: u32 = 6 + LIBRARY_BITS;
+
+/// The dot product and the number of matched peaks.
+#[inline(always)]
+pub(super) fn score(
+    block: Block<'_>,
+    pairs: &[Pair],
+    lookups: &Lookups,
+    lane: usize,
+    rivals: &mut Vec<u64>,
+) -> (u32, u8) {
+    rivals.resize(rivals.len().max(pairs.len()), 0);
+    let (mut count, mut dot) = (0, 0u32);
+    // The clusters of query peaks that have a pair, and those that have several.
+    let (mut paired, mut contested) = (0u64, 0u64);
+    for pair in pairs {
+        let (posting, lookup) = (pair.posting, &lookups.all[pair.lookup()]);
+        let column = block.column(pair.column());
+        let (lanes, (offset, weight)) = select_unpredictable(
+            posting.is_single(),
+            (1 << posting.single_lane(), (posting.single_offset(), posting.weight)),
+            (column.lanes(), column.peak(lane)),
+        );
+        let position = lookup.slab + u32::from(posting.bin) * BIN_POSITIONS + offset;
+        let is_pair =
+            (lanes >> lane & 1 == 1) & (position.wrapping_sub(lookup.lowest) <= lookup.width);
+        let product = u32::from(weight) * u32::from(lookup.weight);
+        rivals[count] = u64::from(!product) << PRODUCT_SHIFT
+            | u64::from(lookup.peak) << LIBRARY_BITS
+            | u64::from(position) << COLUMN_BITS
+            | u64::from(pair.column() / 2);
+        let cluster = u64::from(is_pair) << lookup.cluster;
+        (paired, contested) = (paired | cluster, contested | paired & cluster);
+        (count, dot) =
+            (count + usize::from(is_pair), dot.wrapping_add(product * u32::from(is_pair)));
+    }
+    if contested == 0 {
+        return (dot, count as u8);
+    }
+    let (lost_dot, lost_count) = settle(&mut rivals[..count], lookups, contested);
+    (dot.wrapping_sub(lost_dot), (count - lost_count) as u8)
+}
+
+/// The sum of the products of the pairs that lose to a rival, and their number.
+fn settle(pairs: &mut [u64], lookups: &Lookups, contested_clusters: u64) -> (u32, usize) {
+    let peak_of = |pair: u64| (pair >> LIBRARY_BITS) as usize % 64;
+    let mut count = 0;
+    for place in 0..pairs.len() {
+        let pair = pairs[place];
+        pairs[count] = pair;
+        count += (contested_clusters >> lookups.clusters[peak_of(pair)] & 1) as usize;
+    }
+    let rivals = &mut pairs[..count];
+    rivals.sort_unstable();
+    let (mut query_peaks, mut taken, mut lost_dot) = (0u64, 0, 0u32);
+    for place in 0..count {
+        let (rival, peak) = (rivals[place], 1 << peak_of(rivals[place]));
+        let is_same_library_peak = |other: &u64| (other ^ rival) << (64 - LIBRARY_BITS) == 0;
+        if query_peaks & peak != 0 || rivals[..taken].iter().any(is_same_library_peak) {
+            lost_dot = lost_dot.wrapping_add((!rival >> PRODUCT_SHIFT) as u32);
+        } else {
+            (rivals[taken], taken, query_peaks) = (rival, taken + 1, query_peaks | peak);
+        }
+    }
+    (lost_dot, count - taken)
+}
