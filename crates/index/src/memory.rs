@@ -22,6 +22,7 @@ impl Memory {
         // The tail stays in small pages, for half a huge one would be wasted on every segment.
         #[cfg(target_os = "linux")]
         if let whole @ 1.. = bytes / HUGE_PAGE * HUGE_PAGE {
+            allow_huge_pages(whole);
             // Only a hint: not every system has huge pages.
             let _ = map.advise_range(memmap2::Advice::HugePage, start, whole);
         }
@@ -43,6 +44,24 @@ impl Memory {
             #[allow(unsafe_code)]
             let _ = unsafe { self.map.unchecked_advise_range(advice, offset, end - start) };
         }
+    }
+}
+
+/// An allocator may have turned huge pages off for the whole process, as ours does, because in its
+/// heap they would cost each of 2,000 thin labs megabytes. That can happen only on a system that
+/// gives them unasked, and there a process gets them back only once its index is large.
+#[cfg(target_os = "linux")]
+fn allow_huge_pages(bytes: usize) {
+    use std::sync::{LazyLock, Once};
+
+    const LARGE_BYTES: usize = 4 * HUGE_PAGE;
+    static COME_UNASKED: LazyLock<bool> = LazyLock::new(|| {
+        let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+        setting.is_ok_and(|setting| setting.contains("[always]"))
+    });
+    static ALLOWED: Once = Once::new();
+    if bytes >= LARGE_BYTES || !*COME_UNASKED {
+        ALLOWED.call_once(|| _ = rustix::thread::disable_transparent_huge_pages(false));
     }
 }
 
