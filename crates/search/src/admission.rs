@@ -4,6 +4,9 @@
 //! gateway can see is its own batches slowing down. On a full mesh their time is proportional to the
 //! spectra in flight (Little's law), so it limits those, and steers the limit by that time. While
 //! batches are quick there is no limit at all.
+//!
+//! A few slow labs are no reason to refuse: their leaves shed for them. Shedding keeps batches quick
+//! even when most labs are overloaded, so the limit is also steered by the share of poor answers.
 
 use std::time::{Duration, Instant};
 
@@ -33,7 +36,9 @@ const FAR_TOO_QUICK: f64 = 0.92;
 /// limit may rise: this is its gain times the refused share.
 const RISE: f64 = 0.5;
 const MAX_GAIN: f64 = 8.0;
-/// The refused share is an average over about so many batches.
+/// A limit aims at this share of poor answers, and engages at twice as many.
+const POOR_SHARE: f64 = 0.1;
+/// The refused and poor shares are averages over about so many batches.
 const RECENT_BATCHES: f64 = 32.0;
 /// An engaged limit aims this far below the pace that engaged it.
 const HYSTERESIS: Duration = ms(55);
@@ -76,6 +81,8 @@ pub struct Ticket {
 pub struct Pace {
     pub taken: Duration,
     pub busy_from: Duration,
+    /// See [`crate::Answer::is_poor`].
+    pub is_poor: bool,
 }
 
 /// How far a limit has come in its search for the mesh's capacity.
@@ -94,6 +101,7 @@ pub struct Admission {
     course: Course,
     last_refusal: Instant,
     refused_share: f64,
+    poor_share: f64,
     slow_since: Option<Instant>,
     /// Until then, slow batches are those from before the last cut.
     settles: Instant,
@@ -112,6 +120,7 @@ impl Admission {
             course: Course::Falling,
             last_refusal: now,
             refused_share: 0.0,
+            poor_share: 0.0,
             slow_since: None,
             settles: now,
             epoch_start: now,
@@ -168,6 +177,7 @@ impl Admission {
         }
         let Some(pace) = pace else { return };
         self.times.push(pace.taken);
+        self.poor_share += (f64::from(pace.is_poor) - self.poor_share) / RECENT_BATCHES;
         if self.times.len() >= EPOCH_BATCHES && now - self.epoch_start >= EPOCH {
             self.end_epoch(pace.busy_from, now);
         }
@@ -199,7 +209,9 @@ impl Admission {
         let (demand, is_crowded) = (self.demand(heaviest), self.is_crowding(heaviest));
         let busy_from = busy_from.saturating_sub(if is_crowded { SPARING } else { Duration::ZERO });
         let slowness = typical.div_duration_f64(busy_from.saturating_sub(HYSTERESIS).max(ms(1)));
-        self.slow_since = (typical > busy_from).then(|| self.slow_since.unwrap_or(now));
+        let slowness = slowness.max(1.0 + self.poor_share - POOR_SHARE);
+        let is_slow = typical > busy_from || self.poor_share > 2.0 * POOR_SHARE;
+        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
 
         let is_engaged = self.limit.is_some()
             || self.slow_since.is_some_and(|since| is_crowded || now - since >= ENGAGE_AFTER);

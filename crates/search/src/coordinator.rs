@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use spectra::LabId;
 
 use crate::inquiry::Inquiry;
+use crate::priority::Priorities;
 use crate::relay::earlier;
-use crate::wave::FirstWave;
+use crate::wave::FirstWaves;
 use crate::{Answer, Batch, Command, Down, Errand, ParentId, Relay, Reminder, Showing, Tuning, Up};
 
 const REMIND_EVERY: Duration = Duration::from_secs(1);
@@ -25,8 +27,8 @@ pub struct Coordinator {
     inquiries: FxHashMap<BatchId, Inquiry>,
     /// An alarm may outlive its inquiry.
     alarms: BTreeSet<(Instant, BatchId)>,
-    /// The rank at which the next first wave starts.
-    turn: usize,
+    first_waves: FirstWaves,
+    priorities: Priorities,
     next_id: u64,
     answers: Vec<(BatchId, Answer)>,
     showings: Vec<(u64, Showing)>,
@@ -42,7 +44,8 @@ impl Coordinator {
         Coordinator {
             relay,
             tuning,
-            turn: 0,
+            first_waves: FirstWaves::default(),
+            priorities: Priorities::new(now),
             seat,
             inquiries,
             alarms,
@@ -60,12 +63,13 @@ impl Coordinator {
 
     /// Its answer is ready by the first `poll` at or after `cut_off`.
     pub fn submit(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
+        Arc::make_mut(&mut batch.terms).priority = self.priorities.assign(&batch, now);
         let terms = batch.terms.clone();
         batch.also_ask(|lab| self.relay.might_decline(lab, &terms));
         self.next_id += 1;
         let id = BatchId(self.next_id);
         let budget = cut_off.saturating_duration_since(now);
-        let wave = FirstWave::choose(&batch, budget, &self.relay, &self.tuning, &mut self.turn);
+        let wave = self.first_waves.choose(&batch, budget, &self.relay, &self.tuning, now);
         let (inquiry, ask) = Inquiry::start(id.0, batch, wave, cut_off, now);
         self.relay.hear_parent(self.seat, Down::Ask(ask), now);
         self.inquiries.insert(id, inquiry);
@@ -148,7 +152,9 @@ impl Coordinator {
         let inquiry = entry.get_mut();
         if inquiry.is_over(now) {
             self.alarms.remove(&(inquiry.alarm(now), id));
-            return self.answers.push((id, entry.remove().into_answer()));
+            let answer = entry.remove().into_answer();
+            self.first_waves.note_slow_labs(&answer, now);
+            return self.answers.push((id, answer));
         }
         if let Some(ask) = inquiry.second_wave(id.0, now) {
             self.relay.hear_parent(self.seat, Down::Ask(ask), now);

@@ -15,8 +15,17 @@ pub struct Answer {
     pub missing: BTreeMap<u16, Reason>,
     /// The exact top k over the covered labs: by spectrum, and then best first.
     pub hits: Hits,
-    /// How long all its labs but a few stragglers took.
-    pub pace: Duration,
+    /// How long all its labs but the stragglers took. Absent if it concerned no more than those.
+    pub pace: Option<Duration>,
+}
+
+impl Answer {
+    /// Whether so many labs shed the batch that the whole mesh must be overloaded: over a third.
+    /// One lab among several is never enough.
+    pub fn is_poor(&self) -> bool {
+        let shed = self.missing.values().filter(|reason| **reason == Reason::Overloaded).count();
+        shed * 3 > self.roster.len() && shed >= self.roster.len().min(2)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,7 +45,7 @@ pub(crate) struct Inquiry {
     standings: Vec<Standing>,
     awaited: usize,
     /// Labs that gave up for want of time. They were quick about it, which says nothing good.
-    overloaded: usize,
+    out_of_time: usize,
     hits: Pile,
     /// For unheard labs, by rank: the highest score that each could give each spectrum.
     ceilings: Vec<(u16, Vec<u32>)>,
@@ -63,8 +72,8 @@ impl Inquiry {
             started: now,
             cut_off,
             first_wave: (!first_wave.is_empty()).then(|| FirstWave::new(first_wave, now)),
-            pace: batch.targets.is_empty().then_some(Duration::ZERO),
-            overloaded: 0,
+            pace: None,
+            out_of_time: 0,
             standings,
             awaited: batch.targets.len(),
             hits: Pile::default(),
@@ -124,7 +133,7 @@ impl Inquiry {
         if self.awaited <= self.ceilings.len() {
             self.rule_out();
         }
-        if self.awaited + self.overloaded <= stragglers(self.batch.targets.len()) {
+        if self.awaited + self.out_of_time <= self.stragglers() {
             self.pace.get_or_insert(now - self.started);
         }
     }
@@ -154,12 +163,14 @@ impl Inquiry {
         let held = &mut self.standings[usize::from(rank)];
         if *held != Standing::Covered {
             self.awaited -= usize::from(*held == Standing::Awaited);
-            self.overloaded += usize::from(matches!(
-                standing,
-                Standing::Missing(Reason::Overloaded | Reason::Deadline)
-            ));
+            self.out_of_time += usize::from(standing == Standing::Missing(Reason::Deadline));
             *held = standing;
         }
+    }
+
+    /// How many slow labs say nothing of the whole mesh's load.
+    fn stragglers(&self) -> usize {
+        self.batch.roster.len() / 5
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
@@ -175,17 +186,13 @@ impl Inquiry {
                 Standing::Covered => None,
             });
         self.hits.merge(&self.batch.terms.options);
+        let pace = (self.batch.targets.len() > self.stragglers())
+            .then(|| self.pace.unwrap_or(self.cut_off - self.started));
         Answer {
             roster: self.batch.roster,
             missing: missing.collect(),
             hits: self.hits.take(&self.batch.terms.options),
-            pace: self.pace.unwrap_or(self.cut_off - self.started),
+            pace,
         }
     }
-}
-
-/// How many slow labs say nothing of the mesh's load. One stalled or hostile lab must not make the
-/// gateways refuse everybody, and one saturated machine of labs must.
-fn stragglers(labs: usize) -> usize {
-    if labs < 16 { 0 } else { (labs / 100).max(1) }
 }

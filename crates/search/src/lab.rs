@@ -10,7 +10,8 @@ use compact_str::CompactString;
 use spectra::LabId;
 
 use crate::{
-    Access, Ask, Decline, Down, Errand, Lag, Reason, Reminder, Reply, Showing, Terms, Up, is_costly,
+    Access, Ask, Decline, Down, Errand, Lag, Reason, Reminder, Reply, ShedCounts, Showing, Terms,
+    Up, is_costly,
 };
 
 /// What a lab's node can search at the moment when a frame is read.
@@ -34,6 +35,8 @@ pub struct FrameActions {
     pub searches: Vec<Vec<Ask>>,
     /// Asks whose searches should stop. A costly ask is a group of its own, so that it can.
     pub cancelled: Vec<u64>,
+    /// What the leaf has shed on the lab's behalf.
+    pub shed: ShedCounts,
     pub errands: Vec<(u64, Errand)>,
     /// The latest that a gateway said about this lab's records.
     pub reminder: Option<Reminder>,
@@ -91,6 +94,7 @@ impl LeafLink {
                     actions.reminder = Some(reminder);
                 }
                 Down::Reminder(_) => {}
+                Down::Shed(counts) => actions.shed = counts,
                 Down::Cancel(id) => actions.cancelled.push(id),
                 Down::Errand(id, errand) => match access.check_errand(&errand) {
                     Ok(()) => actions.errands.push((id, errand)),

@@ -26,6 +26,7 @@ mod lag;
 mod message;
 mod outlines;
 mod pack;
+mod priority;
 mod relay;
 mod reminder;
 mod selection;
@@ -44,12 +45,13 @@ pub use inquiry::Answer;
 pub use lab::{FrameActions, LabState, LeafLink, LogEntry};
 pub use lag::Lag;
 pub use message::{
-    Ask, Decline, Down, Guard, Outcome, Pin, Reason, Reply, Route, Target, Terms, Up,
+    Ask, Decline, Down, Guard, Outcome, Pin, Reason, Reply, Route, ShedCounts, Target, Terms, Up,
 };
 pub use outlines::PairCounts;
 pub use pack::{MAX_PROBES, Pack, Probe, Probes};
+pub use priority::Priority;
 pub use relay::{ChildId, ChildKind, Command, PULSE, ParentId, Relay};
 pub use reminder::Reminder;
 pub use selection::Selection;
-pub use tuning::Tuning;
+pub use tuning::{SlowLabs, Tuning};
 pub use view::{Batch, Member, Roster, View};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{LabId, Outline, SearchOptions};
 
-use crate::{Errand, Hits, Probes, Reminder, Showing};
+use crate::{Errand, Hits, Priority, Probes, Reminder, Showing};
 
 /// From a parent to a child.
 #[derive(Clone, Debug)]
@@ -24,6 +24,21 @@ pub enum Down {
     Reminder(Reminder),
     /// Nobody waits for the costly ask with this id any more.
     Cancel(u64),
+    /// From a leaf to a lab, for its metrics: what the leaf has shed since it last said so.
+    Shed(ShedCounts),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShedCounts {
+    pub batches: u32,
+    pub spectra: u32,
+}
+
+impl ShedCounts {
+    pub(crate) fn add(&mut self, spectra: usize) {
+        self.batches = self.batches.saturating_add(1);
+        self.spectra = self.spectra.saturating_add(spectra as u32);
+    }
 }
 
 /// From a child to a parent.
@@ -128,6 +143,8 @@ pub struct Terms {
     /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
     /// its pin is still current.
     pub vouch: bool,
+    /// Given by the coordinator.
+    pub priority: Priority,
 }
 
 #[derive(Clone, Debug)]
@@ -179,7 +196,7 @@ pub enum Reason {
     Unreachable,
     /// Still searching when the answer was due.
     Deadline,
-    /// It has too much work queued, or its hits were over its ration of bytes.
+    /// It is short of CPU or bandwidth and shed this batch, or its hits were over its ration of bytes.
     Overloaded,
     /// It has not yet caught up with the deposits that the directory has recorded.
     Behind,

@@ -3,8 +3,11 @@
 
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
+use spectra::LabId;
+
 use crate::tuning::ms;
-use crate::{Batch, Relay, Tuning};
+use crate::{Answer, Batch, Reason, Relay, Target, Tuning};
 
 /// A lab is near if the link toward it has no longer a round trip.
 const NEAR: Duration = ms(50);
@@ -18,6 +21,17 @@ const LIMIT: Duration = ms(250);
 /// twice as much and make the next waves late too, so it is held back this long.
 const BUSY_LIMIT: Duration = ms(500);
 const LARGE_WAVE: usize = 8;
+/// Without a threshold a search costs up to twice as much, so a lab that has shed a batch is kept
+/// out of first waves for this long.
+const SPARED_FOR: Duration = ms(3000);
+
+/// Whose turn it is to be in a first wave.
+#[derive(Default)]
+pub(crate) struct FirstWaves {
+    /// The rank at which the next one starts.
+    turn: usize,
+    spared_until: FxHashMap<LabId, Instant>,
+}
 
 pub(crate) struct FirstWave {
     /// In order.
@@ -25,14 +39,15 @@ pub(crate) struct FirstWave {
     started: Instant,
 }
 
-impl FirstWave {
-    /// The ranks of a batch's first wave, in order. `turn` moves on, to spread the extra work.
+impl FirstWaves {
+    /// The ranks of a batch's first wave, in order.
     pub fn choose(
+        &mut self,
         batch: &Batch,
         budget: Duration,
         relay: &Relay,
         tuning: &Tuning,
-        turn: &mut usize,
+        now: Instant,
     ) -> Vec<u16> {
         let labs = batch.targets.len();
         if labs < 2 || budget < LEAST_BUDGET {
@@ -41,14 +56,27 @@ impl FirstWave {
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2)).min(tuning.first_wave);
         let (done, due) = batch
             .targets
-            .split_at(batch.targets.partition_point(|target| usize::from(target.rank) < *turn));
+            .split_at(batch.targets.partition_point(|target| usize::from(target.rank) < self.turn));
         let near = due.iter().chain(done).filter(|target| relay.is_within(target.lab, NEAR));
-        let mut ranks: Vec<u16> = near.map(|target| target.rank).take(size).collect();
-        *turn = ranks.last().map_or(*turn, |&last| usize::from(last) + 1);
+        let is_spared = |target: &&Target| self.spared_until.get(&target.lab) > Some(&now);
+        let quick = near.clone().filter(|target| !is_spared(target));
+        let mut ranks: Vec<u16> = quick.map(|target| target.rank).take(size).collect();
+        // Weak thresholds would cost every lab more than the slow ones save.
+        let lacking = (size / 2).saturating_sub(ranks.len());
+        ranks.extend(near.filter(is_spared).map(|target| target.rank).take(lacking));
+        self.turn = ranks.last().map_or(self.turn, |&last| usize::from(last) + 1);
         ranks.sort_unstable();
         ranks
     }
 
+    pub fn note_slow_labs(&mut self, answer: &Answer, now: Instant) {
+        for (&rank, _) in answer.missing.iter().filter(|(_, why)| **why == Reason::Overloaded) {
+            self.spared_until.insert(answer.roster[usize::from(rank)].id, now + SPARED_FOR);
+        }
+    }
+}
+
+impl FirstWave {
     pub fn new(ranks: Vec<u16>, now: Instant) -> FirstWave {
         FirstWave { ranks, started: now }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Ask, Down, Errand, Pack, Probes, Reminder, Target, Terms, Up};
+use crate::{Ask, Down, Errand, Pack, Probes, Reminder, ShedCounts, Target, Terms, Up};
 
 const VERSION: u8 = 4;
 /// The fullest outline takes 27 MB.
@@ -49,6 +49,7 @@ enum Head<Terms, Targets, Errand> {
     Errand(u64, Errand),
     Reminder(Reminder),
     Cancel(u64),
+    Shed(ShedCounts),
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -80,6 +81,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             Down::Errand(id, errand) => Head::Errand(*id, errand),
             Down::Reminder(reminder) => Head::Reminder(reminder.clone()),
             Down::Cancel(id) => Head::Cancel(*id),
+            Down::Shed(counts) => Head::Shed(*counts),
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -116,6 +118,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             Head::Errand(id, errand) => Down::Errand(id, errand),
             Head::Reminder(reminder) => Down::Reminder(reminder),
             Head::Cancel(id) => Down::Cancel(id),
+            Head::Shed(counts) => Down::Shed(counts),
         });
     }
     Ok(messages)

@@ -8,7 +8,6 @@ use search::{
     Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Pace, Refusal, Relay,
     Reminder, Showing, Ticket, Tuning,
 };
-use spectra::{PrecursorTolerance, SearchOptions};
 use tokio::sync::oneshot;
 
 use crate::switchboard::Machine;
@@ -61,7 +60,8 @@ impl Desk {
             .admission
             .admit(&batch.terms.researcher, batch.pack.len(), now)
             .map_err(explain)?;
-        let is_telling = cut_off >= now + TELLING_BUDGET && is_narrow(&batch.terms.options);
+        let is_telling =
+            cut_off >= now + TELLING_BUDGET && !search::is_costly(&batch.terms.options);
         let (client, receiver) = oneshot::channel();
         let id = self.coordinator.submit(batch, cut_off, now);
         self.waiting.insert(id, Waiting { ticket, is_telling, client });
@@ -88,14 +88,6 @@ impl Desk {
     }
 }
 
-/// A search with wide windows is slow however idle the mesh, and has lab threads of its own.
-fn is_narrow(options: &SearchOptions) -> bool {
-    match options.precursor {
-        PrecursorTolerance::Ppm(ppm) => ppm <= 200.0,
-        PrecursorTolerance::Da(da) => da <= 0.1,
-    }
-}
-
 fn explain(refusal: Refusal) -> Problem {
     match refusal {
         Refusal::Greedy => Problem::too_many_requests(
@@ -114,8 +106,10 @@ impl Machine for Desk {
         let commands = self.coordinator.poll(now);
         for (id, answer) in self.coordinator.take_answers() {
             let Some(waiting) = self.waiting.remove(&id) else { continue };
-            let pace = self.busy.filter(|_| waiting.is_telling).map(|busy| Pace {
-                taken: answer.pace,
+            let pace = self.busy.filter(|_| waiting.is_telling).zip(answer.pace);
+            let pace = pace.map(|(busy, taken)| Pace {
+                taken,
+                is_poor: answer.is_poor(),
                 busy_from: busy + self.coordinator.relay().longest_round_trip(),
             });
             self.admission.finish(waiting.ticket, pace, now);

@@ -10,6 +10,7 @@ use spectra::LabId;
 
 use super::earlier;
 use super::ration::Ration;
+use super::shedding::Shedder;
 use crate::tuning::ms;
 use crate::{Down, Route, Tuning};
 
@@ -58,6 +59,8 @@ pub(super) struct Child {
     pub routes: Vec<Route>,
     pub reach_version: u64,
     pub ration: Ration,
+    /// Used only if the child is a lab.
+    pub shedder: Shedder,
     outbox: Vec<Down>,
     /// When the outbox leaves.
     pub send_at: Option<Instant>,
@@ -83,6 +86,7 @@ impl Child {
             routes: Vec::new(),
             reach_version: 0,
             ration: Ration::new(now),
+            shedder: Shedder::new(now),
             outbox: Vec::new(),
             send_at: Some(now),
             load: 0,
@@ -140,8 +144,16 @@ impl Child {
         if is_ping {
             self.next_ping = now + PING;
         }
+        if let Some(counts) = self.shedder.take_counts() {
+            self.outbox.insert(0, Down::Shed(counts));
+        }
         self.outbox.insert(0, Down::Stamp { micros, is_ping });
         Some(std::mem::take(&mut self.outbox))
+    }
+
+    /// A lab that is sent nothing must still hear what is shed. It does, with its next ping.
+    pub fn note_shed(&mut self, now: Instant) {
+        self.send_at = earlier(self.send_at, Some(self.next_ping.max(now)));
     }
 
     /// Restarts the count of its silence, which this node itself was too late to notice.

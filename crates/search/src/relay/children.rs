@@ -60,6 +60,16 @@ impl Children {
         }
     }
 
+    /// The least burdened child that `allowed` lets through, and that is the first choice of one of
+    /// the lab's nodes. Any dearer path leads to one of the same nodes.
+    pub fn other_node(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<ChildId> {
+        let paths = self.paths.get(&lab)?.iter();
+        let first_choices = paths.filter(|&&(id, cost)| {
+            cost == 0 && allowed(id) && self.by_id[&id].health == Health::Live
+        });
+        first_choices.map(|&(id, _)| id).min_by_key(|id| self.by_id[id].burden())
+    }
+
     /// Goes down every path, since each of the lab's nodes may be behind.
     pub fn remind(&mut self, reminder: &Reminder, now: Instant) {
         for (id, _) in self.paths.get(&reminder.lab).into_iter().flatten() {

@@ -7,10 +7,12 @@ use smallvec::{SmallVec, smallvec};
 use super::child::{Child, ChildId};
 use super::children::Children;
 use super::gathering::Gathering;
+use super::shedding::Offer;
 use super::ticks::Ticks;
 use crate::allowance::Allowance;
 use crate::outlines::Outlines;
-use crate::{Ask, Down, Outcome, Probes, Reason, Target};
+use crate::priority::Demand;
+use crate::{Ask, Down, Outcome, Probes, Reason, SlowLabs, Target, is_costly, relative_cost};
 
 /// A child that owes this many (probe, lab) pairs is seconds behind, and gets no more.
 const MAX_LAB_LOAD: usize = 200_000;
@@ -24,6 +26,8 @@ pub(super) struct Dispatch<'a> {
     pub outlines: &'a mut Outlines,
     pub ticks: &'a mut Ticks,
     pub hedges: &'a mut Allowance,
+    pub demand: &'a mut Demand,
+    pub slow_labs: SlowLabs,
     pub ceilings_from: u32,
     pub now: Instant,
 }
@@ -55,6 +59,19 @@ impl Dispatch<'_> {
         }
     }
 
+    /// Asks other nodes of the labs at `places`, where one node has shed the ask.
+    pub fn divert(&mut self, id: u64, gathering: &mut Gathering, places: &[usize]) {
+        let plan = places.iter().filter_map(|&place| {
+            let slot = &gathering.slots[place];
+            let child = self.children.other_node(slot.target.lab, |id| !slot.has_tried(id))?;
+            (slot.is_open() && !slot.awaits_any()).then_some((place, Some(child)))
+        });
+        let plan: Vec<_> = plan.collect();
+        if !plan.is_empty() {
+            self.send(id, gathering, plan);
+        }
+    }
+
     fn send(&mut self, id: u64, gathering: &mut Gathering, plan: Vec<(usize, Option<ChildId>)>) {
         let (terms, pack) = (gathering.terms.clone(), gathering.pack.clone());
         let expires = gathering.expires;
@@ -69,6 +86,13 @@ impl Dispatch<'_> {
         };
         let routing = self.outlines.route(&pack, &terms, self.ceilings_from);
         let mut by_aggregator: Vec<(ChildId, SmallVec<[Target; 1]>)> = Vec::new();
+        let (cost, mut shed) = (relative_cost(&terms.options), Vec::new());
+        let may_shed = !self.outlines.is_empty()
+            && !is_costly(&terms.options)
+            && !pack.is_empty()
+            && self.slow_labs != SlowLabs::TimeOut;
+        let work = cost * (pack.len() * plan.len()) as f64;
+        let percentile = may_shed.then(|| self.demand.add(terms.priority, work, self.now));
 
         for (place, child_id) in plan {
             let target = gathering.slots[place].target;
@@ -95,11 +119,28 @@ impl Dispatch<'_> {
                         gathering.give_up(place, reason);
                         continue;
                     };
-                    if child.load > MAX_LAB_LOAD {
-                        gathering.give_up(place, Reason::Overloaded);
+                    let tick = self.ticks.next(is_urgent, self.now);
+                    let offer = percentile.map(|percentile| Offer {
+                        id,
+                        spectra: probes.len(),
+                        work: cost * probes.len() as f64,
+                        percentile: match self.slow_labs {
+                            SlowLabs::AtRandom => {
+                                (percentile + 0.618 * f64::from(target.rank)).fract()
+                            }
+                            _ => percentile,
+                        },
+                        due: tick + child.round_trip(),
+                        expires,
+                    });
+                    if child.load > MAX_LAB_LOAD
+                        || offer.is_some_and(|offer| !child.shedder.admit(&offer, self.now))
+                    {
+                        child.note_shed(self.now);
+                        gathering.slots[place].tries.push((child_id, false));
+                        shed.push(place);
                         continue;
                     }
-                    let tick = self.ticks.next(is_urgent, self.now);
                     child.post(ask(child, tick, smallvec![target], probes), tick);
                     (child_id, child, tick)
                 }
@@ -110,6 +151,12 @@ impl Dispatch<'_> {
         for (child_id, targets) in by_aggregator {
             if let Some(child) = self.children.by_id.get_mut(&child_id) {
                 child.post(ask(child, self.now, targets, Probes::all(pack.clone())), self.now);
+            }
+        }
+        self.divert(id, gathering, &shed);
+        for place in shed {
+            if !gathering.slots[place].awaits_any() {
+                gathering.give_up(place, Reason::Overloaded);
             }
         }
     }

@@ -64,6 +64,8 @@ pub(super) struct Gathering {
     /// When news goes up even though labs are still awaited. Each reply carries up to k hits for
     /// each probe, so an impatient relay would multiply its parent's work just when labs are slow.
     pub flush_at: Option<Instant>,
+    /// When the last labs are given up, with [`crate::SlowLabs::TimeOut`].
+    pub time_out: Option<Instant>,
     /// In order of rank.
     pub slots: Vec<Slot>,
     /// The slots' ranks again, in a few cache lines.
@@ -95,6 +97,7 @@ impl Gathering {
             is_first_wave: ask.is_first_wave,
             straggler_hold: hold.min(STRAGGLER_HOLD),
             flush_at: Some(now + hold),
+            time_out: None,
             slots: ask.targets.iter().map(slot).collect(),
             ranks: ask.targets.iter().map(|target| target.rank).collect(),
             awaited: ask.targets.len(),
@@ -132,6 +135,16 @@ impl Gathering {
 
     pub fn give_up(&mut self, place: usize, reason: Reason) {
         self.record(place, Outcome::Missing(reason));
+    }
+
+    /// Once two thirds of the labs have answered, the others get a fifth of the time that is left.
+    pub fn time_out_stragglers(&mut self, now: Instant) {
+        if self.open * 3 <= self.slots.len() {
+            let left = self.expires.saturating_duration_since(now);
+            if *self.time_out.get_or_insert(now + left / 5) <= now {
+                (0..self.slots.len()).for_each(|place| self.give_up(place, Reason::Deadline));
+            }
+        }
     }
 
     pub fn add_ceilings(&mut self, place: usize, ceilings: Vec<u32>) {

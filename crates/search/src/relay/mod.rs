@@ -8,6 +8,7 @@ mod dispatch;
 mod errands;
 mod gathering;
 mod ration;
+mod shedding;
 mod ticks;
 mod trouble;
 
@@ -26,6 +27,7 @@ use self::gathering::{Gathering, Standing};
 use self::ticks::Ticks;
 use crate::allowance::Allowance;
 use crate::outlines::{Outlines, PairCounts};
+use crate::priority::Demand;
 use crate::tuning::ms;
 use crate::{
     Ask, Down, Hits, Lag, Outcome, Reason, Reply, Route, Terms, Tuning, Up, View, is_costly, wire,
@@ -66,6 +68,7 @@ pub struct Relay {
     children: Children,
     outlines: Outlines,
     ticks: Ticks,
+    demand: Demand,
     gatherings: FxHashMap<u64, Gathering>,
     errands: Errands,
     next_id: u64,
@@ -82,6 +85,7 @@ impl Relay {
     pub fn new(tuning: Tuning) -> Relay {
         Relay {
             ticks: Ticks::new(ms(tuning.tick_ms)),
+            demand: Demand::default(),
             tuning,
             is_root: false,
             parents: FxHashMap::default(),
@@ -143,6 +147,7 @@ impl Relay {
             }
             Down::Errand(number, errand) => self.pass_on((id, number), errand, now),
             Down::Reminder(reminder) => self.children.remind(&reminder, now),
+            Down::Shed(_) => {}
             Down::Cancel(ask) => self.cancel(id, ask, now),
             Down::Ask(ask)
                 if is_costly(&ask.terms.options) && parent.cancelled.contains(ask.id) => {}
@@ -255,9 +260,12 @@ impl Relay {
     }
 
     fn hear_reply(&mut self, child_id: ChildId, mut reply: Reply, now: Instant) {
+        let Some(child) = self.children.by_id.get_mut(&child_id) else { return };
+        if let [(_, outcome)] = reply.outcomes[..] {
+            child.shedder.hear_reply(reply.id, outcome, now);
+        }
         // A reply may outlive its gathering.
         let Some(gathering) = self.gatherings.get_mut(&reply.id) else { return };
-        let Some(child) = self.children.by_id.get_mut(&child_id) else { return };
         // A lab has one outcome, and its word on its own ceilings would pass for the leaf's.
         let says_too_much =
             child.is_lab() && (reply.outcomes.len() > 1 || !reply.ceilings.is_empty());
@@ -302,12 +310,16 @@ impl Relay {
     fn advance(&mut self, id: u64, now: Instant) {
         let Some(gathering) = self.gatherings.get_mut(&id) else { return };
         let is_wanted = self.parents.contains_key(&gathering.parent) && now < gathering.expires;
+        if self.tuning.slow_labs == crate::SlowLabs::TimeOut && !self.outlines.is_empty() {
+            gathering.time_out_stragglers(now);
+        }
         if gathering.awaited == 0 || gathering.flush_at.is_some_and(|due| due <= now) {
             add_ceilings(gathering, &mut self.outlines, &self.children);
             send_news(gathering, &mut self.parents);
         }
         if is_wanted && gathering.open > 0 {
             let next = earlier(gathering.flush_at, Some(gathering.expires));
+            let next = earlier(next, gathering.time_out);
             return self.wake_by(next, now);
         }
 
@@ -322,13 +334,15 @@ impl Relay {
     }
 
     fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Gathering>) {
-        let Relay { children, outlines, ticks, hedges, gatherings, tuning, .. } = self;
+        let Relay { children, outlines, ticks, hedges, demand, gatherings, tuning, .. } = self;
         (
             Dispatch {
                 children,
                 outlines,
                 ticks,
                 hedges,
+                demand,
+                slow_labs: tuning.slow_labs,
                 ceilings_from: tuning.ceilings_from,
                 now,
             },

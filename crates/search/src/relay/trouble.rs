@@ -19,7 +19,7 @@ impl Relay {
         troubled: &[(usize, Outcome)],
         now: Instant,
     ) {
-        let mut worth_retrying = Vec::new();
+        let (mut worth_retrying, mut shed) = (Vec::new(), Vec::new());
         for &(place, outcome) in troubled {
             let retry = match outcome {
                 // The gateway needs this count, which another node's refusal would replace.
@@ -37,6 +37,9 @@ impl Relay {
                 _ => false,
             };
             worth_retrying.extend(retry.then_some(place));
+            if outcome == Outcome::Missing(Reason::Overloaded) && !from_lab && !self.is_root {
+                shed.push(place);
+            }
         }
         let (mut dispatch, gatherings) = self.dispatch(now);
         let Some(gathering) = gatherings.get_mut(&id) else { return };
@@ -50,6 +53,9 @@ impl Relay {
             }
         }
         dispatch.retry(id, gathering, &worth_retrying, from_lab);
+        shed.sort_unstable();
+        shed.dedup();
+        dispatch.divert(id, gathering, &shed);
         for &(place, outcome) in troubled {
             let is_hoped_for = gathering.slots[place].awaits_any();
             match outcome {
@@ -74,6 +80,10 @@ impl Relay {
             if lateness > PULSE {
                 child.excuse(now, lateness);
             } else if child.review(now, &self.tuning) {
+                // An overloaded lab is often quiet, and a hedge would only add to its load.
+                if child.health == Health::Quiet && child.shedder.is_shedding() {
+                    continue;
+                }
                 worsened.push((id, child.health, child.is_lab()));
             }
         }

@@ -1,0 +1,194 @@
+//! How much a leaf sends to a lab that cannot keep up.
+//!
+//! The leaf times the lab's replies, so one rule serves a lab that is short of CPU and one on a thin
+//! link, and a shed batch costs the lab nothing. While the lab has a standing queue, the rate of its
+//! replies is its capacity. The leaf sends it that much, highest priority first, and reports it
+//! `overloaded` for the rest. While it has no queue, the estimate grows, faster and faster.
+//!
+//! Work is counted in spectra with the default options. Costly searches have lab threads of their
+//! own, and play no part here.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use crate::tuning::ms;
+use crate::{Outcome, Reason, ShedCounts};
+
+/// The estimates are revised this often, if asks keep coming.
+const EPOCH: Duration = ms(200);
+/// A queue that never got shorter than this during an epoch is a standing one.
+const STANDING_QUEUE: Duration = ms(10);
+/// An epoch that ends with a longer queue is a strike, and any other takes half a strike back.
+const LONG_QUEUE: Duration = ms(150);
+/// Shedding starts after so many strikes, if the lab has also missed a deadline. A hiccup earns
+/// fewer, and a queue that makes no batch late does no harm.
+const STRIKES: f64 = 4.0;
+/// Shedding ends when nothing has been shed for this long.
+const RELEASE_AFTER: Duration = ms(10_000);
+/// A lab gets less than its capacity while its queue is longer than this,
+const TARGET_QUEUE: Duration = ms(50);
+/// and nothing when it is this much longer still.
+const DRAIN_WITHIN: Duration = ms(300);
+/// The capacity grows by this share in the first epoch without a queue, and then twice as much in
+/// each, up to the last. From its least to the whole load takes under four seconds.
+const FIRST_GROWTH: f64 = 0.02;
+const LAST_GROWTH: f64 = 0.6;
+/// The bounds of the capacity, as multiples of the work that is offered.
+const LEAST_CAPACITY: f64 = 1.0 / 128.0;
+const MOST_CAPACITY: f64 = 3.0;
+/// An ask that is this old is taken for lost.
+const LOST_AFTER: Duration = ms(5000);
+
+/// One ask, as a lab's shedder sees it.
+pub(super) struct Offer {
+    pub id: u64,
+    pub spectra: usize,
+    pub work: f64,
+    /// The share of the leaf's recent work that has a higher priority.
+    pub percentile: f64,
+    /// When a reply would be back, if the lab took no time.
+    pub due: Instant,
+    pub expires: Instant,
+}
+
+struct Pending {
+    id: u64,
+    work: f64,
+    due: Instant,
+    expires: Instant,
+}
+
+struct Epoch {
+    started: Instant,
+    offered: f64,
+    served: f64,
+    shortest_queue: Duration,
+}
+
+pub(super) struct Shedder {
+    /// In order of id. Unlike a child's debts, these outlive their batches, as the frames do.
+    pending: VecDeque<Pending>,
+    pending_work: f64,
+    epoch: Epoch,
+    /// Both in work a second.
+    offered: f64,
+    capacity: f64,
+    growth: f64,
+    strikes: f64,
+    has_missed: bool,
+    /// Present while the lab counts as overloaded.
+    last_shed: Option<Instant>,
+    unreported: ShedCounts,
+}
+
+impl Shedder {
+    pub fn new(now: Instant) -> Shedder {
+        Shedder {
+            pending: VecDeque::new(),
+            pending_work: 0.0,
+            epoch: Epoch::new(now, Duration::ZERO),
+            offered: 0.0,
+            capacity: f64::INFINITY,
+            growth: FIRST_GROWTH,
+            strikes: 0.0,
+            has_missed: false,
+            last_shed: None,
+            unreported: ShedCounts::default(),
+        }
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.last_shed.is_some()
+    }
+
+    /// Whether to send the ask. If so, the lab's reply is expected at `hear_reply`.
+    pub fn admit(&mut self, offer: &Offer, now: Instant) -> bool {
+        if now - self.epoch.started >= EPOCH {
+            self.end_epoch(now);
+        }
+        let Offer { id, work, due, expires, .. } = *offer;
+        self.epoch.offered += work;
+        if self.is_shedding() && offer.percentile >= self.served_share(due, now) {
+            self.last_shed = Some(now);
+            self.unreported.add(offer.spectra);
+            return false;
+        }
+        let place = match self.pending.back() {
+            Some(last) if id < last.id => self.pending.partition_point(|pending| pending.id < id),
+            _ => self.pending.len(),
+        };
+        self.pending.insert(place, Pending { id, work, due, expires });
+        self.pending_work += work;
+        true
+    }
+
+    pub fn hear_reply(&mut self, id: u64, outcome: Outcome, now: Instant) {
+        let place = self.pending.binary_search_by_key(&id, |pending| pending.id);
+        let Some(pending) = place.ok().and_then(|place| self.pending.remove(place)) else { return };
+        self.pending_work -= pending.work;
+        match outcome {
+            Outcome::Covered => self.epoch.served += pending.work,
+            Outcome::Missing(Reason::Deadline | Reason::Overloaded) => self.has_missed = true,
+            _ => {}
+        }
+        self.epoch.shortest_queue = self.epoch.shortest_queue.min(self.queue(now));
+    }
+
+    /// What has been shed since the last call, for the lab's metrics.
+    pub fn take_counts(&mut self) -> Option<ShedCounts> {
+        (self.unreported.batches > 0).then(|| std::mem::take(&mut self.unreported))
+    }
+
+    /// How long the oldest ask has been at the lab.
+    fn queue(&self, now: Instant) -> Duration {
+        let oldest = self.pending.front();
+        oldest.map_or(Duration::ZERO, |pending| now.saturating_duration_since(pending.due))
+    }
+
+    /// The share of the offered work that the lab should get now.
+    fn served_share(&self, due: Instant, now: Instant) -> f64 {
+        // What is pending foretells a queue at once, where replies show it only later.
+        let foretold = self.pending_work / self.capacity - (due - now).as_secs_f64();
+        let queue = foretold.max(self.queue(now).as_secs_f64());
+        let excess = (queue - TARGET_QUEUE.as_secs_f64()).max(0.0);
+        self.capacity / self.offered * (1.0 - excess / DRAIN_WITHIN.as_secs_f64())
+    }
+
+    fn end_epoch(&mut self, now: Instant) {
+        while let Some(lost) = self.pending.pop_front_if(|pending| pending.due + LOST_AFTER < now) {
+            self.pending_work -= lost.work;
+        }
+        let queue = self.queue(now);
+        let epoch = std::mem::replace(&mut self.epoch, Epoch::new(now, queue));
+        let length = now - epoch.started;
+        let offered = epoch.offered / length.as_secs_f64();
+        self.offered = (self.offered + (offered - self.offered) / 3.0).max(1.0);
+
+        let is_long = queue > LONG_QUEUE;
+        if is_long || epoch.shortest_queue > STANDING_QUEUE {
+            self.capacity = f64::midpoint(self.capacity, epoch.served / length.as_secs_f64());
+            self.growth = FIRST_GROWTH;
+        } else {
+            for _ in 0..length.min(RELEASE_AFTER).div_duration_f64(EPOCH) as u32 {
+                self.capacity *= 1.0 + self.growth;
+                self.growth = (2.0 * self.growth).min(LAST_GROWTH);
+            }
+        }
+        self.capacity =
+            self.capacity.clamp(LEAST_CAPACITY * self.offered, MOST_CAPACITY * self.offered);
+
+        self.strikes = (self.strikes + if is_long { 1.0 } else { -0.5 }).clamp(0.0, STRIKES);
+        self.has_missed &= self.strikes > 0.0;
+        self.has_missed |= self.pending.front().is_some_and(|pending| pending.expires < now);
+        self.last_shed.take_if(|last| now - *last > RELEASE_AFTER);
+        if self.strikes == STRIKES && self.has_missed {
+            self.last_shed = Some(now);
+        }
+    }
+}
+
+impl Epoch {
+    fn new(started: Instant, queue: Duration) -> Epoch {
+        Epoch { started, offered: 0.0, served: 0.0, shortest_queue: queue }
+    }
+}
