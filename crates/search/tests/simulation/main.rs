@@ -5,6 +5,8 @@
 mod access;
 mod lab;
 mod mesh;
+mod shedding;
+mod slowness;
 
 use std::time::{Duration, Instant};
 

@@ -9,6 +9,7 @@ use rand::prelude::*;
 use spectramesh_search::*;
 
 use crate::lab::{self, Lab};
+use crate::slowness::Slowness;
 
 pub type NodeId = usize;
 pub const GATEWAY: NodeId = 0;
@@ -27,6 +28,8 @@ pub struct Node {
     pub is_dead: bool,
     pub is_hostile: bool,
     pub paused_until: Instant,
+    /// Only a lab's node heeds it.
+    pub slowness: Slowness,
     /// At a lab's node: the records that it has caught up with.
     held: Pin,
     /// At a lab's node. The nodes of a lab do not share their budgets here.
@@ -44,6 +47,7 @@ struct Link {
     latency: Duration,
     /// When the last frame arrives, downward and upward.
     busy_until: [Instant; 2],
+    pulsed_until: Instant,
     is_open: bool,
 }
 
@@ -57,6 +61,8 @@ enum Event {
         link: usize,
         upward: bool,
     },
+    /// A slow node has finished a search, or is still at it.
+    Say(usize, Up),
     Alarm,
     /// A lab's node catches up with the directory.
     Sync,
@@ -119,6 +125,7 @@ impl Mesh {
             is_dead,
             is_hostile,
             paused_until,
+            slowness: Slowness::default(),
             held,
             access: lab::access(Policy::for_everyone(Permission::Trusted)),
             alarm: None,
@@ -172,6 +179,7 @@ impl Mesh {
             leaf_link,
             latency,
             busy_until,
+            pulsed_until: now,
             is_open: true,
         });
         self.send(self.links.len() - 1, true, wire::encode_up(&greeting));
@@ -261,6 +269,7 @@ impl Mesh {
         let now = self.now;
         match event {
             Event::Alarm => self.nodes[node].alarm = None,
+            Event::Say(link, message) => self.send(link, true, wire::encode_up(&[message])),
             Event::Sync => self.sync(node),
             Event::Frame { link, upward: true, frame } => {
                 let child = self.links[link].child_id;
@@ -312,7 +321,17 @@ impl Mesh {
             if is_hostile {
                 lab::corrupt(&mut reply, &mut self.random);
             }
-            replies.push(Up::Reply(reply));
+            let (done, is_in_time) = self.nodes[node].slowness.search(ask, self.now);
+            if done == self.now {
+                replies.push(Up::Reply(reply));
+                continue;
+            }
+            while self.links[link].pulsed_until.max(self.now) + PULSE < done {
+                self.links[link].pulsed_until = self.links[link].pulsed_until.max(self.now) + PULSE;
+                self.schedule(self.links[link].pulsed_until, node, Event::Say(link, Up::Pulse));
+            }
+            let reply = if is_in_time { reply } else { Reply::refusing(ask, Reason::Deadline) };
+            self.schedule(done, node, Event::Say(link, Up::Reply(reply)));
         }
         if !replies.is_empty() {
             self.send(link, true, wire::encode_up(&replies));
@@ -376,9 +395,15 @@ impl Mesh {
 
     fn carry(&mut self, link: usize, upward: bool, event: Event) {
         let link = &mut self.links[link];
+        let sent = match (&event, &mut self.nodes[link.child]) {
+            (Event::Frame { frame, .. }, Node { brain: Brain::Lab(_), slowness, .. }) => {
+                slowness.transmit(frame.len(), upward, self.now)
+            }
+            _ => self.now,
+        };
         let resends = u32::from(self.random.random_bool(self.loss));
         let delay = link.latency * (1 + 4 * resends) + ms(self.random.random_range(0..3));
-        let arrival = link.busy_until[usize::from(upward)].max(self.now + delay);
+        let arrival = link.busy_until[usize::from(upward)].max(sent + delay);
         // On a gateway's trunks, frames overtake each other.
         if link.parent != GATEWAY {
             link.busy_until[usize::from(upward)] = arrival;
