@@ -5,6 +5,7 @@ mod cancellation;
 mod crew;
 mod custody;
 mod leaf_links;
+mod load;
 mod preference;
 mod round;
 mod showcase;

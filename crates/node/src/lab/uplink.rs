@@ -115,6 +115,7 @@ fn handle_frame(
     if let Some(reminder) = actions.reminder {
         lab.custody.remind(reminder);
     }
+    lab.custody.load.note_frame(&actions.searches, actions.shed);
     for (id, errand) in actions.errands {
         lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
     }

@@ -37,6 +37,10 @@ impl Status for Custody {
         })
     }
 
+    fn warning(&self) -> Option<String> {
+        self.load.warning()
+    }
+
     fn measure(&self, metrics: &mut Metrics) {
         let (state, queries) = (self.state(), self.queries_received.load(Relaxed));
         let ledger = &state.ledger;
@@ -53,5 +57,6 @@ impl Status for Custody {
         metrics.counter("index_files_repaired", "Damaged files written again.", repaired_files);
         metrics.counter("index_rebuilds", "Rebuilds after damage in memory.", rebuilds);
         metrics.counter("queries_received", "Query spectra received.", queries);
+        self.load.measure(metrics);
     }
 }

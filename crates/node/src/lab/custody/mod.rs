@@ -41,6 +41,7 @@ use vouching::Witnesses;
 
 use super::access::AccessStore;
 use super::leaf_links::LeafLinks;
+use super::load::Load;
 use crate::config::LabConfig;
 use crate::moment::Moment;
 
@@ -72,6 +73,7 @@ pub struct Custody {
     pub has_new_complaint: Arc<Notify>,
     pub leaf_links: LeafLinks,
     pub access: Arc<AccessStore>,
+    pub load: Load,
     lab: String,
     curators: Vec<blake3::Hash>,
     library: Library,
@@ -210,6 +212,7 @@ impl Custody {
             has_new_complaint: Arc::default(),
             leaf_links: LeafLinks::default(),
             access,
+            load: Load::default(),
             lab,
             curators,
             library,
