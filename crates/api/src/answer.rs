@@ -97,6 +97,7 @@ impl Coverage {
     /// The reason of a lab that the search's own options left out.
     pub const EXCLUDED: &str = "excluded";
     /// The reason of a lab that the administrator has taken out of searches.
+    pub const OVERLOADED: &str = "overloaded";
     pub const SUSPENDED: &str = "suspended";
 
     /// The missing labs that the researcher wanted, each with its reason.

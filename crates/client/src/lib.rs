@@ -15,6 +15,7 @@ mod error;
 mod failover;
 mod gateways;
 mod lab;
+mod missing_labs;
 pub mod report;
 mod run;
 mod summary;

@@ -1,17 +1,17 @@
 //! Searching a whole run: several batches in flight, their answers in order.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use api::{QuerySpectrum, SearchAnswer, SearchRequest, SpectrumResult};
+use api::{Coverage, QuerySpectrum, SearchAnswer, SearchRequest, SpectrumResult};
 use futures::{Stream, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::union::unite;
+use crate::missing_labs::MissingLabs;
+use crate::union::{supplements, unite};
 use crate::{Error, Gateways};
 
 /// At 40 bytes of JSON a peak, a batch stays well within what a gateway accepts.
@@ -20,8 +20,6 @@ const MAX_BATCH_PEAKS: usize = 250_000;
 const MAX_OPEN_BATCHES: usize = 128;
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
-/// While labs stay missing, one batch asks this often on behalf of all that wait.
-const SCOUTING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct RunPlan {
@@ -30,7 +28,8 @@ pub struct RunPlan {
     /// How many batches are in flight at once.
     pub parallel: usize,
     /// For how long to ask again about a batch whose answer lacks a lab. A lab that was excluded
-    /// is not waited for, and one that declined or is suspended ends all waiting.
+    /// is not waited for, and one that declined or is suspended ends all waiting. An overloaded lab
+    /// is waited for until it has served no batch of the run for this long.
     pub complete_within: Option<Duration>,
 }
 
@@ -78,7 +77,7 @@ impl Gateways {
             gateways: self.clone(),
             plan: plan.clone(),
             turns: Arc::new(Semaphore::new(plan.parallel.max(1))),
-            lately_missing: Mutex::new((Instant::now(), BTreeSet::new())),
+            missing_labs: Mutex::new(MissingLabs::new()),
             gave_up: AtomicBool::new(false),
         });
         #[allow(
@@ -102,8 +101,7 @@ struct Run {
     /// One for each request in flight. A batch that waits for a lab holds none, so all batches
     /// sit out a stall together, and not one after another.
     turns: Arc<Semaphore>,
-    /// The labs that the latest answer missed, and when a batch was last answered or sent to scout.
-    lately_missing: Mutex<(Instant, BTreeSet<String>)>,
+    missing_labs: Mutex<MissingLabs>,
     /// Once one batch has given up the run cannot be complete, so the others stop asking too.
     gave_up: AtomicBool,
 }
@@ -115,19 +113,29 @@ impl Run {
 
     async fn ask(&self, request: &SearchRequest) -> Result<SearchAnswer, Error> {
         let answer = self.gateways.search(request).await?;
-        let missing = answer.coverage.missing.keys().cloned().collect();
-        *self.lately_missing.lock().unwrap() = (Instant::now(), missing);
+        self.missing_labs().note(&answer.coverage);
         Ok(answer)
     }
 
-    /// Whether a lab that `answer` lacks seems to be back, or it is time for someone to find out.
-    fn is_worth_asking_again(&self, answer: &SearchAnswer) -> bool {
-        let (heard_at, missing) = &mut *self.lately_missing.lock().unwrap();
-        let is_time_to_scout = heard_at.elapsed() >= SCOUTING;
-        if is_time_to_scout {
-            *heard_at = Instant::now();
+    fn missing_labs(&self) -> MutexGuard<'_, MissingLabs> {
+        self.missing_labs.lock().expect("keeping notes does not panic")
+    }
+
+    /// Asks only the labs that `earlier` lacks, unless the members have changed or are in doubt.
+    async fn ask_again(
+        &self,
+        earlier: &Coverage,
+        request: &SearchRequest,
+    ) -> Result<SearchAnswer, Error> {
+        if !earlier.stale_members {
+            let labs = Some(earlier.wanted_but_missing().map(|(lab, _)| lab.clone()).collect());
+            let later =
+                self.ask(&SearchRequest { labs, exclude_labs: None, ..request.clone() }).await?;
+            if supplements(earlier, &later.coverage) {
+                return Ok(later);
+            }
         }
-        is_time_to_scout || answer.coverage.missing.keys().any(|lab| !missing.contains(lab))
+        self.ask(request).await
     }
 
     async fn answer(
@@ -140,7 +148,7 @@ impl Run {
         let mut answer = self.ask(&request).await?;
         drop(turn);
         if let Some(limit) = self.plan.complete_within {
-            answer = self.complete(answer, &request, Instant::now() + limit).await;
+            answer = self.complete(answer, &request, limit).await;
         }
         Ok(AnsweredBatch { batch: Batch { spectra: request.spectra, ..batch }, answer })
     }
@@ -150,10 +158,10 @@ impl Run {
         &self,
         mut answer: SearchAnswer,
         request: &SearchRequest,
-        end: Instant,
+        limit: Duration,
     ) -> SearchAnswer {
         let is_in_vain = || self.gave_up.load(Ordering::Relaxed);
-        let mut pause = SHORTEST_PAUSE;
+        let (mut pause, mut end) = (SHORTEST_PAUSE, Instant::now() + limit);
         while !answer.coverage.has_all_wanted() && !is_in_vain() {
             if answer.coverage.is_final() {
                 self.gave_up.store(true, Ordering::Relaxed);
@@ -163,18 +171,29 @@ impl Run {
             self.gateways
                 .tell(&format!("waiting for {}", awaited.map_or("the directory", String::as_str)));
             tokio::time::sleep_until(end.min(Instant::now() + pause)).await;
-            if Instant::now() < end && !self.is_worth_asking_again(&answer) {
+            // An overloaded lab serves a share of what it is asked, so each try is a new chance.
+            if answer.coverage.missing.values().any(|reason| reason == Coverage::OVERLOADED) {
+                pause = SHORTEST_PAUSE;
+            } else if Instant::now() >= end
+                || self.missing_labs().is_worth_asking_again(&answer.coverage)
+            {
+                pause = (pause * 2).min(LONGEST_PAUSE);
+            } else {
                 continue;
             }
-            pause = (pause * 2).min(LONGEST_PAUSE);
             let _turn = self.turn().await;
             if is_in_vain() {
                 break;
             }
             // A failure here loses nothing: the answer in hand says that it is partial.
             let last_moment = end.max(Instant::now()) + request.deadline();
-            if let Ok(Ok(later)) = timeout_at(last_moment, self.ask(request)).await {
+            if let Ok(Ok(later)) =
+                timeout_at(last_moment, self.ask_again(&answer.coverage, request)).await
+            {
                 answer = unite(answer, later, request);
+            }
+            if let Some(progress) = self.missing_labs().last_progress(&answer.coverage) {
+                end = end.max(progress + limit);
             }
             if !answer.coverage.has_all_wanted() && Instant::now() >= end {
                 self.gave_up.store(true, Ordering::Relaxed);

@@ -35,6 +35,13 @@ pub(crate) fn unite(
     later
 }
 
+/// Whether an answer over only the labs that `earlier` lacks can be united with it. It cannot once
+/// a lab has joined, which would pass for one that the researcher excluded.
+pub(crate) fn supplements(earlier: &Coverage, later: &Coverage) -> bool {
+    let is_known = |lab| earlier.covered.contains_key(lab) || earlier.missing.contains_key(lab);
+    later.missing.keys().all(is_known) && still_stands(earlier, later)
+}
+
 /// A list that was cut to k cannot lose hits afterwards, so an earlier answer is worthless once
 /// one of its labs has left the mesh or retired a deposit.
 fn still_stands(earlier: &Coverage, later: &Coverage) -> bool {

@@ -51,6 +51,10 @@ impl Node {
         Self { url, bodies }
     }
 
+    fn request(&self, number: usize) -> SearchRequest {
+        serde_json::from_slice(&self.bodies.lock().unwrap()[number]).unwrap()
+    }
+
     fn requests(&self) -> usize {
         self.bodies.lock().unwrap().len()
     }
@@ -164,8 +168,32 @@ async fn a_batch_that_waits_for_a_lab_does_not_hold_up_the_next() {
     let node = Node::following(vec![covering(&["a"]), covering(&["a", "b"])]).await;
     let batches = run(&node, 2, Duration::from_secs(60)).await;
     assert!(batches.iter().all(|batch| batch.answer.status == Status::Complete));
-    let bodies = node.bodies.lock().unwrap();
-    assert!(bodies[0] != bodies[1] && bodies[0] == bodies[2]);
+    let asked = [0, 1, 2].map(|number| node.request(number).spectra.remove(0).id);
+    assert_eq!(asked, ["0", "1", "0"]);
+}
+
+/// As `covering`, with these labs and reasons as the missing ones.
+fn with_reasons(labs: &[&str], missing: Value) -> Step {
+    let Step::Reply(mut answer) = covering(labs) else { unreachable!() };
+    answer["coverage"]["missing"] = missing;
+    Step::Reply(answer)
+}
+
+#[tokio::test]
+async fn only_the_missing_labs_are_asked_again() {
+    let shed = with_reasons(&["a"], json!({"b": "overloaded"}));
+    let node = Node::following(vec![shed, with_reasons(&["b"], json!({"a": "excluded"}))]).await;
+    let answer = run(&node, 1, Duration::from_secs(60)).await.remove(0).answer;
+    assert_eq!((answer.status, answer.results[0].hits.len()), (Status::Complete, 2));
+    assert_eq!([0, 1].map(|number| node.request(number).labs), [None, Some(vec!["b".into()])]);
+}
+
+#[tokio::test]
+async fn a_lab_that_joins_meanwhile_does_not_pass_for_one_that_the_researcher_excluded() {
+    let joined = with_reasons(&["b"], json!({"a": "excluded", "c": "excluded"}));
+    let node = Node::following(vec![covering(&["a"]), joined, covering(&["a", "b"])]).await;
+    let answer = run(&node, 1, Duration::from_secs(60)).await.remove(0).answer;
+    assert_eq!((answer.status, node.request(2).labs), (Status::Complete, None));
 }
 
 #[tokio::test]
