@@ -6,7 +6,7 @@
 //! batches are quick there is no limit at all.
 //!
 //! A few slow labs are no reason to refuse: their leaves shed for them. Shedding keeps batches quick
-//! even when most labs are overloaded, so the limit is also steered by the share of poor answers.
+//! even when most labs are overloaded, so the limit is also steered by the share of labs that are.
 
 use std::time::{Duration, Instant};
 
@@ -36,9 +36,10 @@ const FAR_TOO_QUICK: f64 = 0.92;
 /// limit may rise: this is its gain times the refused share.
 const RISE: f64 = 0.5;
 const MAX_GAIN: f64 = 8.0;
-/// A limit aims at this share of poor answers, and engages at twice as many.
-const POOR_SHARE: f64 = 0.1;
-/// The refused and poor shares are averages over about so many batches.
+/// A limit aims at this share of overloaded labs, and engages at the second.
+const OVERLOADED_AIM: f64 = 0.3;
+const OVERLOADED_BUSY: f64 = 0.45;
+/// The refused share is an average over about so many batches.
 const RECENT_BATCHES: f64 = 32.0;
 /// An engaged limit aims this far below the pace that engaged it.
 const HYSTERESIS: Duration = ms(55);
@@ -76,13 +77,13 @@ pub struct Ticket {
     spectra: usize,
 }
 
-/// How long a batch took, and how long it may take before the mesh counts as busy.
-#[derive(Clone, Copy, Debug)]
+/// What one batch showed of the mesh's load.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Pace {
+    /// How long four fifths of the labs took.
     pub taken: Duration,
-    pub busy_from: Duration,
-    /// See [`crate::Answer::is_poor`].
-    pub is_poor: bool,
+    /// The share of the labs that shed it, ran out of time, or read it late.
+    pub overloaded_share: f64,
 }
 
 /// How far a limit has come in its search for the mesh's capacity.
@@ -101,13 +102,14 @@ pub struct Admission {
     course: Course,
     last_refusal: Instant,
     refused_share: f64,
-    poor_share: f64,
     slow_since: Option<Instant>,
     /// Until then, slow batches are those from before the last cut.
     settles: Instant,
     epoch_start: Instant,
     /// How long each batch of this epoch took.
     times: Vec<Duration>,
+    /// Their sum.
+    overloaded_shares: f64,
 }
 
 impl Admission {
@@ -120,11 +122,11 @@ impl Admission {
             course: Course::Falling,
             last_refusal: now,
             refused_share: 0.0,
-            poor_share: 0.0,
             slow_since: None,
             settles: now,
             epoch_start: now,
             times: Vec::new(),
+            overloaded_shares: 0.0,
         }
     }
 
@@ -163,8 +165,9 @@ impl Admission {
         Ok(Ticket { researcher: researcher.into(), spectra })
     }
 
-    /// `pace` is absent for a batch that says nothing about the mesh's queues.
-    pub fn finish(&mut self, ticket: Ticket, pace: Option<Pace>, now: Instant) {
+    /// `pace` is absent for a batch that says nothing about the mesh's queues. It comes with the
+    /// time that a batch may take before the mesh counts as busy.
+    pub fn finish(&mut self, ticket: Ticket, pace: Option<(Pace, Duration)>, now: Instant) {
         (self.spectra, self.batches) = (self.spectra - ticket.spectra, self.batches - 1);
         if let Some(own) = self.by_researcher.get_mut(&ticket.researcher) {
             *own -= ticket.spectra;
@@ -175,11 +178,11 @@ impl Admission {
         if self.slow_since.is_none() && now - self.last_refusal > RELEASE_AFTER {
             (self.limit, self.course) = (None, Course::Falling);
         }
-        let Some(pace) = pace else { return };
+        let Some((pace, busy_from)) = pace else { return };
         self.times.push(pace.taken);
-        self.poor_share += (f64::from(pace.is_poor) - self.poor_share) / RECENT_BATCHES;
+        self.overloaded_shares += pace.overloaded_share;
         if self.times.len() >= EPOCH_BATCHES && now - self.epoch_start >= EPOCH {
-            self.end_epoch(pace.busy_from, now);
+            self.end_epoch(busy_from, now);
         }
     }
 
@@ -202,6 +205,7 @@ impl Admission {
         // The median, which stalls and lost packets do not move.
         let middle = self.times.len() / 2;
         let typical = *self.times.select_nth_unstable(middle).1;
+        let overloaded = std::mem::take(&mut self.overloaded_shares) / self.times.len() as f64;
         self.times.clear();
         let started = std::mem::replace(&mut self.epoch_start, now);
 
@@ -209,8 +213,8 @@ impl Admission {
         let (demand, is_crowded) = (self.demand(heaviest), self.is_crowding(heaviest));
         let busy_from = busy_from.saturating_sub(if is_crowded { SPARING } else { Duration::ZERO });
         let slowness = typical.div_duration_f64(busy_from.saturating_sub(HYSTERESIS).max(ms(1)));
-        let slowness = slowness.max(1.0 + self.poor_share - POOR_SHARE);
-        let is_slow = typical > busy_from || self.poor_share > 2.0 * POOR_SHARE;
+        let slowness = slowness.max(1.0 + (overloaded - OVERLOADED_AIM) / 2.0);
+        let is_slow = typical > busy_from || overloaded > OVERLOADED_BUSY;
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
 
         let is_engaged = self.limit.is_some()

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crate::hits::Pile;
 use crate::wave::FirstWave;
-use crate::{Ask, Batch, Hits, Outcome, Pack, Probes, Reason, Reply, Roster};
+use crate::{Ask, Batch, Hits, Outcome, Pace, Pack, Probes, Reason, Reply, Roster};
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {
@@ -15,17 +15,8 @@ pub struct Answer {
     pub missing: BTreeMap<u16, Reason>,
     /// The exact top k over the covered labs: by spectrum, and then best first.
     pub hits: Hits,
-    /// How long all its labs but the stragglers took. Absent if it concerned no more than those.
-    pub pace: Option<Duration>,
-}
-
-impl Answer {
-    /// Whether so many labs shed the batch that the whole mesh must be overloaded: over a third.
-    /// One lab among several is never enough.
-    pub fn is_poor(&self) -> bool {
-        let shed = self.missing.values().filter(|reason| **reason == Reason::Overloaded).count();
-        shed * 3 > self.roster.len() && shed >= self.roster.len().min(2)
-    }
+    /// Absent if the batch concerned too few labs to say anything about the whole mesh.
+    pub pace: Option<Pace>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,7 +31,9 @@ pub(crate) struct Inquiry {
     started: Instant,
     cut_off: Instant,
     first_wave: Option<FirstWave>,
-    pace: Option<Duration>,
+    /// How long all its labs but the stragglers took.
+    taken: Option<Duration>,
+    backed_up: usize,
     /// By rank.
     standings: Vec<Standing>,
     awaited: usize,
@@ -72,7 +65,8 @@ impl Inquiry {
             started: now,
             cut_off,
             first_wave: (!first_wave.is_empty()).then(|| FirstWave::new(first_wave, now)),
-            pace: None,
+            taken: None,
+            backed_up: 0,
             out_of_time: 0,
             standings,
             awaited: batch.targets.len(),
@@ -128,13 +122,14 @@ impl Inquiry {
                 Outcome::Late => {}
             }
         }
+        self.backed_up += usize::from(reply.backed_up);
         self.ceilings.extend(reply.ceilings);
         // While a lab without ceilings is awaited, the answer could not go yet anyway.
         if self.awaited <= self.ceilings.len() {
             self.rule_out();
         }
         if self.awaited + self.out_of_time <= self.stragglers() {
-            self.pace.get_or_insert(now - self.started);
+            self.taken.get_or_insert(now - self.started);
         }
     }
 
@@ -168,6 +163,23 @@ impl Inquiry {
         }
     }
 
+    fn pace(&self) -> Option<Pace> {
+        let is_overloaded = |standing: &&Standing| {
+            matches!(
+                standing,
+                Standing::Awaited | Standing::Missing(Reason::Overloaded | Reason::Deadline)
+            )
+        };
+        let overloaded = self.backed_up + self.standings.iter().filter(is_overloaded).count();
+        let labs = self.batch.roster.len();
+        (self.batch.targets.len() > self.stragglers()).then(|| Pace {
+            taken: self.taken.unwrap_or(self.cut_off - self.started),
+            // One lab among several is never a reason to refuse.
+            overloaded_share: overloaded.saturating_sub((labs > 1).into()).min(labs) as f64
+                / labs as f64,
+        })
+    }
+
     /// How many slow labs say nothing of the whole mesh's load.
     fn stragglers(&self) -> usize {
         self.batch.roster.len() / 5
@@ -186,8 +198,7 @@ impl Inquiry {
                 Standing::Covered => None,
             });
         self.hits.merge(&self.batch.terms.options);
-        let pace = (self.batch.targets.len() > self.stragglers())
-            .then(|| self.pace.unwrap_or(self.cut_off - self.started));
+        let pace = self.pace();
         Answer {
             roster: self.batch.roster,
             missing: missing.collect(),

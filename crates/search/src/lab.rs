@@ -14,6 +14,9 @@ use crate::{
     Up, is_costly,
 };
 
+/// On a machine with a core to spare, a frame waits less than this, even a long one.
+const BACKED_UP_FROM: Duration = Duration::from_millis(30);
+
 /// What a lab's node can search at the moment when a frame is read.
 pub struct LabState<'a> {
     /// The node holds every deposit from 1 to this that is not retired.
@@ -74,6 +77,12 @@ impl LeafLink {
     /// How long the latest frame waited before it was read.
     pub fn queue_delay(&self) -> Duration {
         self.lag.of_latest_frame()
+    }
+
+    /// Whether the latest frame waited for a core or in the link. The lab's replies say so: when
+    /// many labs do at once, what they share is full, and gateways refuse before it collapses.
+    pub fn is_backed_up(&self) -> bool {
+        self.queue_delay() >= BACKED_UP_FROM
     }
 
     pub fn handle_frame(

@@ -170,6 +170,8 @@ pub struct Reply {
     pub hits: Hits,
     /// For labs that have not been heard: the highest score that each could give each probe.
     pub ceilings: Vec<(u16, Vec<u32>)>,
+    /// How many of the covered labs read the ask late. See [`crate::LeafLink::is_backed_up`].
+    pub backed_up: u16,
 }
 
 impl Reply {

@@ -26,7 +26,7 @@ fn good_shares(crowd_load: f64, greedy_load: f64) -> [f64; 2] {
         now += Duration::from_secs_f64(gap);
         while let Some(entry) = in_flight.first_entry().filter(|entry| *entry.key() <= now) {
             let (finished, (gateway, ticket, taken)): (_, (usize, _, _)) = entry.remove_entry();
-            let pace = Pace { taken, busy_from: Duration::from_millis(720), is_poor: false };
+            let pace = (Pace { taken, overloaded_share: 0.0 }, Duration::from_millis(720));
             gateways[gateway].finish(ticket, Some(pace), finished);
         }
 

@@ -87,7 +87,7 @@ fn reply(ask: &Ask, behaviour: Behaviour) -> Reply {
             hits.push(probe, hit);
         }
     }
-    Reply { id: ask.id, outcomes: [(lab, Outcome::Covered)].into(), hits, ceilings: Vec::new() }
+    Reply { id: ask.id, outcomes: [(lab, Outcome::Covered)].into(), hits, ..Reply::default() }
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn reply(id: u64) -> Up {
     };
     let mut hits = Hits::default();
     hits.push(0, (&hit).into());
-    Up::Reply(Reply { id, outcomes: [(3, Outcome::Covered)].into(), hits, ceilings: vec![] })
+    Up::Reply(Reply { id, outcomes: [(3, Outcome::Covered)].into(), hits, ..Reply::default() })
 }
 
 fn damaged(frame: &[u8], changes: &[(usize, u8)]) -> bytes::Bytes {

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use api::Problem;
 use search::{
-    Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Pace, Refusal, Relay,
-    Reminder, Showing, Ticket, Tuning,
+    Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Refusal, Relay, Reminder,
+    Showing, Ticket, Tuning,
 };
 use tokio::sync::oneshot;
 
@@ -106,12 +106,9 @@ impl Machine for Desk {
         let commands = self.coordinator.poll(now);
         for (id, answer) in self.coordinator.take_answers() {
             let Some(waiting) = self.waiting.remove(&id) else { continue };
-            let pace = self.busy.filter(|_| waiting.is_telling).zip(answer.pace);
-            let pace = pace.map(|(busy, taken)| Pace {
-                taken,
-                is_poor: answer.is_poor(),
-                busy_from: busy + self.coordinator.relay().longest_round_trip(),
-            });
+            let busy_from =
+                self.busy.map(|busy| busy + self.coordinator.relay().longest_round_trip());
+            let pace = answer.pace.filter(|_| waiting.is_telling).zip(busy_from);
             self.admission.finish(waiting.ticket, pace, now);
             // The client may have gone.
             let _ = waiting.client.send(answer);

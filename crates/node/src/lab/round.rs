@@ -25,6 +25,7 @@ pub struct Round {
     probes: Vec<(u32, u8)>,
     holdings: Holdings,
     pub arrival: Instant,
+    is_backed_up: bool,
     progress: Mutex<Progress>,
     replies: Replies,
     /// Only a costly round has this, and such a round has one ask.
@@ -42,6 +43,7 @@ impl Round {
         asks: Vec<Ask>,
         holdings: Holdings,
         replies: Replies,
+        is_backed_up: bool,
         cancellations: &mut Cancellations,
     ) -> Round {
         let cancelled =
@@ -51,7 +53,16 @@ impl Round {
             .collect();
         let results = vec![Ok(Hits::default()); asks.len()];
         let progress = Mutex::new(Progress { probes_left: probes.len(), results });
-        Round { asks, probes, holdings, arrival: Instant::now(), progress, replies, cancelled }
+        Round {
+            asks,
+            probes,
+            holdings,
+            arrival: Instant::now(),
+            is_backed_up,
+            progress,
+            replies,
+            cancelled,
+        }
     }
 
     pub fn is_costly(&self) -> bool {
@@ -164,7 +175,8 @@ impl Round {
         let replies = self.asks.iter().zip(results).map(|(ask, result)| match result {
             Ok(hits) => {
                 let outcomes = [(ask.targets[0].rank, Outcome::Covered)].into();
-                Reply { id: ask.id, outcomes, hits, ceilings: Vec::new() }
+                let backed_up = self.is_backed_up.into();
+                Reply { id: ask.id, outcomes, hits, backed_up, ..Reply::default() }
             }
             Err(reason) => Reply::refusing(ask, reason),
         });

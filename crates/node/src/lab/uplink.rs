@@ -120,7 +120,8 @@ fn handle_frame(
         lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
     }
     for asks in actions.searches {
-        let round = Round::new(asks, holdings.clone(), replies.clone(), cancellations);
+        let round =
+            Round::new(asks, holdings.clone(), replies.clone(), link.is_backed_up(), cancellations);
         lab.crew.search(round, link.queue_delay());
     }
     actions.cancelled.into_iter().for_each(|ask| cancellations.cancel(ask));

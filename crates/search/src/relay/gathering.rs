@@ -203,6 +203,8 @@ impl Gathering {
             }
             self.record(place, Outcome::Covered);
         }
+        let backed_up = usize::from(reply.backed_up).min(reply.outcomes.len());
+        self.news.backed_up = self.news.backed_up.saturating_add(backed_up as u16);
         self.hits.add(std::mem::take(&mut reply.hits), &self.terms.options);
         for (rank, ceilings) in reply.ceilings.drain(..) {
             if let Some(place) = self.place_of(rank) {

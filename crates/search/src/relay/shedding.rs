@@ -23,8 +23,10 @@ const LONG_QUEUE: Duration = ms(150);
 /// Shedding starts after so many strikes, if the lab has also missed a deadline. A hiccup earns
 /// fewer, and a queue that makes no batch late does no harm.
 const STRIKES: f64 = 4.0;
-/// Shedding ends when nothing has been shed for this long.
-const RELEASE_AFTER: Duration = ms(10_000);
+/// A miss counts for this long, so a lab at the edge of its capacity need not miss again and again.
+const MISS_COUNTS_FOR: Duration = ms(20_000);
+/// Shedding ends when the lab's capacity has been enough for this long.
+const RELEASE_AFTER: Duration = ms(1500);
 /// A lab gets less than its capacity while its queue is longer than this,
 const TARGET_QUEUE: Duration = ms(50);
 /// and nothing when it is this much longer still.
@@ -75,9 +77,9 @@ pub(super) struct Shedder {
     capacity: f64,
     growth: f64,
     strikes: f64,
-    has_missed: bool,
-    /// Present while the lab counts as overloaded.
-    last_shed: Option<Instant>,
+    last_miss: Option<Instant>,
+    /// Present while the leaf sheds for the lab.
+    last_overloaded: Option<Instant>,
     unreported: ShedCounts,
 }
 
@@ -91,14 +93,14 @@ impl Shedder {
             capacity: f64::INFINITY,
             growth: FIRST_GROWTH,
             strikes: 0.0,
-            has_missed: false,
-            last_shed: None,
+            last_miss: None,
+            last_overloaded: None,
             unreported: ShedCounts::default(),
         }
     }
 
     pub fn is_shedding(&self) -> bool {
-        self.last_shed.is_some()
+        self.last_overloaded.is_some()
     }
 
     /// Whether to send the ask. If so, the lab's reply is expected at `hear_reply`.
@@ -109,7 +111,6 @@ impl Shedder {
         let Offer { id, work, due, expires, .. } = *offer;
         self.epoch.offered += work;
         if self.is_shedding() && offer.percentile >= self.served_share(due, now) {
-            self.last_shed = Some(now);
             self.unreported.add(offer.spectra);
             return false;
         }
@@ -128,7 +129,7 @@ impl Shedder {
         self.pending_work -= pending.work;
         match outcome {
             Outcome::Covered => self.epoch.served += pending.work,
-            Outcome::Missing(Reason::Deadline | Reason::Overloaded) => self.has_missed = true,
+            Outcome::Missing(Reason::Deadline | Reason::Overloaded) => self.last_miss = Some(now),
             _ => {}
         }
         self.epoch.shortest_queue = self.epoch.shortest_queue.min(self.queue(now));
@@ -169,7 +170,7 @@ impl Shedder {
             self.capacity = f64::midpoint(self.capacity, epoch.served / length.as_secs_f64());
             self.growth = FIRST_GROWTH;
         } else {
-            for _ in 0..length.min(RELEASE_AFTER).div_duration_f64(EPOCH) as u32 {
+            for _ in 0..length.min(LOST_AFTER).div_duration_f64(EPOCH) as u32 {
                 self.capacity *= 1.0 + self.growth;
                 self.growth = (2.0 * self.growth).min(LAST_GROWTH);
             }
@@ -178,12 +179,16 @@ impl Shedder {
             self.capacity.clamp(LEAST_CAPACITY * self.offered, MOST_CAPACITY * self.offered);
 
         self.strikes = (self.strikes + if is_long { 1.0 } else { -0.5 }).clamp(0.0, STRIKES);
-        self.has_missed &= self.strikes > 0.0;
-        self.has_missed |= self.pending.front().is_some_and(|pending| pending.expires < now);
-        self.last_shed.take_if(|last| now - *last > RELEASE_AFTER);
-        if self.strikes == STRIKES && self.has_missed {
-            self.last_shed = Some(now);
+        if self.pending.front().is_some_and(|pending| pending.expires < now) {
+            self.last_miss = Some(now);
         }
+        let has_missed = self.last_miss.is_some_and(|miss| now - miss < MISS_COUNTS_FOR);
+        if self.strikes == STRIKES && has_missed
+            || self.is_shedding() && self.capacity < self.offered
+        {
+            self.last_overloaded = Some(now);
+        }
+        self.last_overloaded.take_if(|last| now - *last > RELEASE_AFTER);
     }
 }
 
