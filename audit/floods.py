@@ -114,15 +114,17 @@ class Floods:
         self.answers = [answer["results"] for answer in calm]
 
     def flood(self, targets, meanwhile=lambda: None):
-        reports = PROCESSES.Queue()
+        began, reports = time.time(), PROCESSES.Queue()
         for target in targets:
             PROCESSES.Process(target=hold, args=(target, reports)).start()
         time.sleep(FLOOD_SECONDS / 3)
         problems = self.deposit() + (meanwhile() or [])
+        time.sleep(max(0, began + FLOOD_SECONDS - 1 - time.time()))
+        sockets_mb = round(int(re.search(r"TCP:.* mem (\d+)", Path("/proc/net/sockstat").read_text())[1]) * 4096 / 1e6)
         floods = [reports.get(timeout=120) for _ in targets]
         if any(flood["opened"] < flood["wanted"] for flood in floods):
             problems.append("the flood did not reach its size")
-        return {"floods": floods, "problems": problems}
+        return {"all_sockets_mb": sockets_mb, "floods": floods, "problems": problems}
 
     def deposit(self):
         """Its precursor lies beyond every honest query's."""
@@ -182,18 +184,27 @@ class Floods:
     def unfinished_from_many(self):
         return self.flood([self.halves(token) for token in self.others])
 
-    def unread_answers(self, token):
-        """Every answer has 20,000 hits. They are asked for slowly enough to be served."""
-        request = search(token, 0, 200, k=100, distinct="spectrum", precursor_da=0.1, deadline_ms=60000)
+    def unread_answers(self, token, width):
+        """They are asked for slowly enough to be served. At 0.5 each has 3 MB, and at 0.1 it fits a socket's buffer."""
+        request = search(token, 0, 200, k=100, distinct="spectrum", precursor_da=width, deadline_ms=60000)
         return Flood(self.urls[0], 1000, [request], pause=0.008)
 
-    def unread(self):
-        return self.needing("200", self.flood([self.unread_answers(self.token)]))
+    def unread(self, width=0.5):
+        return self.needing("200", self.flood([self.unread_answers(self.token, width)]))
+
+    def unread_small(self):
+        return self.unread(width=0.1)
+
+    def unread_pages(self):
+        """No token. Each connection asks for a page 200 times over."""
+        pages = wire.message("GET", "/web/example.mgf", headers={"Connection": None}) * 200
+        return self.needing("200", self.flood([Flood(self.urls[0], 9000, [pages])]))
 
     def everything(self):
         """Several parties at one gateway, for the sum of what they can make it hold."""
         heads = Flood(self.urls[0], 9000, [LONG_HEAD], renew=True)
-        return self.flood([heads, *map(self.halves, self.others[:3]), *map(self.unread_answers, self.others[3:5])])
+        unread = [self.unread_answers(token, 0.1) for token in self.others[3:5]]
+        return self.flood([heads, *map(self.halves, self.others[:3]), *unread])
 
     def costly(self, size, **options):
         request = search(self.token, 0, size, charge=None, deadline_ms=60000, **options)
@@ -204,7 +215,7 @@ class Floods:
         return self.then_idle(result, "its clients had gone")
 
     def abandoned_small(self):
-        return self.abandoned(size=5)
+        return self.abandoned(size=25)
 
     def nearly_costly(self):
         """The most work that does not count as costly."""
@@ -264,6 +275,7 @@ def peak_bytes(pid):
 
 
 SCENES = ["idle", "long_heads", "idle_with_token", "idle_at_nodes", "unfinished", "unfinished_from_many", "unread",
+          "unread_small", "unread_pages",
           "everything", "abandoned", "abandoned_small", "nearly_costly", "revoked"]
 
 

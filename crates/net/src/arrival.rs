@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::unsent::{Charge, Unsent};
+
 /// An extension of every request. Where the kernel dates no packets, it is when they were read.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival(pub Instant);
@@ -31,13 +33,34 @@ pub(crate) struct DatedStream {
     /// The next bytes may be a new request's.
     is_between_bursts: bool,
     latest: Arc<Mutex<Arrival>>,
+    unsent: Unsent,
 }
 
 impl DatedStream {
     /// Also returns where the latest burst's arrival can be read.
     pub fn new(socket: TcpStream) -> (DatedStream, Arc<Mutex<Arrival>>) {
         let latest = Arc::new(Mutex::new(Arrival(Instant::now())));
-        (DatedStream { socket, is_between_bursts: true, latest: latest.clone() }, latest)
+        (
+            DatedStream {
+                socket,
+                is_between_bursts: true,
+                latest: latest.clone(),
+                unsent: Unsent::default(),
+            },
+            latest,
+        )
+    }
+
+    pub fn next_charges(&self) -> Arc<Mutex<Vec<Charge>>> {
+        self.unsent.next.clone()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    fn poll_sent(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.unsent.poll_sent(&self.socket, context)
     }
 
     /// Closes the connection, and frees what the kernel holds for a client that does not read.
@@ -92,8 +115,10 @@ impl AsyncWrite for DatedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.is_between_bursts = true;
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let Self { socket, unsent, is_between_bursts, .. } = &mut *self;
+        *is_between_bursts = true;
+        unsent.before_write(socket);
+        Pin::new(socket).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -101,10 +126,13 @@ impl AsyncWrite for DatedStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        // The server flushes whenever it is woken, so this need not make it wait.
+        let _ = self.poll_sent(context);
         Pin::new(&mut self.socket).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_sent(context));
         Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }

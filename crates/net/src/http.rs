@@ -27,15 +27,13 @@ use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 pub use crate::expiry::Expiry;
 use crate::expiry::PunctualStream;
 use crate::paced_body::PacedBody;
+pub use crate::unsent::Charge;
+use crate::unsent::limit_unsent_bytes;
 use crate::{Endpoint, Result, socket, tls};
 
 const MAX_CONNECTIONS: usize = 8192;
 /// Each connection's buffer, and so the longest head of a request.
 const READ_BUFFER_BYTES: usize = 16 << 10;
-/// The kernel takes no more than this of a response that its client does not read. The rest stays
-/// with the handler's body, where it can be counted.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_BYTES: u32 = 1 << 20;
 /// For a TLS handshake or a request's head, and so also for an idle connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
@@ -77,8 +75,7 @@ impl HttpListener {
         let files = TlsFiles { certificate: config.certificate.clone(), key: config.key.clone() };
         let socket = socket::listen(address, socket::Patience::CLIENT).await?;
         date_packets(&socket)?;
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        limit_unsent_bytes((&socket).into());
         let address = socket.local_addr()?;
         let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
         let connections = ConnectionLimit::new(within_open_file_limit(MAX_CONNECTIONS, 2));
@@ -107,7 +104,7 @@ impl HttpListener {
     }
 
     /// Handlers can extract `ConnectInfo<SocketAddr>`, an [`Arrival`] and a [`Disconnect`], and
-    /// give an [`Expiry`].
+    /// give an [`Expiry`] and a [`Charge`].
     pub async fn serve(self, router: Router) {
         self.serve_until(router, std::future::pending()).await;
     }
@@ -127,8 +124,15 @@ impl HttpListener {
             let identify = self.identify.clone();
             tokio::spawn(async move {
                 let (mut socket, arrival) = DatedStream::new(socket);
-                let served =
-                    Served { from, arrival, slot: slot.clone(), identify, router, stopping };
+                let served = Served {
+                    from,
+                    arrival,
+                    charges: socket.next_charges(),
+                    slot: slot.clone(),
+                    identify,
+                    router,
+                    stopping,
+                };
                 let serve = async {
                     let Some(acceptor) = acceptor else {
                         return serve_connection(&mut socket, served).await;
@@ -137,7 +141,7 @@ impl HttpListener {
                         serve_connection(tls, served).await;
                     }
                 };
-                if slot.evicted.run_until_cancelled(serve).await.is_none() {
+                if slot.evicted.run_until_cancelled(serve).await.is_none() || socket.has_unsent() {
                     socket.reset();
                 }
             });
@@ -170,6 +174,7 @@ impl Https {
 struct Served {
     from: SocketAddr,
     arrival: Arc<Mutex<Arrival>>,
+    charges: Arc<Mutex<Vec<Charge>>>,
     slot: Arc<Slot>,
     identify: Identify,
     router: Router,
@@ -178,7 +183,7 @@ struct Served {
 
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    Served { from, arrival, slot, identify, router, stopping }: Served,
+    Served { from, arrival, charges, slot, identify, router, stopping }: Served,
 ) {
     let (stream, expiry) = PunctualStream::new(stream);
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
@@ -189,8 +194,12 @@ async fn serve_connection(
         request.extensions_mut().insert(ConnectInfo(from));
         request.extensions_mut().insert(*arrival.lock());
         let (response, expiry) = (router.clone().call(request.map(PacedBody::new)), expiry.clone());
+        let charges = charges.clone();
         async move {
-            response.await.inspect(|response| *expiry.lock() = response.extensions().get().copied())
+            response.await.inspect(|response| {
+                *expiry.lock() = response.extensions().get().copied();
+                charges.lock().extend(response.extensions().get().cloned());
+            })
         }
     });
     let mut builder = http1::Builder::new();
@@ -225,7 +234,8 @@ mod tests {
         let arrival = Arc::new(Mutex::new(arrival));
         let slot = Arc::new(ConnectionLimit::new(1).admit().await);
         let (identify, stopping): (Identify, _) = (Arc::new(|_| None), CancellationToken::new());
-        let served = Served { from, arrival, slot, identify, router, stopping };
+        let served =
+            Served { from, arrival, charges: Arc::default(), slot, identify, router, stopping };
         tokio::spawn(serve_connection(server, served));
 
         let mut reply = Vec::new();

@@ -27,6 +27,7 @@ mod session;
 mod socket;
 mod tls;
 mod traffic;
+mod unsent;
 pub mod wan;
 
 pub use authority::{Authority, CertificateRequest, Credentials};

@@ -72,12 +72,19 @@ async fn unfinished_bodies_and_unread_answers_count_against_their_own_researcher
     drop(unfinished);
     await_metric(&federation, "request_memory_bytes", |bytes| bytes == 0.0).await;
 
-    let large = serde_json::to_vec(&costly(&ordinary, 200, 60_000)).unwrap();
-    let mut unread = [post(&federation, large.len(), &large).await];
-    assert_eq!(first_status(&mut unread).await, "200");
-    await_metric(&federation, "request_memory_bytes", |bytes| bytes > 2e6).await;
-    drop(unread);
-    await_metric(&federation, "request_memory_bytes", |bytes| bytes == 0.0).await;
+    // The smaller answer fits into the kernel's buffer, and the larger does not.
+    for spectra in [20, 200] {
+        let request = serde_json::to_vec(&costly(&ordinary, spectra, 60_000)).unwrap();
+        let mut unread = [post(&federation, request.len(), &request).await];
+        assert_eq!(first_status(&mut unread).await, "200");
+        let answer_bytes = 10_000.0 * spectra as f64;
+        await_metric(&federation, "request_memory_bytes", |bytes| bytes > answer_bytes).await;
+        let ([mut connection], mut nowhere) = (unread, tokio::io::sink());
+        tokio::select! {
+            _ = tokio::io::copy(&mut connection, &mut nowhere) => panic!("it stayed charged"),
+            () = await_metric(&federation, "request_memory_bytes", |bytes| bytes == 0.0) => {}
+        }
+    }
 }
 
 #[tokio::test]

@@ -10,8 +10,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
-use net::http::{Arrival, Disconnect, Expiry};
+use net::http::{Arrival, Charge, Disconnect, Expiry};
 use search::{Answer, Batch, Pack, Selection, Terms};
 use tokio_util::sync::CancellationToken;
 
@@ -46,18 +45,6 @@ struct Caller<'a> {
     taken_back: &'a CancellationToken,
 }
 
-/// An answer keeps its claim on memory until the server has written its last byte.
-struct Unsent {
-    json: Vec<u8>,
-    _memory: Claim,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.json
-    }
-}
-
 pub(super) async fn search(
     State(gateway): State<Arc<Gateway>>,
     Extension(Arrival(arrival)): Extension<Arrival>,
@@ -77,13 +64,19 @@ pub(super) async fn search(
         memory.resize(json.capacity()).map_err(out_of_memory)?;
         // Once an answer has been begun, only closing its connection frees it.
         memory.redirect(&disconnect).map_err(out_of_memory)?;
-        Ok::<_, Problem>((Bytes::from_owner(Unsent { json, _memory: memory }), last_start))
+        Ok::<_, Problem>((json, last_start, Charge(Arc::new(memory))))
     };
     match outcome.await {
-        Ok((json, last_start)) => {
+        Ok((json, last_start, charge)) => {
             gateway.answered.fetch_add(1, Relaxed);
             let expiry = Expiry { at: last_start, problem: &TOO_LATE_JSON };
-            ([(header::CONTENT_TYPE, "application/json")], Extension(expiry), json).into_response()
+            (
+                [(header::CONTENT_TYPE, "application/json")],
+                Extension(expiry),
+                Extension(charge),
+                json,
+            )
+                .into_response()
         }
         Err(problem) => {
             gateway.refused.fetch_add(problem.is_transient().into(), Relaxed);
