@@ -22,6 +22,8 @@ pub struct Overview {
     /// Nothing while the directory has no majority.
     pub labs: Option<Vec<LabLine>>,
     pub researchers: Option<u64>,
+    /// What the administrator must know, though nothing is out of order now.
+    pub warning: Option<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -49,6 +51,8 @@ pub struct LabLine {
     pub retired: u32,
     pub spectra: u64,
     pub revoked: bool,
+    /// It is `revoked` by its own wish.
+    pub has_left: bool,
     pub trouble: Option<String>,
 }
 
@@ -70,8 +74,10 @@ impl AdminFolder {
         let healthy = directory.iter().all(|line| line.trouble.is_none())
             && nodes.iter().all(|line| line.trouble.is_none())
             && labs.as_ref().is_some_and(|labs| labs.iter().all(|line| line.trouble.is_none()));
+        let found_by = roster.as_ref().and_then(|roster| roster.loss_reported_by.as_ref());
+        let warning = found_by.map(|node| format!("{node} found that {}.", directory::WENT_BACK));
         let researchers = roster.map(|roster| roster.researchers);
-        Ok(Overview { healthy, directory, nodes, labs, researchers })
+        Ok(Overview { healthy, directory, nodes, labs, researchers, warning })
     }
 }
 
@@ -124,6 +130,8 @@ fn lab_lines(roster: &Roster, sightings: &[Sighting]) -> Vec<LabLine> {
     let mut complaints: BTreeMap<_, _> = sightings.iter().filter_map(complaint).collect();
     let line = |lab: &LabSummary| {
         let unreached = (!reached.contains(&lab.id)).then(|| "no gateway reaches it".to_owned());
+        let unconfirmed = "it has not confirmed its records since the directory restarted";
+        let unconfirmed = (!lab.is_confirmed).then(|| unconfirmed.to_owned());
         LabLine {
             name: lab.name.clone(),
             contact: lab.contact.clone(),
@@ -131,7 +139,12 @@ fn lab_lines(roster: &Roster, sightings: &[Sighting]) -> Vec<LabLine> {
             retired: lab.retired,
             spectra: lab.spectra,
             revoked: lab.revoked,
-            trouble: complaints.remove(&lab.id).or(unreached).filter(|_| !lab.revoked),
+            has_left: lab.has_left,
+            trouble: complaints
+                .remove(&lab.id)
+                .or(unreached)
+                .or(unconfirmed)
+                .filter(|_| !lab.revoked),
         }
     };
     roster.labs.iter().map(line).collect()

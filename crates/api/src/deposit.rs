@@ -25,6 +25,19 @@ pub struct DepositReceipt {
     pub warnings: Vec<String>,
 }
 
+/// A majority of the directory has recorded that the deposit is withdrawn.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Withdrawal {
+    pub lab: String,
+    pub deposit: u32,
+}
+
+/// A majority of the directory has recorded that the lab has left the mesh.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Departure {
+    pub lab: String,
+}
+
 /// A lab's recorded deposits, by rising number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DepositList {
@@ -39,7 +52,8 @@ pub struct DepositList {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DepositRecord {
     pub deposit: u32,
-    /// The name that the file was deposited under.
+    /// The name that the file was deposited under. Empty if it was withdrawn, or if the node has
+    /// lost both the file and the key to its name.
     pub name: String,
     pub spectra: u64,
     /// The digest that the directory recorded, in hexadecimal.
@@ -47,6 +61,9 @@ pub struct DepositRecord {
     /// A retired deposit keeps its number and is no longer searched.
     #[serde(default)]
     pub retired: bool,
+    /// The lab itself took it back, and erases it. It is `retired` too.
+    #[serde(default)]
+    pub withdrawn: bool,
     /// Present if the node has lost this deposit, and says how. Depositing the file again mends it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<String>,

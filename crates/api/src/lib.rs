@@ -15,7 +15,7 @@ mod search_log;
 
 pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
 pub use body::parse_search;
-pub use deposit::{DepositList, DepositReceipt, DepositRecord};
+pub use deposit::{Departure, DepositList, DepositReceipt, DepositRecord, Withdrawal};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};

@@ -8,8 +8,8 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
-    DepositList, DepositReceipt, HitPeaks, LabPolicy, PeaksRequest, PolicyChange, Problem,
-    SearchAnswer, SearchLog, SearchRequest,
+    Departure, DepositList, DepositReceipt, HitPeaks, LabPolicy, PeaksRequest, PolicyChange,
+    Problem, SearchAnswer, SearchLog, SearchRequest, Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -18,7 +18,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, peaks, deposit, list_deposits, list_searches, policy, change_policy),
+    paths(search, peaks, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -74,7 +74,7 @@ fn peaks() {}
         (status = 200, description = "These bytes were saved before.", body = DepositReceipt),
         (status = 400, description = "The file is faulty; nothing was deposited.", body = Problem, content_type = "application/problem+json"),
         (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
-        (status = 409, description = "These bytes are a deposit that was retired.", body = Problem, content_type = "application/problem+json"),
+        (status = 409, description = "These bytes are a deposit that was retired or withdrawn.", body = Problem, content_type = "application/problem+json"),
         (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -86,6 +86,30 @@ fn deposit() {}
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn list_deposits() {}
+
+/// Withdraw a deposit, for good.
+///
+/// Its hits stop within 10 s, and every node of the lab erases it. It is safe to retry.
+#[utoipa::path(delete, path = "/v1/deposits/{number}", tag = "lab",
+    params(("number" = u32, Path, description = "The deposit's number.")),
+    responses(
+        (status = 200, description = "The withdrawal is recorded.", body = Withdrawal),
+        (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+        (status = 404, description = "The lab has no such deposit.", body = Problem, content_type = "application/problem+json"),
+        (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+fn withdraw() {}
+
+/// Take the lab out of the mesh, for good.
+///
+/// Within 10 s answers are complete without it. It is safe to retry.
+#[utoipa::path(delete, path = "/v1/membership", tag = "lab", responses(
+    (status = 200, description = "The lab has left.", body = Departure),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
+))]
+fn leave() {}
 
 /// List who searched the lab.
 #[utoipa::path(get, path = "/v1/searches", tag = "lab",

@@ -12,6 +12,10 @@ pub struct Confirmation {
 }
 
 impl Confirmation {
+    pub fn is_needed(&self) -> bool {
+        !self.yes
+    }
+
     /// Fails unless the answer is yes, and so also when nobody is there to answer.
     pub fn ask(&self, question: &str) -> anyhow::Result<()> {
         if self.yes {

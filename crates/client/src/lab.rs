@@ -3,8 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use api::{DepositList, DepositReceipt, LabPolicy, PolicyChange, SearchLog};
+use api::{Departure, DepositList, DepositReceipt, LabPolicy, PolicyChange, SearchLog, Withdrawal};
 use futures::TryStreamExt;
+use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -71,10 +72,24 @@ impl Lab {
         attempt.await
     }
 
+    /// Takes a deposit back, for good. After an error it may still take effect; repeat it.
+    pub async fn withdraw(&self, deposit: u32) -> Result<Withdrawal, Error> {
+        self.ask(&Method::DELETE, &format!("/v1/deposits/{deposit}")).await
+    }
+
+    /// Takes the lab out of the mesh, for good.
+    pub async fn leave(&self) -> Result<Departure, Error> {
+        self.ask(&Method::DELETE, "/v1/membership").await
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.ask(&Method::GET, path).await
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, method: &Method, path: &str) -> Result<T, Error> {
         let attempt = self.failover.call(|Attempt { url, .. }| async move {
-            let get = self.failover.http.get(format!("{url}{path}")).timeout(SILENCE);
-            exchange(&url, get).await
+            let request = self.failover.http.request(method.clone(), format!("{url}{path}"));
+            exchange(&url, request.timeout(SILENCE)).await
         });
         attempt.await
     }

@@ -106,16 +106,16 @@ fn deposit(spectra: u64) -> NewDeposit {
     for _ in 0..spectra {
         bins.insert(rand::random_range(0..262_000_000), rand::random_range(2..=4));
     }
-    NewDeposit { digest: rand::random(), name: "run.mgf".into(), spectra, bins }
+    NewDeposit { digest: rand::random(), name: SealedName(vec![0; 60]), spectra, bins }
 }
 
 /// Returns the revision reached and the bytes of bins received.
-async fn read_to_end(node: &DirectoryClient, mut revision: u64) -> (u64, usize) {
+async fn read_to_end(node: &DirectoryClient, mut revision: Cursor) -> (Cursor, usize) {
     let mut bytes = 0;
     loop {
         let delta = persist(|| node.changes_since(revision)).await;
         bytes += delta.labs.iter().map(|lab| lab.new_bins.serialized_size()).sum::<usize>();
-        revision = delta.revision;
+        revision = delta.cursor;
         if delta.complete {
             return (revision, bytes);
         }
@@ -142,7 +142,7 @@ impl Waits {
 }
 
 /// 35 deposits a second, 64 gateways and 150 aggregators. Returns the deposits' and polls' waits.
-fn start_load(bench: &Bench, labs: Vec<DirectoryClient>, from_revision: u64) -> (Waits, Waits) {
+fn start_load(bench: &Bench, labs: Vec<DirectoryClient>, from_revision: Cursor) -> (Waits, Waits) {
     let (deposits, polls) = (Waits::default(), Waits::default());
     for number in 0..64 {
         let gateway =
@@ -164,7 +164,10 @@ fn start_load(bench: &Bench, labs: Vec<DirectoryClient>, from_revision: u64) -> 
     {
         tokio::spawn(async move {
             loop {
-                if node.check_in(Report::default(), 0, Duration::from_secs(seconds)).await.is_err()
+                if node
+                    .check_in(Report::default(), from_revision, Duration::from_secs(seconds))
+                    .await
+                    .is_err()
                 {
                     sleep(Duration::from_secs(1)).await;
                 }
@@ -216,7 +219,7 @@ async fn main() {
 
     let (gateway, started) =
         (bench.client(Identity::node(Role::Gateway, "new"), 5), Instant::now());
-    let (revision, bytes) = read_to_end(&gateway, 0).await;
+    let (revision, bytes) = read_to_end(&gateway, Cursor::default()).await;
     println!("a first read of {} MB: {:.2?}", bytes / 1_000_000, started.elapsed());
 
     let (deposits, polls) = start_load(&bench, labs, revision);

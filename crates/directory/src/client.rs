@@ -9,10 +9,10 @@ use net::{Endpoint, Service};
 use tokio::time::{Instant, sleep};
 
 use crate::protocol::{MAX_PAGE, MAX_REPLY, PATIENCE, Reply, Request, Response};
-use crate::state::{Command, MAX_MEMBERS_AT_ONCE};
+use crate::state::{Command, LabChange, MAX_MEMBERS_AT_ONCE, MAX_NAMES_AT_ONCE};
 use crate::{
-    Delta, DirectoryError, Ledger, NewDeposit, NewLab, NewResearcher, ReplicaStatus, Report,
-    Revocations, Roster, Sighting,
+    Cursor, Delta, DirectoryError, Era, Ledger, NewDeposit, NewLab, NewResearcher, News,
+    ReplicaStatus, Report, Roster, SealedName, Sighting,
 };
 use net::rpc::Client;
 
@@ -31,7 +31,7 @@ const LARGE_PAGE_PATIENCE: Duration = Duration::from_secs(10);
 /// Any replica that has caught up will do, for it relays to the leader. The client keeps to one
 /// until that fails. Every call tries for 5 to 8 s before it returns `Unavailable`.
 #[derive(Clone)]
-pub struct DirectoryClient(Arc<Shared>);
+pub struct DirectoryClient(Arc<Shared>, Option<Era>);
 
 struct Shared {
     replicas: Vec<Client<Request, Response>>,
@@ -44,29 +44,84 @@ impl DirectoryClient {
     /// Connects only when first used.
     pub fn new(endpoint: Endpoint, replicas: Vec<String>) -> DirectoryClient {
         let link = |address| Client::new(endpoint.clone(), address, Service::Directory, MAX_REPLY);
-        DirectoryClient(Arc::new(Shared {
+        let shared = Shared {
             preferred: AtomicUsize::new(rand::random_range(0..replicas.len().max(1))),
             replicas: replicas.into_iter().map(link).collect(),
             paging_from: AtomicU64::new(u64::MAX),
-        }))
+        };
+        DirectoryClient(Arc::new(shared), None)
+    }
+
+    /// A client whose lab's changes take effect only in `era`, and otherwise end in `NewEra`.
+    pub fn in_era(&self, era: Era) -> DirectoryClient {
+        DirectoryClient(self.0.clone(), Some(era))
     }
 
     /// Records a deposit of the certificate's lab, and returns its number once a majority has it.
     /// A digest that is already recorded gets its old number.
     pub async fn record_deposit(&self, deposit: NewDeposit) -> Result<u32, DirectoryError> {
-        match self.call(Request::RecordDeposit(deposit)).await? {
-            Reply::Number(number) => Ok(number),
-            _ => Err(out_of_turn()),
+        self.change_lab(LabChange::Record(deposit)).await
+    }
+
+    /// Records a deposit under `number`, which must be the next, or not at all.
+    pub async fn record_again(
+        &self,
+        number: u32,
+        deposit: NewDeposit,
+    ) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::RecordAgain(number, deposit)).await.map(drop)
+    }
+
+    pub async fn retire_again(&self, number: u32) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::RetireAgain(number)).await.map(drop)
+    }
+
+    /// Says that the directory has all that the lab ever acknowledged, so that gateways may rely on it.
+    pub async fn confirm(&self) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::Confirm).await.map(drop)
+    }
+
+    /// Gives names, by digest, to recorded deposits that have none.
+    pub async fn name_deposits(
+        &self,
+        all: &[([u8; 32], SealedName)],
+    ) -> Result<(), DirectoryError> {
+        for some in all.chunks(MAX_NAMES_AT_ONCE) {
+            self.change_lab(LabChange::Name(some.to_vec())).await?;
         }
+        Ok(())
+    }
+
+    /// Retires one of the lab's own deposits, and has every replica erase its name.
+    pub async fn withdraw(&self, number: u32) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::Withdraw(number)).await.map(drop)
+    }
+
+    /// Ends the lab's membership, for good.
+    pub async fn leave(&self) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::Leave).await.map(drop)
+    }
+
+    /// Makes the certificate's lab a member again, if the directory has lost all record of it.
+    pub async fn rejoin(&self) -> Result<(), DirectoryError> {
+        self.call(Request::Rejoin).await.map(drop)
+    }
+
+    /// Tells the administrator, through `spectramesh status`, that the directory has gone back.
+    pub async fn report_loss(&self) -> Result<(), DirectoryError> {
+        self.call(Request::ReportLoss).await.map(drop)
     }
 
     /// The certificate's lab's deposits numbered above `after`. Linearizable.
     pub async fn ledger(&self, mut after: u32) -> Result<Ledger, DirectoryError> {
-        let mut deposits = Vec::new();
+        let (mut deposits, mut era) = (Vec::new(), None);
         loop {
             let Reply::Ledger(mut page) = self.call(Request::Ledger { after }).await? else {
                 return Err(out_of_turn());
             };
+            if era.replace(page.era).is_some_and(|earlier| earlier != page.era) {
+                return Err(DirectoryError::NewEra);
+            }
             after = page.deposits.last().map_or(page.count, |last| last.number);
             deposits.append(&mut page.deposits);
             if after >= page.count {
@@ -75,29 +130,30 @@ impl DirectoryClient {
         }
     }
 
-    /// The next page of changes; start from revision 0. A complete page is linearizable.
-    pub async fn changes_since(&self, revision: u64) -> Result<Delta, DirectoryError> {
-        let is_far_behind = self.0.paging_from.load(Relaxed) == revision;
+    /// The next page of changes; start from the default cursor. A complete page is linearizable.
+    pub async fn changes_since(&self, cursor: Cursor) -> Result<Delta, DirectoryError> {
+        let is_far_behind = self.0.paging_from.load(Relaxed) == cursor.revision;
         let page_bytes = if is_far_behind { MAX_PAGE } else { SMALL_PAGE };
-        let request = Request::Changes { revision, page_bytes };
+        let request = Request::Changes { cursor, page_bytes };
         let Reply::Delta(delta) = self.call(request).await? else {
             return Err(out_of_turn());
         };
-        let paging_from = if delta.complete { u64::MAX } else { delta.revision };
+        let paging_from = if delta.complete { u64::MAX } else { delta.cursor.revision };
         self.0.paging_from.store(paging_from, Relaxed);
         Ok(delta)
     }
 
-    /// Leaves a report, and returns what was revoked after `revision`: as soon as there is any, or
-    /// else after `wait`. It tries one replica only; after a failure, the next call tries the next.
+    /// Leaves a report, and returns the news: as soon as there is a revocation or a new era since
+    /// `cursor`, or else after `wait`. It tries one replica only; after a failure, the next call tries
+    /// the next.
     pub async fn check_in(
         &self,
         report: Report,
-        revision: u64,
+        cursor: Cursor,
         wait: Duration,
-    ) -> Result<Revocations, DirectoryError> {
-        match self.ask_preferred(&Request::CheckIn { report, revision, wait }).await? {
-            Reply::Revocations(revocations) => Ok(revocations),
+    ) -> Result<News, DirectoryError> {
+        match self.ask_preferred(&Request::CheckIn { report, cursor, wait }).await? {
+            Reply::News(news) => Ok(news),
             _ => Err(out_of_turn()),
         }
     }
@@ -187,6 +243,13 @@ impl DirectoryClient {
         let needed = |(slot, _): &(usize, Response)| !lost_slots.contains(slot);
         let mut responses = responses.await.into_iter().enumerate().filter(needed);
         responses.try_for_each(|(_, response)| response.map(drop))
+    }
+
+    async fn change_lab(&self, change: LabChange) -> Result<u32, DirectoryError> {
+        match self.call(Request::ForLab(self.1, change)).await? {
+            Reply::Number(number) => Ok(number),
+            _ => Err(out_of_turn()),
+        }
     }
 
     async fn administer(&self, command: Command) -> Result<(), DirectoryError> {

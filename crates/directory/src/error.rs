@@ -16,10 +16,14 @@ pub enum DirectoryError {
     #[error("{0}")]
     Invalid(String),
     #[error(
-        "the directory is at revision {current}, before revision {asked} that this node has seen: \
-         it was reset or forcibly recovered, so restart this node"
+        "the directory has gone back: it lacks changes that this node has seen, so it was restored \
+         from a backup, emptied or forcibly recovered"
     )]
-    Rewound { asked: u64, current: u64 },
+    Rewound,
+    #[error("the directory has restarted, and the lab must check its records first; try again")]
+    NewEra,
+    #[error("the lab has left the mesh")]
+    Left,
 }
 
 impl DirectoryError {

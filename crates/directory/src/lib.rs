@@ -4,6 +4,7 @@
 //! own disk at every boot: it comes back under a new name, and votes only once it has caught up.
 
 mod client;
+mod era;
 mod error;
 mod protocol;
 mod raft;
@@ -15,6 +16,7 @@ mod storage;
 mod tests;
 
 pub use client::DirectoryClient;
+pub use era::{Cursor, Era, WENT_BACK};
 pub use error::DirectoryError;
 pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};

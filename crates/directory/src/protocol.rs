@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::Command;
+use crate::state::{Command, LabChange};
 use crate::{
-    Delta, DirectoryError, Ledger, NewDeposit, ReplicaStatus, Report, Revocations, Roster, Sighting,
+    Cursor, Delta, DirectoryError, Era, Ledger, News, ReplicaStatus, Report, Roster, Sighting,
 };
 
 /// Room for a deposit with every bin, which is the most that a lab ever sends.
@@ -21,10 +21,12 @@ pub const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    RecordDeposit(NewDeposit),
+    ForLab(Option<Era>, LabChange),
+    Rejoin,
+    ReportLoss,
     Ledger { after: u32 },
-    Changes { revision: u64, page_bytes: u32 },
-    CheckIn { report: Report, revision: u64, wait: Duration },
+    Changes { cursor: Cursor, page_bytes: u32 },
+    CheckIn { report: Report, cursor: Cursor, wait: Duration },
     Sightings,
     Administer(Command),
     Roster,
@@ -38,7 +40,7 @@ pub enum Reply {
     Number(u32),
     Ledger(Ledger),
     Delta(Delta),
-    Revocations(Revocations),
+    News(News),
     Sightings(Vec<Sighting>),
     Roster(Roster),
     Status(ReplicaStatus),

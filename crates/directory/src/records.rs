@@ -7,8 +7,16 @@ use net::{Identity, Revoked};
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
+use crate::{Cursor, Era};
+
 /// The longest name of a deposit, in bytes.
 pub const MAX_DEPOSIT_NAME: usize = 255;
+/// With padding, a nonce and a tag.
+pub const MAX_SEALED_NAME: usize = 288;
+
+/// A deposit's name, encrypted with a key that stays at its lab. Empty if the name is not known.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedName(pub Vec<u8>);
 
 /// What the directory stores in place of a bearer token. Tokens are long and random, so a fast
 /// hash is enough.
@@ -34,7 +42,7 @@ pub struct NewResearcher {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewDeposit {
     pub digest: [u8; 32],
-    pub name: String,
+    pub name: SealedName,
     pub spectra: u64,
     pub bins: Bins,
 }
@@ -43,7 +51,7 @@ pub struct NewDeposit {
 pub struct RecordedDeposit {
     pub number: u32,
     pub digest: [u8; 32],
-    pub name: String,
+    pub name: SealedName,
     pub spectra: u64,
 }
 
@@ -58,6 +66,11 @@ pub struct Ledger {
     pub deposits: Vec<RecordedDeposit>,
     /// Every retired number, in order of retirement.
     pub retired: Vec<u32>,
+    /// Those of the retired that the lab itself took back, and must erase.
+    pub withdrawn: Vec<u32>,
+    pub era: Era,
+    /// One of the lab's nodes has said in this era that nothing is missing here.
+    pub is_confirmed: bool,
 }
 
 /// The running hash after one more deposit. It starts as all zeros.
@@ -72,7 +85,7 @@ pub fn extend_running_hash(so_far: &[u8; 32], digest: &[u8; 32]) -> [u8; 32] {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
     /// What to ask with next time.
-    pub revision: u64,
+    pub cursor: Cursor,
     /// True: the view now holds everything acknowledged before this page was asked for. False:
     /// another page follows, and the view is not yet fresh.
     pub complete: bool,
@@ -94,6 +107,8 @@ pub struct LabUpdate {
     pub latest: Vec<(u32, [u8; 16])>,
     /// To be added to the bins already known, which it may repeat.
     pub new_bins: Bins,
+    /// Without the lab's word since the directory last restarted, all of this may be out of date.
+    pub is_confirmed: bool,
     pub revoked: bool,
 }
 
@@ -109,8 +124,6 @@ pub struct ResearcherUpdate {
 /// What was revoked after some revision. A revocation is never undone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocations {
-    /// What to ask with next time.
-    pub revision: u64,
     /// By serial number.
     pub certificates: Vec<u64>,
     pub labs: Vec<LabId>,
@@ -123,6 +136,20 @@ impl Revocations {
         revoked.labs.extend(&self.labs);
         !(self.certificates.is_empty() && self.labs.is_empty())
     }
+}
+
+/// What a node is told when it checks in.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct News {
+    /// What to ask with next time.
+    pub cursor: Cursor,
+    pub revocations: Revocations,
+    /// The directory has lost changes that it had at the node's last check-in.
+    pub has_gone_back: bool,
+    /// How many deposits the node's lab has withdrawn.
+    pub withdrawn: u32,
+    /// The node's lab has left the mesh.
+    pub has_left: bool,
 }
 
 /// What a node says of itself when it checks in.
@@ -154,6 +181,8 @@ pub struct Roster {
     /// The researchers in each group.
     pub groups: BTreeMap<String, Vec<String>>,
     pub revoked_certificates: Vec<u64>,
+    /// The first node to find, since the directory last restarted, that it had lost records.
+    pub loss_reported_by: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,7 +194,10 @@ pub struct LabSummary {
     pub retired: u32,
     /// In the deposits that are not retired.
     pub spectra: u64,
+    pub is_confirmed: bool,
+    /// It is no longer a member, by its own wish or the administrator's.
     pub revoked: bool,
+    pub has_left: bool,
 }
 
 /// What a replica says of itself. It needs no majority, and so may be out of date.

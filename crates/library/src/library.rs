@@ -199,6 +199,17 @@ impl Library {
         })
     }
 
+    /// The name in a deposit's file, if that has been read since the library was opened.
+    pub fn name_of(&self, digest: &Digest) -> Option<String> {
+        self.log.name_of(digest)
+    }
+
+    /// Removes a deposit's file and any staged segment. The index is purged apart from this.
+    pub fn erase(&self, digest: &Digest) -> Result<(), Error> {
+        self.unstage(digest);
+        Ok(self.log.remove(digest)?)
+    }
+
     /// Drops the segment of a deposit that will never be confirmed.
     pub fn unstage(&self, digest: &Digest) {
         self.staged.lock().unwrap().remove(digest);

@@ -113,8 +113,10 @@ impl Endpoint {
     pub async fn dial(&self, address: &str, service: Service) -> Result<Connection> {
         let unreachable = |problem: String| NetError::Dial { address: address.into(), problem };
         let dial = async {
-            let socket =
-                socket::connect(address).await.map_err(|error| unreachable(error.to_string()))?;
+            let socket = socket::connect(address).await.map_err(|error| match error.kind() {
+                std::io::ErrorKind::ConnectionRefused => NetError::NotListening(address.into()),
+                _ => unreachable(error.to_string()),
+            })?;
             let mut secured = Secured::establish(socket, Session::dialer(&self.tls())?).await?;
             let peer = secured.session.peer()?;
             service.check(self.identity(), &peer)?;

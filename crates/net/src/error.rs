@@ -13,6 +13,8 @@ pub enum NetError {
     Listen { address: String, problem: String },
     #[error("cannot reach {address}: {problem}")]
     Dial { address: String, problem: String },
+    #[error("cannot reach {0}: the connection was refused, so nothing listens there")]
+    NotListening(String),
     #[error("bad certificate: {0}")]
     Certificate(String),
     #[error("{0} has been revoked; ask the mesh's administrator for a new invitation")]

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use directory::{DirectoryClient, Report};
+use directory::{Cursor, DirectoryClient, News, Report};
 use net::{Endpoint, Revoked, Role};
 use tokio::sync::Notify;
 
@@ -21,20 +21,37 @@ pub async fn forever(
     news: Arc<Notify>,
     report: impl Fn() -> Report,
 ) {
+    forever_and_tell(endpoint, directory, news, report, |_| ()).await
+}
+
+/// `tell` hears all that the directory says.
+pub async fn forever_and_tell(
+    endpoint: Endpoint,
+    directory: DirectoryClient,
+    news: Arc<Notify>,
+    report: impl Fn() -> Report,
+    tell: impl Fn(&News),
+) {
     let wait = if endpoint.identity().role == Role::Lab { WAIT_AT_A_LAB } else { WAIT };
-    let (mut revoked, mut revision) = (Revoked::default(), 0);
+    let (mut revoked, mut cursor) = (Revoked::default(), Cursor::default());
     let jitter = |time: Duration| time.mul_f64(rand::random_range(0.5..1.0));
     loop {
         let report = report();
         // So that the end of a trouble is soon told.
         let wait = if report.trouble.is_some() { WAIT } else { wait };
         let outcome = tokio::select! {
-            outcome = directory.check_in(report, revision, jitter(wait)) => outcome,
+            outcome = directory.check_in(report, cursor, jitter(wait)) => outcome,
             () = news.notified() => continue,
         };
         match outcome {
-            Ok(new) => {
-                revision = new.revision;
+            Ok(heard) => {
+                tell(&heard);
+                cursor = heard.cursor;
+                if heard.has_gone_back {
+                    tracing::error!("{}", directory::WENT_BACK);
+                    let _ = directory.report_loss().await;
+                }
+                let new = heard.revocations;
                 if new.add_to(&mut revoked) {
                     tracing::info!(certificates = ?new.certificates, labs = ?new.labs, "revoked");
                     endpoint.set_revoked(revoked.clone());

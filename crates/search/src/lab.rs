@@ -23,6 +23,9 @@ pub struct LabState<'a> {
     pub through: u32,
     /// In order of retirement.
     pub retired: &'a [u32],
+    /// Every search must leave out the first so many of those. The node still has the rest, for
+    /// gateways that have not heard of them yet.
+    pub retired_at_least: usize,
     /// A recorded deposit is lost, and waits for the operator to restore it.
     pub damaged: bool,
     /// The deposit count that the node can prove to be current without a directory, if any.
@@ -149,7 +152,10 @@ impl LeafLink {
             [target] if target.lab == self.lab => target.pin,
             _ => return Err(Reason::Unreachable),
         };
-        if state.through < pin.deposits || state.retired.len() != pin.retired as usize {
+        // A gateway that asks the lab to vouch may have been out of touch for any length of time.
+        let at_least = if ask.terms.vouch { state.retired.len() } else { state.retired_at_least };
+        let can_leave_out = at_least..=state.retired.len();
+        if state.through < pin.deposits || !can_leave_out.contains(&(pin.retired as usize)) {
             return Err(if state.damaged { Reason::Damaged } else { Reason::Behind });
         }
         if !ask.terms.vouch {

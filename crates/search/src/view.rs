@@ -18,6 +18,8 @@ pub struct Member {
     pub retired: Arc<[u32]>,
     /// As in a [`Reminder`].
     pub latest: Arc<[(u32, [u8; 16])]>,
+    /// The lab has agreed to these counts since the directory last restarted, perhaps from a backup.
+    pub is_confirmed: bool,
 }
 
 impl Member {
@@ -92,12 +94,21 @@ impl View {
             || self.former_members.contains(name)
     }
 
+    pub fn member(&self, name: &str) -> Option<&Member> {
+        self.roster.get(self.roster.binary_search_by(|member| (*member.name).cmp(name)).ok()?)
+    }
+
     pub fn set_member(&mut self, member: Member) {
         self.add_bins(member.id, &Bins::default());
         let roster = Arc::make_mut(&mut self.roster);
         match roster.binary_search_by(|held| held.name.cmp(&member.name)) {
             Ok(rank) => roster[rank] = member,
-            Err(rank) => roster.insert(rank, member),
+            Err(rank) => {
+                let (id, name) = (member.id, member.name.clone());
+                roster.insert(rank, member);
+                // A directory that has forgotten a lab may give its id to another.
+                roster.retain(|other| other.id != id || other.name == name);
+            }
         }
         assert!(roster.len() <= View::MAX_MEMBERS, "the directory limits its members");
     }
@@ -144,7 +155,10 @@ impl View {
         let (mut targets, mut ruled_out, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
         for place in 0..roster.len() {
             let (member, rank) = (&roster[place], place as u16);
-            let pin = match self.pin(member, selection) {
+            // Only a lab that is asked to vouch needs no word of the directory's.
+            let is_proven =
+                |pin| (member.is_confirmed || terms.vouch).then_some(pin).ok_or(Reason::Unproven);
+            let pin = match self.pin(member, selection).and_then(is_proven) {
                 Ok(pin) => pin,
                 Err(reason) => {
                     left_out.push((rank, reason));

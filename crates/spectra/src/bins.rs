@@ -75,6 +75,13 @@ impl TryFrom<RoaringBitmap> for Bins {
 }
 
 impl Bins {
+    pub fn all() -> Bins {
+        let mut bins = RoaringBitmap::new();
+        bins.insert_range(0..COUNT);
+        bins.remove_run_compression();
+        Bins(bins)
+    }
+
     /// Notes a library spectrum.
     #[inline]
     pub fn insert(&mut self, key: u32, charge: u8) {

@@ -47,6 +47,10 @@ impl Http {
         self.send(Method::GET, url, token, Bytes::new(), limit).await
     }
 
+    pub async fn delete(&self, url: &str, token: &str, limit: Duration) -> Result<Reply, NoReply> {
+        self.send(Method::DELETE, url, token, Bytes::new(), limit).await
+    }
+
     pub async fn post(
         &self,
         url: &str,

@@ -24,12 +24,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     println!("deposit     spectra  digest        name");
-    for DepositRecord { deposit, name, spectra, digest, retired, restore } in &list.deposits {
+    for DepositRecord { deposit, name, spectra, digest, retired, withdrawn, restore } in
+        &list.deposits
+    {
         let remark = match restore {
+            _ if *withdrawn => "(withdrawn)".to_owned(),
             _ if *retired => "  (retired)".to_owned(),
             Some(reason) => format!("  (DEPOSIT THIS FILE AGAIN: {})", printable(reason)),
             None => String::new(),
         };
+        let name = if name.is_empty() && !withdrawn { "(name unknown)" } else { name };
         println!("{deposit:7}  {spectra:10}  {digest:12.12}  {}{remark}", printable(name));
     }
     let live = list.deposits.iter().filter(|record| !record.retired);

@@ -10,6 +10,7 @@ mod deposit;
 mod deposits;
 mod inspect;
 mod join;
+mod leave;
 mod node;
 mod openapi;
 mod policy;
@@ -19,6 +20,7 @@ mod status;
 mod token;
 mod up;
 mod watch;
+mod withdraw;
 
 use std::process::ExitCode;
 
@@ -41,6 +43,10 @@ pub enum Command {
     Deposits(deposits::Arguments),
     /// Show or change who may search a lab, and with which options.
     Policy(Box<policy::Arguments>),
+    /// Take deposits back, and have the lab's nodes erase them.
+    Withdraw(withdraw::Arguments),
+    /// Take a lab out of the mesh, for good.
+    Leave(leave::Arguments),
     /// List who searched a lab.
     Searches(searches::Arguments),
     /// Count a file's spectra and list what is wrong with it.
@@ -81,6 +87,8 @@ impl Command {
             Self::Watch(arguments) => watch::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),
             Self::Policy(arguments) => policy::run(*arguments),
+            Self::Withdraw(arguments) => withdraw::run(arguments),
+            Self::Leave(arguments) => leave::run(arguments),
             Self::Searches(arguments) => searches::run(arguments),
             Self::Demo(arguments) => demo::run(arguments),
             Self::Up(arguments) => up::run(*arguments),

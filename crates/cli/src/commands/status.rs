@@ -31,6 +31,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_directory(&overview.directory);
         print_tiers(&overview.nodes, arguments.all);
         print_members(&overview, arguments.all);
+        overview.warning.iter().for_each(|warning| println!("\nWARNING: {warning}"));
     }
     Ok(ExitCode::from(if overview.healthy { 0 } else { 2 }))
 }
@@ -72,9 +73,10 @@ fn print_members(overview: &Overview, all: bool) {
         members().count(),
         members().map(|lab| lab.spectra).sum::<u64>(),
     );
-    for LabLine { name, deposits, retired, spectra, revoked, trouble, .. } in labs {
+    for LabLine { name, deposits, retired, spectra, revoked, has_left, trouble, .. } in labs {
         if all || labs.len() <= SHORT_TABLE || trouble.is_some() {
-            let state = trouble.as_deref().unwrap_or(if *revoked { "revoked" } else { "ok" });
+            let gone = if *has_left { "has left" } else { "revoked" };
+            let state = trouble.as_deref().unwrap_or(if *revoked { gone } else { "ok" });
             let retired =
                 if *retired > 0 { format!(" ({retired} retired)") } else { String::new() };
             println!("  {name:28} {deposits:5} deposits {spectra:10} spectra   {state}{retired}");

@@ -72,6 +72,12 @@ impl Curator {
         Http::default().get(&format!("{}{path}", self.url), &self.token, PATIENCE).await
     }
 
+    /// Tries once, and returns the status.
+    pub async fn delete(&self, path: &str) -> u16 {
+        let url = format!("{}/v1/{path}", self.url);
+        Http::default().delete(&url, &self.token, PATIENCE).await.unwrap().status
+    }
+
     /// Retries as the contract says.
     pub async fn save(&self, query: &str, bytes: Vec<u8>) -> DepositReceipt {
         eventually(async || match self.post(query, bytes.clone()).await {
@@ -142,6 +148,11 @@ impl Lab {
         Curator { url, token: self.mesh.file.labs[0].token.clone() }
     }
 
+    /// Holds every node's configuration, data and log.
+    pub fn root(&self) -> PathBuf {
+        self.folder.path().join("mesh")
+    }
+
     pub fn data(&self, node: &str) -> PathBuf {
         self.mesh.folder.data(node)
     }
@@ -163,6 +174,22 @@ impl Lab {
         }
     }
 
+    /// Copies every replica's disk. They are idle, so they need not stop.
+    pub fn back_up_directory(&self) -> TempDir {
+        let backup = tempfile::tempdir().unwrap();
+        DIRECTORY.iter().for_each(|node| copy_folder(&self.data(node), &backup.path().join(node)));
+        backup
+    }
+
+    pub fn restore_directory(&mut self, backup: TempDir) {
+        for node in DIRECTORY {
+            self.mesh.kill(node);
+            wipe(&self.data(node));
+            copy_folder(&backup.path().join(node), &self.data(node));
+        }
+        DIRECTORY.iter().for_each(|node| self.mesh.restart(node).unwrap());
+    }
+
     /// Searches for spectra of each file, and checks the hits against deposits 1, 2, .. being these.
     pub async fn search(&self, seeds: &[u32]) -> Result<SearchAnswer, String> {
         let sample = seeds.iter().flat_map(|&seed| entries(seed).into_iter().step_by(20));
@@ -170,8 +197,8 @@ impl Lab {
         let request = SearchRequest { spectra, precursor_da: Some(30.0), ..Default::default() };
         let url = format!("{}/v1/search", self.mesh.file.gateways[0]);
         let (token, body) = (&self.mesh.file.researchers[0].token, serde_json::to_vec(&request));
-        let reply =
-            Http::default().post(&url, token, body.unwrap().into(), PATIENCE).await.unwrap();
+        let reply = Http::default().post(&url, token, body.unwrap().into(), PATIENCE).await;
+        let reply = reply.map_err(|error| error.to_string())?;
         let answer: SearchAnswer =
             serde_json::from_slice(&reply.body).map_err(|_| format!("{reply:?}"))?;
 

@@ -1,8 +1,10 @@
 //! The life of a deposit, on real processes and real disks. Every answer that these tests see is
 //! checked against the oracle.
 
+mod backups;
 mod depositing;
 mod disks;
 mod hostile;
 mod lab;
 mod replicas;
+mod withdrawing;

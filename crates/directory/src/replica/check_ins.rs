@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Core;
-use crate::{DirectoryError, Report, Revocations, Sighting};
+use crate::{Cursor, DirectoryError, News, Report, Sighting};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -21,8 +21,8 @@ const MAX_TROUBLE_CHARS: usize = 300;
 pub struct CheckIns {
     /// By certificate, so only the authority can make it grow.
     latest: Mutex<BTreeMap<u64, (Identity, Report, Instant)>>,
-    /// The revision of the last revocation, or nothing while this replica is out of touch.
-    news: watch::Sender<Option<u64>>,
+    /// The era and the last revocation, or nothing while this replica is out of touch.
+    news: watch::Sender<Option<Cursor>>,
 }
 
 impl CheckIns {
@@ -50,31 +50,40 @@ impl Core {
         &self,
         node: &Identity,
         report: Report,
-        revision: u64,
+        cursor: Cursor,
         wait: Duration,
-    ) -> Result<Revocations, DirectoryError> {
+    ) -> Result<News, DirectoryError> {
         self.check_ins.note(node, report);
         self.require_ready()?;
         let mut news = self.check_ins.news.subscribe();
         let _ = timeout(
             wait.min(LONGEST_WAIT),
-            news.wait_for(|last| last.is_none_or(|last| last > revision)),
+            news.wait_for(|last| {
+                last.is_none_or(|last| last.era != cursor.era || last.revision > cursor.revision)
+            }),
         )
         .await;
         self.require_ready()?;
-        Ok(self.machine.read().state.revocations_since(revision))
+        // A leader that has only just been elected may not have applied its log.
+        if !self.is_admitted() {
+            return Err(DirectoryError::unavailable("the replica has not caught up yet"));
+        }
+        Ok(self.machine.read().state.news_since(cursor, node.lab_id()))
     }
 
     /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.
     pub async fn spread_revocations(&self, endpoint: &Endpoint) {
         let (mut revoked, mut revision) = (Revoked::default(), 0);
         loop {
-            let new = self.machine.read().state.revocations_since(revision);
-            revision = new.revision;
+            let (new, era) = {
+                let state = &self.machine.read().state;
+                let seen = std::mem::replace(&mut revision, state.last_revocation());
+                (state.revocations_since(seen), state.cursor().era)
+            };
             if new.add_to(&mut revoked) {
                 endpoint.set_revoked(revoked.clone());
             }
-            let now = self.require_ready().is_ok().then_some(revision);
+            let now = self.require_ready().is_ok().then_some(Cursor { era, revision });
             self.check_ins.news.send_if_modified(|news| std::mem::replace(news, now) != now);
             sleep(LOOK_EVERY).await;
         }

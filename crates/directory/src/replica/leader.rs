@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::Core;
 use super::peers::{Lane, PEER_PATIENCE, PeerReply, PeerRequest, PeerResponse};
 use crate::protocol::PATIENCE;
-use crate::state::{Command, Outcome};
+use crate::state::{Command, LabChange, Outcome};
 use crate::{DirectoryError, Phase};
 
 /// The most that may be proposed and not yet committed, and likewise the most on its way to the
@@ -76,8 +76,8 @@ impl Core {
         let turn = self.proposed.clone().acquire_many_owned(command.weight() as u32);
         let turn = timeout(PATIENCE / 2, turn).await;
         let turn = turn.map_err(|_| DirectoryError::unavailable("the leader is busy"))?;
-        if let Command::RecordDeposit { lab, deposit } = &mut command
-            && let Some(number) = self.machine.read().state.trim(*lab, deposit)
+        if let Command::ForLab { lab, era, change: LabChange::Record(deposit) } = &mut command
+            && let Some(number) = self.machine.read().state.trim(*lab, *era, deposit)
         {
             return Ok(number);
         }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod check_ins;
+mod erasing;
 mod leader;
 mod listener;
 mod peer_service;
@@ -134,6 +135,7 @@ impl Replica {
             error = core.keep_up() => Err(error),
             () = core.listen(listener) => Ok(()),
             () = core.spread_revocations(&endpoint) => Ok(()),
+            () = core.erase_names() => Ok(()),
             () = core.peers.keep_connected(core.slot) => Ok(()),
             () = stopped => Ok(()),
         };

@@ -19,7 +19,8 @@ use openraft::storage::RaftLogStorage;
 use super::Core;
 use super::peers::{Lane, PeerReply, PeerRequest, Pledge, Standing};
 use crate::raft::{Entry, Incarnation, LogId, Membership, Vote};
-use crate::{DirectoryError, Phase};
+use crate::state::Command;
+use crate::{DirectoryError, Era, Phase};
 
 const PLEDGE_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -113,14 +114,18 @@ impl Core {
         // A slot that was given up keeps a seat, which its replacement will take.
         let absent = (0..standings.len()).filter(|slot| standings[*slot].is_none());
         let voters = pledged.into_iter().chain(absent.map(Incarnation::fresh)).collect();
-        let entry = Entry {
-            log_id: LogId::new(vote.leader_id, highest_log.map_or(0, |last| last.index + 1)),
-            payload: EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
-        };
+        // In this order, so that no log has the new members without their era.
+        let payloads = [
+            EntryPayload::Normal(Command::BeginEra(Era::fresh())),
+            EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
+        ];
+        let entries = (highest_log.map_or(0, |last| last.index + 1)..)
+            .zip(payloads)
+            .map(|(index, payload)| Entry { log_id: LogId::new(vote.leader_id, index), payload });
         let append = AppendEntriesRequest {
             vote: Vote { committed: true, ..vote },
             prev_log_id: highest_log,
-            entries: vec![entry],
+            entries: entries.collect(),
             leader_commit: None,
         };
         let appended = life.raft.append_entries(append).await;

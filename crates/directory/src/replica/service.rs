@@ -7,42 +7,46 @@ use spectra::LabId;
 
 use super::Core;
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
-use crate::state::Command;
-use crate::{Delta, DirectoryError};
+use crate::state::{Command, LabChange};
+use crate::{Cursor, Delta, DirectoryError, NewLab};
 
 impl Core {
     pub async fn answer(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
         match request {
-            Request::RecordDeposit(mut deposit) => {
+            Request::ForLab(era, mut change) => {
                 let lab = lab_of(caller)?;
                 self.require_ready()?;
-                if let Some(number) = self.machine.read().state.trim(lab, &mut deposit) {
+                if let LabChange::Record(deposit) = &mut change
+                    && let Some(number) = self.machine.read().state.trim(lab, era, deposit)
+                {
                     return Ok(Reply::Number(number));
                 }
-                self.write(Command::RecordDeposit { lab, deposit }).await.map(Reply::Number)
+                self.write(Command::ForLab { lab, era, change }).await.map(Reply::Number)
             }
+            Request::Rejoin => self.rejoin(caller).await.map(|()| Reply::Done),
+            Request::ReportLoss => self.note_loss(caller).await.map(|()| Reply::Done),
             Request::Ledger { after } => {
                 let lab = lab_of(caller)?;
                 self.require_ready()?;
                 self.catch_up().await?;
                 self.machine.read().state.ledger(lab, after).map(Reply::Ledger)
             }
-            Request::Changes { revision, page_bytes } => {
+            Request::Changes { cursor, page_bytes } => {
                 if caller.role != Role::Gateway {
                     require_admin(caller, "read other members' records")?;
                 }
                 self.require_ready()?;
-                self.changes(revision, page_bytes.min(MAX_PAGE)).await.map(Reply::Delta)
+                self.changes(cursor, page_bytes.min(MAX_PAGE)).await.map(Reply::Delta)
             }
-            Request::CheckIn { report, revision, wait } => {
-                self.check_in(caller, report, revision, wait).await.map(Reply::Revocations)
+            Request::CheckIn { report, cursor, wait } => {
+                self.check_in(caller, report, cursor, wait).await.map(Reply::News)
             }
             Request::Sightings => {
                 require_admin(caller, "list the nodes")?;
                 Ok(Reply::Sightings(self.check_ins.sightings()))
             }
-            Request::Administer(Command::RecordDeposit { .. }) => {
-                Err(DirectoryError::Forbidden("record a deposit in a lab's name".into()))
+            Request::Administer(Command::RecordDeposit { .. } | Command::ForLab { .. }) => {
+                Err(DirectoryError::Forbidden("act in a lab's name".into()))
             }
             Request::Administer(command) => {
                 require_admin(caller, "administer the mesh")?;
@@ -70,23 +74,42 @@ impl Core {
 
     async fn changes(
         self: &Arc<Core>,
-        revision: u64,
-
+        cursor: Cursor,
         page_bytes: u32,
     ) -> Result<Delta, DirectoryError> {
-        let page = || self.machine.read().state.changes_since(revision, page_bytes as usize);
+        let page = || {
+            let state = &self.machine.read().state;
+            (!state.lacks(cursor))
+                .then(|| state.changes_since(cursor.revision, page_bytes as usize))
+        };
         // Only the last page claims to be fresh, so only it waits for a majority.
         if page_bytes == MAX_PAGE
-            && let delta @ Delta { complete: false, .. } = page()
+            && let Some(delta @ Delta { complete: false, .. }) = page()
         {
             return Ok(delta);
         }
         self.catch_up().await?;
-        let delta = page();
-        if delta.revision < revision {
-            return Err(DirectoryError::Rewound { asked: revision, current: delta.revision });
+        page().ok_or(DirectoryError::Rewound)
+    }
+
+    /// Only members are given a lab's certificate, so it is proof enough.
+    async fn rejoin(self: &Arc<Core>, caller: &Identity) -> Result<(), DirectoryError> {
+        let id = lab_of(caller)?;
+        let name = caller.lab.clone().map(|(_, name)| name).unwrap_or_default();
+        self.catch_up().await?;
+        if self.machine.read().state.ledger(id, u32::MAX) == Err(DirectoryError::NotAMember) {
+            self.write(Command::AddLabs(vec![NewLab { id, name, contact: String::new() }])).await?;
         }
-        Ok(delta)
+        Ok(())
+    }
+
+    async fn note_loss(self: &Arc<Core>, caller: &Identity) -> Result<(), DirectoryError> {
+        self.catch_up().await?;
+        if !self.machine.read().state.is_loss_reported() {
+            tracing::error!(found_by = %caller.name, "{}", crate::WENT_BACK);
+            self.write(Command::NoteLoss(caller.name.clone())).await?;
+        }
+        Ok(())
     }
 }
 

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use crate::{DirectoryError, MAX_DEPOSIT_NAME, NewDeposit, NewLab, NewResearcher};
+use super::LabChange;
+use crate::{DirectoryError, Era, NewDeposit, NewLab, NewResearcher, SealedName};
 
 /// Labs or researchers in one command.
 pub const MAX_MEMBERS_AT_ONCE: usize = 1000;
@@ -15,27 +16,48 @@ const MAX_CONTACT: usize = 255;
 /// Logs of every release decode as this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    RecordDeposit { lab: LabId, deposit: NewDeposit },
+    /// Only in logs of release 0.1.
+    RecordDeposit {
+        lab: LabId,
+        deposit: NewDeposit,
+    },
     AddLabs(Vec<NewLab>),
     AddResearchers(Vec<NewResearcher>),
-    RetireDeposit { lab: String, number: u32 },
+    RetireDeposit {
+        lab: String,
+        number: u32,
+    },
     RevokeLab(String),
     RevokeResearcher(String),
     RevokeCertificate(u64),
-    SetGroup { group: String, researchers: Vec<String>, is_member: bool },
+    SetGroup {
+        group: String,
+        researchers: Vec<String>,
+        is_member: bool,
+    },
+    ForLab {
+        lab: LabId,
+        era: Option<Era>,
+        change: LabChange,
+    },
+    /// Written by a recovery, just before the entry that names the new replicas.
+    BeginEra(Era),
+    /// The node of this name has found that the directory went back.
+    NoteLoss(String),
 }
 
-/// The deposit's number for `RecordDeposit`, and 0 for the other commands.
+/// The deposit's number if one was recorded, and otherwise 0.
 pub type Outcome = Result<u32, DirectoryError>;
 
 impl Command {
     /// Checks all that can be checked without the state, so that nothing oversized is logged.
     pub fn validate(&self) -> Result<(), DirectoryError> {
         match self {
-            Command::RecordDeposit { deposit, .. } => {
-                require(deposit.spectra <= u64::from(u32::MAX), "a deposit has too many spectra")?;
-                check_text("a deposit's name", &deposit.name, MAX_DEPOSIT_NAME)
+            Command::ForLab { change, .. } => change.validate(),
+            Command::RecordDeposit { .. } | Command::BeginEra(_) => {
+                Err(DirectoryError::Forbidden(self.to_string()))
             }
+            Command::NoteLoss(node) => check_text("a node's name", node, MAX_CONTACT),
             Command::AddLabs(labs) => {
                 require(labs.len() <= MAX_MEMBERS_AT_ONCE, "too many labs in one call")?;
                 labs.iter().try_for_each(|lab| {
@@ -59,10 +81,24 @@ impl Command {
         }
     }
 
+    /// Empties the names of the deposits that `is_erased` picks.
+    pub fn erase_names(&mut self, is_erased: impl Fn(LabId, &[u8; 32]) -> bool) {
+        let (lab, names) = match self {
+            Command::RecordDeposit { lab, deposit } => {
+                (*lab, vec![(&deposit.digest, &mut deposit.name)])
+            }
+            Command::ForLab { lab, change, .. } => (*lab, change.names_mut()),
+            _ => return,
+        };
+        let erased = names.into_iter().filter(|(digest, _)| is_erased(lab, digest));
+        erased.for_each(|(_, name)| *name = SealedName::default());
+    }
+
     /// Roughly its encoded size, for the limits on bytes in flight.
     pub fn weight(&self) -> usize {
         512 + match self {
             Command::RecordDeposit { deposit, .. } => deposit.bins.serialized_size(),
+            Command::ForLab { change, .. } => change.weight(),
             Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
             Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
             Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
@@ -75,6 +111,9 @@ impl std::fmt::Display for Command {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Command::RecordDeposit { lab, .. } => write!(out, "record a deposit of lab {}", lab.0),
+            Command::ForLab { lab, .. } => write!(out, "change the records of lab {}", lab.0),
+            Command::BeginEra(_) => write!(out, "begin an era"),
+            Command::NoteLoss(node) => write!(out, "note the loss that {node} found"),
             Command::AddLabs(labs) => write!(out, "add {} labs", labs.len()),
             Command::AddResearchers(all) => write!(out, "add {} researchers", all.len()),
             Command::RetireDeposit { lab, number } => write!(out, "retire {number} of {lab}"),

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
+use spectra::LabId;
+
 use super::{Revocation, State, Subject};
-use crate::{Delta, LabUpdate, ResearcherUpdate, Revocations};
+use crate::{Cursor, Delta, LabUpdate, News, ResearcherUpdate, Revocations};
 
 /// What an update weighs without its bins and its lists, roughly.
 const UPDATE_BYTES: usize = 128;
@@ -12,12 +14,12 @@ const UPDATE_BYTES: usize = 128;
 impl State {
     /// The changes after `revision`, oldest first, until they pass `budget` bytes.
     pub fn changes_since(&self, revision: u64, budget: usize) -> Delta {
-        let mut delta = Delta { revision: self.revision, complete: true, ..Delta::default() };
+        let mut delta = Delta { cursor: self.cursor(), complete: true, ..Delta::default() };
         let mut labs = BTreeMap::<_, LabUpdate>::new();
         let mut spent = 0;
         for (&changed_at, subject) in self.changes.range((Excluded(revision), Unbounded)) {
             if spent > budget {
-                (delta.revision, delta.complete) = (changed_at - 1, false);
+                (delta.cursor.revision, delta.complete) = (changed_at - 1, false);
                 break;
             }
             spent += UPDATE_BYTES;
@@ -50,10 +52,33 @@ impl State {
         delta
     }
 
+    /// Whether a node at `cursor` has seen changes that this state lacks.
+    pub fn lacks(&self, cursor: Cursor) -> bool {
+        self.eras.have_lost(cursor) || cursor.revision > self.revision
+    }
+
+    /// The state may be a moment old, so a cursor that is ahead within the era proves no loss.
+    pub fn news_since(&self, cursor: Cursor, lab: Option<LabId>) -> News {
+        let has_gone_back = self.eras.have_lost(cursor);
+        let seen = if has_gone_back { 0 } else { cursor.revision };
+        let lab = lab.and_then(|id| self.labs.get(&id));
+        News {
+            cursor: Cursor { era: self.eras.current, revision: self.revision.max(seen) },
+            revocations: self.revocations_since(seen),
+            has_gone_back,
+            withdrawn: lab.map_or(0, |lab| lab.withdrawn.len() as u32),
+            has_left: lab.is_some_and(|lab| lab.has_left),
+        }
+    }
+
+    /// The revision of the latest revocation.
+    pub fn last_revocation(&self) -> u64 {
+        self.revocations.last_key_value().map_or(0, |(revision, _)| *revision)
+    }
+
     pub fn revocations_since(&self, revision: u64) -> Revocations {
-        let mut new = Revocations { revision, ..Revocations::default() };
-        for (&revoked_at, revocation) in self.revocations.range((Excluded(revision), Unbounded)) {
-            new.revision = revoked_at;
+        let mut new = Revocations::default();
+        for (_, revocation) in self.revocations.range((Excluded(revision), Unbounded)) {
             match revocation {
                 Revocation::Certificate(serial) => new.certificates.push(*serial),
                 Revocation::Lab(id) => new.labs.push(*id),

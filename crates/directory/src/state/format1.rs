@@ -66,6 +66,10 @@ impl From<Lab> for super::Lab {
     fn from(old: Lab) -> super::Lab {
         let Lab { name, contact, revoked, retired, steps, deposits, running_hash, spectra } = old;
         let new = super::Lab::named(name);
-        super::Lab { contact, revoked, retired, steps, deposits, running_hash, spectra, ..new }
+        let mut lab =
+            super::Lab { contact, revoked, retired, steps, deposits, running_hash, spectra, ..new };
+        // They were stored as plain text. The lab will send them again, sealed.
+        lab.erase_names();
+        lab
     }
 }

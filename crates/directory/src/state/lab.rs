@@ -1,11 +1,14 @@
 //! One member lab: its deposits, and its bins in the order in which they arrived.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
-use crate::{LabSummary, LabUpdate, Ledger, NewDeposit, RecordedDeposit, extend_running_hash};
+use crate::{
+    Era, LabSummary, LabUpdate, Ledger, NewDeposit, RecordedDeposit, SealedName,
+    extend_running_hash,
+};
 
 /// A follower that misses more changes of a lab than this gets all of the lab's bins again.
 const RECENT_STEPS: usize = 8;
@@ -30,7 +33,12 @@ pub struct Lab {
     pub name: String,
     pub contact: String,
     pub revoked: bool,
+    /// It is `revoked` by its own wish.
+    pub has_left: bool,
+    /// The revision at which it said that the directory lacks nothing, if it has in this era.
+    pub confirmed_at: Option<u64>,
     pub retired: Vec<u32>,
+    pub withdrawn: BTreeSet<u32>,
     pub steps: VecDeque<Step>,
     pub deposits: Vec<RecordedDeposit>,
     pub running_hash: [u8; 32],
@@ -76,6 +84,26 @@ impl Lab {
         self.spectra -= self.deposits[number as usize - 1].spectra;
     }
 
+    /// For a deposit that is retired. Says whether this was news.
+    pub fn withdraw(&mut self, number: u32) -> bool {
+        self.deposits[number as usize - 1].name = SealedName::default();
+        self.withdrawn.insert(number)
+    }
+
+    pub fn is_withdrawn(&self, digest: &[u8; 32]) -> bool {
+        self.number_of(digest).is_some_and(|number| self.withdrawn.contains(&number))
+    }
+
+    pub fn name_deposit(&mut self, digest: &[u8; 32], name: SealedName) {
+        if let Some(number) = self.number_of(digest).filter(|_| !self.is_withdrawn(digest)) {
+            self.deposits[number as usize - 1].name = name;
+        }
+    }
+
+    pub fn erase_names(&mut self) {
+        self.deposits.iter_mut().for_each(|deposit| deposit.name = SealedName::default());
+    }
+
     /// Notes a change, and returns the revision of the step that was folded away for it, if any.
     ///
     /// Bins only ever move to a *later* step. Whoever has not yet passed that step will get them
@@ -104,17 +132,21 @@ impl Lab {
             retired: self.retired[..step.retired as usize].to_vec(),
             latest: latest.collect(),
             new_bins: step.bins.clone(),
+            is_confirmed: self.confirmed_at.is_some_and(|revision| revision <= step.revision),
             revoked: self.revoked,
         }
     }
 
-    pub fn ledger_page(&self, after: u32) -> Ledger {
+    pub fn ledger_page(&self, after: u32, era: Era) -> Ledger {
         let later = self.deposits.get(after as usize..).unwrap_or_default();
         Ledger {
             count: self.count(),
             running_hash: self.running_hash,
             deposits: later.iter().take(DEPOSITS_PER_PAGE).cloned().collect(),
             retired: self.retired.clone(),
+            withdrawn: self.withdrawn.iter().copied().collect(),
+            era,
+            is_confirmed: self.confirmed_at.is_some(),
         }
     }
 
@@ -126,6 +158,8 @@ impl Lab {
             deposits: self.count(),
             retired: self.retired.len() as u32,
             spectra: self.spectra,
+            is_confirmed: self.confirmed_at.is_some(),
+            has_left: self.has_left,
             revoked: self.revoked,
         }
     }

@@ -5,6 +5,7 @@ mod delta;
 pub mod format1;
 mod groups;
 mod lab;
+mod lab_change;
 #[cfg(test)]
 mod tests;
 
@@ -17,7 +18,9 @@ use spectra::{Bins, LabId};
 use self::command::require;
 pub use self::command::{Command, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
 use self::lab::Lab;
-use crate::{DirectoryError, Ledger, NewDeposit, NewLab, NewResearcher, Roster};
+pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE};
+use crate::era::Eras;
+use crate::{Cursor, DirectoryError, Era, Ledger, NewDeposit, NewLab, NewResearcher, Roster};
 
 /// Bounds what one member can make every replica store: a deposit a minute for two years.
 const MAX_DEPOSITS_PER_LAB: u32 = 1 << 20;
@@ -32,6 +35,10 @@ pub struct State {
     /// What each revision changed, less the revisions that a later one has absorbed.
     changes: BTreeMap<u64, Subject>,
     revocations: BTreeMap<u64, Revocation>,
+    eras: Eras,
+    loss_reported_by: Option<String>,
+    /// Counts the changes after which names must be taken out of the replicas' files.
+    erasures: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,7 +70,12 @@ impl State {
             Command::AddResearchers(all) => {
                 all.into_iter().for_each(|one| self.add_researcher(one))
             }
-            Command::RetireDeposit { lab, number } => self.retire_deposit(&lab, number)?,
+            Command::RetireDeposit { lab, number } => {
+                self.retire_deposit(self.id_of(&lab)?, number)?
+            }
+            Command::ForLab { lab, era, change } => return self.apply_for_lab(lab, era, change),
+            Command::BeginEra(era) => self.begin_era(era),
+            Command::NoteLoss(node) => drop(self.loss_reported_by.get_or_insert(node)),
             Command::RevokeLab(name) => self.revoke_lab(&name)?,
             Command::RevokeResearcher(name) => self.revoke_researcher(name)?,
             Command::RevokeCertificate(serial) => self.revoke(Revocation::Certificate(serial)),
@@ -83,10 +95,23 @@ impl State {
         self.revision
     }
 
+    pub fn cursor(&self) -> Cursor {
+        Cursor { era: self.eras.current, revision: self.revision }
+    }
+
+    pub fn erasures(&self) -> u64 {
+        self.erasures
+    }
+
+    pub fn is_loss_reported(&self) -> bool {
+        self.loss_reported_by.is_some()
+    }
+
     /// Spares the log what the state already holds: returns the deposit's number if it has one,
-    /// and otherwise drops its known bins. Both stay true for ever, so an old state will do.
-    pub fn trim(&self, id: LabId, deposit: &mut NewDeposit) -> Option<u32> {
-        let lab = self.member(id).ok()?;
+    /// and otherwise drops its known bins. Both stay true for the era, so an old state will do.
+    pub fn trim(&self, id: LabId, era: Option<Era>, deposit: &mut NewDeposit) -> Option<u32> {
+        let lab =
+            self.member(id).ok().filter(|_| era.is_none_or(|era| era == self.eras.current))?;
         let number = lab.number_of(&deposit.digest);
         if number.is_none() {
             deposit.bins = lab.unknown_bins(std::mem::take(&mut deposit.bins));
@@ -95,7 +120,7 @@ impl State {
     }
 
     pub fn ledger(&self, id: LabId, after: u32) -> Result<Ledger, DirectoryError> {
-        Ok(self.member(id)?.ledger_page(after))
+        Ok(self.member(id)?.ledger_page(after, self.eras.current))
     }
 
     pub fn roster(&self) -> Roster {
@@ -107,12 +132,14 @@ impl State {
             revoked_researchers: revoked_researchers as u64,
             groups: self.groups(),
             revoked_certificates: self.revocations_since(0).certificates,
+            loss_reported_by: self.loss_reported_by.clone(),
         }
     }
 
     fn member(&self, id: LabId) -> Result<&Lab, DirectoryError> {
         match self.labs.get(&id) {
             None => Err(DirectoryError::NotAMember),
+            Some(lab) if lab.has_left => Err(DirectoryError::Left),
             Some(lab) if lab.revoked => Err(DirectoryError::Revoked),
             Some(lab) => Ok(lab),
         }
@@ -121,6 +148,11 @@ impl State {
     fn id_of(&self, name: &str) -> Result<LabId, DirectoryError> {
         let unknown = || DirectoryError::Invalid(format!("no lab is named {name}"));
         self.lab_ids.get(name).copied().ok_or_else(unknown)
+    }
+
+    /// For changes that gateways need not hear of.
+    fn lab_mut(&mut self, id: LabId) -> &mut Lab {
+        Arc::make_mut(self.labs.get_mut(&id).expect("the caller has looked the lab up"))
     }
 
     /// `change` returns the bins that it added.
@@ -171,9 +203,9 @@ impl State {
         Ok(())
     }
 
-    fn retire_deposit(&mut self, name: &str, number: u32) -> Result<(), DirectoryError> {
-        let id = self.id_of(name)?;
+    fn retire_deposit(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {
         let lab = &self.labs[&id];
+        let name = &lab.name;
         require(
             (1..=lab.count()).contains(&number),
             format_args!("{name} has {} deposits, and none numbered {number}", lab.count()),
@@ -189,14 +221,20 @@ impl State {
 
     fn revoke_lab(&mut self, name: &str) -> Result<(), DirectoryError> {
         let id = self.id_of(name)?;
+        self.end_membership(id);
+        self.revoke(Revocation::Lab(id));
+        Ok(())
+    }
+
+    fn end_membership(&mut self, id: LabId) {
         if !self.labs[&id].revoked {
+            self.erasures += 1;
             self.change_lab(id, |lab| {
                 lab.revoked = true;
+                lab.erase_names();
                 Bins::default()
             });
-            self.revoke(Revocation::Lab(id));
         }
-        Ok(())
     }
 
     fn revoke(&mut self, revocation: Revocation) {

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::protocol::Request;
-use crate::token_hash;
+use crate::{SealedName, token_hash};
 
 fn with_labs(count: u32) -> State {
     let lab = |id| NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };
@@ -21,7 +21,7 @@ fn bins(numbers: impl IntoIterator<Item = u32>) -> Bins {
 
 fn deposit(state: &mut State, lab: u32, bins: Bins) -> u32 {
     let digest = *blake3::hash(&state.revision.to_le_bytes()).as_bytes();
-    let deposit = NewDeposit { digest, name: "run.mgf".into(), spectra: 1, bins };
+    let deposit = NewDeposit { digest, name: SealedName::default(), spectra: 1, bins };
     state.apply(Command::RecordDeposit { lab: LabId(lab), deposit }).unwrap()
 }
 
@@ -52,27 +52,32 @@ fn requests() -> Vec<Vec<u8>> {
         Command::RevokeResearcher("ada".into()),
         Command::RevokeCertificate(5),
     ];
+    let deposit = NewDeposit { digest: [1; 32], name: SealedName(vec![7; 3]), spectra: 5, bins };
+    let changes = [
+        LabChange::Name(vec![(deposit.digest, deposit.name.clone())]),
+        LabChange::RecordAgain(1, deposit.clone()),
+        LabChange::Record(deposit),
+        LabChange::RetireAgain(1),
+        LabChange::Confirm,
+        LabChange::Withdraw(1),
+        LabChange::Leave,
+    ];
     let others = [
-        Request::RecordDeposit(NewDeposit {
-            digest: [1; 32],
-            name: "run".into(),
-            spectra: 5,
-            bins,
-        }),
         Request::Ledger { after: 1 },
-        Request::Changes { revision: 1, page_bytes: 100 },
+        Request::Changes { cursor: Cursor { revision: 1, ..Cursor::default() }, page_bytes: 100 },
     ];
     let all = others.into_iter().chain(commands.map(Request::Administer));
+    let all = all.chain(changes.map(|change| Request::ForLab(None, change)));
     all.map(|request| postcard::to_stdvec(&request).unwrap()).collect()
 }
 
 fn serve(state: &mut State, request: Request) {
     let command = match request {
-        Request::RecordDeposit(deposit) => Command::RecordDeposit { lab: LabId(1), deposit },
+        Request::ForLab(era, change) => Command::ForLab { lab: LabId(1), era, change },
         Request::Administer(command) => command,
         Request::Ledger { after } => return drop(state.ledger(LabId(1), after)),
-        Request::Changes { revision, page_bytes } => {
-            return drop(state.changes_since(revision, page_bytes as usize));
+        Request::Changes { cursor, page_bytes } => {
+            return drop(state.changes_since(cursor.revision, page_bytes as usize));
         }
         _ => return,
     };
@@ -124,8 +129,8 @@ proptest! {
                 }
                 Event::ReadPage { budget } => {
                     let delta = state.changes_since(revision, budget);
-                    prop_assert!(delta.complete || delta.revision > revision);
-                    revision = delta.revision;
+                    prop_assert!(delta.complete || delta.cursor.revision > revision);
+                    revision = delta.cursor.revision;
                     for update in delta.labs {
                         let (count, known) = &mut view[update.id.0 as usize];
                         prop_assert!(update.deposits >= *count);

@@ -67,6 +67,13 @@ pub fn read_if_present(path: &Path) -> io::Result<Vec<u8>> {
     }
 }
 
+pub fn remove_if_present(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        other => other,
+    }
+}
+
 /// Replaces the file, durably and all at once. The result is positioned for appending.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<File> {
     let draft = path.with_extension("draft");

@@ -14,10 +14,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use serde::{Deserialize, Serialize};
+use spectra::LabId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::file;
 use crate::raft::{Entry, LogId, Types, Vote, weight};
+use crate::state::Command;
 
 /// The most that one replication message carries.
 const REPLICATION_BYTES: usize = 8 << 20;
@@ -53,6 +55,14 @@ impl Contents {
         }
     }
 
+    fn erase_names(&mut self, is_erased: impl Fn(LabId, &[u8; 32]) -> bool) {
+        for entry in self.entries.values_mut() {
+            if let EntryPayload::Normal(command) = &mut Arc::make_mut(entry).payload {
+                command.erase_names(&is_erased);
+            }
+        }
+    }
+
     fn records(&self) -> Vec<Record> {
         let entries = self.entries.values().cloned().map(Record::Entry);
         let (vote, purged) = (self.vote.map(Record::Vote), self.purged.map(Record::Purge));
@@ -77,10 +87,14 @@ impl Log {
     /// `snapshot` is where the snapshot beside the log ends. `lock` is held while writes may come.
     pub fn open(path: &Path, snapshot: Option<LogId>, lock: Arc<File>) -> io::Result<Log> {
         let bytes = file::read_if_present(path)?;
-        let (_, mut unread) = file::body(&bytes)?;
+        let (version, mut unread) = file::body(&bytes)?;
         let mut contents = Contents::default();
         while let Some(record) = file::take_record(&mut unread) {
             contents.apply(&record);
+        }
+        if version == 1 {
+            // They were stored as plain text.
+            contents.erase_names(|_, _| true);
         }
         if !unread.is_empty() {
             tracing::warn!(bytes = unread.len(), "dropping the damaged end of the directory's log");
@@ -123,8 +137,29 @@ impl Log {
     /// Whether there is anything here to lose: false while the mesh is only being founded.
     pub fn holds_commands(&self) -> bool {
         let contents = self.contents();
-        let is_command = |entry: &Arc<Entry>| matches!(entry.payload, EntryPayload::Normal(_));
+        let is_command = |entry: &Arc<Entry>| match &entry.payload {
+            EntryPayload::Normal(command) => !matches!(command, Command::BeginEra(_)),
+            _ => false,
+        };
         contents.purged.is_some() || contents.entries.values().any(is_command)
+    }
+
+    /// Rewrites the file without the names that `is_erased` picks. Raft may go on sending these
+    /// entries: a later one erases the same names from the state, so every replica ends alike.
+    pub async fn erase_names(
+        &self,
+        is_erased: impl Fn(LabId, &[u8; 32]) -> bool,
+    ) -> io::Result<()> {
+        let slot = self.jobs.reserve().await.map_err(|_| writer_stopped())?;
+        let (done, written) = oneshot::channel();
+        {
+            let mut contents = self.contents();
+            contents.erase_names(is_erased);
+            // Even if no entry changed: the file may hold one that was since overruled.
+            let done = Box::new(|result| drop(done.send(result)));
+            slot.send(Job { records: contents.records(), rewrite: true, done });
+        }
+        written.await.map_err(|_| writer_stopped())?
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {

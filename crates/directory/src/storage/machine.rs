@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
@@ -28,6 +29,8 @@ pub struct Machine {
     progress: watch::Sender<u64>,
     /// What the file holds. Locked while the file is replaced, so that it never goes back.
     saved: Mutex<Option<SnapshotMeta>>,
+    /// The [`State::erasures`] of the state in the file.
+    erasures_saved: AtomicU64,
     driver: Arc<tokio::sync::Mutex<()>>,
     path: PathBuf,
     _lock: Arc<File>,
@@ -45,10 +48,16 @@ impl Machine {
         {
             file::replace(path, &encode(applied))?;
         }
+        // Neither a damaged snapshot nor half of one is ever read, and both may hold names.
+        file::remove_if_present(&path.with_extension("draft"))?;
+        if applied.is_none() {
+            file::remove_if_present(path)?;
+        }
         let saved = applied.as_ref().map(|applied| applied.meta.clone());
         let applied = applied.unwrap_or_default();
         Ok(Arc::new(Machine {
             progress: watch::Sender::new(entries_through(applied.meta.last_log_id)),
+            erasures_saved: AtomicU64::new(applied.state.erasures()),
             applied: RwLock::new(applied),
             saved: Mutex::new(saved),
             driver: Arc::default(),
@@ -65,6 +74,10 @@ impl Machine {
         self.progress.subscribe()
     }
 
+    pub fn erasures_saved(&self) -> u64 {
+        self.erasures_saved.load(Relaxed)
+    }
+
     /// Waits until the last Raft instance has let go, for two must never apply entries at once.
     pub async fn driver(self: &Arc<Machine>) -> Driver {
         Driver { machine: self.clone(), _exclusive: self.driver.clone().lock_owned().await }
@@ -74,11 +87,12 @@ impl Machine {
         self.applied.write().expect("applying an entry does not panic")
     }
 
-    fn save(&self, meta: &SnapshotMeta, bytes: &[u8]) -> io::Result<()> {
+    fn save(&self, meta: &SnapshotMeta, state: &State, bytes: &[u8]) -> io::Result<()> {
         let mut saved = self.saved.lock().expect("saving does not panic");
         if saved.as_ref().is_none_or(|saved| saved.last_log_id <= meta.last_log_id) {
             file::replace(&self.path, bytes)?;
             *saved = Some(meta.clone());
+            self.erasures_saved.store(state.erasures(), Relaxed);
         }
         Ok(())
     }
@@ -171,7 +185,7 @@ impl RaftStateMachine<Types> for Driver {
         let (machine, meta) = (self.machine.clone(), meta.clone());
         blocking(move || {
             let applied = decode(&bytes)?.ok_or_else(|| io::Error::other("damaged snapshot"))?;
-            machine.save(&meta, &bytes)?;
+            machine.save(&meta, &applied.state, &bytes)?;
             let progress = entries_through(meta.last_log_id);
             *machine.write() = Applied { meta, state: applied.state };
             machine.progress.send_replace(progress);
@@ -198,7 +212,7 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
         let (machine, applied) = (self.machine.clone(), self.applied.clone());
         blocking(move || {
             let (bytes, meta) = (encode(&applied), applied.meta);
-            machine.save(&meta, &bytes)?;
+            machine.save(&meta, &applied.state, &bytes)?;
             Ok(Snapshot { meta, snapshot: bytes.into() })
         })
         .await

@@ -27,6 +27,15 @@ const FILES: [&str; 2] = ["log", "snapshot"];
 #[derive(Clone, Default)]
 pub struct Disk(pub BTreeMap<&'static str, Vec<u8>>);
 
+impl Disk {
+    /// The seeds of the [`deposit`]s whose names are anywhere in its files.
+    pub fn names(&self) -> Vec<u32> {
+        let all: Vec<_> = self.0.values().map(|bytes| String::from_utf8_lossy(bytes)).collect();
+        let is_there = |seed: &u32| all.iter().any(|text| text.contains(&format!("run-{seed}.")));
+        (0..100).filter(is_there).collect()
+    }
+}
+
 struct Process {
     runtime: Runtime,
     status: Box<dyn Fn() -> ReplicaStatus + Send + Sync>,
@@ -248,7 +257,7 @@ pub fn deposit(seed: u32) -> NewDeposit {
     let mut bins = Bins::default();
     bins.insert(seed * 2000, 2);
     let digest = *blake3::hash(&seed.to_le_bytes()).as_bytes();
-    NewDeposit { digest, name: format!("run-{seed}.mgf"), spectra: 10, bins }
+    NewDeposit { digest, name: SealedName(format!("run-{seed}.mgf").into()), spectra: 10, bins }
 }
 
 pub async fn record(lab: &DirectoryClient, seed: u32) -> u32 {

@@ -21,12 +21,15 @@ async fn deposits_are_numbered_once_each_and_reach_a_gateway() {
     assert_eq!((ledger.count, ledger.deposits.len(), ledger.running_hash), (2, 1, chained));
 
     let gateway = cluster.client(&Identity::node(Role::Gateway, "gateway"));
-    let delta = persist(|| gateway.changes_since(0)).await;
+    let delta = persist(|| gateway.changes_since(Cursor::default())).await;
     assert!(delta.complete);
     assert_eq!((delta.labs[0].deposits, delta.labs[0].new_bins.len()), (2, 2));
-    assert_eq!(persist(|| gateway.changes_since(delta.revision)).await.labs, []);
-    let ahead = settled(|| gateway.changes_since(delta.revision + 1)).await;
-    assert!(matches!(ahead, Err(DirectoryError::Rewound { .. })));
+    assert_eq!(persist(|| gateway.changes_since(delta.cursor)).await.labs, []);
+    let ahead = settled(|| {
+        gateway.changes_since(Cursor { revision: delta.cursor.revision + 1, ..delta.cursor })
+    })
+    .await;
+    assert!(matches!(ahead, Err(DirectoryError::Rewound)));
 }
 
 #[tokio::test]
@@ -48,9 +51,9 @@ async fn each_role_does_only_its_own_part() {
     let aggregator = cluster.client(&Identity::node(Role::Aggregator, "leaf"));
     let refusals = [
         settled(|| lab.add_labs(vec![new_lab(1)])).await.err(),
-        settled(|| lab.changes_since(0)).await.err(),
+        settled(|| lab.changes_since(Cursor::default())).await.err(),
         settled(|| lab.force_recovery(vec![0])).await.err(),
-        settled(|| aggregator.changes_since(0)).await.err(),
+        settled(|| aggregator.changes_since(Cursor::default())).await.err(),
         settled(|| gateway.record_deposit(deposit(1))).await.err(),
         settled(|| gateway.revoke_lab("lab-0")).await.err(),
         settled(|| gateway.roster()).await.err(),
@@ -63,17 +66,17 @@ async fn each_role_does_only_its_own_part() {
     let stranger = cluster.lab(1);
     let refusal = settled(|| stranger.record_deposit(deposit(1))).await;
     assert_eq!(refusal, Err(DirectoryError::NotAMember));
-    for name in ["x".repeat(MAX_DEPOSIT_NAME + 1), "\u{1b}[2J".into()] {
-        let hostile = NewDeposit { name, ..deposit(1) };
-        let refusal = settled(|| lab.record_deposit(hostile.clone())).await;
-        assert!(matches!(refusal, Err(DirectoryError::Invalid(_))));
-    }
+    let hostile = NewDeposit { name: SealedName(vec![0; MAX_SEALED_NAME + 1]), ..deposit(1) };
+    let refusal = settled(|| lab.record_deposit(hostile.clone())).await;
+    assert!(matches!(refusal, Err(DirectoryError::Invalid(_))));
 
+    let cursor = persist(|| gateway.changes_since(Cursor::default())).await.cursor;
     persist(|| admin.revoke_lab("lab-0")).await;
     assert!(lab.record_deposit(deposit(1)).await.is_err());
     let report = Report { trouble: Some("no\u{1b} parent".into()), ..Report::default() };
-    let revoked = persist(|| aggregator.check_in(report.clone(), 0, Duration::from_secs(60))).await;
-    assert_eq!(revoked.labs, [LabId(0)]);
+    let revoked =
+        persist(|| aggregator.check_in(report.clone(), cursor, Duration::from_secs(60))).await;
+    assert_eq!(revoked.revocations.labs, [LabId(0)]);
     assert_eq!(admin.sightings().await[0].report.trouble.as_deref(), Some("no parent"));
     assert_eq!(gateway.sightings().await, []);
 }

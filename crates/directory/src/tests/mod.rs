@@ -2,6 +2,8 @@
 //! no other build contains.
 
 mod cluster;
+mod eras;
+mod erasing;
 mod members;
 mod old_disks;
 mod old_format;

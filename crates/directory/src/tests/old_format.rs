@@ -23,5 +23,6 @@ async fn a_folder_of_the_first_release_opens_and_goes_on() {
             persist(|| admin.roster()).await;
         assert_eq!((labs[1].revoked, researchers, revoked_certificates), (true, 1, vec![77]));
         cluster.kill(0).await;
+        assert_eq!(cluster.copy_disk(0).names(), [7], "the first release's names were plain text");
     }
 }

@@ -1,7 +1,7 @@
 //! The deposit log: one immutable file for each deposit, named by its digest.
 //!
 //! Invariants: a file gets its name only once all its bytes are synced, so a crash leaves a deposit
-//! whole or absent; and a file that was once reported durable is never removed. The log knows no
+//! whole or absent; and a file that was once reported durable is removed only if withdrawn. The log knows no
 //! deposit numbers. They are the directory's, so an old disk cannot hand one out again.
 
 mod bits;
@@ -38,6 +38,8 @@ pub struct Log {
     drafts: PathBuf,
     /// Never held during I/O, so that it may be taken on an async thread.
     files: Mutex<HashMap<Digest, Condition>>,
+    /// Of the files that have been read.
+    names: Mutex<HashMap<Digest, String>>,
     /// Held while a file gets its name, so that two copies of one deposit do not race.
     naming: Mutex<()>,
     is_rooted: AtomicBool,
@@ -57,8 +59,8 @@ impl Log {
             files.extend(digest.map(|digest| (digest, Condition::Unchecked)));
         }
         let root = std::path::absolute(root)?;
-        let (naming, is_rooted) = Default::default();
-        Ok(Log { disk, root, folder, drafts, files: Mutex::new(files), naming, is_rooted })
+        let (names, naming, is_rooted) = Default::default();
+        Ok(Log { disk, root, folder, drafts, files: Mutex::new(files), names, naming, is_rooted })
     }
 
     pub fn path(&self, digest: &Digest) -> PathBuf {
@@ -98,6 +100,25 @@ impl Log {
         self.sync_names()?;
         self.files.lock().unwrap().insert(*digest, Condition::Sound);
         Ok(())
+    }
+
+    /// Removes a deposit's file, whole or damaged.
+    pub fn remove(&self, digest: &Digest) -> io::Result<()> {
+        if self.condition(digest).is_none() {
+            return Ok(());
+        }
+        let _naming = self.naming.lock().unwrap();
+        match fs::remove_file(self.path(digest)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => self.sync_names()?,
+        }
+        self.files.lock().unwrap().remove(digest);
+        self.names.lock().unwrap().remove(digest);
+        Ok(())
+    }
+
+    pub fn name_of(&self, digest: &Digest) -> Option<String> {
+        self.names.lock().unwrap().get(digest).cloned()
     }
 
     /// Syncs the log's folder, and the first time also the two above it, which may be new.
@@ -143,6 +164,9 @@ impl Log {
             && *condition == before
         {
             *condition = found;
+        }
+        if let Ok(manifest) = &outcome {
+            self.names.lock().unwrap().insert(*digest, manifest.name.clone());
         }
         outcome.map_err(Error::Damaged)
     }

@@ -4,17 +4,18 @@
 //! The time is noted *before* a linearizable read, so the read holds every deposit acknowledged
 //! before that time, however long the reply took and however long this node was paused.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use compact_str::CompactString;
-use directory::{Delta, DirectoryClient};
+use directory::{Cursor, Delta, DirectoryClient, DirectoryError};
 use net::Endpoint;
 use search::{Member, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
+use super::doubts::Doubts;
 use crate::moment::Moment;
 
 const POLL: Duration = Duration::from_millis(500);
@@ -27,10 +28,14 @@ const SETTLE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Knowledge {
     pub view: View,
+    /// How often the directory was found to have gone back.
+    pub rewinds: u64,
     as_of: Option<Moment>,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
     groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
+    /// Researchers whom the directory has not named since it went back.
+    unlisted: HashSet<Arc<str>>,
 }
 
 impl Knowledge {
@@ -60,6 +65,7 @@ impl Knowledge {
     fn learn(&mut self, delta: Delta) -> Vec<(Member, bool)> {
         for researcher in delta.researchers {
             let name: Arc<str> = researcher.name.into();
+            self.unlisted.remove(&name);
             if let Some(old_token) = self.tokens_by_name.remove(&name) {
                 self.names_by_token.remove(&old_token);
             }
@@ -70,13 +76,20 @@ impl Knowledge {
                 self.names_by_token.insert(researcher.token_hash, name);
             }
         }
+        if delta.complete {
+            // The administrator could not revoke a token that the directory does not know.
+            for name in std::mem::take(&mut self.unlisted) {
+                self.tokens_by_name.remove(&name).map(|token| self.names_by_token.remove(&token));
+            }
+        }
         let labs = delta.labs.into_iter().map(|lab| {
             self.view.add_bins(lab.id, &lab.new_bins);
             self.view.note_recorded(lab.id, lab.deposits);
             let (name, contact, retired) =
                 (lab.name.into(), lab.contact.into(), lab.retired.into());
             let (deposits, latest) = (lab.deposits, lab.latest.into());
-            (Member { id: lab.id, name, contact, deposits, retired, latest }, lab.revoked)
+            let (id, is_confirmed) = (lab.id, lab.is_confirmed);
+            (Member { id, name, contact, deposits, retired, latest, is_confirmed }, lab.revoked)
         });
         labs.collect()
     }
@@ -89,20 +102,37 @@ struct Settling {
     members: Vec<(Member, bool)>,
     /// Set on the last page of a read.
     as_of: Option<Moment>,
+    /// Set on the first page after the directory went back.
+    starts_over: bool,
 }
 
 pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: Vec<String>) {
     let (queue, settling) = mpsc::channel(64);
     tokio::spawn(settle(gateway.clone(), settling));
     let directory = DirectoryClient::new(endpoint, replicas);
-    let mut revision = 0;
+    let (mut cursor, mut starts_over, mut has_warned) = (Cursor::default(), false, false);
     loop {
         let asked_at = Moment::now();
-        let Ok(delta) = directory.changes_since(revision).await else {
-            tokio::time::sleep(POLL / 2).await;
-            continue;
+        let delta = match directory.changes_since(cursor).await {
+            Ok(delta) => delta,
+            Err(DirectoryError::Rewound) => {
+                tracing::error!("{}", directory::WENT_BACK);
+                let _ = directory.report_loss().await;
+                let mut knowledge = gateway.knowledge.write();
+                knowledge.unlisted = knowledge.tokens_by_name.keys().cloned().collect();
+                knowledge.rewinds += 1;
+                (cursor, starts_over) = (Cursor::default(), true);
+                continue;
+            }
+            Err(error) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "cannot read the directory");
+                }
+                tokio::time::sleep(POLL / 2).await;
+                continue;
+            }
         };
-        revision = delta.revision;
+        (cursor, has_warned) = (delta.cursor, false);
 
         let as_of = delta.complete.then_some(asked_at);
         let (members, is_fresh) = {
@@ -110,7 +140,8 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
             (knowledge.learn(delta), knowledge.is_fresh())
         };
         let due = Instant::now() + if is_fresh { SETTLE } else { Duration::ZERO };
-        if queue.send(Settling { due, members, as_of }).await.is_err() {
+        let starts_over = std::mem::take(&mut starts_over);
+        if queue.send(Settling { due, members, as_of, starts_over }).await.is_err() {
             return;
         }
         if as_of.is_some() {
@@ -120,17 +151,21 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
 }
 
 async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
-    while let Some(Settling { due, members, as_of }) = queue.recv().await {
+    let mut doubts = Doubts::default();
+    while let Some(Settling { due, members, as_of, starts_over }) = queue.recv().await {
         tokio::time::sleep_until(due.into()).await;
         let mut knowledge = gateway.knowledge.write();
+        if starts_over {
+            doubts.doubt_all(&knowledge.view);
+        }
         for (member, is_revoked) in members {
             if is_revoked {
-                knowledge.view.remove_member(member);
+                doubts.remove_member(&mut knowledge.view, member);
             } else {
-                knowledge.view.set_member(member);
+                doubts.set_member(&mut knowledge.view, member);
             }
         }
-        if as_of.is_some() {
+        if as_of.is_some() && doubts.resolve(&mut knowledge.view, Instant::now()) {
             knowledge.as_of = as_of;
             knowledge.view.forget_vouched();
         }

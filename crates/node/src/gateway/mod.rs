@@ -4,6 +4,7 @@ mod answer;
 mod costly;
 mod deadline;
 mod desk;
+mod doubts;
 mod fair_share;
 mod follower;
 mod peaks_endpoint;
@@ -116,6 +117,8 @@ impl Status for Gateway {
 
     fn measure(&self, metrics: &mut Metrics) {
         let members = self.knowledge.read().view.roster().len();
+        let help = "Times that the directory had gone back, as after a restore from a backup.";
+        metrics.counter("directory_rewinds", help, self.knowledge.read().rewinds);
         metrics.gauge("members", "Member labs.", members);
         metrics.gauge(
             "labs_up",

@@ -60,10 +60,10 @@ pub async fn run(
     // Before any leaf is dialled: the policy may have changed while this node was down.
     custody.catch_up_on_access().await;
     let (own, news) = (custody.clone(), custody.has_new_complaint.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, news, move || Report {
-        trouble: own.complaint().map(String::from),
-        ..Report::default()
-    }));
+    let report = move || Report { trouble: own.complaint().map(String::from), ..Report::default() };
+    let own = custody.clone();
+    let tell = move |news: &_| own.hear(news);
+    tokio::spawn(check_in::forever_and_tell(endpoint.clone(), directory, news, report, tell));
     let crew = Crew::new(config.search_threads.unwrap_or(crate::cores().min(16)));
     let showcase = Showcase::new(config.peaks_shown_per_hour);
     let lab = Arc::new(Lab {

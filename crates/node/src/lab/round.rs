@@ -127,8 +127,8 @@ impl Round {
 
         let stop_at = patience.map_or(last_expiry, |patience| last_expiry.min(started + patience));
         let pin = self.asks[0].targets[0].pin;
-        let scope =
-            Scope { after: pin.after, through: pin.deposits, without: &self.holdings.retired };
+        let without = &self.holdings.retired[..pin.retired as usize];
+        let scope = Scope { after: pin.after, through: pin.deposits, without };
         let mut found = vec![Hits::default(); self.asks.len()];
         let outcome = searcher.search(
             &self.holdings.snapshot,

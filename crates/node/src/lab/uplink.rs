@@ -37,6 +37,8 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
     loop {
         let Holdings { snapshot, through, retired, is_catching_up, .. } =
             holdings.borrow_and_update().clone();
+        // It falls when the lab starts over, after which the numbers may mean other deposits.
+        published = published.map(|published: u32| published.min(through));
         if published.is_none_or(|published| published < through) {
             let (after, retired) = (published.unwrap_or(0), retired.len() as u32);
             let with_summary =
@@ -100,6 +102,7 @@ fn handle_frame(
     let state = LabState {
         through: holdings.through,
         retired: &holdings.retired,
+        retired_at_least: holdings.retired_at_least,
         damaged: holdings.damaged,
         leased_count: &|| lab.custody.vouches_for(),
     };

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::DepositReceipt;
-use directory::{NewDeposit, RecordedDeposit};
+use directory::{DirectoryClient, DirectoryError, NewDeposit, RecordedDeposit};
 use library::{Digest, Manifest};
 use tokio::time::{Instant, timeout};
 
@@ -26,6 +26,8 @@ use super::{Custody, MAX_UNSETTLED, peers};
 const GRACE: Duration = Duration::from_secs(10);
 /// How long a deposit waits for a node that has just booted.
 const BOOT_PATIENCE: Duration = Duration::from_secs(3);
+/// How long it waits for this node to check its records, after the directory has restarted.
+pub const DIRECTORY_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Saved {
     pub receipt: DepositReceipt,
@@ -36,6 +38,7 @@ pub struct Saved {
 impl Custody {
     /// Refuses early what would be refused in the end, before any of it is kept.
     pub(super) async fn admit(self: &Arc<Self>) -> Result<(), Refusal> {
+        self.refuse_if_left()?;
         let mut is_open = self.is_open.subscribe();
         if timeout(BOOT_PATIENCE, is_open.wait_for(|is_open| *is_open)).await.is_err() {
             return Err(Refusal::NotReconciled);
@@ -49,6 +52,7 @@ impl Custody {
     pub(super) async fn deposit(self: Arc<Self>, submission: Submission) -> Result<Saved, Refusal> {
         let digest = submission.upload.digest;
         let known = self.state().ledger.find(&digest).cloned();
+        self.refuse_withdrawn(&digest)?;
         if let Some(record) = &known {
             self.refuse_retired(record)?;
         }
@@ -62,8 +66,8 @@ impl Custody {
 
         let record = self.settle(digest, manifest).await?;
         self.refuse_retired(&record)?;
-        let RecordedDeposit { number: deposit, name, spectra, .. } = record;
-        tracing::info!(deposit, name, spectra, is_new, "saved a deposit");
+        let RecordedDeposit { number: deposit, spectra, .. } = record;
+        tracing::info!(deposit, spectra, is_new, "saved a deposit");
         let lab = self.lab.clone();
         let receipt = DepositReceipt { lab, deposit, spectra, decoys, skipped, problems, warnings };
         Ok(Saved { receipt, is_new })
@@ -75,6 +79,7 @@ impl Custody {
         digest: Digest,
         manifest: Manifest,
     ) -> Result<RecordedDeposit, Refusal> {
+        self.refuse_withdrawn(&digest)?;
         peers::copy_to_one(self, digest).await?;
 
         let known = self.state().ledger.find(&digest).cloned();
@@ -87,16 +92,56 @@ impl Custody {
             tracing::warn!(deposit = record.number, %error, "a deposit is not yet searchable");
         }
         self.publish();
+        self.save_ledger().await;
         peers::tell_one(self, &record).await?;
         Ok(record)
     }
 
     async fn record(&self, digest: Digest, manifest: Manifest) -> Result<RecordedDeposit, Refusal> {
-        let Manifest { name, spectra, bins, .. } = manifest;
-        let deposit = NewDeposit { digest, name: name.clone(), spectra, bins };
-        let number = self.directory.record_deposit(deposit).await?;
+        let deposit = self.new_deposit(digest, manifest);
+        let (name, spectra) = (deposit.name.clone(), deposit.spectra);
+        let recording = self.in_this_era(|directory| {
+            let deposit = deposit.clone();
+            async move { directory.record_deposit(deposit).await }
+        });
+        let number = recording.await?;
         let record = RecordedDeposit { number, digest, name, spectra };
         if self.learn([record.clone()]) { Ok(record) } else { Err(Refusal::NotReconciled) }
+    }
+
+    pub(super) fn new_deposit(&self, digest: Digest, manifest: Manifest) -> NewDeposit {
+        let Manifest { name, spectra, bins, .. } = manifest;
+        NewDeposit { digest, name: self.names.seal(&digest, &name), spectra, bins }
+    }
+
+    /// Makes a change in the era for which this node has checked its records. Otherwise a directory
+    /// from a backup could give out a number that the lab has had already.
+    pub(super) async fn in_this_era<T, Change: Future<Output = Result<T, DirectoryError>>>(
+        &self,
+        change: impl Fn(DirectoryClient) -> Change,
+    ) -> Result<T, Refusal> {
+        let (mut eras, mut ended) = (self.era.subscribe(), None);
+        loop {
+            self.refuse_if_left()?;
+            let checked =
+                timeout(DIRECTORY_PATIENCE, eras.wait_for(|era| era.is_some() && *era != ended));
+            let era =
+                checked.await.ok().and_then(|era| *era.ok()?).ok_or(Refusal::NotReconciled)?;
+            match change(self.directory.in_era(era)).await {
+                // Only a directory that was emptied does not know a lab that it knew.
+                Err(DirectoryError::NewEra | DirectoryError::NotAMember) => {
+                    ended = Some(era);
+                    self.nudge();
+                }
+                // The reply may be older than a backup that has been restored since.
+                Ok(_) if *self.era.borrow() != Some(era) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    fn refuse_withdrawn(&self, digest: &Digest) -> Result<(), Refusal> {
+        if self.state().ledger.is_withdrawn(digest) { Err(Refusal::Withdrawn) } else { Ok(()) }
     }
 
     /// A receipt says that a deposit will be searched, which a retired one will not.
@@ -110,6 +155,9 @@ impl Custody {
     /// Brings the state in line with the log, after a deposit's file was written or read.
     pub(super) fn take_note_of(&self, digest: Digest) {
         let mut state = self.state();
+        if state.ledger.is_withdrawn(&digest) {
+            return self.has_erasures.notify_one();
+        }
         let number = state.ledger.find(&digest).map(|record| record.number);
         match (number, self.library.holds(&digest)) {
             (None, false) => {}

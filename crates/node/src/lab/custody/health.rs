@@ -16,6 +16,12 @@ impl Status for Custody {
     /// Needs no token, so it gives the numbers of lost deposits and not their names.
     fn trouble(&self) -> Option<String> {
         let state = self.state();
+        if state.ledger.has_left() {
+            return Some(Refusal::Left.to_string());
+        }
+        if let Some(reason) = &state.cannot_erase {
+            return Some(format!("a withdrawn deposit cannot be erased: {reason}"));
+        }
         let lost = state.ledger.lost();
         if !lost.is_empty() {
             let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use api::{DepositList, DepositReceipt, DepositRecord, Problem, SearchLog};
+use api::{Departure, DepositList, DepositReceipt, DepositRecord, Problem, SearchLog, Withdrawal};
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{delete, get};
 use axum::{Json, Router};
 use directory::{MAX_DEPOSIT_NAME, RecordedDeposit};
 use serde::Deserialize;
@@ -22,6 +22,8 @@ use crate::{bearer, status};
 pub fn router(custody: Arc<Custody>) -> Router {
     Router::new()
         .route("/v1/deposits", get(list_deposits).post(deposit))
+        .route("/v1/deposits/{number}", delete(withdraw))
+        .route("/v1/membership", delete(leave))
         .route("/v1/searches", get(list_searches))
         .route("/v1/policy", get(policy_endpoint::show).patch(policy_endpoint::change))
         .with_state(custody.clone())
@@ -29,7 +31,7 @@ pub fn router(custody: Arc<Custody>) -> Router {
         .method_not_allowed_fallback(async || {
             Problem::new(
                 StatusCode::METHOD_NOT_ALLOWED,
-                "use GET here, POST for a deposit, or PATCH for the policy",
+                "this path takes another method; see `spectramesh openapi`",
             )
         })
         .fallback(async || {
@@ -101,13 +103,44 @@ async fn save(
         .map_err(|_| Problem::unavailable("the lab is busy with other deposits; try again"))?;
     custody.admit().await?;
     let upload = upload::receive(&custody, body).await?;
-    // A task of its own, so that a client which hangs up cannot stop a deposit between two steps.
-    let saving = tokio::spawn(async move {
+    let saving = to_the_end(async move {
         let saved = custody.deposit(Submission { name, skip_invalid, upload }).await;
         drop(place);
-        saved.inspect_err(|refusal| tracing::warn!(%refusal, "refused a deposit"))
+        saved.inspect_err(|refusal| {
+            tracing::warn!(reason = refusal.for_the_log(), "refused a deposit")
+        })
     });
-    Ok(saving.await.map_err(|_| Problem::unavailable("the lab is stopping; try again"))??)
+    saving.await
+}
+
+async fn withdraw(
+    State(custody): State<Arc<Custody>>,
+    Path(number): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Withdrawal>, Problem> {
+    authorize(&custody, &headers)?;
+    let wrong = |_| Problem::bad_request("name the deposit by its number, as in /v1/deposits/3");
+    let (deposit, lab) = (number.parse().map_err(wrong)?, custody.lab.clone());
+    to_the_end(custody.withdraw(deposit)).await?;
+    Ok(Json(Withdrawal { lab, deposit }))
+}
+
+async fn leave(
+    State(custody): State<Arc<Custody>>,
+    headers: HeaderMap,
+) -> Result<Json<Departure>, Problem> {
+    authorize(&custody, &headers)?;
+    let lab = custody.lab.clone();
+    to_the_end(custody.leave()).await?;
+    Ok(Json(Departure { lab }))
+}
+
+/// In a task of its own, so that a client which hangs up cannot stop it between two steps.
+async fn to_the_end<T: Send + 'static>(
+    steps: impl Future<Output = Result<T, Refusal>> + Send + 'static,
+) -> Result<T, Problem> {
+    let stopping = |_| Problem::unavailable("the lab is stopping; try again");
+    Ok(tokio::spawn(steps).await.map_err(stopping)??)
 }
 
 async fn list_deposits(
@@ -117,6 +150,7 @@ async fn list_deposits(
     authorize(&custody, &headers)?;
     // So that the next list shows a retirement, even at a lab that nobody searches.
     custody.nudge();
+    custody.refuse_if_left()?;
     let state = custody.state();
     let ledger = &state.ledger;
     if !ledger.is_reconciled() {
@@ -130,14 +164,17 @@ async fn list_deposits(
         let looking = || "the node is looking for deposits that it lacks; try again".to_owned();
         return Err(Problem::unavailable(state.hindrance().unwrap_or_else(looking)));
     }
-    let describe = |RecordedDeposit { number, digest, name, spectra }: &RecordedDeposit| {
+    let describe = |record @ RecordedDeposit { number, digest, spectra, .. }: &RecordedDeposit| {
+        let withdrawn = ledger.is_withdrawn(digest);
+        let name = custody.names.open(record).or_else(|| custody.library.name_of(digest));
         let is_lost = ledger.lost().contains(number);
         DepositRecord {
             deposit: *number,
-            name: name.clone(),
+            name: name.filter(|_| !withdrawn).unwrap_or_default(),
             spectra: *spectra,
             digest: library::hex(digest),
             retired: ledger.is_retired(*number),
+            withdrawn,
             restore: is_lost.then(|| custody.library.damage_of(digest).to_string()),
         }
     };

@@ -62,7 +62,6 @@ impl Custody {
 
     /// Rewrites the index without these deposits, while the others stay searchable. After that, no
     /// file of the index holds anything of them. It costs nothing if none did.
-    #[allow(dead_code, reason = "withdrawals are still to come")]
     pub(super) async fn purge_index(self: &Arc<Self>, numbers: &[u32]) -> index::Result<()> {
         loop {
             let numbers = numbers.to_vec();

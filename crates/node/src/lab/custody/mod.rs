@@ -9,7 +9,9 @@ mod health;
 mod http;
 mod indexing;
 mod intake;
+mod learning;
 mod ledger;
+mod names;
 mod peers;
 mod policy_endpoint;
 mod refusal;
@@ -17,6 +19,7 @@ mod search_log;
 mod upkeep;
 mod upload;
 mod vouching;
+mod withdrawal;
 
 use std::collections::HashMap;
 use std::fs;
@@ -25,10 +28,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, ensure};
-use directory::{DirectoryClient, RecordedDeposit};
+use directory::{DirectoryClient, Era, News};
 use index::Snapshot;
-use ledger::{Contradiction, Ledger};
+use ledger::Ledger;
+use ledger::file::LedgerFile;
 use library::{Digest, Library};
+use names::Names;
 use net::Endpoint;
 use net::http::HttpListener;
 use peers::Peer;
@@ -63,6 +68,8 @@ pub struct Holdings {
     pub through: u32,
     /// In order of retirement.
     pub retired: Arc<[u32]>,
+    /// Every search must leave out the first so many of those. The rest are still in the snapshot.
+    pub retired_at_least: usize,
     /// A recorded deposit is lost, and waits for the operator to restore it.
     pub damaged: bool,
     /// The node has not had all its lab's deposits since it started, or has lost some.
@@ -77,6 +84,9 @@ pub struct Custody {
     lab: String,
     curators: Vec<blake3::Hash>,
     library: Library,
+    names: Names,
+    /// Held while the file is written. With it, whether the last write failed.
+    ledger_file: Arc<tokio::sync::Mutex<(LedgerFile, bool)>>,
     searches: Arc<SearchLog>,
     queries_received: AtomicU64,
     endpoint: Endpoint,
@@ -86,7 +96,12 @@ pub struct Custody {
     holdings: watch::Sender<Holdings>,
     /// The directory has been read since boot, and has recorded all that earlier boots left.
     is_open: watch::Sender<bool>,
+    /// The directory's era, once this node has found that it lacks nothing of the ledger.
+    era: watch::Sender<Option<Era>>,
+    /// Held while the directory is read and the ledger compared with it.
+    reconciling: tokio::sync::Mutex<()>,
     is_nudged: Notify,
+    has_erasures: Notify,
     /// Only the latest is kept, for gateways repeat them.
     reminder: watch::Sender<Option<Reminder>>,
     has_gaps: Notify,
@@ -109,6 +124,10 @@ struct State {
     /// Deposits that are durable here and have no known record, and when to go and make one.
     unsettled: HashMap<Digest, Instant>,
     witnesses: Witnesses,
+    /// As in the [`Holdings`], which may say more.
+    retired_at_least: usize,
+    /// Why the latest try to erase a withdrawn deposit failed.
+    cannot_erase: Option<String>,
     /// The ledger has been current since the last boot or rebuild.
     has_caught_up: bool,
     /// Why the latest try to catch up failed, if not because a deposit is lost.
@@ -121,6 +140,21 @@ impl State {
     /// Where to ask for records from, and the ledger that they are for.
     fn position(&self) -> (u32, u64) {
         (self.ledger.listed(), self.resets)
+    }
+
+    /// Deposits that were retired lately can still be searched, but only if the index has them.
+    fn retired_at_least(&self) -> usize {
+        let retired = self.ledger.retired();
+        if self.retired_at_least >= retired.len() {
+            return retired.len();
+        }
+        let indexed = self.snapshot.deposits();
+        let is_indexed = |number: &u32| {
+            let record = self.ledger.record(*number);
+            record.is_some_and(|record| indexed.binary_search(&(*number, record.digest)).is_ok())
+        };
+        let recent = retired[self.retired_at_least..].iter().rev();
+        retired.len() - recent.take_while(|number| is_indexed(number)).count()
     }
 
     fn hindrance(&self) -> Option<String> {
@@ -189,16 +223,24 @@ impl Custody {
         let library = spawn_blocking(open)
             .await?
             .with_context(|| format!("cannot open the lab's data in {}", data_dir.display()))?;
+        let folder = data_dir.to_owned();
+        let (ledger_file, facts) = spawn_blocking(move || LedgerFile::open(&folder)).await?;
+        let key = &endpoint.config().key;
+        let key =
+            fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
         let snapshot = library.index().snapshot();
         let holdings = Holdings {
             snapshot,
             through: 0,
             retired: Arc::default(),
+            retired_at_least: 0,
             damaged: false,
             is_catching_up: true,
         };
         let state = State {
-            ledger: Ledger::default(),
+            ledger: Ledger::from_facts(facts),
+            retired_at_least: 0,
+            cannot_erase: None,
             snapshot: holdings.snapshot.clone(),
             resets: 0,
             unsettled: HashMap::new(),
@@ -216,6 +258,8 @@ impl Custody {
             lab,
             curators,
             library,
+            names: Names::of_node(&key),
+            ledger_file: Arc::new(tokio::sync::Mutex::new((ledger_file, false))),
             searches: Arc::new(SearchLog::in_folder(data_dir.join("searches"))),
             endpoint,
             directory,
@@ -224,7 +268,10 @@ impl Custody {
             holdings: watch::Sender::new(holdings),
             is_open: watch::Sender::new(false),
             queries_received: AtomicU64::new(0),
+            era: watch::Sender::new(None),
+            reconciling: tokio::sync::Mutex::new(()),
             is_nudged: Notify::new(),
+            has_erasures: Notify::new(),
             reminder: watch::Sender::new(None),
             has_gaps: Notify::new(),
             has_unsettled: Notify::new(),
@@ -248,6 +295,17 @@ impl Custody {
     /// Someone expects more than the holdings: the directory will be read soon. Cheap to repeat.
     pub fn nudge(&self) {
         self.is_nudged.notify_one();
+    }
+
+    /// What the directory said when the node checked in.
+    pub fn hear(&self, news: &News) {
+        let state = self.state();
+        if *self.era.borrow() != Some(news.cursor.era)
+            || news.withdrawn as usize > state.ledger.withdrawals()
+            || news.has_left != state.ledger.has_left()
+        {
+            self.nudge();
+        }
     }
 
     /// A gateway says what the directory recorded lately.
@@ -296,31 +354,6 @@ impl Custody {
         }
     }
 
-    /// Takes in records of the directory's. If they contradict the ledger, nothing in it can be
-    /// trusted: the node starts over as after a boot, and this returns false.
-    fn learn(&self, records: impl IntoIterator<Item = RecordedDeposit>) -> bool {
-        let mut state = self.state();
-        for record in records {
-            state.unsettled.remove(&record.digest);
-            match state.ledger.learn(record) {
-                Ok(true) => self.has_gaps.notify_one(),
-                Ok(false) => {}
-                Err(Contradiction(deposit)) => {
-                    tracing::error!(deposit, "two records disagree; was the directory reset?");
-                    (state.ledger, state.resets) = (Ledger::default(), state.resets + 1);
-                    drop(state);
-                    self.publish();
-                    self.nudge();
-                    return false;
-                }
-            }
-        }
-        if state.ledger.listed() < state.ledger.highest() {
-            self.nudge();
-        }
-        true
-    }
-
     /// Shows the rest of the lab what the ledger and the index now say.
     fn publish(&self) {
         let mut state = self.state();
@@ -338,6 +371,7 @@ impl Custody {
             snapshot: state.snapshot.clone(),
             through: if ledger.is_reconciled() { ledger.through() } else { 0 },
             retired: ledger.retired().clone(),
+            retired_at_least: state.retired_at_least(),
             damaged: !ledger.lost().is_empty(),
             is_catching_up: complaint.is_some(),
         };
@@ -345,6 +379,7 @@ impl Custody {
             let is_same = Arc::ptr_eq(&holdings.snapshot, &next.snapshot)
                 && (holdings.through, holdings.damaged) == (next.through, next.damaged)
                 && holdings.is_catching_up == next.is_catching_up
+                && holdings.retired_at_least == next.retired_at_least
                 && holdings.retired == next.retired;
             *holdings = next;
             !is_same

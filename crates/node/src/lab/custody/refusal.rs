@@ -21,6 +21,20 @@ pub enum Refusal {
     )]
     Retired(u32),
     #[error(
+        "these bytes were withdrawn for good; to deposit the spectra anew, change the file, for instance by compressing it"
+    )]
+    Withdrawn,
+    #[error("the lab has no deposit {0}; `spectramesh deposits` lists their numbers")]
+    NoSuchDeposit(u32),
+    #[error(
+        "the withdrawal is recorded, but no other node of the lab answers, and one that is cut off could still give its hits; try again, or stop that node"
+    )]
+    PeersUntold,
+    #[error("the lab has left the mesh; stop this node, and delete its `data_dir` if you wish")]
+    Left,
+    #[error("this is not confirmed, but may still take effect: {0}")]
+    NotRecorded(DirectoryError),
+    #[error(
         "these bytes are deposit {number} of {recorded} spectra, but this release reads {found} in them; restore it with the release that took it, or have it retired"
     )]
     ReadDifferently { number: u32, recorded: u64, found: u64 },
@@ -40,6 +54,26 @@ pub enum Refusal {
     Library(#[from] library::Error),
 }
 
+impl Refusal {
+    pub fn of_withdrawal(self, number: u32) -> Refusal {
+        match self {
+            Refusal::Directory(DirectoryError::Invalid(_)) => Refusal::NoSuchDeposit(number),
+            Refusal::Directory(error) => Refusal::NotRecorded(error),
+            other => other,
+        }
+    }
+
+    /// The node's log must hold neither a file's name nor its peptides, which may be withdrawn.
+    pub fn for_the_log(&self) -> String {
+        match self {
+            Refusal::Unreadable(_) | Refusal::FaultyEntry(_) | Refusal::Empty { .. } => {
+                "the file is faulty, and its curator was told how".to_owned()
+            }
+            other => other.to_string(),
+        }
+    }
+}
+
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Problem {
         let status = match &refusal {
@@ -47,8 +81,14 @@ impl From<Refusal> for Problem {
             | Refusal::FaultyEntry(_)
             | Refusal::Empty { .. }
             | Refusal::Library(library::Error::Inadmissible(_)) => StatusCode::BAD_REQUEST,
-            Refusal::Retired(_) | Refusal::ReadDifferently { .. } => StatusCode::CONFLICT,
-            Refusal::Directory(error) if !error.is_transient() => StatusCode::FORBIDDEN,
+            Refusal::Retired(_) | Refusal::Withdrawn | Refusal::ReadDifferently { .. } => {
+                StatusCode::CONFLICT
+            }
+            Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
+            Refusal::Left => StatusCode::FORBIDDEN,
+            Refusal::Directory(error) | Refusal::NotRecorded(error) if !error.is_transient() => {
+                StatusCode::FORBIDDEN
+            }
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         Problem::new(status, refusal.to_string())

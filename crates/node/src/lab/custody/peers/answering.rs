@@ -7,9 +7,10 @@ use directory::RecordedDeposit;
 use library::Digest;
 use net::Listener;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::access;
-use super::link::{Link, LinkError, Message, PATIENCE};
+use super::link::{Link, LinkError, Message, PATIENCE, Shared};
 use crate::lab::custody::Custody;
 use crate::lab::custody::MAX_UNSETTLED;
 
@@ -32,7 +33,7 @@ pub async fn serve(custody: Arc<Custody>, mut listener: Listener) {
         let custody = custody.clone();
         tokio::spawn(async move {
             match answer_all(&custody, link).await {
-                LinkError::Connection(_) | LinkError::Silent => {}
+                LinkError::Connection(_) | LinkError::Silent | LinkError::Withheld => {}
                 error => tracing::warn!(%error, "could not answer a peer"),
             }
             drop(place);
@@ -50,9 +51,11 @@ async fn answer_all(custody: &Arc<Custody>, mut link: Link) -> LinkError {
 
 async fn answer(custody: &Arc<Custody>, link: &mut Link) -> Result<(), LinkError> {
     match link.receive(IDLE).await? {
-        Message::Compare { listed, news } => link.send(compare(custody, listed, news)?).await,
+        Message::Compare { listed, news, shared } => {
+            link.send(link.while_working(compare(custody, listed, news, shared)).await?).await
+        }
         Message::Offer(digest) => keep(custody, link, digest).await,
-        Message::Fetch(digest) => match link.while_working(secure(custody, digest)).await? {
+        Message::Fetch(digest) => match link.while_working(may_send(custody, digest)).await? {
             true => link.send_file(custody, digest).await,
             false => link.send(Message::Lacking).await,
         },
@@ -64,22 +67,28 @@ async fn answer(custody: &Arc<Custody>, link: &mut Link) -> Result<(), LinkError
     }
 }
 
-fn compare(
+async fn compare(
     custody: &Custody,
     listed: u32,
     news: Option<RecordedDeposit>,
+    shared: Shared,
 ) -> Result<Message, LinkError> {
     if !custody.learn(news) {
         return Err(LinkError::Unexpected);
     }
+    shared.take_in(custody).await;
+    let shared = Shared::of(custody);
     let state = custody.state();
     let mut later = state.ledger.records_after(listed);
     let highest = later.next_back();
     let records = later.take(RECORDS_PER_ANSWER).chain(highest).cloned().collect();
-    Ok(Message::Records { reconciled: state.ledger.is_reconciled(), records })
+    Ok(Message::Records { reconciled: state.ledger.is_reconciled(), records, shared })
 }
 
 async fn keep(custody: &Arc<Custody>, link: &mut Link, digest: Digest) -> Result<(), LinkError> {
+    if custody.state().ledger.is_withdrawn(&digest) {
+        return Err(LinkError::Withheld);
+    }
     if !link.while_working(secure(custody, digest)).await? {
         if custody.state().unsettled.len() >= 2 * MAX_UNSETTLED {
             return Err(LinkError::connection("too many deposits are unsettled"));
@@ -90,6 +99,22 @@ async fn keep(custody: &Arc<Custody>, link: &mut Link, digest: Digest) -> Result
         link.while_working(custody.adopt(digest, copy)).await?;
     }
     link.send(Message::Kept).await
+}
+
+/// A node that has not read the directory since it started cannot know what was withdrawn. Neither
+/// case is answered with `Lacking`, which would have the peer call the deposit lost.
+async fn may_send(custody: &Arc<Custody>, digest: Digest) -> Result<bool, LinkError> {
+    if custody.library.holds(&digest) && !custody.state().ledger.is_reconciled() {
+        let mut era = custody.era.subscribe();
+        let has_read = timeout(PATIENCE, era.wait_for(Option::is_some)).await.is_ok();
+        has_read.then_some(()).ok_or(LinkError::Withheld)?;
+    }
+    let is_held = secure(custody, digest).await?;
+    if custody.state().ledger.is_withdrawn(&digest) {
+        Err(LinkError::Withheld)
+    } else {
+        Ok(is_held)
+    }
 }
 
 /// Whether the deposit is whole and durable here. The file's mere presence proves neither.

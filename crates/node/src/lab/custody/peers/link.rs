@@ -14,11 +14,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::lab::access::{AccessNews, Cursor, PolicyVersion, VersionedPolicy};
+use crate::lab::custody::names::NameKey;
 use crate::lab::custody::{Custody, upload};
 
 const VERSION: u8 = 1;
 const CHUNK_BYTES: u64 = 256 << 10;
-const MAX_FRAME_BYTES: usize = 512 << 10;
+/// Room for the numbers of a lab that has withdrawn every deposit that it may record.
+const MAX_FRAME_BYTES: usize = 8 << 20;
 /// How long a peer may be silent when it owes a message.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -28,11 +30,13 @@ pub enum Message {
     Compare {
         listed: u32,
         news: Option<RecordedDeposit>,
+        shared: Shared,
     },
     /// Some of the records that the asker lacks, among them the highest.
     Records {
         reconciled: bool,
         records: Vec<RecordedDeposit>,
+        shared: Shared,
     },
     /// "Keep this deposit." Answered by `Kept`, or by `Lacking` and after the file by `Kept`.
     Offer(Digest),
@@ -58,6 +62,28 @@ pub enum Message {
     PolicySaved(PolicyVersion),
 }
 
+/// What each node tells the other whenever they compare their records.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Shared {
+    retired: Arc<[u32]>,
+    withdrawn: Vec<u32>,
+    name_key: NameKey,
+}
+
+impl Shared {
+    pub fn of(custody: &Custody) -> Shared {
+        let (retired, withdrawn) = custody.state().ledger.retirements();
+        Shared { retired, withdrawn, name_key: custody.names.own_key }
+    }
+
+    /// After the records that came with it. When this returns, both are in the ledger file.
+    pub async fn take_in(self, custody: &Custody) {
+        custody.names.add_peers_key(self.name_key);
+        custody.learn_retirements(&self.retired, &self.withdrawn);
+        custody.save_ledger().await;
+    }
+}
+
 impl Message {
     fn encode(&self) -> Bytes {
         postcard::to_extend(self, vec![VERSION]).expect("a Vec takes any message").into()
@@ -76,6 +102,8 @@ impl Message {
 pub enum LinkError {
     #[error("the connection failed: {0}")]
     Connection(String),
+    #[error("the peer is not running")]
+    NotRunning,
     #[error("the peer did not answer in time")]
     Silent,
     #[error("{0} is not another node of this lab; correct the list of peers")]
@@ -84,6 +112,8 @@ pub enum LinkError {
     Version(u8),
     #[error("the peer sent a message that makes no sense here")]
     Unexpected,
+    #[error("the deposit may have been withdrawn")]
+    Withheld,
     #[error(transparent)]
     Library(#[from] library::Error),
 }
@@ -189,10 +219,19 @@ mod tests {
     use super::*;
 
     fn messages() -> Vec<Message> {
-        let record = RecordedDeposit { number: 7, digest: [7; 32], name: "a".into(), spectra: 9 };
+        let record = RecordedDeposit {
+            number: 7,
+            digest: [7; 32],
+            name: directory::SealedName(vec![7]),
+            spectra: 9,
+        };
         vec![
-            Message::Compare { listed: 6, news: Some(record.clone()) },
-            Message::Records { reconciled: true, records: vec![record; 2] },
+            Message::Compare { listed: 6, news: Some(record.clone()), shared: Shared::default() },
+            Message::Records {
+                reconciled: true,
+                records: vec![record; 2],
+                shared: Shared::default(),
+            },
             Message::Offer([1; 32]),
             Message::Chunk(vec![200; 40].into()),
         ]

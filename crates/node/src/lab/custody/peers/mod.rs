@@ -16,16 +16,17 @@ use directory::RecordedDeposit;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use library::{Digest, Draft};
-use link::{Link, LinkError, Message, PATIENCE};
-use net::Service;
+use link::{Link, LinkError, Message, PATIENCE, Shared};
+use net::{NetError, Service};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Custody;
 use super::refusal::Refusal;
 use crate::moment::Moment;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
+const WAIT_FOR_THE_REST: Duration = Duration::from_millis(500);
 const MAX_IDLE_LINKS: usize = 4;
 /// Bounds the work that piles up for a peer that is slow, while another acknowledges.
 const MAX_TASKS: usize = 48;
@@ -61,8 +62,11 @@ impl Peer {
             }
         }
         let connection = custody.endpoint.dial(&self.address, Service::Replication).await;
-        let mut link =
-            Link::new(connection.map_err(LinkError::connection)?, custody.endpoint.identity())?;
+        let connection = connection.map_err(|error| match error {
+            NetError::NotListening(_) => LinkError::NotRunning,
+            error => LinkError::connection(error),
+        });
+        let mut link = Link::new(connection?, custody.endpoint.identity())?;
         let answer = link.ask(question).await?;
         Ok((link, answer))
     }
@@ -83,11 +87,13 @@ impl Peer {
     ) -> Result<(), LinkError> {
         let asked_at = Moment::now();
         let (listed, resets) = custody.state().position();
-        let (link, answer) = self.ask(custody, Message::Compare { listed, news }).await?;
-        let Message::Records { reconciled, records } = answer else {
+        let question = Message::Compare { listed, news, shared: Shared::of(custody) };
+        let (link, answer) = self.ask(custody, question).await?;
+        let Message::Records { reconciled, records, shared } = answer else {
             return Err(LinkError::Unexpected);
         };
         custody.learn(records);
+        shared.take_in(custody).await;
         let mut state = custody.state();
         if reconciled && state.resets == resets {
             state.witnesses.note(link.peer.clone(), asked_at);
@@ -98,6 +104,9 @@ impl Peer {
 
     async fn offer(&self, custody: &Arc<Custody>, digest: Digest) -> Result<(), LinkError> {
         let (mut link, mut answer) = self.ask(custody, Message::Offer(digest)).await?;
+        if custody.state().ledger.is_withdrawn(&digest) {
+            return Err(LinkError::Withheld);
+        }
         if answer == Message::Lacking {
             link.send_file(custody, digest).await?;
             answer = link.receive(PATIENCE).await?;
@@ -143,6 +152,38 @@ pub async fn tell_one(custody: &Arc<Custody>, record: &RecordedDeposit) -> Resul
         async move { peer.compare(&custody, news).await }
     };
     first_of(custody, tell).await
+}
+
+/// Returns once a second node knows this one's retirements, or is not running. That is as good for
+/// `vouching`, since it will read the directory before it counts again.
+pub async fn tell_retirements(custody: &Arc<Custody>) -> Result<(), Refusal> {
+    let tell = |custody: Arc<Custody>, peer: Arc<Peer>| async move {
+        match peer.compare(&custody, None).await {
+            Err(LinkError::NotRunning) => Ok(()),
+            outcome => outcome,
+        }
+    };
+    first_of(custody, tell).await
+}
+
+/// Takes in all that `needed` peers know, and says whether so many answered. The others are given a
+/// moment, for one of the first may have an old disk.
+pub async fn hear_from(custody: &Arc<Custody>, needed: usize) -> bool {
+    let hear_out = async |peer: &Arc<Peer>| loop {
+        let before = custody.state().position();
+        peer.compare(custody, None).await?;
+        if custody.state().position() == before {
+            return Ok::<_, LinkError>(());
+        }
+    };
+    let mut answers: FuturesUnordered<_> = custody.peers.iter().map(hear_out).collect();
+    let mut heard = 0;
+    while heard < needed {
+        let Some(outcome) = answers.next().await else { return false };
+        heard += usize::from(outcome.is_ok());
+    }
+    let _ = timeout(WAIT_FOR_THE_REST, answers.count()).await;
+    true
 }
 
 /// Runs a task for every peer, and returns at the first success. The others run on.

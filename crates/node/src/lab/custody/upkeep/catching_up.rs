@@ -36,6 +36,10 @@ async fn catch_up(custody: &Arc<Custody>) -> bool {
         if Some(nth) == first_held && nth + 1 < wanted.len() {
             custody.index_together(&wanted[nth..]).await;
         }
+        // A long refill must not fetch what has been withdrawn since it began.
+        if custody.state().ledger.is_retired(record.number) {
+            continue;
+        }
         let is_held = match custody.library.holds(&record.digest) {
             true => Ok(true),
             false => sources.fetch(record.digest).await.map_err(&mut hinder),
@@ -71,9 +75,8 @@ fn note_loss(custody: &Custody, record: &RecordedDeposit, is_lost: bool) {
     if is_lost {
         tracing::error!(
             deposit = record.number,
-            name = record.name,
             reason = %custody.library.damage_of(&record.digest),
-            "a deposit must be restored: deposit the same file again, or have it retired"
+            "a deposit must be restored: `spectramesh deposits` names the file to deposit again"
         );
     }
 }

@@ -1,15 +1,19 @@
 //! Reads the lab's records from the directory: at boot, and whenever someone knows of more. While
 //! the directory cannot be reached, a gateway's reminder may stand in for all but the first read.
+//!
+//! After the directory has restarted, it may be a backup. So a node also checks that the directory
+//! lacks nothing of its ledger, and only then confirms the lab to it, and takes deposits again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use directory::RecordedDeposit;
+use directory::{DirectoryError, RecordedDeposit};
 use library::Manifest;
 use search::Reminder;
 use tokio::time::sleep;
 
-use super::{Custody, RETRY};
+use super::{Custody, RETRY, erasing, recording_again, settling};
+use crate::lab::custody::peers;
 
 /// Bounds what a lab that is nudged by every batch costs the directory.
 const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(200);
@@ -22,33 +26,109 @@ pub async fn when_nudged(custody: Arc<Custody>) {
     }
 }
 
-/// Tries until it succeeds.
-pub async fn read_directory(custody: &Custody) {
+/// Tries until it succeeds, or finds that the lab has left the mesh.
+pub async fn read_directory(custody: &Arc<Custody>) {
+    let _alone = custody.reconciling.lock().await;
     loop {
-        let (after, resets) = custody.state().position();
-        let page = match custody.directory.ledger(after).await {
-            Ok(page) => page,
+        let outcome = match try_to_reconcile(custody).await {
+            Err(DirectoryError::NotAMember) if custody.state().ledger.has_joined() => {
+                report_loss(custody).await;
+                custody.directory.rejoin().await.map(|()| Progress::ReadAgain)
+            }
+            outcome => outcome,
+        };
+        match outcome {
+            Ok(Progress::Done) => return,
+            Ok(Progress::ReadAgain) | Err(DirectoryError::NewEra) => {}
+            Err(DirectoryError::Left) => return custody.note_departure().await,
             Err(error) => {
                 tracing::warn!(%error, "cannot read the lab's deposits from the directory");
                 sleep(RETRY).await;
-                continue;
             }
-        };
-        custody.learn(page.deposits);
-        let mut state = custody.state();
-        if state.resets == resets {
-            state.ledger.reconcile(page.count, page.retired);
-            drop(state);
-            return custody.publish();
         }
     }
+}
+
+enum Progress {
+    Done,
+    ReadAgain,
+}
+
+/// A read is linearizable, so whatever the ledger knew before it and the reply lacks has been lost.
+async fn try_to_reconcile(custody: &Arc<Custody>) -> Result<Progress, DirectoryError> {
+    let (was_reconciled, had_left, known, (listed, resets)) = {
+        let state = custody.state();
+        let ledger = &state.ledger;
+        (ledger.is_reconciled(), ledger.has_left(), ledger.extent(), state.position())
+    };
+    // The first read is of everything, for the ledger file has no names.
+    let mut page = custody.directory.ledger(if was_reconciled { listed } else { 0 }).await?;
+    if had_left {
+        report_loss(custody).await;
+        return custody.directory.leave().await.map(|()| Progress::Done);
+    }
+    let is_new_era = *custody.era.borrow() != Some(page.era);
+    if is_new_era {
+        custody.era.send_replace(None);
+    }
+    if !custody.learn(std::mem::take(&mut page.deposits)) || custody.state().resets != resets {
+        return Ok(Progress::ReadAgain);
+    }
+    if is_new_era && !custody.state().ledger.agrees_with(&page) {
+        custody.start_over(page.count);
+        report_loss(custody).await;
+        return Ok(Progress::ReadAgain);
+    }
+    custody.learn_retirements(&page.retired, &page.withdrawn);
+    if known.exceeds(&page) {
+        report_loss(custody).await;
+        return recording_again::run(custody, &page).await.map(|()| Progress::ReadAgain);
+    }
+    // Every receipt was preceded by two nodes knowing its record; `vouching` counts the same way.
+    if !page.is_confirmed && !peers::hear_from(custody, custody.peers.len().saturating_sub(1)).await
+    {
+        return Err(DirectoryError::Unavailable(
+            "too few of the lab's nodes answer to check it".into(),
+        ));
+    }
+    if is_new_era && custody.state().ledger.extent().exceeds(&page) {
+        return Ok(Progress::ReadAgain);
+    }
+    if !page.is_confirmed {
+        let directory = custody.directory.in_era(page.era);
+        if custody.peers.is_empty() {
+            recording_again::record_all_files(custody, &directory).await?;
+        }
+        directory.confirm().await?;
+    }
+    if !was_reconciled {
+        erasing::erase_before_answering(custody).await;
+        settling::unrecorded(custody).into_iter().for_each(|digest| custody.take_note_of(digest));
+    }
+    {
+        let mut state = custody.state();
+        if state.resets != resets {
+            return Ok(Progress::ReadAgain);
+        }
+        state.ledger.reconcile(page.count);
+    }
+    custody.era.send_replace(Some(page.era));
+    custody.publish();
+    custody.save_ledger().await;
+    Ok(Progress::Done)
+}
+
+async fn report_loss(custody: &Custody) {
+    tracing::error!("{}", directory::WENT_BACK);
+    let _ = custody.directory.report_loss().await;
 }
 
 pub async fn when_reminded(custody: Arc<Custody>) {
     let mut reminders = custody.reminder.subscribe();
     while reminders.changed().await.is_ok() {
         let Some(Reminder { latest, retired, .. }) = reminders.borrow().clone() else { continue };
-        custody.state().ledger.learn_retired(&retired);
+        custody.nudge();
+        custody.learn_retirements(&retired, &[]);
         number_files(&custody, &latest).await;
         custody.publish();
     }
@@ -61,13 +141,12 @@ async fn number_files(custody: &Arc<Custody>, latest: &[(u32, [u8; 16])]) {
     if latest.iter().all(|(number, _)| *number <= listed) {
         return;
     }
-    let mut unrecorded = custody.library.digests();
-    unrecorded.retain(|digest| custody.state().ledger.find(digest).is_none());
-    for digest in unrecorded {
+    for digest in settling::unrecorded(custody) {
         if let Some(&(number, _)) = latest.iter().find(|(_, half)| digest.starts_with(half))
             && let Ok(Manifest { name, spectra, .. }) =
                 custody.on_disk(move |library| library.secure(&digest)).await
         {
+            let name = custody.names.seal(&digest, &name);
             custody.learn([RecordedDeposit { number, digest, name, spectra }]);
         }
     }

@@ -6,12 +6,20 @@ use library::Digest;
 use tokio::time::{sleep, sleep_until};
 
 use super::{Custody, RETRY};
+use crate::lab::custody::ledger::Ledger;
 use crate::lab::custody::refusal::Refusal;
+
+/// The files that have no known record, and are not about to be erased.
+pub fn unrecorded(custody: &Custody) -> Vec<Digest> {
+    let (mut digests, state) = (custody.library.digests(), custody.state());
+    digests
+        .retain(|digest| state.ledger.find(digest).is_none() && !state.ledger.is_withdrawn(digest));
+    digests
+}
 
 /// Those that an earlier boot left, in the order in which they were staged.
 pub async fn settle_inherited(custody: &Arc<Custody>) {
-    let mut digests = custody.library.digests();
-    digests.retain(|digest| custody.state().ledger.find(digest).is_none());
+    let mut digests = unrecorded(custody);
     let in_order = custody.on_disk(|library| {
         digests.sort_by_cached_key(|digest| library.order_of(digest));
         digests
@@ -45,7 +53,10 @@ async fn settle(custody: &Arc<Custody>, digest: Digest) {
 }
 
 async fn try_to_settle(custody: &Arc<Custody>, digest: Digest) -> Result<(), Refusal> {
-    if custody.state().ledger.find(&digest).is_some() {
+    let is_moot = |ledger: &Ledger| {
+        ledger.find(&digest).is_some() || ledger.is_withdrawn(&digest) || ledger.has_left()
+    };
+    if is_moot(&custody.state().ledger) {
         return Ok(());
     }
     match custody.on_disk(move |library| library.secure(&digest)).await {
@@ -53,7 +64,7 @@ async fn try_to_settle(custody: &Arc<Custody>, digest: Digest) -> Result<(), Ref
         Err(library::Error::Damaged(_)) => custody.library.unstage(&digest),
         secured => {
             let record = custody.settle(digest, secured?).await?;
-            tracing::info!(deposit = record.number, name = record.name, "settled a deposit");
+            tracing::info!(deposit = record.number, "settled a deposit");
         }
     }
     Ok(())

@@ -1,0 +1,146 @@
+//! Taking a deposit back, and leaving the mesh.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use api::Status;
+
+use crate::lab::*;
+
+const NAME: &str = "jane-doe-1961.mgf";
+/// No generated peptide holds this.
+const PEPTIDE: &str = "WQWCWMWHWYWK";
+
+/// `file(seed)`, and after it an entry that shows wherever it is stored.
+fn marked_file(seed: u32) -> Vec<u8> {
+    let entry = format!(
+        "BEGIN IONS\nPEPMASS=2400.25\nCHARGE=2+\nSEQ={PEPTIDE}[Unweighed]\n200.1 10\nEND IONS\n"
+    );
+    [&file(seed)[..], entry.as_bytes()].concat()
+}
+
+/// The files under `path` that hold the name or the peptide, or are the deposit's file in the log.
+fn traces(path: &Path, seed: u32) -> Vec<PathBuf> {
+    if path.is_dir() {
+        let files = fs::read_dir(path).into_iter().flatten().flatten();
+        return files.flat_map(|file| traces(&file.path(), seed)).collect();
+    }
+    let text = String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+    let is_its_file = path.ends_with(log_file(Path::new(""), &marked_file(seed)));
+    let is_trace = is_its_file || text.contains(NAME) || text.contains(PEPTIDE);
+    is_trace.then(|| path.to_owned()).into_iter().collect()
+}
+
+async fn await_erased(folder: &Path, seed: u32) {
+    let is_erased = async || match &traces(folder, seed)[..] {
+        [] => Ok(()),
+        left => Err(format!("{left:?}")),
+    };
+    eventually(is_erased).await;
+}
+
+async fn await_retired(lab: &Lab, seeds: &[u32], retired: &[u32]) {
+    let is_without = |coverage: &api::Coverage| {
+        coverage.covered.get(LAB) == Some(&(seeds.len() as u32))
+            && coverage.retired.get(LAB).is_some_and(|listed| listed == retired)
+    };
+    lab.await_answer(seeds, is_without).await;
+}
+
+/// With nobody there to answer a question.
+fn succeeds(lab: &Lab, arguments: &[&str]) -> bool {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
+    command.args(arguments).args(["--lab", LAB, "--mesh"]).arg(lab.root());
+    command.stdin(Stdio::null()).output().unwrap().status.success()
+}
+
+#[tokio::test]
+async fn a_withdrawn_deposit_leaves_every_file_and_stays_withdrawn_after_any_backup() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    let faulty = [marked_file(2), faulty_file(2)].concat();
+    assert_eq!(curator.post(&format!("name={NAME}"), faulty).await.unwrap().status, 400);
+    assert_eq!(curator.save(&format!("name={NAME}"), marked_file(2)).await.deposit, 2);
+    let (old_directory, old_disk) = (lab.back_up_directory(), lab.back_up(LAB));
+    curator.deposit(3).await;
+    curator.deposit(4).await;
+    let seeds = [1, 2, 3, 4];
+    lab.await_covered(&seeds).await;
+    let found = traces(&lab.root(), 2);
+    assert!(found.iter().all(|path| path.starts_with(lab.data(LAB))), "{found:?}");
+    assert!(found.iter().any(|path| path.starts_with(lab.data(LAB).join("index"))));
+
+    assert_eq!(
+        Curator { token: "wrong".into(), ..curator.clone() }.delete("deposits/2").await,
+        401
+    );
+    assert_eq!(curator.delete("deposits/5").await, 404);
+    assert!(!succeeds(&lab, &["withdraw", "2"]), "it did not ask first");
+    assert!(!curator.list().await.deposits[1].retired);
+    assert!(succeeds(&lab, &["withdraw", "2", "3", "--yes"]));
+    assert_eq!(curator.delete("deposits/2").await, 200);
+    await_retired(&lab, &seeds, &[2, 3]).await;
+    await_erased(&lab.root(), 2).await;
+    assert_eq!(curator.post("name=again.mgf", marked_file(2)).await.unwrap().status, 409);
+
+    // The backup has deposit 2 alive, and knows nothing of 3 and 4. The lab remembers by its disk.
+    lab.mesh.kill(LAB);
+    lab.restore_directory(old_directory);
+    lab.mesh.restart(LAB).unwrap();
+    assert_eq!(curator.deposit(5).await, 5);
+    await_retired(&lab, &[1, 2, 3, 4, 5], &[2, 3]).await;
+
+    lab.reboot(LAB, old_disk);
+    let list = curator.list().await.deposits;
+    assert_eq!(traces(&lab.root(), 2), [] as [PathBuf; 0], "it answered before it had erased");
+    let names: Vec<_> = list.iter().map(|one| (&*one.name, one.restore.is_some())).collect();
+    assert_eq!(
+        names,
+        [("1.mgf", false), ("", false), ("", false), ("4.mgf", true), ("5.mgf", true)]
+    );
+}
+
+#[tokio::test]
+async fn a_node_that_was_down_erases_a_withdrawn_deposit_and_refills_its_peer_without_it() {
+    let mut lab = Lab::of_nodes(2).await;
+    let [first, second] = [0, 1].map(|node| lab.curator(NODES[node]));
+    first.save(&format!("name={NAME}"), marked_file(1)).await;
+    first.deposit(2).await;
+    second.await_holding(2).await;
+    lab.mesh.kill(NODES[1]);
+    assert_eq!(first.delete("deposits/1").await, 200);
+    await_retired(&lab, &[1, 2], &[1]).await;
+
+    lab.reboot(NODES[0], wipe);
+    assert!(!traces(&lab.data(NODES[1]), 1).is_empty());
+    lab.mesh.restart(NODES[1]).unwrap();
+    for node in [&first, &second] {
+        node.await_holding(2).await;
+        assert_eq!(node.list().await.deposits[1].name, "2.mgf");
+    }
+    assert_eq!(traces(&lab.root(), 1), [] as [PathBuf; 0]);
+}
+
+#[tokio::test]
+async fn a_lab_leaves_by_itself_and_a_backup_of_the_directory_does_not_bring_it_back() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    let backup = lab.back_up_directory();
+    assert!(!succeeds(&lab, &["leave"]), "it did not ask first");
+    assert!(succeeds(&lab, &["leave", "--yes"]));
+    let is_empty = |coverage: &api::Coverage| coverage.covered.len() + coverage.missing.len() == 0;
+    assert_eq!(lab.await_answer(&[1], is_empty).await.status, Status::Complete);
+    assert_eq!(curator.delete("membership").await, 200);
+    assert_eq!(curator.post("name=2.mgf", file(2)).await.unwrap().status, 403);
+
+    lab.restore_directory(backup);
+    let admin = lab.mesh.directory().unwrap();
+    let has_left = async || match admin.roster().await {
+        Ok(roster) if roster.labs[0].has_left => Ok(()),
+        other => Err(format!("{other:?}")),
+    };
+    eventually(has_left).await;
+}

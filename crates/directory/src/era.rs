@@ -1,0 +1,50 @@
+//! How a node can tell that the directory has gone back, as it does when restored from a backup.
+//!
+//! Records can be lost only when a majority of the replicas restart, and each such restart begins
+//! an *era* with a random name. So an era and a revision stand for one state, even after a restored
+//! directory has counted up to that revision again.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// What every node that finds a loss logs, and `spectramesh status` shows.
+pub const WENT_BACK: &str = "the directory has gone back, as it does when restored from a backup. \
+    Labs record their deposits and withdrawals again by themselves, and are missing from answers \
+    until they have. The administrator must repeat every `spectramesh admin` command given since \
+    the backup, revocations above all";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(u64);
+
+impl Era {
+    pub(crate) fn fresh() -> Era {
+        Era(rand::random_range(1..=u64::MAX))
+    }
+}
+
+/// How far a node has followed the directory. The default is the very beginning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub era: Era,
+    pub revision: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Eras {
+    pub current: Era,
+    /// The last revision of each earlier era.
+    ended: BTreeMap<Era, u64>,
+}
+
+impl Eras {
+    pub fn begin(&mut self, era: Era, revision: u64) {
+        self.ended.insert(std::mem::replace(&mut self.current, era), revision);
+    }
+
+    /// Whether the cursor has seen changes of an earlier era that are not in this history.
+    pub fn have_lost(&self, cursor: Cursor) -> bool {
+        let kept = self.ended.get(&cursor.era).copied().unwrap_or(0);
+        cursor.era != self.current && cursor.revision > kept
+    }
+}

@@ -1,0 +1,135 @@
+//! What a lab may change about itself.
+
+use serde::{Deserialize, Serialize};
+use spectra::{Bins, LabId};
+
+use super::command::require;
+use super::{Outcome, State};
+use crate::{DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, SealedName};
+
+/// With room to spare in a member's largest request.
+pub const MAX_NAMES_AT_ONCE: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LabChange {
+    Record(NewDeposit),
+    /// A deposit that the directory has lost, which must get the number that it had.
+    RecordAgain(u32, NewDeposit),
+    /// A retirement that the directory has lost.
+    RetireAgain(u32),
+    /// The directory has all that the lab has ever acknowledged.
+    Confirm,
+    /// Names for deposits that have none, by digest.
+    Name(Vec<([u8; 32], SealedName)>),
+    Withdraw(u32),
+    Leave,
+}
+
+impl LabChange {
+    pub(super) fn validate(&self) -> Result<(), DirectoryError> {
+        let check_name = |name: &SealedName| {
+            require(name.0.len() <= MAX_SEALED_NAME, "a deposit's sealed name is too long")
+        };
+        match self {
+            LabChange::Record(deposit) | LabChange::RecordAgain(_, deposit) => {
+                require(deposit.spectra <= u64::from(u32::MAX), "a deposit has too many spectra")?;
+                check_name(&deposit.name)
+            }
+            LabChange::Name(names) => {
+                require(names.len() <= MAX_NAMES_AT_ONCE, "too many names in one call")?;
+                names.iter().try_for_each(|(_, name)| check_name(name))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn weight(&self) -> usize {
+        match self {
+            LabChange::Record(deposit) | LabChange::RecordAgain(_, deposit) => {
+                deposit.bins.serialized_size()
+            }
+            LabChange::Name(names) => names.len() * (32 + MAX_SEALED_NAME),
+            _ => 0,
+        }
+    }
+
+    /// The names that it carries, each with its deposit's digest.
+    pub(super) fn names_mut(&mut self) -> Vec<(&[u8; 32], &mut SealedName)> {
+        match self {
+            LabChange::Record(deposit) | LabChange::RecordAgain(_, deposit) => {
+                vec![(&deposit.digest, &mut deposit.name)]
+            }
+            LabChange::Name(names) => names.iter_mut().map(|(key, name)| (&*key, name)).collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl State {
+    /// `era` is the one in which the lab's node last compared its records with these.
+    pub(super) fn apply_for_lab(
+        &mut self,
+        id: LabId,
+        era: Option<Era>,
+        mut change: LabChange,
+    ) -> Outcome {
+        if change == LabChange::Leave && self.labs.get(&id).is_some_and(|lab| lab.has_left) {
+            return Ok(0);
+        }
+        // A withdrawal overtook this change, which has brought the name back into the log.
+        let is_late = change.names_mut().iter().any(|(digest, _)| self.is_name_erased(id, digest));
+        self.erasures += u64::from(is_late);
+        let lab = self.member(id)?;
+        if era.is_some_and(|era| era != self.eras.current) {
+            return Err(DirectoryError::NewEra);
+        }
+        match change {
+            LabChange::Record(deposit) => return self.record_deposit(id, deposit),
+            LabChange::RecordAgain(number, deposit) => {
+                let due = lab.number_of(&deposit.digest).unwrap_or(lab.count() + 1);
+                require(due == number, format_args!("deposit {number} would now be {due}"))?;
+                return self.record_deposit(id, deposit);
+            }
+            LabChange::RetireAgain(number) => self.retire_deposit(id, number)?,
+            LabChange::Confirm if lab.confirmed_at.is_some() => {}
+            LabChange::Confirm => {
+                let next_revision = self.revision + 1;
+                self.change_lab(id, |lab| {
+                    lab.confirmed_at = Some(next_revision);
+                    Bins::default()
+                });
+            }
+            LabChange::Name(names) => {
+                let lab = self.lab_mut(id);
+                names.into_iter().for_each(|(digest, name)| lab.name_deposit(&digest, name));
+            }
+            LabChange::Withdraw(number) => {
+                self.retire_deposit(id, number)?;
+                self.erasures += u64::from(self.lab_mut(id).withdraw(number));
+            }
+            LabChange::Leave => {
+                self.lab_mut(id).has_left = true;
+                self.end_membership(id);
+            }
+        }
+        Ok(0)
+    }
+
+    /// The directory may have lost records, so every lab is in doubt until it says otherwise.
+    pub(super) fn begin_era(&mut self, era: Era) {
+        self.eras.begin(era, self.revision);
+        self.loss_reported_by = None;
+        let confirmed = self.labs.iter().filter(|(_, lab)| lab.confirmed_at.is_some());
+        for id in confirmed.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.change_lab(id, |lab| {
+                lab.confirmed_at = None;
+                Bins::default()
+            });
+        }
+    }
+
+    /// Whether a deposit's name must be in none of the directory's files.
+    pub fn is_name_erased(&self, id: LabId, digest: &[u8; 32]) -> bool {
+        self.labs.get(&id).is_some_and(|lab| lab.revoked || lab.is_withdrawn(digest))
+    }
+}

@@ -1,0 +1,62 @@
+//! A directory whose replicas all restart, on their own disks or on a backup.
+
+use std::time::Duration;
+
+use net::{Identity, Role};
+
+use super::cluster::*;
+use crate::*;
+
+async fn restart(cluster: &mut Cluster, disk: Option<&Disk>) {
+    cluster.kill(0).await;
+    disk.inspect(|disk| cluster.swap_disk(0, disk));
+    cluster.boot(0).await;
+}
+
+#[tokio::test]
+async fn a_cursor_outlives_a_restart_and_not_a_backup_whose_revision_has_caught_up() {
+    let mut cluster = Cluster::start(1, 1000).await;
+    let (lab, gateway) = (cluster.lab(0), cluster.client(&Identity::node(Role::Gateway, "g")));
+    let backup = cluster.copy_disk(0);
+    record(&lab, 1).await;
+    let seen = persist(|| gateway.changes_since(Cursor::default())).await.cursor;
+    let check_in = || gateway.check_in(Report::default(), seen, Duration::from_secs(60));
+
+    restart(&mut cluster, None).await;
+    persist(|| gateway.changes_since(seen)).await;
+    assert!(!persist(check_in).await.has_gone_back);
+
+    restart(&mut cluster, Some(&backup)).await;
+    let admin = cluster.admin();
+    for serial in 1..=5 {
+        persist(|| admin.revoke_certificate(serial)).await;
+    }
+    assert!(persist(|| admin.roster()).await.revision > seen.revision);
+    assert_eq!(settled(|| gateway.changes_since(seen)).await, Err(DirectoryError::Rewound));
+    let news = persist(check_in).await;
+    assert!(news.has_gone_back);
+    assert_eq!(news.revocations.certificates, [1, 2, 3, 4, 5]);
+}
+
+#[tokio::test]
+async fn a_lab_is_in_doubt_after_a_restart_and_takes_no_number_before_it_has_looked() {
+    let mut cluster = Cluster::start(1, 1000).await;
+    let (lab, gateway) = (cluster.lab(0), cluster.client(&Identity::node(Role::Gateway, "g")));
+    let is_confirmed =
+        async || persist(|| gateway.changes_since(Cursor::default())).await.labs[0].is_confirmed;
+    let before = lab.in_era(persist(|| lab.ledger(0)).await.era);
+    persist(|| before.confirm()).await;
+    assert!(is_confirmed().await);
+
+    restart(&mut cluster, None).await;
+    assert_eq!(settled(|| before.record_deposit(deposit(1))).await, Err(DirectoryError::NewEra));
+    assert_eq!(settled(|| before.confirm()).await, Err(DirectoryError::NewEra));
+    assert!(!is_confirmed().await);
+
+    let now = lab.in_era(persist(|| lab.ledger(0)).await.era);
+    assert!(settled(|| now.record_again(2, deposit(2))).await.is_err());
+    persist(|| now.record_again(1, deposit(1))).await;
+    persist(|| now.confirm()).await;
+    assert!(is_confirmed().await);
+    assert_ledger(&lab, [1]).await;
+}

@@ -1,0 +1,91 @@
+//! File names can name a patient, so the directory gets them only encrypted.
+//!
+//! The key comes from the node's private key, which lies outside `data_dir`. So a node that has lost
+//! its disk can still read the names, and tell its operator which files to deposit again. The nodes
+//! of one lab tell each other these keys, and keep each other's only in memory.
+
+use std::sync::Mutex;
+
+use directory::{RecordedDeposit, SealedName};
+use library::Digest;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+
+/// A name is padded with zeros to a multiple of this, to hide its length.
+const PADDING: usize = 32;
+/// Bounds the keys of peers that were given new private keys again and again.
+const MAX_KEYS: usize = 64;
+
+pub type NameKey = [u8; 32];
+
+pub struct Names {
+    pub own_key: NameKey,
+    peers_keys: Mutex<Vec<NameKey>>,
+}
+
+impl Names {
+    pub fn of_node(private_key_pem: &str) -> Names {
+        // Without white space, which an editor or a backup may change.
+        let secret: String = private_key_pem.split_whitespace().collect();
+        let own_key = blake3::derive_key("spectramesh deposit names 1", secret.as_bytes());
+        Names { own_key, peers_keys: Mutex::default() }
+    }
+
+    pub fn add_peers_key(&self, key: NameKey) {
+        let mut keys = self.peers_keys.lock().unwrap();
+        if !keys.contains(&key) {
+            keys.insert(0, key);
+            keys.truncate(MAX_KEYS);
+        }
+    }
+
+    pub fn seal(&self, digest: &Digest, name: &str) -> SealedName {
+        let nonce: [u8; NONCE_LEN] = rand::random();
+        let mut bytes = name.as_bytes().to_vec();
+        bytes.resize(name.len().next_multiple_of(PADDING), 0);
+        cipher(&self.own_key)
+            .seal_in_place_append_tag(
+                Nonce::assume_unique_for_key(nonce),
+                Aad::from(digest),
+                &mut bytes,
+            )
+            .expect("a name is short");
+        SealedName([&nonce[..], &bytes].concat())
+    }
+
+    pub fn open(&self, record: &RecordedDeposit) -> Option<String> {
+        let (nonce, sealed) = record.name.0.split_first_chunk()?;
+        let open_with = |key: &NameKey| {
+            let (nonce, mut bytes) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
+            let name =
+                cipher(key).open_in_place(nonce, Aad::from(&record.digest), &mut bytes).ok()?;
+            Some(String::from_utf8_lossy(name).trim_end_matches('\0').to_owned())
+        };
+        open_with(&self.own_key)
+            .or_else(|| self.peers_keys.lock().unwrap().iter().find_map(open_with))
+    }
+}
+
+fn cipher(key: &NameKey) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key).expect("the key has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{MAX_DEPOSIT_NAME, MAX_SEALED_NAME};
+
+    use super::*;
+
+    #[test]
+    fn only_the_node_and_its_peers_read_a_name_and_only_for_its_own_deposit() {
+        let (node, peer, digest) = (Names::of_node("one\nkey\n"), Names::of_node("other"), [1; 32]);
+        let longest = "é".repeat(MAX_DEPOSIT_NAME / 2) + "x";
+        let name = node.seal(&digest, &longest);
+        assert!(name.0.len() <= MAX_SEALED_NAME);
+        let record = RecordedDeposit { number: 1, digest, name, spectra: 1 };
+        assert_eq!(Names::of_node("one\r\nkey").open(&record), Some(longest.clone()));
+        assert_eq!(peer.open(&record), None);
+        peer.add_peers_key(node.own_key);
+        assert_eq!(peer.open(&record), Some(longest));
+        assert_eq!(node.open(&RecordedDeposit { digest: [2; 32], ..record }), None);
+    }
+}
