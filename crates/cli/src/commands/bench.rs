@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use super::{bench_lab, bench_mesh};
+use super::{bench_lab, bench_mesh, bench_scale};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,6 +18,10 @@ enum Benchmark {
     Mesh(Box<bench_mesh::Arguments>),
     /// Join the shares of a `bench mesh` on several machines into one report.
     Merge(bench_mesh::MergeArguments),
+    /// Do one machine's whole part in a benchmark on many: fill its labs, and run steps of load.
+    Scale(Box<bench_scale::Arguments>),
+    /// Join the results of a `bench scale` into one report, and check its answers.
+    Report(bench_scale::ReportArguments),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -25,5 +29,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Benchmark::Lab(arguments) => bench_lab::run(arguments),
         Benchmark::Mesh(arguments) => bench_mesh::run(*arguments),
         Benchmark::Merge(arguments) => bench_mesh::merge(arguments),
+        Benchmark::Scale(arguments) => bench_scale::run(*arguments),
+        Benchmark::Report(arguments) => bench_scale::report(arguments),
     }
 }

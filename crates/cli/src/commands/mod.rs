@@ -4,6 +4,7 @@ mod admin;
 mod bench;
 mod bench_lab;
 mod bench_mesh;
+mod bench_scale;
 mod chaos;
 mod demo;
 mod deposit;

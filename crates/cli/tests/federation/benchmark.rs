@@ -91,3 +91,33 @@ async fn the_shares_of_two_machines_make_one_report() {
         launcher.wait().await.unwrap();
     }
 }
+
+/// The second of five machines has labs, but no gateway and no directory replica.
+#[tokio::test]
+async fn a_machine_that_never_starts_counts_as_missing_and_holds_nobody_up() {
+    let dir = tempfile::tempdir().unwrap();
+    net::Authority::generate().unwrap().save(&dir.path().join("authority")).unwrap();
+    let base_port = 5000 + 160 * (std::process::id() % 16);
+    let start_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 60;
+    let machines = [0, 2, 3, 4].map(async |machine| {
+        let scale = format!(
+            "bench scale --machine {machine} --machines 5 --host-pattern 127.0.0.1 --wan lan \
+             --base-port {base_port} --authority authority --dir mesh-{machine} \
+             --second-dir more-{machine} --results results/{machine} --start-by {start_by} \
+             --ready-share 0.7 --stragglers-s 0 --labs 10 --lab-sizes 10x3000 --researchers 20 \
+             --steps 10:10:2,10:best:4:kill --warm-up 1 --no-stalls --check 40"
+        );
+        let run = spectramesh(&scale).current_dir(dir.path()).output().await.unwrap();
+        assert!(run.status.success(), "{run:?}");
+    });
+    futures::future::join_all(machines).await;
+
+    let (success, figures) = figures(spectramesh("bench report results").current_dir(&dir)).await;
+    assert!(success && figures["checked"].as_u64().unwrap() > 0, "{figures}");
+    for (step, offered) in figures["steps"].as_array().unwrap().iter().zip([20, 40]) {
+        assert_eq!(step["offered_batches"], offered);
+        assert_eq!((&step["missing_machines"][0], &step["good_share"]), (&1.into(), &0.0.into()));
+        assert!((0.01..0.91).contains(&step["coverage_share"].as_f64().unwrap()), "{step}");
+    }
+    assert!(figures["steps"][1]["killed"].as_array().unwrap().len() >= 3);
+}

@@ -3,10 +3,11 @@
 use api::{MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
 use bytes::Bytes;
 use futures::StreamExt;
-use generator::QuerySource;
+use generator::{QueryMix, QuerySource, World};
 use tokio::sync::mpsc;
 
-use super::workload::Batch;
+use super::workload::{Batch, Workload};
+use crate::mesh::MeshOptions;
 
 /// As many decimals as an instrument's MGF export has.
 const MZ_DECIMALS: usize = 5;
@@ -21,6 +22,11 @@ pub struct Requests {
 }
 
 impl Requests {
+    pub fn new(options: &MeshOptions, workload: &Workload, stream: u64) -> Requests {
+        let mix = QueryMix { stream, crowded: workload.hot_bins, ..Default::default() };
+        Requests { queries: World::new(options.seed).queries(mix), min_score: workload.min_score }
+    }
+
     pub fn body(&self, batch: &Batch) -> Bytes {
         let mut json = Vec::with_capacity(batch.spectra * BYTES_PER_SPECTRUM);
         json.push(b'{');
@@ -45,14 +51,17 @@ impl Requests {
         serde_json::from_slice(&json).expect("a generated spectrum is valid JSON")
     }
 
+    pub fn precursor(&self, batch: &Batch, place: usize) -> (f64, u8) {
+        self.queries.precursor(query_number(batch, place))
+    }
+
     /// What every body says beside its spectra.
     pub fn options(&self) -> SearchRequest {
         SearchRequest { min_score: self.min_score, ..Default::default() }
     }
 
     fn write_spectrum(&self, json: &mut Vec<u8>, batch: &Batch, place: usize) {
-        let spectrum =
-            self.queries.spectrum(batch.number * MAX_BATCH_SPECTRA as u64 + place as u64);
+        let spectrum = self.queries.spectrum(query_number(batch, place));
         let mut digits = itoa::Buffer::new();
         json.extend(b"{\"id\":\"");
         json.extend(digits.format(place).as_bytes());
@@ -66,6 +75,10 @@ impl Requests {
         write_array::<INTENSITY_DECIMALS>(json, &spectrum.intensity);
         json.push(b'}');
     }
+}
+
+fn query_number(batch: &Batch, place: usize) -> u64 {
+    batch.number * MAX_BATCH_SPECTRA as u64 + place as u64
 }
 
 fn write_array<const DECIMALS: usize>(json: &mut Vec<u8>, numbers: &[f64]) {
@@ -127,8 +140,6 @@ impl Supply {
 
 #[cfg(test)]
 mod tests {
-    use generator::{QueryMix, World};
-
     use super::*;
 
     #[test]

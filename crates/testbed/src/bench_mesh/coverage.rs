@@ -93,6 +93,13 @@ impl CoverageTally {
         self.slow_pairs.1 += other.slow_pairs.1;
     }
 
+    /// The pairs of a batch and a healthy lab.
+    pub fn pairs(&self) -> Covered {
+        let CoverageSum { healthy, covered, .. } =
+            total(self.others.values().chain(self.slow.values()));
+        Covered { healthy, covered }
+    }
+
     pub fn share(&self) -> f64 {
         total(self.others.values().chain(self.slow.values())).share()
     }

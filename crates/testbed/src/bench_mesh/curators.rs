@@ -14,8 +14,6 @@ use crate::mesh::Collection;
 /// Longer than a stall, which a deposit simply sits out.
 const ATTEMPT: Duration = Duration::from_secs(45);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// How long after the run an unfinished deposit may still take.
-const GRACE: Duration = Duration::from_secs(10);
 
 pub struct Curator {
     pub lab: usize,
@@ -38,21 +36,28 @@ impl Curator {
         lab: usize,
         listed: MeshLab,
         collection: Collection,
+        timeout: Duration,
     ) -> anyhow::Result<Curator> {
         let url = format!("{}/v1/deposits", listed.deposit_url);
         let unlisted = || format!("{} does not list its deposits; is it running?", listed.name);
-        let reply = http.get(&url, &listed.token, ATTEMPT).await.with_context(unlisted)?;
+        let reply = http.get(&url, &listed.token, timeout).await.with_context(unlisted)?;
         let list: DepositList = serde_json::from_slice(&reply.body).with_context(unlisted)?;
         Ok(Curator { lab, listed, collection, earlier: list.deposits.len() as u32 })
     }
 
+    pub fn is_filled(&self) -> bool {
+        self.earlier >= self.collection.prefilled_deposits()
+    }
+
     /// One file at a time, each until it is acknowledged, so that numbers follow the generator's.
+    /// After the run, an unfinished deposit may still take `grace`.
     pub async fn run(
         &self,
         http: &Http,
         due: &[Duration],
         clock: Clock,
         mut over: watch::Receiver<bool>,
+        grace: Duration,
     ) -> Vec<SentFile> {
         let mut files = Vec::new();
         for (number, &due) in (self.earlier + 1..).zip(due) {
@@ -67,7 +72,7 @@ impl Curator {
             let sent = clock.now();
             let out_of_grace = async {
                 drop(over.wait_for(|&over| over).await);
-                tokio::time::sleep(GRACE).await;
+                tokio::time::sleep(grace).await;
             };
             let receipt = tokio::select! {
                 receipt = self.send(http, number, file) => Some((clock.now(), receipt)),

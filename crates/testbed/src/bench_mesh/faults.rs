@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use super::Clock;
 use super::workload::Stall;
-use crate::mesh::{LocalMesh, Stop, Stopper};
+use crate::mesh::{Duty, LocalMesh, Stop, Stopper};
 
 /// Every stalled lab is woken when this future is dropped, however the run ends.
 pub async fn stall_labs(mesh: &LocalMesh, stopper: &Stopper, stalls: &[Stall], clock: Clock) {
@@ -22,7 +22,9 @@ pub async fn stall_labs(mesh: &LocalMesh, stopper: &Stopper, stalls: &[Stall], c
 pub async fn kill_at(mesh: &LocalMesh, clock: Clock, time: Duration) -> Vec<String> {
     clock.sleep_until(time.saturating_sub(Duration::from_secs(1))).await;
     let mut victims = ["gateway-0-0", "regional-0-0", "leaf-0-0"].map(str::to_owned).to_vec();
-    victims.extend(mesh.directory_leader().await);
+    if mesh.plan.local_nodes().any(|node| matches!(node.duty, Duty::Directory { .. })) {
+        victims.extend(mesh.directory_leader().await);
+    }
     clock.sleep_until(time).await;
     victims.retain(|victim| mesh.signal(victim, Signal::KILL));
     victims

@@ -1,7 +1,6 @@
 //! The figures of a run, joined from the shares of its machines. `docs/benchmarks.md` defines them.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -9,13 +8,14 @@ use net::Lateness;
 use serde::Serialize;
 
 use super::coverage::SlowLabs;
+use super::sample::Exactness;
 use super::tally::{BatchTally, add_all};
-use super::usage::{Counters, DutyUsage, LOAD};
+use super::usage::{Counters, DutyUsage, LOAD, MachineUsage};
 use super::{Share, Workload};
 use crate::checker::{Members, Shortfall, Violation};
 use crate::mesh::{MeshOptions, Plan};
 
-const GOOD_SHARE_NEEDED: f64 = 0.99;
+pub(super) const GOOD_SHARE_NEEDED: f64 = 0.99;
 /// A mesh may not buy good batches by turning deposits away.
 const DEPOSIT_SHARE_NEEDED: f64 = 0.9;
 /// How far the clocks of different machines are taken to differ at most.
@@ -35,7 +35,16 @@ pub struct Report {
     pub slow_labs: Option<SlowLabs>,
     pub machine_busy: Vec<f64>,
     pub machine_stolen: Vec<f64>,
+    pub machine_received_mbit_per_s: Vec<f64>,
+    pub machine_sent_mbit_per_s: Vec<f64>,
+    /// The machines that left no share.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missing_machines: Vec<usize>,
+    /// The batches that those machines should have sent. They are not counted as offered.
+    pub unsent_batches: u64,
     pub usage: BTreeMap<String, DutyUsage>,
+    /// For each query spectrum offered, by each kind of node.
+    pub cpu_ms_per_spectrum: BTreeMap<String, f64>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub killed: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -160,8 +169,6 @@ impl Report {
     /// Takes one share from each machine of the mesh.
     pub fn new(mut shares: Vec<Share>) -> anyhow::Result<Report> {
         shares.sort_by_key(|share| share.options.machine);
-        let machine_busy = shares.iter().map(|share| rounded(share.machine.busy)).collect();
-        let machine_stolen = shares.iter().map(|share| rounded(share.machine.stolen)).collect();
         let first = shares.first().context("there is no machine's share")?;
         let plan = Plan::new(&first.options)?;
         let machines = shares.iter().map(|share| share.options.machine);
@@ -171,8 +178,20 @@ impl Report {
             shares.iter().all(|share| run(share) == run(first)),
             "the shares are of different runs"
         );
+        Ok(Report::of_some_machines(&plan, shares))
+    }
+
+    /// Takes at least one share. The first one's workload is reported.
+    pub(super) fn of_some_machines(plan: &Plan, mut shares: Vec<Share>) -> Report {
+        let mut machines: Vec<Option<MachineUsage>> = vec![None; plan.machines()];
+        shares.iter().for_each(|share| machines[share.options.machine] = Some(share.machine));
+        let by_machine = |figure: fn(MachineUsage) -> f64| {
+            Vec::from_iter(machines.iter().map(|usage| rounded(usage.map_or(f64::NAN, figure))))
+        };
+        let present = shares.len();
         let mut all = shares.remove(0);
         shares.into_iter().for_each(|share| all.absorb(share));
+        all.cores = all.cores * plan.machines() / present;
 
         let skew = if plan.machines() > 1 { CLOCK_SKEW } else { Duration::ZERO };
         let stale = all.freshness.violations(&Members::new(plan.lab_names()), skew);
@@ -191,14 +210,23 @@ impl Report {
         let (simulator_lateness_mean_ms, simulator_lateness_p99_ms) = lateness(&all);
         let acknowledged = all.deposits.acknowledged.count();
         let nodes = all.usage.iter().filter(|(duty, _)| *duty != LOAD);
-        Ok(Report {
+        let per_spectrum = 1e3 * ratio(seconds, all.batches.offered_spectra as f64);
+        let cpu_ms =
+            all.usage.iter().map(|(duty, used)| (duty.clone(), rounded(used.cores * per_spectrum)));
+        let unsent_batches = all.scheduled_batches.saturating_sub(batches.offered_batches);
+        Report {
             counters_per_s: counters_per_s(&all),
             good_share_by_second: by_second(&all.batches.good),
             refused_share_by_second: by_second(&all.batches.refused),
             coverage_share_by_second: all.batches.coverage.share_by_second(),
             slow_labs: all.batches.coverage.apart(all.slow_usage),
-            machine_busy,
-            machine_stolen,
+            machine_busy: by_machine(|usage| usage.busy),
+            machine_stolen: by_machine(|usage| usage.stolen),
+            machine_received_mbit_per_s: by_machine(|usage| usage.mbit_per_s[0]),
+            machine_sent_mbit_per_s: by_machine(|usage| usage.mbit_per_s[1]),
+            missing_machines: (0..machines.len()).filter(|&m| machines[m].is_none()).collect(),
+            unsent_batches,
+            cpu_ms_per_spectrum: cpu_ms.collect(),
             greedy: (greedy.offered_batches > 0).then_some(greedy),
             violations: all.violations.iter().take(5).cloned().collect(),
             steps: Vec::new(),
@@ -229,6 +257,7 @@ impl Report {
             checked: all.checked,
             wrong,
             passed: wrong == 0
+                && unsent_batches == 0
                 && batches.good_share >= GOOD_SHARE_NEEDED
                 && all.seconds >= workload.measured().end.as_secs_f64()
                 && acknowledged as f64 >= DEPOSIT_SHARE_NEEDED * all.deposits.due as f64,
@@ -238,7 +267,16 @@ impl Report {
             killed: all.killed,
             workload: all.workload,
             mesh: all.options,
-        })
+        }
+    }
+
+    /// For shares whose samples were checked only after they had been joined.
+    pub(super) fn add(&mut self, Exactness { checked, candidates, violations }: Exactness) {
+        self.checked = checked;
+        self.candidates_per_query = rounded(ratio(candidates as f64, checked as f64));
+        self.wrong += violations.len() as u64;
+        self.passed &= violations.is_empty();
+        self.violations.extend(violations.into_iter().take(5));
     }
 }
 
@@ -258,78 +296,4 @@ fn lateness(all: &Share) -> (f64, Option<u64>) {
         counted(&format!("bucket{{le=\"{}\"}}", ms as f64 / 1e3)) >= 0.99 * counted("count")
     });
     (rounded(1e3 * ratio(counted("sum"), counted("count"))), p99)
-}
-
-impl fmt::Display for Batches {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Batches { batches_per_s, spectra_per_s, p50_ms, p99_ms, .. } = self;
-        write!(
-            f,
-            "{batches_per_s} batches/s: {:.2}% good, {:.2}% covered, {:.2}% refused, \
-             {spectra_per_s} spectra/s, wait p50 {p50_ms} ms, p99 {p99_ms} ms",
-            100.0 * self.good_share,
-            100.0 * self.coverage_share,
-            100.0 * self.refused_share
-        )?;
-        self.reasons.iter().try_for_each(|(reason, count)| write!(f, "\n  {count:>7} x {reason}"))
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Report { labs, spectra, candidates_per_query, cores, cpu_cores_used, .. } = self;
-        let peaks = if self.prepared_peaks_only { "prepared peaks only" } else { "all peaks" };
-        writeln!(
-            f,
-            "{labs} labs, {spectra} spectra ({peaks}), {candidates_per_query:.0} candidates per query"
-        )?;
-        writeln!(f, "{}", self.batches)?;
-        self.slow_labs.iter().try_for_each(|slow| writeln!(f, "{slow}"))?;
-        if let Some(greedy) = &self.greedy {
-            writeln!(f, "the greedy researcher, {greedy}")?;
-        }
-        if !self.killed.is_empty() {
-            let lossy = self.good_share_by_second.iter().enumerate();
-            let lossy: Vec<_> = lossy.filter(|(_, share)| **share < GOOD_SHARE_NEEDED).collect();
-            writeln!(f, "killed {:?}; seconds under 99% good: {lossy:?}", self.killed)?;
-        }
-        let (done, due) = (self.deposits_acknowledged, self.deposits_due);
-        writeln!(f, "deposits: {done} of {due} acknowledged, p50 {} ms", self.deposit_p50_ms)?;
-        writeln!(
-            f,
-            "network: {} messages/s ({} to labs), {:.1} MB/s, {:.0} bytes per query per lab",
-            self.messages_per_s,
-            self.messages_to_labs_per_s,
-            self.wan_bytes_per_s / 1e6,
-            self.bytes_per_query_per_lab
-        )?;
-        writeln!(
-            f,
-            "lateness: simulator {:.1} ms on average{}, load p99 {} ms",
-            self.simulator_lateness_mean_ms,
-            if self.simulator_lagged { " (LAGGED: slower than its profile)" } else { "" },
-            self.batches.send_delay_p99_ms
-        )?;
-        let busiest = 100.0 * self.machine_busy.iter().copied().fold(0.0, f64::max);
-        writeln!(
-            f,
-            "CPU: nodes used {cpu_cores_used:.1} of {cores} cores; the busiest machine was {busiest:.0}% busy"
-        )?;
-        for (duty, DutyUsage { nodes, cores, busiest_cores, resident_bytes }) in &self.usage {
-            let megabytes = resident_bytes / nodes / 1_000_000;
-            writeln!(
-                f,
-                "  {nodes:>7} x {duty:<9} {cores:>7.2} cores, busiest {busiest_cores:.2}; {megabytes} MB each"
-            )?;
-        }
-        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION {violation}"))?;
-        write!(
-            f,
-            "{}: {:.1} spectra/s/core; {} spectra checked, {} wrong",
-            if self.passed { "passed" } else { "FAILED" },
-            self.spectra_per_s_per_core,
-            self.checked,
-            self.wrong
-        )
-    }
 }

@@ -43,6 +43,8 @@ pub struct Researchers {
     workload: Workload,
     members: Members,
     machine_of_lab: Vec<usize>,
+    /// A lab that is covered with fewer deposits than it should start with is as good as missing.
+    prefilled_deposits: Vec<u32>,
     /// In order.
     slow_labs: Vec<usize>,
     faults: LabFaults,
@@ -51,7 +53,7 @@ pub struct Researchers {
 }
 
 impl Researchers {
-    pub fn new(mesh: &LocalMesh, workload: &Workload, schedule: &Schedule, sample: usize) -> Self {
+    pub fn new(mesh: &LocalMesh, workload: &Workload, schedule: &Schedule, sample: Sample) -> Self {
         let researchers = (0..).zip(&mesh.file.researchers).map(|(number, listed)| Researcher {
             token: listed.token.clone(),
             search_urls: listed.gateways.iter().map(|url| format!("{url}/v1/search")).collect(),
@@ -66,6 +68,9 @@ impl Researchers {
             machine_of_lab: (0..mesh.plan.labs.len())
                 .map(|lab| mesh.plan.nodes_of(lab)[0].machine)
                 .collect(),
+            prefilled_deposits: (mesh.plan.labs.iter())
+                .map(|lab| lab.collection.prefilled_deposits())
+                .collect(),
             slow_labs: workload.slowdown.labs(&mesh.plan),
             faults,
             http: Http::default(),
@@ -73,7 +78,7 @@ impl Researchers {
                 batches: BatchTally::default(),
                 greedy: BatchTally::default(),
                 freshness: Freshness::new(mesh.plan.labs.len()),
-                sample: Sample::new(sample),
+                sample,
                 violations: Vec::new(),
             }),
         }
@@ -139,12 +144,17 @@ impl Researchers {
             (Ok(reply), Some(Ok(listing))) => {
                 seen.freshness.answered(listing, during.clone());
                 seen.sample.offer(&batch, &reply.body);
-                missed.extend(listing.healthy_but_missing(&self.faults, during.clone()));
+                let lacks = |lab: usize| listing.counts[lab] < Some(self.prefilled_deposits[lab]);
+                let lacking = (0..listing.counts.len()).filter(|&lab| lacks(lab));
+                missed.extend(lacking.filter(|&lab| !self.faults.excuse(lab, &during)));
                 if wait > GOOD_WAIT {
                     Some((Shortfall::Late, "answered late".to_owned()))
                 } else {
                     missed.first().map(|&lab| {
-                        let reason = skim::reason(&reply.body, &self.members.names()[lab]);
+                        let reason = match listing.counts[lab] {
+                            None => skim::reason(&reply.body, &self.members.names()[lab]),
+                            Some(_) => "not filled yet".to_owned(),
+                        };
                         (Shortfall::HealthyLabMissing, format!("a healthy lab was {reason}"))
                     })
                 }

@@ -2,11 +2,12 @@
 //! of the answers that it got.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::ensure;
-use futures::{StreamExt, TryStreamExt};
-use generator::{QueryMix, World};
+use api::MeshLab;
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -14,11 +15,14 @@ use super::bodies::{Requests, Supply};
 use super::curators::{Curator, SentFile};
 use super::faults::{kill_at, stall_labs};
 use super::researchers::Researchers;
+use super::sample::{self, Sample, Sampled};
+use super::sample_ranges::SampleRanges;
 use super::slow_labs::{SlowUsage, slow_labs};
 use super::tally::{BatchTally, Waits};
 use super::usage::{
     CounterReading, Counters, CpuReading, DutyUsage, MachineUsage, available_memory,
 };
+use super::workload::Batch;
 use super::{Clock, Workload};
 use crate::checker::{Freshness, Promise, Violation};
 use crate::http::Http;
@@ -26,6 +30,21 @@ use crate::mesh::{Duty, LIVE_DEPOSIT_SPECTRA, LocalMesh, MeshOptions, Stopper};
 
 /// Time to read every node's counters just before an agreed start.
 const LEAD_TIME: Duration = Duration::from_secs(1);
+/// How long a run waits for a node before it starts, and for the last deposits after it ends.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a step, which must keep to the clock.
+const STEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Machines that run steps are full of labs, and have little memory for request bodies.
+const STEP_MEMORY: usize = 200 << 20;
+
+/// Makes a run one of several that follow one another by the clock. It starts late if it must, and
+/// goes on without the labs that are not ready.
+#[derive(Clone, Debug)]
+pub(super) struct AsStep {
+    /// Each step stalls other labs.
+    pub number: u64,
+    pub ranges: Option<Arc<SampleRanges>>,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RunSettings {
@@ -46,10 +65,14 @@ pub struct Share {
     pub(super) cores: usize,
     /// For how long the load ran, warm-up included.
     pub(super) seconds: f64,
+    /// In the measured time, on all machines together.
+    pub(super) scheduled_batches: u64,
     pub(super) batches: BatchTally,
     pub(super) greedy: BatchTally,
     pub(super) deposits: Deposits,
     pub(super) freshness: Freshness,
+    /// What is still to be checked against the oracle.
+    pub(super) sample: Vec<Sampled>,
     pub(super) checked: u64,
     pub(super) candidates: u64,
     pub(super) violations: Vec<Violation>,
@@ -72,12 +95,30 @@ pub async fn run(
     workload: &Workload,
     settings: RunSettings,
 ) -> anyhow::Result<Share> {
+    let mut share = run_unchecked(mesh, workload, settings, None).await?;
+    let requests = Requests::new(&share.options, workload, settings.query_stream);
+    let (plan, runs) = (mesh.plan.clone(), [(requests, std::mem::take(&mut share.sample))]);
+    let exactness =
+        tokio::task::spawn_blocking(move || sample::check(&plan, &runs)).await?.remove(0);
+    (share.checked, share.candidates) = (exactness.checked, exactness.candidates);
+    share.violations.extend(exactness.violations);
+    Ok(share)
+}
+
+/// Leaves the sample in the share.
+pub(super) async fn run_unchecked(
+    mesh: &LocalMesh,
+    workload: &Workload,
+    settings: RunSettings,
+    step: Option<AsStep>,
+) -> anyhow::Result<Share> {
     ensure!((1.0..=200.0).contains(&workload.mean_batch), "--mean-batch must be from 1 to 200");
     let rates = [workload.batches_per_s, workload.greedy_batches_per_s];
     ensure!(rates.iter().all(|rate| (0.0..=1e5).contains(rate)), "rates must be from 0 to 100,000");
     let (plan, options) = (&mesh.plan, &mesh.plan.options);
     workload.slowdown.validate(plan, workload.warm_up)?;
-    let schedule = workload.schedule(options.seed, plan.labs.len(), options.researchers);
+    let seed = options.seed.wrapping_add(step.as_ref().map_or(0, |step| step.number));
+    let schedule = workload.schedule(seed, plan.labs.len(), options.researchers);
     let is_ours: Vec<bool> =
         (0..options.researchers).map(|number| plan.is_local(plan.gateways_of(number)[0])).collect();
     let mut batches = schedule.batches.clone();
@@ -86,27 +127,30 @@ pub async fn run(
     let one_percent = (workload.batches_per_s * workload.seconds as f64 / 100.0) as u64;
     let give_up_after = if settings.give_up_early { one_percent } else { u64::MAX };
 
-    let mix = QueryMix {
-        stream: settings.query_stream,
-        crowded: workload.hot_bins,
-        ..Default::default()
-    };
-    let queries = World::new(options.seed).queries(mix);
-    let requests = Requests { queries, min_score: workload.min_score };
+    let (is_step, ranges) = (step.is_some(), step.and_then(|step| step.ranges));
+    let (timeout, memory) =
+        if is_step { (STEP_TIMEOUT, STEP_MEMORY) } else { (TIMEOUT, usize::MAX) };
+    let requests = Requests::new(options, workload, settings.query_stream);
     let cores = std::thread::available_parallelism()?.get();
-    let supply =
-        Supply::start(requests.clone(), batches, available_memory() / 8, cores.div_ceil(2));
-    let researchers = Researchers::new(mesh, workload, &schedule, sample_size);
+    let memory = memory.min(available_memory() / 8);
+    let supply = Supply::start(requests.clone(), batches, memory, cores.div_ceil(2));
+    let sample = Sample::new(sample_size, requests, ranges);
+    let researchers = Researchers::new(mesh, workload, &schedule, sample);
     let http = Http::default();
-    let curators = local_curators(mesh, &http).await?;
-    await_start(&supply, settings.start_at).await?;
-    let counters_before = CounterReading::take(mesh).await;
+    let curators = local_curators(mesh, &http, timeout).await.into_iter();
+    let curators: Vec<Curator> = match is_step {
+        true => curators.flatten().filter(Curator::is_filled).collect(),
+        false => curators.collect::<Result<_, _>>()?,
+    };
+    let is_on_time = await_start(&supply, settings.start_at).await;
+    ensure!(is_on_time || is_step, "--start-at is too soon");
+    let counters_before = CounterReading::take(mesh, timeout).await;
     let clock = settings.start_at.map_or_else(|| Clock(Instant::now()), Clock::starting_at);
 
     let (end_run, over) = watch::channel(false);
-    let depositing = curators
-        .iter()
-        .map(|curator| curator.run(&http, &schedule.deposits[curator.lab], clock, over.clone()));
+    let depositing = curators.iter().map(|curator| {
+        curator.run(&http, &schedule.deposits[curator.lab], clock, over.clone(), timeout)
+    });
     let (mut slow_usage, mut slowed) = (SlowUsage::default(), Ok(()));
     let searching = async {
         let (stopper, stalls) = (&Stopper::default(), &schedule.stalls[..]);
@@ -138,29 +182,31 @@ pub async fn run(
         tokio::join!(futures::future::join_all(depositing), searching);
     slowed?;
     let mut observations = observations?;
-    let counters = CounterReading::take(mesh).await.since(&counters_before);
+    let counters = CounterReading::take(mesh, timeout).await.since(&counters_before);
 
-    let mut deposits = Deposits::default();
+    let due = local_labs(mesh).flat_map(|(lab, _)| &schedule.deposits[lab]);
+    let mut deposits =
+        Deposits { due: due.filter(|&&due| due < ran_for).count() as u64, ..Default::default() };
     for (curator, files) in curators.iter().zip(files) {
-        deposits.due +=
-            schedule.deposits[curator.lab].iter().filter(|&&due| due < ran_for).count() as u64;
         deposits.note(curator, files, &mut observations.freshness, &mut observations.violations);
     }
-    let (sample, plan) = (observations.sample, plan.clone());
-    let exactness = tokio::task::spawn_blocking(move || sample.check(&plan, &requests)).await?;
-    observations.violations.extend(exactness.violations);
+    let sample = observations.sample.read(plan, &mut observations.violations);
+    let is_measured =
+        |batch: &&Batch| !batch.greedy && batch.scheduled >= workload.measured().start;
     Ok(Share {
         options: options.clone(),
         workload: workload.clone(),
         query_stream: settings.query_stream,
         cores,
         seconds: ran_for.min(workload.measured().end).as_secs_f64(),
+        scheduled_batches: schedule.batches.iter().filter(is_measured).count() as u64,
         batches: observations.batches,
         greedy: observations.greedy,
         deposits,
         freshness: observations.freshness,
-        checked: exactness.checked,
-        candidates: exactness.candidates,
+        sample,
+        checked: 0,
+        candidates: 0,
         violations: observations.violations,
         killed,
         usage,
@@ -170,25 +216,35 @@ pub async fn run(
     })
 }
 
-/// One for each lab whose first node runs here.
-async fn local_curators(mesh: &LocalMesh, http: &Http) -> anyhow::Result<Vec<Curator>> {
-    let curators = mesh.plan.local_nodes().filter_map(|node| {
-        let Duty::Lab { lab } = node.duty else { return None };
-        let listed = mesh.file.lab(&node.name)?.clone();
-        Some(Curator::new(http, lab, listed, mesh.plan.labs[lab].collection.clone()))
-    });
-    futures::stream::iter(curators).buffered(64).try_collect().await
+/// The labs whose first node runs here.
+fn local_labs(mesh: &LocalMesh) -> impl Iterator<Item = (usize, &MeshLab)> {
+    mesh.plan.local_nodes().filter_map(|node| match node.duty {
+        Duty::Lab { lab } => Some((lab, mesh.file.lab(&node.name)?)),
+        _ => None,
+    })
 }
 
-async fn await_start(supply: &Supply, start_at: Option<SystemTime>) -> anyhow::Result<()> {
+pub(super) async fn local_curators(
+    mesh: &LocalMesh,
+    http: &Http,
+    timeout: Duration,
+) -> Vec<anyhow::Result<Curator>> {
+    let curators = local_labs(mesh).map(|(lab, listed)| {
+        Curator::new(http, lab, listed.clone(), mesh.plan.labs[lab].collection.clone(), timeout)
+    });
+    futures::stream::iter(Vec::from_iter(curators)).buffered(64).collect().await
+}
+
+/// Returns whether there was still time.
+async fn await_start(supply: &Supply, start_at: Option<SystemTime>) -> bool {
     if let Some(start_at) = start_at {
-        let left = start_at.duration_since(SystemTime::now() + LEAD_TIME);
-        tokio::time::sleep(left.map_err(|_| anyhow::anyhow!("--start-at is too soon"))?).await;
+        let Ok(left) = start_at.duration_since(SystemTime::now() + LEAD_TIME) else { return false };
+        tokio::time::sleep(left).await;
     }
     while start_at.is_none() && !supply.is_stocked() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    Ok(())
+    true
 }
 
 impl Deposits {

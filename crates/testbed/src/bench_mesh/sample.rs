@@ -1,12 +1,15 @@
 //! A uniform sample of the answered query spectra, checked against the oracle after the run.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use api::{Hit, SearchAnswer};
+use api::{Coverage, Hit, QuerySpectrum, SearchAnswer, SearchRequest};
 use bytes::Bytes;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::bodies::Requests;
+use super::sample_ranges::SampleRanges;
 use super::workload::Batch;
 use crate::checker::{Promise, Violation, compare_hits};
 use crate::mesh::Plan;
@@ -15,7 +18,20 @@ use crate::oracle::{Oracle, Question};
 /// Every answered spectrum draws a random ticket, and those with the lowest stay.
 pub struct Sample {
     size: usize,
+    requests: Requests,
+    /// If there are any, only their spectra draw tickets.
+    ranges: Option<Arc<SampleRanges>>,
     kept: BTreeMap<u64, (Batch, usize, Bytes)>,
+}
+
+/// What an answer said of one spectrum. With the seed, that is enough to check it anywhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sampled {
+    batch: Batch,
+    place: usize,
+    /// For each lab of the plan, its deposits that were covered.
+    counts: Vec<u32>,
+    hits: Vec<Hit>,
 }
 
 #[derive(Default)]
@@ -26,15 +42,17 @@ pub struct Exactness {
 }
 
 impl Sample {
-    pub fn new(size: usize) -> Sample {
-        Sample { size, kept: BTreeMap::new() }
+    pub fn new(size: usize, requests: Requests, ranges: Option<Arc<SampleRanges>>) -> Sample {
+        Sample { size, requests, ranges, kept: BTreeMap::new() }
     }
 
     pub fn offer(&mut self, batch: &Batch, answer: &Bytes) {
         for place in 0..batch.spectra {
             let ticket: u64 = rand::random();
             let highest = self.kept.last_key_value().map_or(0, |(&ticket, _)| ticket);
-            if self.kept.len() < self.size || ticket < highest {
+            let holds =
+                |ranges: &Arc<SampleRanges>| ranges.hold(self.requests.precursor(batch, place));
+            if (self.kept.len() < self.size || ticket < highest) && self.ranges.iter().all(holds) {
                 self.kept.insert(ticket, (*batch, place, answer.clone()));
             }
             if self.kept.len() > self.size {
@@ -43,50 +61,60 @@ impl Sample {
         }
     }
 
-    pub fn check(self, plan: &Plan, requests: &Requests) -> Exactness {
+    /// Reads the answers that were kept. One that cannot be read is a violation.
+    pub fn read(self, plan: &Plan, violations: &mut Vec<Violation>) -> Vec<Sampled> {
         let read = |(batch, place, answer): (Batch, usize, Bytes)| {
             let (coverage, hits) = read_hits(&batch, place, &answer).map_err(|detail| {
                 Promise::Exact.broken(format!("batch {}: {detail}", batch.number))
             })?;
-            Ok((batch.number, requests.spectrum(&batch, place), coverage, hits))
+            let counts = plan.labs.iter().map(|lab| *coverage.covered.get(&lab.name).unwrap_or(&0));
+            Ok(Sampled { batch, place, counts: counts.collect(), hits })
         };
-        let (mut samples, mut violations) = (Vec::new(), Vec::new());
-        for sample in self.kept.into_par_iter().map(|(_, kept)| read(kept)).collect::<Vec<_>>() {
-            match sample {
-                Ok(sample) => samples.push(sample),
-                Err(violation) => violations.push(violation),
-            }
-        }
-
-        let mut oracle = Oracle::default();
-        for lab in &plan.labs {
-            let counts = samples.iter().filter_map(|sample| sample.2.covered.get(&lab.name));
-            for number in 1..=counts.max().copied().unwrap_or(0) {
-                oracle.insert(&lab.name, number, lab.collection.deposit(number));
-            }
-        }
-        let request = &requests.options();
-        let questions: Vec<Question> = samples
-            .iter()
-            .map(|(_, spectrum, coverage, _)| Question { request, spectrum, coverage })
-            .collect();
-        let truths = oracle.truths(&questions);
-        for ((batch, spectrum, _, hits), truth) in samples.iter().zip(&truths) {
-            if let Err(detail) = compare_hits(hits, &truth.hits) {
-                let detail = format!("batch {batch}, spectrum {}: {detail}", spectrum.id);
-                violations.push(Promise::Exact.broken(detail));
-            }
-        }
-        let candidates = truths.iter().map(|truth| truth.candidates).sum();
-        Exactness { checked: samples.len() as u64, candidates, violations }
+        let all: Vec<_> = self.kept.into_par_iter().map(|(_, kept)| read(kept)).collect();
+        let read = all.into_iter().filter_map(|read| read.map_err(|v| violations.push(v)).ok());
+        let mut read: Vec<Sampled> = read.collect();
+        // Neighbours in time have nearly the same counts, and so compress well.
+        read.sort_by_key(|sampled| sampled.batch.scheduled);
+        read
     }
 }
 
-fn read_hits(
-    batch: &Batch,
-    place: usize,
-    answer: &[u8],
-) -> Result<(api::Coverage, Vec<Hit>), String> {
+/// Checks the samples of several runs on one mesh, in one sweep over its labs.
+pub fn check(plan: &Plan, runs: &[(Requests, Vec<Sampled>)]) -> Vec<Exactness> {
+    let ask = |requests: &Requests, sampled: &Sampled| {
+        let covered = plan.lab_names().into_iter().zip(sampled.counts.iter().copied()).collect();
+        let coverage = Coverage { covered, ..Default::default() };
+        (requests.options(), requests.spectrum(&sampled.batch, sampled.place), coverage)
+    };
+    let all = || runs.iter().flat_map(|(requests, all)| all.iter().map(move |one| (requests, one)));
+    let asked: Vec<(SearchRequest, QuerySpectrum, Coverage)> =
+        all().map(|(requests, sampled)| ask(requests, sampled)).collect();
+    let questions =
+        asked.iter().map(|(request, spectrum, coverage)| Question { request, spectrum, coverage });
+
+    let mut oracle = Oracle::default();
+    for (place, lab) in plan.labs.iter().enumerate() {
+        for number in 1..=all().map(|(_, sampled)| sampled.counts[place]).max().unwrap_or(0) {
+            oracle.insert(&lab.name, number, lab.collection.deposit(number));
+        }
+    }
+    let mut truths = oracle.truths(&Vec::from_iter(questions)).into_iter();
+    let judge = |(_, sample): &(Requests, Vec<Sampled>)| {
+        let mut exactness = Exactness::default();
+        for (Sampled { batch, place, hits, .. }, truth) in sample.iter().zip(&mut truths) {
+            exactness.checked += 1;
+            exactness.candidates += truth.candidates;
+            if let Err(detail) = compare_hits(hits, &truth.hits) {
+                let detail = format!("batch {}, spectrum {place}: {detail}", batch.number);
+                exactness.violations.push(Promise::Exact.broken(detail));
+            }
+        }
+        exactness
+    };
+    runs.iter().map(judge).collect()
+}
+
+fn read_hits(batch: &Batch, place: usize, answer: &[u8]) -> Result<(Coverage, Vec<Hit>), String> {
     let mut answer: SearchAnswer =
         serde_json::from_slice(answer).map_err(|error| format!("unreadable answer: {error}"))?;
     let ids = answer.results.iter().map(|result| result.id.parse().ok());

@@ -1,7 +1,7 @@
 //! What a run cost: CPU and memory as the kernel saw them, and the nodes' own counters.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub struct CpuReading {
     /// By process id: its duty, its clock ticks and its resident pages.
     processes: BTreeMap<u32, (&'static str, u64, u64)>,
     machine: MachineTicks,
+    /// Received and sent, on the busiest interface other than loopback.
+    network_bytes: [u64; 2],
 }
 
 struct MachineTicks {
@@ -51,6 +53,8 @@ pub struct MachineUsage {
     pub busy: f64,
     /// The part of that in which a virtual machine waited for its host.
     pub stolen: f64,
+    /// Received from other machines, and sent to them.
+    pub mbit_per_s: [f64; 2],
 }
 
 impl CpuReading {
@@ -70,6 +74,7 @@ impl CpuReading {
         CpuReading {
             taken: Instant::now(),
             processes: processes.collect(),
+            network_bytes: network_bytes(),
             machine: MachineTicks {
                 busy: all - idle,
                 stolen: ticks.get(7).copied().unwrap_or(0),
@@ -80,8 +85,8 @@ impl CpuReading {
 
     /// The use by each duty, and of the whole machine.
     pub fn since(&self, earlier: &CpuReading) -> (BTreeMap<String, DutyUsage>, MachineUsage) {
-        let ticks_per_core = (self.taken - earlier.taken).as_secs_f64()
-            * rustix::param::clock_ticks_per_second() as f64;
+        let seconds = (self.taken - earlier.taken).as_secs_f64();
+        let ticks_per_core = seconds * rustix::param::clock_ticks_per_second() as f64;
         let mut by_duty = BTreeMap::new();
         let used = self.processes.iter().filter_map(|(pid, &(duty, ticks, pages))| {
             let cores = ticks.checked_sub(earlier.processes.get(pid)?.1)? as f64 / ticks_per_core;
@@ -99,9 +104,24 @@ impl CpuReading {
         let machine = MachineUsage {
             busy: ticks(|machine| machine.busy) / all,
             stolen: ticks(|machine| machine.stolen) / all,
+            mbit_per_s: [0, 1].map(|way| {
+                self.network_bytes[way].saturating_sub(earlier.network_bytes[way]) as f64 * 8e-6
+                    / seconds
+            }),
         };
         (by_duty, machine)
     }
+}
+
+/// A tunnel's traffic passes two interfaces, so their sum would count it twice.
+fn network_bytes() -> [u64; 2] {
+    let table = std::fs::read_to_string("/proc/net/dev").unwrap_or_default();
+    let rows = table.lines().filter_map(|row| row.split_once(':'));
+    let interfaces = rows.filter(|(name, _)| name.trim() != "lo").filter_map(|(_, counts)| {
+        let counts: Vec<u64> = counts.split_whitespace().flat_map(str::parse).collect();
+        Some([*counts.first()?, *counts.get(8)?])
+    });
+    interfaces.max_by_key(|[received, sent]| received + sent).unwrap_or_default()
 }
 
 pub fn available_memory() -> usize {
@@ -117,13 +137,15 @@ pub type Counters = BTreeMap<String, BTreeMap<String, f64>>;
 pub struct CounterReading(BTreeMap<String, (&'static str, BTreeMap<String, f64>)>);
 
 impl CounterReading {
-    pub async fn take(mesh: &LocalMesh) -> CounterReading {
+    pub async fn take(mesh: &LocalMesh, timeout: Duration) -> CounterReading {
         let mut pages = futures::stream::iter(mesh.plan.local_nodes())
-            .map(|node| async move { (node, mesh.metrics(&node.name).await) })
+            .map(|node| async move {
+                (node, tokio::time::timeout(timeout, mesh.metrics(&node.name)).await)
+            })
             .buffer_unordered(64);
         let mut reading = BTreeMap::new();
         while let Some((node, page)) = pages.next().await {
-            let Some(mut samples) = page else { continue };
+            let Ok(Some(mut samples)) = page else { continue };
             samples.retain(|series, _| only_rises(series));
             reading.insert(node.name.clone(), (node.duty.name(), samples));
         }

@@ -59,7 +59,7 @@ pub struct Workload {
     pub slowdown: Slowdown,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub number: u64,
     pub scheduled: Duration,

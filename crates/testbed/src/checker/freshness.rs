@@ -76,6 +76,23 @@ impl Freshness {
         }
     }
 
+    /// Takes over the deposits of a record that ended before this one began.
+    pub fn inherit(&mut self, earlier: &Freshness) {
+        for (lab, earlier) in self.labs.iter_mut().zip(&earlier.labs) {
+            for &(number, _, acknowledged) in &earlier.deposits {
+                let deposit = (number, 0, acknowledged.map(|_| 0));
+                if !lab.deposits.contains(&deposit) {
+                    lab.deposits.push(deposit);
+                }
+            }
+        }
+    }
+
+    /// For a lab whose curator's record was lost, so that nothing can be held against answers.
+    pub fn forget(&mut self, lab: usize) {
+        self.labs[lab].sightings.clear();
+    }
+
     /// `clock_skew` is how far the clocks behind the record may differ: zero on one machine. It
     /// excuses an early sighting, never a stale one.
     pub fn violations(&self, members: &Members, clock_skew: Duration) -> Vec<Violation> {

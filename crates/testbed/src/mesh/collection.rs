@@ -7,8 +7,6 @@ use generator::{LabProfile, LabSource, QueryMix, World};
 use super::MeshOptions;
 use crate::oracle::Deposit;
 
-/// A large lab starts with several deposits, so that many cores can fill it.
-const MAX_PREFILLED_DEPOSIT: u64 = 250_000;
 /// The size of every deposit after the prefilled ones.
 pub const LIVE_DEPOSIT_SPECTRA: u32 = 1000;
 
@@ -17,6 +15,7 @@ pub struct Collection {
     source: Arc<LabSource>,
     /// How many spectra the lab starts with.
     pub prefilled_spectra: u64,
+    deposit_size: u64,
 }
 
 impl Collection {
@@ -28,21 +27,22 @@ impl Collection {
         let specialists = (options.specialists * f64::from(options.labs)).round() as u32;
         let collections = (0..).zip(sizes).map(|(lab, prefilled_spectra)| {
             let profile = LabProfile { specialist: lab < specialists, prepared_only };
-            Collection { source: Arc::new(world.lab(lab, profile)), prefilled_spectra }
+            let source = Arc::new(world.lab(lab, profile));
+            Collection { source, prefilled_spectra, deposit_size: options.deposit_size }
         });
         collections.collect()
     }
 
     pub fn prefilled_deposits(&self) -> u32 {
-        self.prefilled_spectra.div_ceil(MAX_PREFILLED_DEPOSIT) as u32
+        self.prefilled_spectra.div_ceil(self.deposit_size) as u32
     }
 
     /// The deposit with this number, from 1. There is no last one.
     pub fn deposit(&self, number: u32) -> Deposit {
-        let before = u64::from(number - 1) * MAX_PREFILLED_DEPOSIT;
+        let before = u64::from(number - 1) * self.deposit_size;
         let spectra = match self.prefilled_spectra.saturating_sub(before) {
             0 => LIVE_DEPOSIT_SPECTRA,
-            left => left.min(MAX_PREFILLED_DEPOSIT) as u32,
+            left => left.min(self.deposit_size) as u32,
         };
         Deposit::Generated { source: self.source.clone(), deposit: number, spectra }
     }
@@ -61,7 +61,7 @@ pub(super) fn hottest(options: &MeshOptions, collections: &[Collection]) -> Vec<
 
     let mut labs: Vec<usize> = (0..collections.len()).collect();
     labs.sort_by_cached_key(|&lab| {
-        let Collection { source, prefilled_spectra } = &collections[lab];
+        let Collection { source, prefilled_spectra, .. } = &collections[lab];
         let demand: u64 = (0..500).map(|n| queries_in_band[band(source.precursor(1, n).0)]).sum();
         std::cmp::Reverse(demand * prefilled_spectra)
     });

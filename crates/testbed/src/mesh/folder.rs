@@ -67,8 +67,10 @@ impl Folder {
         self.node(name).join("node.log")
     }
 
+    /// Where the state really is, if a link leads to another disk.
     pub fn data(&self, name: &str) -> PathBuf {
-        self.0.join("data").join(name)
+        let path = self.0.join("data").join(name);
+        fs::read_link(&path).unwrap_or(path)
     }
 
     /// Makes the folder, and keeps other launchers out of it for as long as the file is open.

@@ -19,7 +19,7 @@ use super::ports::Ports;
 use super::prefill::{is_filling, prefill};
 use super::readiness::Readiness;
 use super::setup::Setup;
-use super::{Folder, LaunchError, LocalMesh, MeshOptions, Plan, process};
+use super::{Folder, LaunchError, LocalMesh, MeshOptions, Plan, packing, process};
 
 const DEFAULT_PORT_ON_MANY_MACHINES: u16 = 7400;
 /// How long a starting mesh may go without progress.
@@ -64,28 +64,43 @@ impl Mesh {
         options: &MeshOptions,
         binary: &Path,
     ) -> Result<Mesh, LaunchError> {
+        let mut mesh = Mesh::launch(dir, options, binary).await?;
+        let has_run = mesh.folder.path().join("has-run");
+        mesh.await_readiness(has_run.exists()).await?;
+        fs::write(&has_run, "").map_err(LaunchError::at(&has_run))?;
+        mesh.folder.replace(MeshFile::NAME, &mesh.file)?;
+        Ok(mesh)
+    }
+
+    /// Like [`Mesh::start`], but returns as soon as this machine's processes run.
+    pub async fn launch(
+        dir: &Path,
+        options: &MeshOptions,
+        binary: &Path,
+    ) -> Result<Mesh, LaunchError> {
         let mut mesh = Mesh::lay_out(dir, options, binary)?;
+        let names = |mesh: &Mesh, labs: bool| -> Vec<String> {
+            let nodes = mesh.file.nodes.iter().filter(|node| node.lab.is_some() == labs);
+            nodes.map(|node| node.name.clone()).collect()
+        };
+        // Other machines may need these nodes long before this one has filled its labs.
+        names(&mesh, false).iter().try_for_each(|name| mesh.spawn(name))?;
         let (local, abandoned) = (mesh.local.clone(), Abandonment(Arc::default()));
         let flag = abandoned.0.clone();
         let filling =
             tokio::task::spawn_blocking(move || prefill(&local.plan, &local.folder, &flag));
         filling.await.expect("filling labs does not panic")?;
 
-        // Labs go last: the directory knows them by then, and their leaves are listening.
-        let names = |mesh: &Mesh, labs: bool| -> Vec<String> {
-            let nodes = mesh.file.nodes.iter().filter(|node| node.lab.is_some() == labs);
-            nodes.map(|node| node.name.clone()).collect()
-        };
-        names(&mesh, false).iter().try_for_each(|name| mesh.spawn(name))?;
-        if options.machine == 0 {
+        // On one machine labs go last, when the directory knows them. With several, they do not
+        // wait for the other replicas' machines.
+        let is_alone = mesh.plan.machines() == 1;
+        if is_alone {
             mesh.enrol_members().await?;
         }
         names(&mesh, true).iter().try_for_each(|name| mesh.spawn(name))?;
-
-        let has_run = mesh.folder.path().join("has-run");
-        mesh.await_readiness(has_run.exists()).await?;
-        fs::write(&has_run, "").map_err(LaunchError::at(&has_run))?;
-        mesh.folder.replace(MeshFile::NAME, &mesh.file)?;
+        if !is_alone && mesh.plan.is_local(&mesh.plan.nodes[0]) {
+            mesh.enrol_members().await?;
+        }
         Ok(mesh)
     }
 
@@ -106,6 +121,7 @@ impl Mesh {
         };
         let base_port = ports.base;
         let setup = Setup::new(&plan, &folder, base_port)?;
+        packing::use_second_disk(&plan, &folder)?;
         setup.write_files()?;
         folder.note_launch(&Launch { options: options.clone(), base_port })?;
         let file = setup.mesh_file(binary);

@@ -19,7 +19,7 @@ pub struct LocalMesh {
     pub plan: Plan,
     /// Its nodes are the plan's local ones, in order.
     pub file: MeshFile,
-    pub(super) base_port: u16,
+    pub base_port: u16,
 }
 
 impl LocalMesh {

@@ -8,6 +8,7 @@ mod launcher;
 mod local;
 mod options;
 mod overrides;
+mod packing;
 mod plan;
 mod ports;
 mod prefill;

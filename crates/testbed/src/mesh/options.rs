@@ -32,6 +32,11 @@ pub struct MeshOptions {
     #[arg(long, value_parser = parse_lab_sizes, default_value = "", hide_default_value = true)]
     #[arg(value_name = "SPECTRA", help_heading = "Labs")]
     pub lab_sizes: LabSizes,
+    /// The most spectra in each of the deposits that a lab starts with.
+    #[arg(long, default_value_t = usual_deposit_size(), value_name = "SPECTRA", help_heading = "Labs")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
+    #[serde(default = "usual_deposit_size")]
+    pub deposit_size: u64,
     /// Which peaks of generated library spectra to store.
     #[arg(long, value_enum, default_value_t = StoredPeaks::Auto, help_heading = "Labs")]
     pub peaks: StoredPeaks,
@@ -69,6 +74,9 @@ pub struct MeshOptions {
     /// Regional aggregators in each region that has labs.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=64), help_heading = "Tiers")]
     pub regionals_per_region: u32,
+    /// A gateway dials only so many of each region's regionals. [default: all]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Tiers")]
+    pub regionals_per_gateway: Option<u32>,
     /// Overrides a setting of the nodes, as in `gateway.threads=4` or `all.hold_ms=50`. WHO is
     /// `all`, `directory`, `gateway`, `regional`, `leaf`, `lab`, or a node's name.
     #[arg(long, value_name = "WHO.KEY=VALUE", help_heading = "Tiers")]
@@ -86,6 +94,18 @@ pub struct MeshOptions {
     /// Nodes listen on the ports from this one up. [default: any free ones; 7400 with --hosts]
     #[arg(long, help_heading = "Several machines")]
     pub base_port: Option<u16>,
+    /// Put labs wherever that evens out the machines' memory, and not in the regions by turns.
+    #[arg(long, help_heading = "Several machines")]
+    #[serde(default)]
+    pub pack_labs: bool,
+    /// A folder on another disk. It takes some labs' data, in proportion to its free space.
+    #[arg(long, value_name = "DIR", help_heading = "Several machines")]
+    pub second_dir: Option<PathBuf>,
+}
+
+/// A large lab starts with several deposits, so that many cores can fill it.
+fn usual_deposit_size() -> u64 {
+    250_000
 }
 
 /// Under this name, the list is one value to the parser of flags.
@@ -177,6 +197,8 @@ impl MeshOptions {
                 format!("--spectra-per-lab {}", options.spectra_per_lab),
                 format!("--lab-sizes {:?}", options.lab_sizes),
                 format!("--seed {}", options.seed),
+                format!("--deposit-size {}", options.deposit_size),
+                format!("--pack-labs {}", if options.pack_labs { "on" } else { "off" }),
                 format!("--peaks {}", if options.prepared_only() { "prepared" } else { "all" }),
                 format!("--specialists {}", options.specialists),
                 format!("--directory-replicas {}", options.directory_replicas),

@@ -8,7 +8,7 @@ use api::NodeRole;
 use net::wan::Profile;
 
 use super::collection::{Collection, hottest};
-use super::{LaunchError, MeshOptions, ports};
+use super::{LaunchError, MeshOptions, packing, ports};
 
 /// A node's place in [`Plan::nodes`].
 pub type NodeId = usize;
@@ -57,6 +57,7 @@ pub struct PlannedLab {
 /// Where a lab's node runs, and the leaves that it dials.
 #[derive(Clone, Copy)]
 struct Seat {
+    region: u32,
     shelf: u32,
     leaves: [NodeId; 2],
 }
@@ -87,8 +88,8 @@ pub fn researcher_name(researcher: u32) -> String {
 }
 
 impl Plan {
-    /// Lab `i` lies in region `i % regions`. With a multiple of `regions` machines, machine `m`
-    /// holds only nodes of region `m % regions`.
+    /// Lab `i` lies in region `i % regions`, unless labs are packed. With a multiple of `regions`
+    /// machines, machine `m` holds only nodes of region `m % regions`.
     pub fn new(options: &MeshOptions) -> Result<Plan, LaunchError> {
         options.validate()?;
         let wan = Profile::named(&options.wan)?;
@@ -116,7 +117,7 @@ impl Plan {
             }
         }
         let collections = Collection::all(options);
-        let (mut seats_of_region, mut seat_of_lab) = (Vec::new(), vec![0; collections.len()]);
+        let (mut seats_of_region, mut seat_of_lab) = (Vec::new(), vec![(0, 0); collections.len()]);
         for region in 0..regions.min(options.labs) {
             for n in 0..options.regionals_per_region {
                 plan.add(format!("regional-{region}-{n}"), Duty::Regional, region, from_the_end(n));
@@ -128,16 +129,19 @@ impl Plan {
             labs.sort_by_key(|&lab| Reverse(collections[lab].prefilled_spectra));
             let there_and_back = (0..seats.len()).chain((0..seats.len()).rev());
             for (lab, seat) in labs.into_iter().zip(there_and_back.cycle()) {
-                seat_of_lab[lab] = seat;
+                seat_of_lab[lab] = (region as usize, seat);
             }
             seats_of_region.push(seats);
+        }
+        if options.pack_labs {
+            seat_of_lab = plan.pack(&collections, &seats_of_region);
         }
 
         let hot = hottest(options, &collections);
         for (lab, collection) in collections.into_iter().enumerate() {
             let name = format!("lab-{lab:04}");
-            let region = lab as u32 % regions;
-            let seats = &seats_of_region[region as usize];
+            let (region, first_seat) = seat_of_lab[lab];
+            let seats = &seats_of_region[region];
             let replicas =
                 if hot.contains(&lab) { options.hot_lab_replicas } else { options.lab_replicas };
             let first_node = plan.nodes.len();
@@ -146,8 +150,8 @@ impl Plan {
                 // Where a region has several machines, a lab's nodes take seats in a row, so that a
                 // regional can avoid a slow machine, and pass its work along the ring of the others.
                 let (along, apart) = if last_shelf > 0 { (replica, 0) } else { (0, replica) };
-                let seat = seats[(seat_of_lab[lab] + along as usize) % seats.len()];
-                let id = plan.add(node, Duty::Lab { lab }, region, seat.shelf + apart);
+                let seat = seats[(first_seat + along as usize) % seats.len()];
+                let id = plan.add(node, Duty::Lab { lab }, seat.region, seat.shelf + apart);
                 plan.nodes[id].leaves = seat.leaves.to_vec();
                 if replicas > 1 {
                     plan.nodes[id].mesh_port = Some(plan.take_port(plan.nodes[id].machine));
@@ -155,8 +159,24 @@ impl Plan {
             }
             plan.labs.push(PlannedLab { name, nodes: first_node..plan.nodes.len(), collection });
         }
+        (0..options.hosts.len()).for_each(|machine| _ = plan.take_port(machine));
         plan.separate_ports();
         Ok(plan)
+    }
+
+    /// For each lab, its region and its seat there.
+    fn pack(&self, labs: &[Collection], seats_of_region: &[Vec<Seat>]) -> Vec<(usize, usize)> {
+        let sizes: Vec<u64> = labs.iter().map(|lab| lab.prefilled_spectra).collect();
+        let of_region =
+            |(region, seats): (usize, &Vec<_>)| (0..seats.len()).map(move |n| (region, n));
+        let seats: Vec<_> = seats_of_region.iter().enumerate().flat_map(of_region).collect();
+        let mut room = vec![0.0; self.machines()];
+        self.nodes.iter().for_each(|node| room[node.machine] += packing::room_for(&node.duty));
+        let per_seat = sizes.iter().sum::<u64>() as f64 / seats.len() as f64;
+        let loads = seats.iter().map(|&(region, seat)| {
+            (per_seat * room[self.nodes[seats_of_region[region][seat].leaves[0]].machine]) as u64
+        });
+        packing::pack(&sizes, loads.collect()).into_iter().map(|seat| seats[seat]).collect()
     }
 
     /// Returns a seat at each leaf that is a first choice. Every machine has as many.
@@ -173,7 +193,7 @@ impl Plan {
         let seats = (0..in_use).map(|shelf| {
             let second =
                 if standing_by > 0 { in_use + shelf % shelves } else { (shelf + 1) % in_use };
-            Seat { shelf, leaves: [shelf, second].map(|n| leaves[n as usize]) }
+            Seat { region, shelf, leaves: [shelf, second].map(|n| leaves[n as usize]) }
         });
         seats.collect()
     }
@@ -215,6 +235,11 @@ impl Plan {
         self.ports[self.options.machine].clone()
     }
 
+    /// With `--hosts`, each machine's last port is left for a benchmark.
+    pub fn spare_port(&self, machine: usize) -> u16 {
+        self.ports[machine].end - 1
+    }
+
     pub fn is_local(&self, node: &PlannedNode) -> bool {
         node.machine == self.options.machine
     }
@@ -241,6 +266,17 @@ impl Plan {
 
     pub fn lab_names(&self) -> Vec<String> {
         self.labs.iter().map(|lab| lab.name.clone()).collect()
+    }
+
+    /// The regionals that a gateway dials. If it takes only some of each region, gateways take
+    /// them in turns.
+    pub fn regionals_of(&self, gateway: &PlannedNode) -> Vec<&PlannedNode> {
+        let of_duty = |duty: Duty| self.nodes.iter().filter(move |node| node.duty == duty);
+        let turn = of_duty(Duty::Gateway).take_while(|node| node.name != gateway.name).count();
+        let all = self.options.regionals_per_region as usize;
+        let some = self.options.regionals_per_gateway.map_or(all, |some| some as usize);
+        let is_dialled = |&(place, _): &(usize, _)| (place + turn) % all < some;
+        of_duty(Duty::Regional).enumerate().filter(is_dialled).map(|(_, node)| node).collect()
     }
 
     /// The gateways in the order in which a researcher tries them: their own first, then the
@@ -290,6 +326,36 @@ mod tests {
         }
         assert!(labs_on_machine.iter().all(|labs| (31..=32).contains(labs)));
         assert!(spectra_on_machine.iter().all(|&spectra| spectra < 1_100_000));
+    }
+
+    #[test]
+    fn packed_labs_fill_the_machines_evenly_and_leave_room_for_gateways() {
+        let options = MeshOptions {
+            labs: 2000,
+            spectra_per_lab: 20_000_000,
+            hosts: (0..256).map(|machine| format!("host{machine}")).collect(),
+            wan: "global".into(),
+            pack_labs: true,
+            gateways_per_region: 4,
+            regionals_per_region: 16,
+            regionals_per_gateway: Some(3),
+            ..Default::default()
+        };
+        let plan = Plan::new(&options).unwrap();
+        let (mut spectra, mut dialled) = ([0; 256], [0; 256]);
+        for lab in &plan.labs {
+            let node = &plan.nodes[lab.nodes.start];
+            assert_eq!(plan.nodes[node.leaves[0]].machine, node.machine);
+            assert_eq!(node.machine % 8, node.region as usize);
+            spectra[node.machine] += lab.collection.prefilled_spectra / 1000;
+        }
+        assert!(spectra.iter().all(|&thousands| thousands < 159_500), "{spectra:?}");
+        for gateway in plan.nodes.iter().filter(|node| node.duty == Duty::Gateway) {
+            assert!(spectra[gateway.machine] < 148_000);
+            plan.regionals_of(gateway).iter().for_each(|regional| dialled[regional.machine] += 1);
+        }
+        assert_eq!(dialled, *[[0; 128], [6; 128]].as_flattened());
+        assert!(plan.spare_port(255) < 256 * 32);
     }
 
     #[test]

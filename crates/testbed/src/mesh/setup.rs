@@ -124,7 +124,7 @@ impl<'a> Setup<'a> {
                 Identity::node(Role::Gateway, &node.name),
                 RoleConfig::Gateway(GatewayConfig {
                     http_listen,
-                    aggregators: self.addresses(regionals),
+                    aggregators: self.addresses(plan.regionals_of(node)),
                     example: (options.spectra_per_lab > 0).then(|| self.folder.example()),
                     ..Default::default()
                 }),

@@ -210,11 +210,14 @@ impl<'a> Sweep<'a> {
                 let truth = &mut truths[asked];
                 truth.candidates += 1;
                 let (millionths, matched_peaks) = query.rules.score(&query.peaks, peaks);
-                if millionths < query.rules.least_millionths {
+                let score = millionths as f64 / 1e6;
+                // The hits are kept ranked, so k of them are better than any below the last.
+                let is_beaten = truth.hits.get(query.rules.k - 1).is_some_and(|h| score < h.score);
+                if millionths < query.rules.least_millionths || is_beaten {
                     continue;
                 }
                 truth.hits.push(Hit {
-                    score: millionths as f64 / 1e6,
+                    score,
                     peptide: entry.peptide.clone(),
                     charge,
                     precursor_mz,
@@ -224,9 +227,7 @@ impl<'a> Sweep<'a> {
                     index: entry.index,
                     usi: entry.usi.clone(),
                 });
-                if truth.hits.len() >= 2 * query.rules.k + 16 {
-                    rank(&mut truth.hits, &query.rules);
-                }
+                rank(&mut truth.hits, &query.rules);
             }
         }
     }

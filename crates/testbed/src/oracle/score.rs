@@ -81,7 +81,7 @@ impl Rules {
             })
     }
 
-    /// The score in millionths, and the number of matched peaks.
+    /// The score in millionths, and the number of matched peaks. Both sides are in order.
     pub fn score(&self, query: &[(i64, i64)], library: &[(i64, i64)]) -> (i64, u32) {
         let mut pairs = Vec::new();
         for (q, &(query_position, query_weight)) in query.iter().enumerate() {
@@ -89,10 +89,11 @@ impl Rules {
                 Some(ppm) => round(query_position as f64 * ppm / 1e6),
                 None => round(self.fragment_da * 1000.0),
             };
-            for (l, &(position, weight)) in library.iter().enumerate() {
-                if (query_position - position).abs() <= reach {
-                    pairs.push((-query_weight * weight, q, l));
-                }
+            let first = library.partition_point(|peak| peak.0 < query_position - reach);
+            let within_reach =
+                library[first..].iter().take_while(|p| p.0 <= query_position + reach);
+            for (l, &(_, weight)) in (first..).zip(within_reach) {
+                pairs.push((-query_weight * weight, q, l));
             }
         }
         pairs.sort_unstable();

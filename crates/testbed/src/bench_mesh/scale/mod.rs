@@ -1,0 +1,143 @@
+//! `bench scale`: one machine's whole part in a benchmark on many, done by the clock.
+//!
+//! Each machine fills its labs, starts its nodes, runs the steps, and writes its share after each.
+//! Nothing directs the machines: they work out the same plan and the same schedule from the same
+//! flags, and read the few figures that cannot be known beforehand from a [`Bulletin`]. A machine that
+//! is late or dead therefore holds nobody up. [`ScaleReport`] joins the shares afterwards, anywhere.
+
+mod bulletin;
+mod files;
+mod report;
+mod start;
+mod steps;
+mod vitals;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bulletin::{Bulletin, Counts};
+use files::Results;
+pub use report::ScaleReport;
+use steps::{PassBy, Step};
+use vitals::VitalsRecorder;
+
+use super::bodies::Requests;
+use super::run::{AsStep, run_unchecked};
+use super::sample_ranges::SampleRanges;
+use super::{RunSettings, Workload};
+use crate::mesh::{Mesh, MeshOptions};
+
+/// From the end of a step to the next one's warm-up: time for the last answers, and to write a share.
+const GAP: Duration = Duration::from_secs(3);
+/// A step whose size follows from earlier ones waits this much longer, for their counts to spread.
+const TIME_TO_CHOOSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ScaleOptions {
+    /// Where this machine writes its results, for `bench report`.
+    #[arg(long, value_name = "DIR")]
+    pub results: PathBuf,
+    /// The steps, each as BATCHES_PER_S:MEAN_BATCH:SECONDS. A mean of `best` is the largest that has
+    /// passed so far. With `:kill` at the end, nodes are killed halfway, as by --kill-at.
+    #[arg(long, value_delimiter = ',', value_name = "STEP")]
+    #[arg(default_value = "400:25:30,400:50:30,400:100:30,400:200:30,400:best:180:kill")]
+    pub steps: Vec<Step>,
+    /// What a step must reach to have passed, for the choice of `best`.
+    #[arg(long, value_enum, default_value_t = PassBy::Coverage)]
+    pub pass_by: PassBy,
+    /// The Unix time at which the first step starts at the latest. All machines need the same.
+    #[arg(long, value_name = "SECONDS")]
+    pub start_by: u64,
+    /// The steps start sooner once this share of the labs is ready.
+    #[arg(long, default_value_t = 0.99, value_name = "SHARE")]
+    pub ready_share: f64,
+    /// How long the remaining labs are then waited for.
+    #[arg(long, default_value_t = 15, value_name = "SECONDS")]
+    pub stragglers_s: u64,
+    /// The spectra to check are drawn from so many narrow ranges of precursors, which makes the check
+    /// far cheaper. With 0, they are drawn from anywhere.
+    #[arg(long, default_value_t = 32, value_name = "RANGES")]
+    pub check_ranges: usize,
+}
+
+/// `workload` gives what the steps have in common. Its `check` is for the longest of them.
+pub async fn run(
+    dir: &Path,
+    options: &MeshOptions,
+    (scale, workload): (&ScaleOptions, &Workload),
+    binary: &Path,
+) -> anyhow::Result<()> {
+    let results = Results::create(&scale.results, options.machine)?;
+    let disks = [Some(dir.to_owned()), options.second_dir.clone()].into_iter().flatten();
+    let vitals = VitalsRecorder::start(results.clone(), options.machine, disks.collect());
+    let ranges = sample_ranges(options, scale, workload);
+    let mut mesh = Mesh::launch(dir, options, binary).await?;
+    let bulletin = Bulletin::open(&mesh).await?;
+    vitals.watch_labs(&mesh);
+    eprintln!("{} nodes have started.", mesh.file.nodes.len());
+
+    let mut start_at = start::agree(&mesh, scale, &bulletin, &vitals).await;
+    for (number, step) in scale.steps.iter().enumerate() {
+        let mean_batch = match step.mean_batch {
+            Some(mean_batch) => mean_batch,
+            None => {
+                start_at += TIME_TO_CHOOSE;
+                let counts = bulletin.counts_of_steps(number, start_at - GAP / 3).await;
+                steps::best_mean(&scale.steps, &counts, scale.pass_by)
+            }
+        };
+        let workload = step.workload(workload, mean_batch, &scale.steps);
+        let end = start_at + workload.measured().end;
+        let mut killed = Vec::new();
+        if SystemTime::now() < end {
+            let query_stream = scale.start_by * 1000 + number as u64;
+            let settings =
+                RunSettings { query_stream, start_at: Some(start_at), give_up_early: false };
+            let as_step = AsStep { number: number as u64, ranges: ranges.clone() };
+            let share = run_unchecked(&mesh, &workload, settings, Some(as_step)).await?;
+            let counts = Counts::of(&share);
+            bulletin.post_counts(number, counts);
+            results.write_share(number, &share)?;
+            eprintln!(
+                "Step {} is done, at a mean of {mean_batch}. From here: {counts}",
+                number + 1
+            );
+            killed = share.killed;
+        }
+        vitals.note_ended(&mut mesh, &killed);
+        if !killed.is_empty() && number + 1 < scale.steps.len() {
+            mesh.restart_all(&killed)?;
+        }
+        start_at = end + GAP;
+    }
+    vitals.finish(&mesh);
+    // Other machines' last batches and deposits may still need this one's nodes.
+    sleep_until(start_at).await;
+    eprintln!("All steps are done.");
+    Ok(())
+}
+
+/// Wide enough that each step is sent about twice as many spectra in them as it is to check.
+fn sample_ranges(
+    options: &MeshOptions,
+    scale: &ScaleOptions,
+    common: &Workload,
+) -> Option<Arc<SampleRanges>> {
+    let needed = scale.steps.iter().map(|step| {
+        let mean_batch = step.mean_batch.unwrap_or_else(|| steps::least_mean(&scale.steps));
+        let check = step.workload(common, mean_batch, &scale.steps).check;
+        2.0 * check as f64 / (step.batches_per_s * mean_batch * step.seconds as f64)
+    });
+    let (share, queries) = (needed.fold(0.0, f64::max), Requests::new(options, common, 0).queries);
+    let draw = || SampleRanges::draw(&queries, options.seed, scale.check_ranges, share);
+    (scale.check_ranges > 0 && share < 0.25).then(draw).map(Arc::new)
+}
+
+async fn sleep_until(time: SystemTime) {
+    tokio::time::sleep(time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+}
+
+fn unix_seconds() -> f64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+}
