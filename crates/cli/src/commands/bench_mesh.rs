@@ -57,11 +57,7 @@ pub struct MergeArguments {
 }
 
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
-    arguments.options.network_faults |= arguments.workload.slowdown.slow_link.is_some();
-    // Every batch is checked and charged, but a few researchers stand for thousands here, and
-    // would use up the usual budget in seconds.
-    arguments.options.guarded = true;
-    arguments.options.set.insert(0, "lab.daily_budget=1000000000".to_owned());
+    prepare_for(&arguments.workload, &mut arguments.options);
     let scratch = tempfile::Builder::new().prefix("spectramesh-bench-").tempdir()?;
     let threads = std::thread::available_parallelism()?.get().min(4);
     let runtime =
@@ -89,6 +85,15 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
             () = stop => bail!("the benchmark was stopped"),
         }
     })
+}
+
+/// What the mesh of every benchmark has, whatever its flags.
+pub(super) fn prepare_for(workload: &Workload, options: &mut MeshOptions) {
+    options.network_faults |= workload.slowdown.slow_link.is_some();
+    // Every batch is checked and charged, but a few researchers stand for thousands here, and
+    // would use up the usual budget in seconds.
+    options.guarded = true;
+    options.set.insert(0, "lab.daily_budget=1000000000".to_owned());
 }
 
 async fn measure(mesh: &LocalMesh, arguments: &Arguments) -> anyhow::Result<ExitCode> {

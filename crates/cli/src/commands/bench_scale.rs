@@ -9,6 +9,7 @@ use testbed::bench_mesh::Workload;
 use testbed::bench_mesh::scale::{self, ScaleOptions, ScaleReport};
 use testbed::mesh::MeshOptions;
 
+use super::bench_mesh::prepare_for;
 use super::up::stop_signal;
 
 /// Each machine takes in 100 Mbit/s at 80,000 spectra a second, so a regional sends about 200.
@@ -88,7 +89,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         options.gateways_per_region =
             2 * machines_per_region.div_ceil(MACHINES_PER_PAIR_OF_GATEWAYS);
     }
-    options.network_faults |= workload.slowdown.slow_link.is_some();
+    prepare_for(&workload, &mut options);
+    // Labs then fill themselves, so that a slow machine's other nodes and its load need not wait.
+    options.set.insert(0, "lab.index_in_memory=true".to_owned());
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;

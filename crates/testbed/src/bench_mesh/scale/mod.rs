@@ -98,7 +98,10 @@ pub async fn run(
             let share = run_unchecked(&mesh, &workload, settings, Some(as_step)).await?;
             let counts = Counts::of(&share);
             bulletin.post_counts(number, counts);
-            results.write_share(number, &share)?;
+            // Other machines need this one's labs more than its share.
+            if let Err(error) = results.write_share(number, &share) {
+                eprintln!("{error:#}");
+            }
             eprintln!(
                 "Step {} is done, at a mean of {mean_batch}. From here: {counts}",
                 number + 1

@@ -151,6 +151,7 @@ impl VitalsRecorder {
         for node in mesh.plan.local_nodes() {
             let log = std::fs::read_to_string(mesh.folder.log(&node.name)).unwrap_or_default();
             for line in log.lines().filter(|line| line.contains("WARN") || line.contains("ERROR")) {
+                let line = line.split_once("\"message\":").map_or(line, |(_, message)| message);
                 // Without their numbers, messages of one kind fall together.
                 let line = line.chars().filter(|c| !c.is_ascii_digit()).take(160);
                 let kind = format!("{}: {}", node.duty.name(), String::from_iter(line));
