@@ -3,6 +3,9 @@
 //! Strengths are natural logarithms, with a typical y ion at 0. The constants were fitted by hand
 //! to the figures in [`crate::calibration`].
 
+use multiversion::multiversion;
+
+use crate::ions::Ions;
 use crate::peptide::{LONGEST, LYSINE, PROTON, Peptide, RESIDUES, Residue, WATER, random_residue};
 use crate::random::{Random, mix};
 
@@ -25,12 +28,6 @@ const COMMON_IONS: [(f64, f32); 11] = [
     (175.1190, -2.3), // y1 R
 ];
 
-#[derive(Clone, Copy)]
-pub(crate) struct Ion {
-    pub mz: f64,
-    pub strength: f32,
-}
-
 /// How one instrument, method and sample bend a peptide's spectrum.
 pub(crate) struct Conditions {
     /// Collision energy, in deviations from the usual: more favours small fragments.
@@ -43,34 +40,58 @@ pub(crate) struct Conditions {
 
 /// Collects ions, giving each a strength that is part the peptide's and part the conditions'.
 struct Collision<'a> {
-    ions: &'a mut Vec<Ion>,
+    ions: &'a mut Ions,
     conditions: &'a Conditions,
-    pattern: Random,
-    departure: Random,
+    pattern: Normals<'a>,
+    departure: Normals<'a>,
     level: f32,
+}
+
+/// The most normal numbers that a peptide of so many residues draws from one stream.
+const fn most_draws(residues: usize) -> usize {
+    (11 * residues + 32).next_multiple_of(16)
+}
+
+/// A stream's next normal numbers, which are far quicker to make many at a time.
+struct Normals<'a>(std::slice::Iter<'a, f32>);
+
+impl<'a> Normals<'a> {
+    #[inline(always)]
+    fn new(seed: u64, buffer: &'a mut [f32]) -> Normals<'a> {
+        Random::new(seed).with_normals(buffer, |_, normal| normal);
+        Normals(buffer.iter())
+    }
+
+    #[inline(always)]
+    fn normal(&mut self) -> f32 {
+        *self.0.next().expect("enough were drawn")
+    }
 }
 
 impl Collision<'_> {
     /// Adds an ion of strength `mean`, give or take `spread`, and returns what it came to.
+    #[inline(always)]
     fn add(&mut self, mz: f64, mean: f32, spread: f32) -> f32 {
         let strength = mean + spread * self.pattern.normal() + 0.35 * self.departure.normal();
         let tilt = self.conditions.energy * (450.0 - mz.min(1200.0) as f32) * 0.0008;
-        self.ions.push(Ion { mz, strength: self.level + strength + tilt });
+        self.ions.push(mz, self.level + strength + tilt);
         strength
     }
 
     /// Adds a backbone ion with its isotope peak and its neutral losses.
+    #[inline(always)]
     fn add_family(&mut self, mass: f64, charge: f64, mean: f32, losses: f32) -> f32 {
         let (mz, step) = (mass / charge + PROTON, 1.0 / charge);
         let strength = self.add(mz, mean, 0.35);
         let heavy = -0.15 - 900.0 / (mass as f32 + 150.0) + self.conditions.isolation;
-        let parent = self.ions[self.ions.len() - 1].strength;
-        self.ions.push(Ion { mz: mz + NEUTRON * step, strength: parent + heavy });
+        let parent = *self.ions.strengths().last().expect("it was just added");
+        self.ions.push(mz + NEUTRON * step, parent + heavy);
         self.add(mz - WATER * step, strength + losses, 1.1);
         self.add(mz - AMMONIA * step, strength + losses - 0.5, 1.1);
         strength
     }
 
+    #[inline(always)]
     fn backbone(&mut self, peptide: &Peptide, residues: &[&Residue]) {
         let length = residues.len();
         let b_level = -1.15 + 0.5 * self.pattern.normal();
@@ -108,6 +129,7 @@ impl Collision<'_> {
     }
 
     /// Pieces from two breaks, which mostly start at a proline.
+    #[inline(always)]
     fn internal(&mut self, residues: &[&Residue]) {
         for start in 2..residues.len() - 1 {
             let mean = -2.15 + 0.8 * residues[start].breaks_before;
@@ -120,6 +142,7 @@ impl Collision<'_> {
         }
     }
 
+    #[inline(always)]
     fn single_residues(&mut self, peptide: &Peptide, residues: &[&Residue]) {
         for residue in residues.iter().filter(|residue| residue.immonium > -5.0) {
             self.add(residue.mass + PROTON - CARBON_MONOXIDE, residue.immonium - 0.45, 0.6);
@@ -132,23 +155,22 @@ impl Collision<'_> {
 }
 
 /// Adds the fragments of `peptide`, whose y ions have about the strength `level`.
-pub(crate) fn fragment(
-    peptide: &Peptide,
-    conditions: &Conditions,
-    level: f32,
-    ions: &mut Vec<Ion>,
-) {
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2"))]
+pub(crate) fn fragment(peptide: &Peptide, conditions: &Conditions, level: f32, ions: &mut Ions) {
     let codes = peptide.codes_from_c_terminus();
     let mut residues = [&RESIDUES[0]; LONGEST];
     for (slot, &code) in residues.iter_mut().zip(codes) {
         *slot = &RESIDUES[usize::from(code)];
     }
     let residues = &residues[..codes.len()];
+    let mut draws = [0.0; 2 * most_draws(LONGEST)];
+    let (pattern, departure) =
+        draws[..2 * most_draws(codes.len())].split_at_mut(most_draws(codes.len()));
     let mut collision = Collision {
         ions,
         conditions,
-        pattern: Random::new(peptide.pattern),
-        departure: Random::new(mix(conditions.seed, peptide.pattern)),
+        pattern: Normals::new(peptide.pattern, pattern),
+        departure: Normals::new(mix(conditions.seed, peptide.pattern), departure),
         level,
     };
     collision.backbone(peptide, residues);
@@ -159,9 +181,9 @@ pub(crate) fn fragment(
 
 /// Adds the haze of the many faint peptides that were isolated too: the ions that all tryptic
 /// peptides share, and the b, a and y ions of random short sequences.
-pub(crate) fn haze(random: &mut Random, level: f32, ions: &mut Vec<Ion>) {
+pub(crate) fn haze(random: &mut Random, level: f32, ions: &mut Ions) {
     for (mz, mean) in COMMON_IONS {
-        ions.push(Ion { mz, strength: level + mean + 1.4 * random.normal() });
+        ions.push(mz, level + mean + 1.4 * random.normal());
     }
     let mass_of = |random: &mut Random| RESIDUES[usize::from(random_residue(random))].mass;
     for _ in 0..6 {
@@ -170,7 +192,7 @@ pub(crate) fn haze(random: &mut Random, level: f32, ions: &mut Vec<Ion>) {
         let (b3, y3) = (b2 + mass_of(random), y2 + mass_of(random));
         let pieces = [(b2, -2.7), (b2 - CARBON_MONOXIDE, -3.0), (y2, -3.4), (b3, -3.4), (y3, -3.6)];
         for (mz, mean) in pieces {
-            ions.push(Ion { mz, strength: level + mean + random.normal() });
+            ions.push(mz, level + mean + random.normal());
         }
     }
 }

@@ -16,6 +16,7 @@
 
 pub mod calibration;
 mod fragments;
+mod ions;
 mod lab;
 mod peptide;
 mod proteome;

@@ -1,10 +1,12 @@
 //! One measurement of a peptide: its ions, its company, and what the detector makes of them.
 
+use multiversion::multiversion;
 use spectra::Spectrum;
 
-use crate::fragments::{Conditions, Ion, fragment, haze};
+use crate::fragments::{Conditions, fragment, haze};
+use crate::ions::Ions;
 use crate::peptide::Peptide;
-use crate::random::{Random, exp, interpolate, mix};
+use crate::random::{Random, exp, floor, interpolate, mix};
 
 /// Peaks in a raw spectrum, by how far above the usual its signal is, in deviations.
 const RAW_PEAKS: [(f64, f64); 7] = [
@@ -44,6 +46,10 @@ impl Scan {
     }
 
     pub fn spectrum(&self) -> Spectrum {
+        Ions::with_empty(|ions| self.measure(ions))
+    }
+
+    fn measure(&self, ions: &mut Ions) -> Spectrum {
         let mut setup = Random::new(self.setup.0);
         let mut elution = Random::new(mix(self.setup.0, self.peptide.pattern));
         let mut scan = Random::new(self.seed);
@@ -59,22 +65,21 @@ impl Scan {
             isolation: -0.3 + 0.6 * setup.normal(),
             seed: self.setup.0,
         };
-        let mut ions = Vec::with_capacity(640);
-        fragment(&self.peptide, &conditions, 0.0, &mut ions);
-        self.add_company(&conditions, &mut elution, &mut scan, &mut ions);
+        fragment(&self.peptide, &conditions, 0.0, ions);
+        self.add_company(&conditions, &mut elution, &mut scan, ions);
 
         // Few ions make a noisy count.
         let noise = 0.17 + 0.25 * (0.2 - signal).max(0.0);
-        for ion in &mut ions {
-            ion.strength += noise * scan.normal();
+        let seen = detect(ions, noise, &mut scan);
+        let added = (4 + peaks / 5).max(peaks.saturating_sub(seen));
+        self.add_noise(added, signal, &mut scan, ions);
+        let (mz, intensity) = record(ions, peaks, signal, &mut scan);
+        Spectrum {
+            precursor_mz: self.precursor_mz,
+            charge: Some(self.peptide.charge),
+            mz,
+            intensity,
         }
-        ions.retain(|ion| (LOWEST_MZ..HIGHEST_MZ).contains(&ion.mz));
-        self.add_noise(peaks, signal, &mut scan, &mut ions);
-        if ions.len() > peaks {
-            ions.select_nth_unstable_by_key(peaks, rank_by_strength);
-            ions.truncate(peaks);
-        }
-        self.record(&ions, signal, &mut scan)
     }
 
     /// Adds what else was in the isolation window: another peptide, a haze, and contaminants.
@@ -83,7 +88,7 @@ impl Scan {
         conditions: &Conditions,
         elution: &mut Random,
         scan: &mut Random,
-        ions: &mut Vec<Ion>,
+        ions: &mut Ions,
     ) {
         let impurity = 0.75 * elution.normal() + 0.6 * scan.normal();
         let charge = if elution.chance(0.7) { 2 } else { 3 };
@@ -96,17 +101,16 @@ impl Scan {
         for _ in 0..16 {
             for (random, level) in [(&mut own, -2.25), (&mut *elution, -2.55 + 0.7 * impurity)] {
                 let mz = self.organic_mz(random);
-                ions.push(Ion { mz, strength: level + 1.1 * random.normal() });
+                ions.push(mz, level + 1.1 * random.normal());
             }
         }
     }
 
     /// Adds peaks near the limit of detection, which differ in every scan.
-    fn add_noise(&self, peaks: usize, signal: f32, scan: &mut Random, ions: &mut Vec<Ion>) {
+    fn add_noise(&self, wanted: usize, signal: f32, scan: &mut Random, ions: &mut Ions) {
         let limit = -2.9 - 0.6 * signal;
-        let wanted = (4 + peaks / 5).max(peaks.saturating_sub(ions.len()));
         for _ in 0..wanted {
-            ions.push(Ion { mz: self.organic_mz(scan), strength: limit + 0.35 * scan.normal() });
+            ions.push(self.organic_mz(scan), limit + 0.35 * scan.normal());
         }
     }
 
@@ -116,54 +120,56 @@ impl Scan {
         let nominal = f64::from((105.0 + (top - 105.0) * share * (0.55 + 0.45 * share)) as i32);
         nominal * 1.000_53 + (0.022 + nominal * 3e-5) * f64::from(random.normal())
     }
+}
 
-    /// Turns ions into peaks in order of m/z, with the digits that a converter would write.
-    fn record(&self, ions: &[Ion], signal: f32, scan: &mut Random) -> Spectrum {
-        let mut ordered: Vec<u64> = ions
-            .iter()
-            .map(|ion| u64::from((ion.mz * 1e6) as u32) << 32 | u64::from(ion.strength.to_bits()))
-            .collect();
-        ordered.sort_unstable();
+/// Adds noise to each ion's strength, and counts those that the detector's range holds.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2"))]
+fn detect(ions: &mut Ions, noise: f32, scan: &mut Random) -> usize {
+    scan.with_normals(ions.strengths(), |strength, normal| strength + noise * normal);
+    ions.hide_outside(LOWEST_MZ..HIGHEST_MZ)
+}
 
-        let scale = 11.0 + 0.8 * f64::from(signal);
-        let mut mz = Vec::with_capacity(ions.len());
-        let mut intensity: Vec<f64> = Vec::with_capacity(ions.len());
-        let mut previous = 0.0;
-        for packed in ordered {
-            let exact = f64::from((packed >> 32) as u32) * 1e-6;
-            let height = exp(scale + f64::from(f32::from_bits(packed as u32)));
-            match intensity.last_mut() {
-                Some(last) if exact - previous < RESOLUTION => {
-                    *last = in_steps(*last + height, 10.0)
-                }
-                _ => {
-                    let error = FRAGMENT_ERROR * f64::from(scan.normal());
-                    mz.push(in_steps(exact * (1.0 + error), 1e5));
-                    intensity.push(in_steps(height, 10.0));
-                    previous = exact;
-                }
-            }
+/// Turns the strongest ions into peaks in order of m/z, with the digits that a converter would
+/// write. Each loop that has no branch takes several peaks at a time.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2"))]
+fn record(ions: &Ions, most: usize, signal: f32, scan: &mut Random) -> (Vec<f64>, Vec<f64>) {
+    let (ordered, scale) = (ions.strongest(most), 11.0 + 0.8 * f64::from(signal));
+    let (mut mz, mut intensity) = (vec![0.0; ordered.len()], vec![0.0; ordered.len()]);
+    for ((mz, height), &packed) in mz.iter_mut().zip(&mut intensity).zip(&ordered) {
+        *mz = f64::from((packed >> 32) as i32) * 1e-6;
+        *height = exp(scale + f64::from(f32::from_bits(packed as u32)));
+    }
+
+    let (mut peaks, mut previous) = (0, f64::MIN);
+    for ion in 0..ordered.len() {
+        if mz[ion] - previous < RESOLUTION {
+            intensity[peaks - 1] = in_steps(intensity[peaks - 1], 10.0) + intensity[ion];
+        } else {
+            previous = mz[ion];
+            (mz[peaks], intensity[peaks]) = (previous, intensity[ion]);
+            peaks += 1;
         }
-        // The error can carry a heavy peak past a close neighbour.
+    }
+    mz.truncate(peaks);
+    intensity.truncate(peaks);
+
+    scan.with_normals(&mut mz, |exact, normal| {
+        in_steps(exact * (1.0 + FRAGMENT_ERROR * f64::from(normal)), 1e5)
+    });
+    for height in &mut intensity {
+        *height = in_steps(*height, 10.0);
+    }
+    // The error can carry a heavy peak past a close neighbour.
+    if !mz.is_sorted() {
         for peak in 1..mz.len() {
             mz[peak] = mz[peak].max(mz[peak - 1]);
         }
-        Spectrum {
-            precursor_mz: self.precursor_mz,
-            charge: Some(self.peptide.charge),
-            mz,
-            intensity,
-        }
     }
-}
-
-/// Strongest first, and without ties, so that no sorting algorithm's habits reach the result.
-fn rank_by_strength(ion: &Ion) -> u64 {
-    let weakness = (64.0 - ion.strength).to_bits();
-    u64::from(weakness) << 32 | u64::from((ion.mz.to_bits() >> 24) as u32)
+    (mz, intensity)
 }
 
 /// Rounds a positive number to the nearest `1 / per_unit`.
+#[inline(always)]
 fn in_steps(value: f64, per_unit: f64) -> f64 {
-    (value * per_unit + 0.5) as i64 as f64 / per_unit
+    floor(value * per_unit + 0.5) / per_unit
 }
