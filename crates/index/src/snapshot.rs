@@ -72,7 +72,12 @@ impl Snapshot {
         self.inputs.contains(&layer.id())
     }
 
-    pub(crate) fn deposit(&self, number: u32) -> Option<&HeldDeposit> {
+    /// Whether the deposit is held, or is still on its way out.
+    pub(crate) fn has_rows_of(&self, number: u32) -> bool {
+        self.layers.iter().any(|layer| layer.header.deposit(number).is_some())
+    }
+
+    fn deposit(&self, number: u32) -> Option<&HeldDeposit> {
         self.holders().find_map(|layer| layer.header.deposit(number))
     }
 

@@ -4,12 +4,13 @@
 //! their segments that this leaves behind. So a merge needs room for one more segment, not for a
 //! second index, and after a restart it goes on from where it was.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Index, lock, policy};
 use crate::folder::Name;
-use crate::layer::{Header, Layer};
+use crate::layer::{Header, HeldDeposit, Layer};
 use crate::segment::Detail;
 use crate::sort::Batch;
 use crate::stored::{ALL_PLACES, Place};
@@ -40,12 +41,12 @@ impl Index {
     }
 
     /// Like [`Self::merge_step`], until no segment and no file holds anything of these deposits.
-    /// They must not be installed again.
-    pub fn purge_step(&self, numbers: &[u32]) -> Result<bool> {
-        let mut state = self.state_after_bulk(numbers);
-        state.purged.extend(numbers);
-        let holds = |layer: &Layer| numbers.iter().any(|&one| layer.header.deposit(one).is_some());
-        let is_left = state.current.layers().iter().any(holds);
+    pub fn purge_step(&self, digests: &HashSet<[u8; 32]>) -> Result<bool> {
+        let mut state = self.state_when(|state| state.in_bulk.is_empty());
+        let held = state.current.layers().iter().flat_map(|layer| &layer.header.deposits);
+        let left: Vec<_> = held.map(|one| one.digest).filter(|one| digests.contains(one)).collect();
+        let is_left = !left.is_empty();
+        state.purged.extend(left);
         drop(state);
         // Another thread may have done the last step meanwhile, so the caller must look again.
         Ok(is_left && self.step(|_| None).map(|_| true)?)
@@ -74,8 +75,9 @@ impl Index {
         let is_free = |layer: &&Layer| layer.is_whole() && !snapshot.is_input(layer);
         let free: Vec<&Layer> = snapshot.layers().iter().filter(is_free).collect();
         let sizes: Vec<u64> = free.iter().map(|layer| layer.header.spectra).collect();
+        let is_purged = |deposit: &HeldDeposit| purged.contains(&deposit.digest);
         let has_purged =
-            |layer: &&Layer| purged.iter().any(|&one| layer.header.deposit(one).is_some());
+            |layer: &&Layer| !purged.is_empty() && layer.header.deposits.iter().any(is_purged);
         let inputs = match (free.iter().rposition(has_purged), policy(&sizes)) {
             (Some(nth), _) => &free[nth..=nth],
             (None, Some(first)) => &free[first..],
@@ -83,8 +85,7 @@ impl Index {
         };
         let ids: Vec<u64> = inputs.iter().map(|input| input.id()).collect();
         let deposits = inputs.iter().flat_map(|input| &input.header.deposits).copied();
-        let deposits: Vec<_> =
-            deposits.filter(|deposit| !purged.contains(&deposit.number)).collect();
+        let deposits: Vec<_> = deposits.filter(|deposit| !is_purged(deposit)).collect();
         if deposits.is_empty() {
             self.advance(&ids, ALL_PLACES.end, |_| ());
             return Ok(true);

@@ -31,8 +31,8 @@ struct State {
     current: Arc<Snapshot>,
     /// The deposits that a [`Bulk`] is building.
     in_bulk: HashSet<u32>,
-    /// The deposits that merges leave out.
-    purged: HashSet<u32>,
+    /// The digests of the deposits that merges leave out.
+    purged: HashSet<[u8; 32]>,
 }
 
 impl State {
@@ -98,8 +98,11 @@ impl Index {
     }
 
     fn state_after_bulk(&self, numbers: &[u32]) -> MutexGuard<'_, State> {
-        let is_busy = |state: &mut State| numbers.iter().any(|one| state.in_bulk.contains(one));
-        let state = self.bulk_ended.wait_while(lock(&self.state), is_busy);
+        self.state_when(|state| !numbers.iter().any(|number| state.in_bulk.contains(number)))
+    }
+
+    fn state_when(&self, is_free: impl Fn(&State) -> bool) -> MutexGuard<'_, State> {
+        let state = self.bulk_ended.wait_while(lock(&self.state), |state| !is_free(state));
         state.unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -114,6 +117,9 @@ impl Index {
         if let Some(held) = state.current.digest_of(number) {
             return if held == digest { Ok(()) } else { Err(Error::NumberTaken(number)) };
         }
+        if state.current.has_rows_of(number) {
+            return Err(Error::NumberTaken(number));
+        }
         let deposit = HeldDeposit { number, spectra: staged.spectra() as u32, digest };
         self.list(&mut state, staged.unlisted, vec![deposit]);
         Ok(())
@@ -122,6 +128,7 @@ impl Index {
     /// The disk cannot make this fail: a layer whose header could not be saved is served all the
     /// same, and is found absent at the next start.
     fn list(&self, state: &mut State, mut unlisted: Unlisted, deposits: Vec<HeldDeposit>) {
+        deposits.iter().for_each(|deposit| _ = state.purged.remove(&deposit.digest));
         let header = Header::new(unlisted.layer, Vec::new(), deposits);
         if let Err(error) = self.save_header(&header) {
             tracing::warn!(%error, "a restart will index some deposits again");
@@ -139,7 +146,6 @@ impl Index {
     pub fn clear(&self) {
         let _rewriting = lock(&self.rewriting);
         let before = std::mem::take(&mut lock(&self.state).current);
-        lock(&self.state).purged.clear();
         before
             .layers()
             .iter()

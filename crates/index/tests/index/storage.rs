@@ -219,7 +219,7 @@ fn a_purged_deposit_leaves_no_trace_and_the_others_stay_searchable() {
         let scope = Scope { without: &[3], ..Scope::EVERYTHING };
         let expected = [BruteForce::new(&deposits).search(scope, &options, &query)];
         let queries = [(query, 0)];
-        while index.purge_step(&[3]).unwrap() {
+        while index.purge_step(&[[3; 32]].into()).unwrap() {
             let restarted = Index::open(folder_with(&contents(dir.path())).path()).unwrap();
             for snapshot in [index.snapshot(), restarted.snapshot()] {
                 let hits = search(&mut Searcher::default(), &snapshot, scope, &options, &queries);
@@ -228,6 +228,12 @@ fn a_purged_deposit_leaves_no_trace_and_the_others_stay_searchable() {
         }
         assert!(!has_trace());
         assert_eq!(numbers(&index), [1, 2]);
+        assert_exact(&index, &deposits);
+
+        // A directory that went back may give the number out again.
+        let deposits = [&deposits[..], &deposits[..1]].concat();
+        install(&index, 3, &deposits[2]);
+        index.merge_all().unwrap();
         assert_exact(&index, &deposits);
     }
 }

@@ -1,11 +1,12 @@
 //! Keeps the index equal to the recorded deposits, merged, and free of damage.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use directory::RecordedDeposit;
 use index::Snapshot;
-use library::{Error, Library};
+use library::{Digest, Error, Library};
 use tokio::sync::MutexGuard;
 
 use super::Custody;
@@ -62,10 +63,14 @@ impl Custody {
 
     /// Rewrites the index without these deposits, while the others stay searchable. After that, no
     /// file of the index holds anything of them. It costs nothing if none did.
-    pub(super) async fn purge_index(self: &Arc<Self>, numbers: &[u32]) -> index::Result<()> {
+    pub(super) async fn purge_index(
+        self: &Arc<Self>,
+        digests: HashSet<Digest>,
+    ) -> index::Result<()> {
+        let digests = Arc::new(digests);
         loop {
-            let numbers = numbers.to_vec();
-            if !self.on_disk(move |library| library.index().purge_step(&numbers)).await? {
+            let digests = digests.clone();
+            if !self.on_disk(move |library| library.index().purge_step(&digests)).await? {
                 return Ok(());
             }
             self.take_up_merge().await;

@@ -77,10 +77,9 @@ async fn remove(custody: &Arc<Custody>, due: HashMap<Digest, Option<u32>>) -> Re
     // An old index may hold it under a number that the ledger does not know yet.
     let mut indexed = custody.state().snapshot.deposits();
     indexed.retain(|(_, digest)| due.contains_key(digest));
-    let numbers: Vec<_> =
-        indexed.iter().map(|(number, _)| *number).chain(due.values().flatten().copied()).collect();
+    let digests = due.keys().copied().collect();
     custody.on_disk(move |library| due.keys().try_for_each(|one| library.erase(one))).await?;
-    custody.purge_index(&numbers).await?;
+    custody.purge_index(digests).await?;
     for (deposit, _) in indexed {
         tracing::info!(deposit, "erased a withdrawn deposit");
     }
