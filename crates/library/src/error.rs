@@ -13,20 +13,6 @@ pub enum Damage {
     Corrupt,
     #[error("its file cannot be read: {0}")]
     Unreadable(String),
-    #[error(
-        "its file has format {0} but this program reads format {current}; run the release that wrote it",
-        current = format::VERSION
-    )]
-    Version(u8),
-}
-
-impl From<io::Error> for Damage {
-    fn from(error: io::Error) -> Damage {
-        match error.kind() {
-            io::ErrorKind::UnexpectedEof => Damage::Corrupt,
-            _ => Damage::Unreadable(error.to_string()),
-        }
-    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -36,7 +22,12 @@ pub enum Error {
     #[error("the lab's index failed: {0}")]
     Index(#[from] index::Error),
     #[error("the deposit must be restored: {0}")]
-    Damaged(Damage),
+    Damaged(#[from] Damage),
+    #[error(
+        "a deposit's file is whole, but has format {0} and this program reads format {current}; run the release that wrote it",
+        current = format::VERSION
+    )]
+    Version(u8),
     #[error("the index holds other spectra as deposit {0}; clear it and rebuild it from the log")]
     Renumbered(u32),
     #[error("there is no spectrum to deposit")]

@@ -107,8 +107,7 @@ impl Library {
     /// [`export`]: Self::export
     pub fn adopt(&self, digest: Digest, copy: Draft) -> Result<Manifest, Error> {
         let mut builder = self.index.builder();
-        let manifest = file::replay(copy.read()?, &digest, |entry| builder.push(entry))
-            .map_err(Error::Damaged)?;
+        let manifest = file::replay(copy.read()?, &digest, |entry| builder.push(entry))?;
         let segment = builder.finish()?;
         self.log.commit(copy, &digest)?;
         self.staged.lock().unwrap().insert(digest, segment);
@@ -125,7 +124,8 @@ impl Library {
         Ok(self.log.draft()?)
     }
 
-    /// Reads a deposit's whole file. The library no longer [`holds`](Self::holds) one that fails.
+    /// Reads a deposit's whole file. The library no longer [`holds`](Self::holds) one that is
+    /// corrupt, or that has been unreadable for a minute.
     pub fn verify(&self, digest: &Digest) -> Result<Manifest, Error> {
         self.log.verify(digest)
     }
@@ -168,6 +168,11 @@ impl Library {
     /// Whether the deposit's file has been neither written nor read since the library was opened.
     pub fn is_unchecked(&self, digest: &Digest) -> bool {
         self.log.condition(digest) == Some(Condition::Unchecked)
+    }
+
+    /// The deposits whose files could not be read at the last try, which may pass.
+    pub fn unreadable(&self) -> Vec<Digest> {
+        self.log.unreadable()
     }
 
     /// Every deposit that the log [`holds`](Self::holds), in no order.

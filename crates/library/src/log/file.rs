@@ -12,7 +12,7 @@ use spectra::{Bins, Entry};
 use super::block::{self, BlockEncoder};
 use crate::disk::Draft;
 use crate::format::VERSION;
-use crate::{Damage, Digest};
+use crate::{Damage, Digest, Error};
 
 const MAGIC: &[u8] = b"SpectraMesh deposit";
 /// More than a block that ends in the largest entry can take.
@@ -85,7 +85,7 @@ impl DepositWriter {
 }
 
 /// Checks every checksum, without decoding the entries.
-pub fn verify(file: impl Read, digest: &Digest) -> Result<Manifest, Damage> {
+pub fn verify(file: impl Read, digest: &Digest) -> Result<Manifest, Error> {
     read_blocks(file, digest, |_| Some(()))
 }
 
@@ -94,19 +94,19 @@ pub fn replay(
     file: impl Read,
     digest: &Digest,
     mut visit: impl FnMut(&Entry),
-) -> Result<Manifest, Damage> {
+) -> Result<Manifest, Error> {
     let mut spectra = 0;
     let manifest = read_blocks(file, digest, |block| {
         block::decode(block, &mut visit).map(|entries| spectra += u64::from(entries))
     })?;
-    if spectra == manifest.spectra { Ok(manifest) } else { Err(Damage::Corrupt) }
+    if spectra == manifest.spectra { Ok(manifest) } else { Err(Damage::Corrupt.into()) }
 }
 
 fn read_blocks(
     file: impl Read,
     digest: &Digest,
     mut visit: impl FnMut(&[u8]) -> Option<()>,
-) -> Result<Manifest, Damage> {
+) -> Result<Manifest, Error> {
     let mut file = BufReader::new(file);
     let mut payload = Vec::new();
     let mut place = 0;
@@ -114,14 +114,14 @@ fn read_blocks(
         match (place, read_frame(&mut file, digest, place, &mut payload)?) {
             (0, HEADER) => match payload.strip_prefix(MAGIC) {
                 Some(&[VERSION]) => {}
-                Some(&[version, ..]) => return Err(Damage::Version(version)),
-                _ => return Err(Damage::Corrupt),
+                Some(&[version, ..]) => return Err(Error::Version(version)),
+                _ => return Err(Damage::Corrupt.into()),
             },
             (1.., BLOCK) => visit(&payload).ok_or(Damage::Corrupt)?,
             (1.., MANIFEST) if file.read(&mut [0])? == 0 => {
-                return postcard::from_bytes(&payload).map_err(|_| Damage::Corrupt);
+                return postcard::from_bytes(&payload).map_err(|_| Damage::Corrupt.into());
             }
-            _ => return Err(Damage::Corrupt),
+            _ => return Err(Damage::Corrupt.into()),
         }
         place += 1;
     }
@@ -133,17 +133,28 @@ fn read_frame(
     digest: &Digest,
     place: u64,
     payload: &mut Vec<u8>,
-) -> Result<u8, Damage> {
+) -> Result<u8, Error> {
     let mut head = [0; 5];
-    file.read_exact(&mut head)?;
+    read_exact(file, &mut head)?;
     let [kind, length @ ..] = head;
     let length = u32::from_le_bytes(length);
     if length > MAX_FRAME_BYTES {
-        return Err(Damage::Corrupt);
+        return Err(Damage::Corrupt.into());
     }
     payload.resize(length as usize, 0);
-    file.read_exact(payload)?;
+    read_exact(file, payload)?;
     let mut stored = [0; 4];
-    file.read_exact(&mut stored)?;
-    if stored == checksum(digest, place, kind, payload) { Ok(kind) } else { Err(Damage::Corrupt) }
+    read_exact(file, &mut stored)?;
+    if stored == checksum(digest, place, kind, payload) {
+        Ok(kind)
+    } else {
+        Err(Damage::Corrupt.into())
+    }
+}
+
+fn read_exact(file: &mut impl Read, into: &mut [u8]) -> Result<(), Error> {
+    file.read_exact(into).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => Damage::Corrupt.into(),
+        _ => error.into(),
+    })
 }

@@ -15,6 +15,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use spectra::Entry;
 
@@ -22,13 +23,40 @@ use crate::disk::{Disk, Draft};
 use crate::{Damage, Digest, Error, Manifest, hex};
 
 const FILE_ENDING: &str = ".deposit";
+/// A read error may come from a loose cable or a busy file server. Only one that lasts this long
+/// counts as damage, for an operator who is told of damage may retire the deposit for good.
+const LASTING_FAILURE: Duration = Duration::from_secs(60);
 
 /// What is known of a deposit's file since the log was opened.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Condition {
     Unchecked,
     Sound,
+    /// Every read since then has met an error of the disk's.
+    Failing(Instant),
     Damaged(Damage),
+}
+
+impl Condition {
+    /// What is known after one more read, and what its caller is told.
+    fn after<T>(&self, outcome: Result<T, Error>, now: Instant) -> (Condition, Result<T, Error>) {
+        let damage = match (self, &outcome) {
+            (_, Err(Error::Damaged(damage))) => damage.clone(),
+            (Condition::Damaged(_), Err(Error::Disk(error))) => {
+                Damage::Unreadable(error.to_string())
+            }
+            (&Condition::Failing(since), Err(Error::Disk(error))) => {
+                match now - since < LASTING_FAILURE {
+                    true => return (Condition::Failing(since), outcome),
+                    false => Damage::Unreadable(error.to_string()),
+                }
+            }
+            (_, Err(Error::Disk(_))) => return (Condition::Failing(now), outcome),
+            // A file of a later format has passed its header's checksum, and must not be replaced.
+            _ => return (Condition::Sound, outcome),
+        };
+        (Condition::Damaged(damage.clone()), Err(damage.into()))
+    }
 }
 
 pub struct Log {
@@ -76,13 +104,21 @@ impl Log {
     }
 
     pub fn holds(&self, digest: &Digest) -> bool {
-        matches!(self.condition(digest), Some(Condition::Unchecked | Condition::Sound))
+        self.condition(digest).is_some_and(|condition| !matches!(condition, Condition::Damaged(_)))
     }
 
     pub fn digests(&self) -> Vec<Digest> {
         let files = self.files.lock().unwrap();
         let held = files.iter().filter(|(_, state)| !matches!(state, Condition::Damaged(_)));
         held.map(|(digest, _)| *digest).collect()
+    }
+
+    pub fn unreadable(&self) -> Vec<Digest> {
+        let files = self.files.lock().unwrap();
+        let failed = files.iter().filter(|(_, state)| {
+            matches!(state, Condition::Failing(_) | Condition::Damaged(Damage::Unreadable(_)))
+        });
+        failed.map(|(digest, _)| *digest).collect()
     }
 
     pub fn file_count(&self) -> usize {
@@ -149,16 +185,16 @@ impl Log {
     fn read(
         &self,
         digest: &Digest,
-        read: impl FnOnce(File) -> Result<Manifest, Damage>,
+        read: impl FnOnce(File) -> Result<Manifest, Error>,
     ) -> Result<Manifest, Error> {
         let before = self.condition(digest).ok_or(Error::Damaged(Damage::Absent))?;
         let outcome = match File::open(self.path(digest)) {
             Ok(file) => read(file),
-            Err(error) if error.kind() == ErrorKind::NotFound => Err(Damage::Absent),
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(Damage::Absent.into()),
             // Running out of descriptors, say, tells nothing about the file.
             Err(error) => return Err(error.into()),
         };
-        let found = outcome.as_ref().err().cloned().map_or(Condition::Sound, Condition::Damaged);
+        let (found, outcome) = before.after(outcome, Instant::now());
         // Unless a fresh copy took the file's place meanwhile.
         if let Some(condition) = self.files.lock().unwrap().get_mut(digest)
             && *condition == before
@@ -168,7 +204,7 @@ impl Log {
         if let Ok(manifest) = &outcome {
             self.names.lock().unwrap().insert(*digest, manifest.name.clone());
         }
-        outcome.map_err(Error::Damaged)
+        outcome
     }
 }
 
@@ -179,4 +215,22 @@ fn digest_of_file_name(name: &str) -> Option<Digest> {
         *byte = u8::from_str_radix(digits.get(2 * place..2 * place + 2)?, 16).ok()?;
     }
     (hex(&digest) == digits).then_some(digest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_read_error_that_lasts_is_damage_and_a_good_read_ends_it() {
+        let start = Instant::now();
+        let fail = |before: &Condition, after: Duration| {
+            before.after::<()>(Err(io::Error::other("no").into()), start + after).0
+        };
+        let failing = fail(&fail(&Condition::Sound, Duration::ZERO), LASTING_FAILURE / 2);
+        assert_eq!(failing, Condition::Failing(start));
+        let damaged = fail(&failing, LASTING_FAILURE);
+        assert_eq!(damaged, Condition::Damaged(Damage::Unreadable("no".into())));
+        assert_eq!(damaged.after(Ok(()), start).0, Condition::Sound);
+    }
 }

@@ -63,7 +63,25 @@ fn a_later_format_is_told_from_corruption() {
     let later = crate::format::VERSION + 1;
     let writer = DepositWriter::of_version(library.draft().unwrap(), digest(1), later).unwrap();
     let draft = writer.finish(&manifest).unwrap();
-    assert_eq!(file::verify(draft.read().unwrap(), &digest(1)), Err(Damage::Version(later)));
+    let path = folder.path().join("log").join(hex(&digest(1)) + ".deposit");
+    std::io::copy(&mut draft.read().unwrap(), &mut fs::File::create(path).unwrap()).unwrap();
+    assert!(matches!(library.verify(&digest(1)), Err(Error::Version(version)) if version == later));
+    assert!(library.holds(&digest(1)));
+}
+
+#[test]
+fn a_passing_read_error_is_no_damage() {
+    let folder = tempdir().unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    stage(&library, 1, 20).unwrap();
+    let (path, aside) =
+        (folder.path().join("log").join(hex(&digest(1)) + ".deposit"), folder.path().join("aside"));
+    // A folder can be opened, and not read.
+    fs::rename(&path, &aside).and_then(|()| fs::create_dir(&path)).unwrap();
+    assert!(matches!(library.verify(&digest(1)), Err(Error::Disk(_))));
+    assert!(library.holds(&digest(1)) && library.unreadable() == [digest(1)]);
+    fs::remove_dir(&path).and_then(|()| fs::rename(&aside, &path)).unwrap();
+    assert!(library.verify(&digest(1)).is_ok() && library.unreadable().is_empty());
 }
 
 proptest! {

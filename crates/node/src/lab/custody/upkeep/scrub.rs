@@ -9,6 +9,8 @@ use super::Custody;
 /// for the index has checksums of its own.
 const BOOT_BUDGET: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+/// How often a file that could not be read is tried again.
+const RETRY_UNREADABLE: Duration = Duration::from_secs(20);
 /// After each file the scrub rests this many times as long as it worked.
 const REST: u32 = 9;
 
@@ -28,17 +30,24 @@ pub async fn check_at_boot(custody: &Arc<Custody>) {
 pub async fn run(custody: Arc<Custody>) {
     let mut digests = custody.library.digests();
     digests.retain(|digest| custody.library.is_unchecked(digest));
+    let mut next_pass = Instant::now() + INTERVAL;
     loop {
         for digest in digests {
-            let began = Instant::now();
+            let (began, was_held) = (Instant::now(), custody.library.holds(&digest));
             if let Err(error) = custody.on_disk(move |library| library.verify(&digest)).await {
                 tracing::warn!(digest = library::hex(&digest), %error, "a file failed its check");
+            }
+            if !(was_held && custody.library.holds(&digest)) {
                 custody.take_note_of(digest);
             }
             // Capped, for the process may have been paused.
             tokio::time::sleep((began.elapsed() * REST).min(Duration::from_secs(60))).await;
         }
-        tokio::time::sleep(INTERVAL).await;
-        digests = custody.library.digests();
+        tokio::time::sleep(RETRY_UNREADABLE).await;
+        digests = custody.library.unreadable();
+        if Instant::now() >= next_pass {
+            digests.extend(custody.library.digests());
+            next_pass = Instant::now() + INTERVAL;
+        }
     }
 }
