@@ -190,18 +190,21 @@ impl Lab {
         DIRECTORY.iter().for_each(|node| self.mesh.restart(node).unwrap());
     }
 
+    pub async fn ask(&self, request: &SearchRequest) -> Result<SearchAnswer, String> {
+        let url = format!("{}/v1/search", self.mesh.file.gateways[0]);
+        let (token, body) = (&self.mesh.file.researchers[0].token, serde_json::to_vec(request));
+        let reply = Http::default().post(&url, token, body.unwrap().into(), PATIENCE).await;
+        let reply = reply.map_err(|error| error.to_string())?;
+
+        serde_json::from_slice(&reply.body).map_err(|_| format!("{reply:?}"))
+    }
+
     /// Searches for spectra of each file, and checks the hits against deposits 1, 2, .. being these.
     pub async fn search(&self, seeds: &[u32]) -> Result<SearchAnswer, String> {
         let sample = seeds.iter().flat_map(|&seed| entries(seed).into_iter().step_by(20));
         let spectra = sample.map(|entry| QuerySpectrum::new("query", entry.spectrum)).collect();
         let request = SearchRequest { spectra, precursor_da: Some(30.0), ..Default::default() };
-        let url = format!("{}/v1/search", self.mesh.file.gateways[0]);
-        let (token, body) = (&self.mesh.file.researchers[0].token, serde_json::to_vec(&request));
-        let reply = Http::default().post(&url, token, body.unwrap().into(), PATIENCE).await;
-        let reply = reply.map_err(|error| error.to_string())?;
-        let answer: SearchAnswer =
-            serde_json::from_slice(&reply.body).map_err(|_| format!("{reply:?}"))?;
-
+        let answer = self.ask(&request).await?;
         let mut oracle = Oracle::default();
         for (number, &seed) in (1..).zip(seeds) {
             oracle.insert(LAB, number, Deposit::Explicit(entries(seed).into()));

@@ -5,6 +5,7 @@ mod backups;
 mod depositing;
 mod disks;
 mod hostile;
+mod index;
 mod lab;
 mod replicas;
 mod withdrawing;
