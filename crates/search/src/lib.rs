@@ -23,6 +23,7 @@ mod hits;
 mod inquiry;
 mod lab;
 mod lag;
+mod limit;
 mod message;
 mod outlines;
 mod pack;

@@ -1,0 +1,99 @@
+//! How a gateway's limit on spectra in flight follows the mesh's capacity.
+//!
+//! A full mesh does not slow down gently. Late first waves cost thresholds, and late labs cost extra
+//! replies, so just beyond its capacity it does less than just below. The limit therefore falls
+//! fast, remembers where the trouble began, comes back fast to a little below that, and only creeps
+//! on from there. TCP CUBIC does the same.
+
+use std::time::{Duration, Instant};
+
+use crate::tuning::ms;
+
+/// Batches end at their cut-off however long the queues are, so beyond this strain the pace no
+/// longer says how far out the limit is. It is halved, and left until that has had time to tell.
+const FAR_TOO_HIGH: f64 = 0.3;
+const TELLS_AFTER: Duration = ms(1300);
+/// The share by which the limit falls in a second, for each unit of strain.
+const FALL: f64 = 1.5;
+/// With this much slack the queues are empty, and the limit rises at its full rate.
+const FULL_SLACK: f64 = 0.1;
+/// The shares by which it rises in a second, far from where trouble last began, and near it.
+const FAST_RISE: f64 = 0.3;
+const SLOW_RISE: f64 = 0.01;
+/// What counts as near.
+const NEAR: std::ops::Range<f64> = 0.8..1.1;
+/// A higher limit can add no more load than is being refused. So the less that is, the faster the
+/// limit rises: by this over the square of the refused share.
+const RISE_WHEN_HARMLESS: f64 = 0.002;
+const FASTEST_RISE: f64 = 1.0;
+/// The pace shows a change of the limit about this many seconds later.
+const LAG_SECONDS: f64 = 0.8;
+/// A limit stays within this multiple of what is asked of it.
+pub(crate) const HEADROOM: f64 = 1.5;
+
+/// What a gateway saw during one epoch.
+pub(crate) struct Observation {
+    pub length: Duration,
+    /// Above zero if the mesh is fuller than it should be, and below if it has slack.
+    pub strain: f64,
+    /// The limit that would just admit what is in flight.
+    pub demand: f64,
+    /// Absent if the limit refused nobody during the epoch.
+    pub refused_share: Option<f64>,
+    pub floor: f64,
+}
+
+pub(crate) struct Limit {
+    pub spectra: f64,
+    /// The limit at which the mesh last became strained.
+    trouble_at: f64,
+    /// Its rate, if the limit has risen since it last fell.
+    last_rise: Option<f64>,
+    /// Until then, slow batches are those from before the last halving.
+    settles: Instant,
+}
+
+impl Limit {
+    /// Nothing is known yet of the mesh's capacity.
+    pub fn new(spectra: f64, now: Instant) -> Limit {
+        Limit { spectra, trouble_at: f64::INFINITY, last_rise: None, settles: now }
+    }
+
+    pub fn steer(&mut self, seen: &Observation, now: Instant) {
+        let seconds = seen.length.as_secs_f64().min(LAG_SECONDS);
+        if seen.strain > 0.0 {
+            self.fall(seen, seconds, now);
+        } else if let Some(refused_share) = seen.refused_share {
+            // A limit that nobody meets must not grow, or it would be useless when needed.
+            let rise = self.rise(refused_share) * (-seen.strain / FULL_SLACK).min(1.0);
+            self.spectra *= (rise * seconds).exp();
+            self.last_rise = Some(rise);
+        }
+        self.spectra = self.spectra.max(seen.floor);
+    }
+
+    fn fall(&mut self, seen: &Observation, seconds: f64, now: Instant) {
+        self.spectra = self.spectra.min(HEADROOM * seen.demand);
+        if let Some(rise) = self.last_rise.take() {
+            self.trouble_at = self.spectra / (rise * LAG_SECONDS).exp();
+        }
+        if now < self.settles {
+            return;
+        }
+        if seen.strain >= FAR_TOO_HIGH {
+            self.spectra = self.spectra.min(seen.demand) / 2.0;
+            self.settles = now + TELLS_AFTER;
+        } else {
+            self.spectra /= (FALL * seen.strain * seconds).exp();
+        }
+    }
+
+    fn rise(&self, refused_share: f64) -> f64 {
+        let by_place = match self.spectra / self.trouble_at {
+            place if place < NEAR.start => FAST_RISE,
+            // The capacity has grown, or the trouble was a passing one.
+            place => (SLOW_RISE + (place - NEAR.end).max(0.0)).min(FAST_RISE),
+        };
+        (RISE_WHEN_HARMLESS / refused_share.powi(2)).clamp(by_place, FASTEST_RISE)
+    }
+}
