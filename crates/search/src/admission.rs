@@ -62,7 +62,7 @@ pub struct Ticket {
 }
 
 /// What one batch showed of the mesh's load.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Pace {
     /// How long four fifths of the labs took.
     pub taken: Duration,
@@ -83,6 +83,7 @@ pub struct Admission {
     times: Vec<Duration>,
     /// Their sum.
     overloaded_shares: f64,
+    latest_pace: Pace,
 }
 
 impl Admission {
@@ -98,6 +99,7 @@ impl Admission {
             epoch_start: now,
             times: Vec::new(),
             overloaded_shares: 0.0,
+            latest_pace: Pace::default(),
         }
     }
 
@@ -165,6 +167,16 @@ impl Admission {
         self.spectra
     }
 
+    /// Absent while batches are quick.
+    pub fn limit(&self) -> Option<usize> {
+        self.limit.as_ref().map(|limit| limit.spectra as usize)
+    }
+
+    /// How long the last epoch's batches typically took, and how many of their labs were overloaded.
+    pub fn latest_pace(&self) -> Pace {
+        self.latest_pace
+    }
+
     /// The limit at which a researcher with `own` spectra in flight is refused.
     fn demand(&self, own: usize) -> f64 {
         (self.spectra + OWN_WEIGHT * own) as f64
@@ -182,6 +194,7 @@ impl Admission {
         let typical = *self.times.select_nth_unstable(middle).1;
         let overloaded = std::mem::take(&mut self.overloaded_shares) / self.times.len() as f64;
         self.times.clear();
+        self.latest_pace = Pace { taken: typical, overloaded_share: overloaded };
         let started = std::mem::replace(&mut self.epoch_start, now);
 
         let heaviest = self.by_researcher.values().copied().max().unwrap_or(0);

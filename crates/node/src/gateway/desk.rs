@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use api::Problem;
+use net::Metrics;
 use search::{
     Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Refusal, Relay, Reminder,
     Showing, Ticket, Tuning,
@@ -46,8 +47,20 @@ impl Desk {
         self.admission.check(researcher, now).map_err(explain)
     }
 
-    pub fn spectra_in_flight(&self) -> usize {
-        self.admission.spectra_in_flight()
+    pub fn measure(&self, metrics: &mut Metrics) {
+        let (admission, pace) = (&self.admission, self.admission.latest_pace());
+        let in_flight = admission.spectra_in_flight();
+        metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
+        let limit = admission.limit().unwrap_or(0);
+        metrics.gauge(
+            "spectra_limit",
+            "The limit on spectra in flight; 0 if there is none.",
+            limit,
+        );
+        let help = "How long four fifths of the labs have lately taken over a batch.";
+        metrics.gauge("batch_seconds", help, pace.taken.as_secs_f64());
+        let help = "The share of labs that have lately shed a batch, missed it or read it late.";
+        metrics.gauge("overloaded_share", help, pace.overloaded_share);
     }
 
     pub fn submit(

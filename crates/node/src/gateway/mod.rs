@@ -125,8 +125,7 @@ impl Status for Gateway {
             "Labs that answer through this node.",
             self.switchboard.labs_up().len(),
         );
-        let in_flight = self.switchboard.tell(|desk, _| desk.spectra_in_flight());
-        metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
+        self.switchboard.tell(|desk, _| desk.measure(metrics));
         let help = "Memory held for requests and for answers that have not been read.";
         metrics.gauge("request_memory_bytes", help, self.quotas.memory.held());
         let help = "Costly searches under way, in full batches of the widest kind.";
