@@ -1,5 +1,6 @@
 //! Running a mesh: its authority, invitations and the registrar that honours them, and its status.
 
+mod conduct;
 mod folder;
 mod invitation;
 mod join;

@@ -8,6 +8,7 @@ use net::Role;
 use serde::Serialize;
 
 use crate::AdminFolder;
+use crate::conduct::Conduct;
 
 /// Gateways and aggregators check in every two seconds.
 const SILENT_AFTER: Duration = Duration::from_secs(8);
@@ -47,6 +48,7 @@ pub struct NodeLine {
 pub struct LabLine {
     pub name: String,
     pub contact: String,
+    pub suspended: bool,
     pub deposits: u32,
     pub retired: u32,
     pub spectra: u64,
@@ -54,6 +56,10 @@ pub struct LabLine {
     /// It is `revoked` by its own wish.
     pub has_left: bool,
     pub trouble: Option<String>,
+    /// Of the queries of the last five to ten minutes, if there were enough.
+    pub first_hit_share: Option<f64>,
+    /// Grounds for a look, and perhaps for a suspension. They do not make the mesh unhealthy.
+    pub warnings: Vec<String>,
 }
 
 impl AdminFolder {
@@ -128,6 +134,8 @@ fn lab_lines(roster: &Roster, sightings: &[Sighting]) -> Vec<LabLine> {
         ))
     };
     let mut complaints: BTreeMap<_, _> = sightings.iter().filter_map(complaint).collect();
+    let is_witness = |seen: &&Sighting| seen.node.role != Role::Lab && seen.age < SILENT_AFTER;
+    let conduct = Conduct::of(&roster.labs, sightings.iter().filter(is_witness));
     let line = |lab: &LabSummary| {
         let unreached = (!reached.contains(&lab.id)).then(|| "no gateway reaches it".to_owned());
         let unconfirmed = "it has not confirmed its records since the directory restarted";
@@ -135,6 +143,9 @@ fn lab_lines(roster: &Roster, sightings: &[Sighting]) -> Vec<LabLine> {
         LabLine {
             name: lab.name.clone(),
             contact: lab.contact.clone(),
+            suspended: lab.suspended,
+            first_hit_share: conduct.first_hit_share(lab.id),
+            warnings: if lab.revoked { Vec::new() } else { conduct.warnings(lab) },
             deposits: lab.deposits,
             retired: lab.retired,
             spectra: lab.spectra,

@@ -197,6 +197,10 @@ impl DirectoryClient {
         self.administer(Command::RevokeLab(name.to_owned())).await
     }
 
+    pub async fn set_suspended(&self, lab: &str, suspended: bool) -> Result<(), DirectoryError> {
+        self.administer(Command::SetSuspended { lab: lab.to_owned(), suspended }).await
+    }
+
     pub async fn revoke_researcher(&self, name: &str) -> Result<(), DirectoryError> {
         self.administer(Command::RevokeResearcher(name.to_owned())).await
     }

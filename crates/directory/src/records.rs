@@ -99,6 +99,8 @@ pub struct LabUpdate {
     pub id: LabId,
     pub name: String,
     pub contact: String,
+    /// The administrator has taken it out of all searches for now.
+    pub suspended: bool,
     pub deposits: u32,
     /// The whole list, in order of retirement.
     pub retired: Vec<u32>,
@@ -161,6 +163,19 @@ pub struct Report {
     pub labs_up: Vec<LabId>,
     /// An aggregator with none above it.
     pub is_top_tier: bool,
+    /// At a gateway: how many queries' first hits each lab has had lately.
+    pub first_hits: Vec<(LabId, u64)>,
+    /// At an aggregator: what labs have done there lately that they must not.
+    pub offences: Vec<(LabId, Offence)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Offence {
+    /// It sent something that no honest lab would.
+    Invalid,
+    Flooding,
+    /// It dialled an aggregator that accepts no labs.
+    WrongTier,
 }
 
 /// A node's last check-in.
@@ -190,6 +205,8 @@ pub struct LabSummary {
     pub id: LabId,
     pub name: String,
     pub contact: String,
+    /// The administrator has taken it out of all searches for now.
+    pub suspended: bool,
     pub deposits: u32,
     pub retired: u32,
     /// In the deposits that are not retired.

@@ -69,6 +69,8 @@ pub struct AggregatorConfig {
     /// The aggregators of the tier above. Empty in the top tier.
     #[serde(default)]
     pub parents: Vec<String>,
+    /// Whether labs may dial it. By default they may until another aggregator has dialled it.
+    pub accepts_labs: Option<bool>,
     /// Where to serve `/healthz` and `/metrics`.
     pub status_listen: Option<String>,
 }

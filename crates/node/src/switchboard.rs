@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use directory::Offence;
 use net::Identity;
 use parking_lot::Mutex;
 use search::{ChildId, ChildKind, Command, ParentId, Relay, Route, Tuning, wire};
@@ -12,6 +13,9 @@ use spectra::LabId;
 use tokio::sync::Notify;
 
 use crate::trunk::{Trunk, TrunkSender};
+
+/// For how long `spectramesh status` shows what a lab did.
+const OFFENCES_KEPT: Duration = Duration::from_secs(600);
 
 /// A state machine with a relay in it.
 pub trait Machine: Send + 'static {
@@ -46,6 +50,8 @@ struct State<M> {
     two_copies_from: Duration,
     alarm: Option<Instant>,
     to_labs: LabTraffic,
+    /// When each was last seen.
+    offences: HashMap<(LabId, Offence), Instant>,
 }
 
 struct Downlink {
@@ -62,10 +68,17 @@ pub struct LabTraffic {
 
 impl<M: Machine> Switchboard<M> {
     pub fn start(machine: M, tuning: &Tuning) -> Arc<Self> {
-        let (children, parents, to_labs) = Default::default();
+        let (children, parents, to_labs, offences) = Default::default();
         let two_copies_from = Duration::from_millis(tuning.two_copies_from_ms);
-        let state =
-            Mutex::new(State { machine, children, parents, two_copies_from, alarm: None, to_labs });
+        let state = Mutex::new(State {
+            machine,
+            children,
+            parents,
+            two_copies_from,
+            alarm: None,
+            to_labs,
+            offences,
+        });
         let switchboard = Arc::new(Switchboard { state, alarm_moved: Notify::new() });
         tokio::spawn(switchboard.clone().keep_time());
         switchboard
@@ -90,18 +103,39 @@ impl<M: Machine> Switchboard<M> {
         self.state.lock().to_labs
     }
 
-    /// Serves the link to a child until it fails.
-    pub async fn serve_child(self: Arc<Self>, peer: Identity, trunk: Trunk) -> anyhow::Result<()> {
-        let (sender, receiver) = trunk;
+    pub fn note_offence(&self, lab: LabId, offence: Offence) {
+        self.state.lock().offences.insert((lab, offence), Instant::now());
+    }
+
+    pub fn recent_offences(&self) -> Vec<(LabId, Offence)> {
+        let offences = &mut self.state.lock().offences;
+        offences.retain(|_, noted| noted.elapsed() < OFFENCES_KEPT);
+        offences.keys().copied().collect()
+    }
+
+    pub fn add_child(&self, peer: &Identity, sender: TrunkSender) -> ChildId {
         let kind = peer.lab_id().map_or(ChildKind::Aggregator, ChildKind::Lab);
-        let child = self.update(|state, now| {
+        self.update(|state, now| {
             // A node has one link here: an older one is dead, or is a ploy to use up memory.
             let is_older = |link: &&Downlink| link.node == peer.name && link.kind == kind;
             state.children.values().filter(is_older).for_each(|link| link.sender.close());
             let child = state.machine.relay().add_child(kind, now);
-            state.children.insert(child, Downlink { node: peer.name, kind, sender });
+            state.children.insert(child, Downlink { node: peer.name.clone(), kind, sender });
             child
+        })
+    }
+
+    pub fn remove_child(&self, child: ChildId) {
+        self.update(|state, now| {
+            state.children.remove(&child).inspect(|link| link.sender.close());
+            state.machine.relay().remove_child(child, now);
         });
+    }
+
+    /// Serves the link to an aggregator below until it fails.
+    pub async fn serve_child(self: Arc<Self>, peer: Identity, trunk: Trunk) -> anyhow::Result<()> {
+        let (sender, receiver) = trunk;
+        let child = self.add_child(&peer, sender);
         let hear = |frame: Bytes| {
             self.tell(|machine, now| {
                 for message in wire::decode_up(&frame) {
@@ -111,10 +145,7 @@ impl<M: Machine> Switchboard<M> {
             })
         };
         let outcome = receiver.read(hear).await;
-        self.update(|state, now| {
-            state.children.remove(&child).inspect(|link| link.sender.close());
-            state.machine.relay().remove_child(child, now);
-        });
+        self.remove_child(child);
         outcome
     }
 
@@ -193,6 +224,9 @@ impl<M: Machine> State<M> {
             Command::Disconnect(child) => {
                 if let Some(link) = self.children.get(&child) {
                     tracing::warn!(node = link.node, "dropped a node that broke the protocol");
+                    if let ChildKind::Lab(lab) = link.kind {
+                        self.offences.insert((lab, Offence::Invalid), Instant::now());
+                    }
                     link.sender.close();
                 }
             }

@@ -41,10 +41,11 @@ pub type Trunk = (TrunkSender, TrunkReceiver);
 /// One connection, with frames as they are.
 pub fn plain(connection: Connection) -> Trunk {
     let (sender, receiver) = connection.split(MAX_FRAME_BYTES);
-    (
-        TrunkSender { lanes: vec![sender], next_number: None, is_doubled: Arc::default() },
-        TrunkReceiver { lanes: vec![receiver], arrivals: None, follows: None },
-    )
+    (plain_sender(sender), TrunkReceiver { lanes: vec![receiver], arrivals: None, follows: None })
+}
+
+pub fn plain_sender(sender: FrameSender) -> TrunkSender {
+    TrunkSender { lanes: vec![sender], next_number: None, is_doubled: Arc::default() }
 }
 
 /// The dialer's end. Each lane starts with the trunk's random name and its number of lanes.

@@ -66,6 +66,7 @@ pub struct View {
     /// Each lab's latest count whose bins are in the atlases. It may be ahead of the roster's.
     recorded: FxHashMap<LabId, u32>,
     former_members: FxHashSet<Arc<str>>,
+    suspended: FxHashSet<LabId>,
 }
 
 impl View {
@@ -86,6 +87,18 @@ impl View {
     /// researchers may then come here with the count in `as_of`. The bins must have been added.
     pub fn note_recorded(&mut self, lab: LabId, deposits: u32) {
         self.recorded.insert(lab, deposits);
+    }
+
+    pub fn set_suspended(&mut self, lab: LabId, is_suspended: bool) {
+        if is_suspended {
+            self.suspended.insert(lab);
+        } else {
+            self.suspended.remove(&lab);
+        }
+    }
+
+    pub fn is_suspended(&self, lab: LabId) -> bool {
+        self.suspended.contains(&lab)
     }
 
     /// Whether a lab of this name is a member, or ever was.
@@ -179,6 +192,9 @@ impl View {
     fn pin(&self, member: &Member, selection: &Selection) -> Result<Pin, Reason> {
         if !selection.includes(&member.name) {
             return Err(Reason::Excluded);
+        }
+        if self.is_suspended(member.id) {
+            return Err(Reason::Suspended);
         }
         let as_of = selection.as_of.as_ref().map(|counts| counts[&*member.name]);
         let deposits = as_of.unwrap_or(member.deposits);

@@ -5,6 +5,7 @@ pub mod bench_lab;
 pub mod bench_mesh;
 pub mod chaos;
 pub mod checker;
+pub mod hostile_lab;
 pub mod http;
 pub mod mesh;
 pub mod oracle;

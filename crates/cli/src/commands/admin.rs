@@ -74,6 +74,10 @@ enum Task {
     },
     /// Withdraw a researcher's token.
     RevokeResearcher { name: String },
+    /// Leave a lab out of all searches until it is reinstated. Answers list it as `suspended`.
+    SuspendLab { name: String },
+    /// Lift a lab's suspension.
+    ReinstateLab { name: String },
     /// Expel a lab, with all its nodes, for good.
     RevokeLab { name: String },
     /// Shut one node out for good, and withdraw any invitation in its name.
@@ -200,6 +204,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Task::RevokeResearcher { name } => {
             directory()?.revoke_researcher(&name).await?;
             println!("Revoked the token of {name}.");
+        }
+        Task::SuspendLab { name } => {
+            directory()?.set_suspended(&name, true).await?;
+            println!("Suspended {name}. `spectramesh admin reinstate-lab {name}` lifts that.");
+        }
+        Task::ReinstateLab { name } => {
+            directory()?.set_suspended(&name, false).await?;
+            println!("Reinstated {name}.");
         }
         Task::RevokeLab { name } => {
             directory()?.revoke_lab(&name).await?;

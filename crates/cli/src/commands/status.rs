@@ -73,14 +73,30 @@ fn print_members(overview: &Overview, all: bool) {
         members().count(),
         members().map(|lab| lab.spectra).sum::<u64>(),
     );
-    for LabLine { name, deposits, retired, spectra, revoked, has_left, trouble, .. } in labs {
+    for LabLine {
+        name, deposits, retired, spectra, revoked, has_left, suspended, trouble, ..
+    } in labs
+    {
         if all || labs.len() <= SHORT_TABLE || trouble.is_some() {
             let gone = if *has_left { "has left" } else { "revoked" };
-            let state = trouble.as_deref().unwrap_or(if *revoked { gone } else { "ok" });
+            let member = if *suspended { "suspended" } else { "ok" };
+            let state = trouble.as_deref().unwrap_or(if *revoked { gone } else { member });
             let retired =
                 if *retired > 0 { format!(" ({retired} retired)") } else { String::new() };
             println!("  {name:28} {deposits:5} deposits {spectra:10} spectra   {state}{retired}");
         }
     }
+    print_conduct(labs);
     println!("\nResearchers: {researchers}");
+}
+
+fn print_conduct(labs: &[LabLine]) {
+    for LabLine { name, suspended, warnings, .. } in labs.iter().filter(|lab| !lab.revoked) {
+        warnings.iter().for_each(|warning| println!("  Warning about {name}: {warning}."));
+        if *suspended {
+            println!("  {name} is suspended; `spectramesh admin reinstate-lab {name}` lifts that.");
+        } else if !warnings.is_empty() {
+            println!("  `spectramesh admin suspend-lab {name}` leaves it out of all searches.");
+        }
+    }
 }

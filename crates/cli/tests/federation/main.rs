@@ -9,6 +9,7 @@ mod exactness;
 mod fixture;
 mod launcher;
 mod one_client;
+mod out_of_time;
 mod outage;
 mod real_data;
 mod refusals;

@@ -31,7 +31,7 @@ impl CheckIns {
             text.chars().filter(|each| !each.is_control()).take(MAX_TROUBLE_CHARS).collect()
         });
         if node.role == Role::Lab {
-            report.labs_up = Vec::new();
+            (report.labs_up, report.first_hits, report.offences) = Default::default();
         }
         let mut latest = self.latest.lock().expect("noting a report does not panic");
         latest.insert(node.serial, (node.clone(), report, Instant::now()));

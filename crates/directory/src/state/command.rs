@@ -44,6 +44,10 @@ pub enum Command {
     BeginEra(Era),
     /// The node of this name has found that the directory went back.
     NoteLoss(String),
+    SetSuspended {
+        lab: String,
+        suspended: bool,
+    },
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -71,6 +75,7 @@ impl Command {
                 researchers.iter().try_for_each(|researcher| check_name(&researcher.name))
             }
             Command::RetireDeposit { lab: name, .. }
+            | Command::SetSuspended { lab: name, .. }
             | Command::RevokeLab(name)
             | Command::RevokeResearcher(name) => check_name(name),
             Command::RevokeCertificate(_) => Ok(()),
@@ -118,6 +123,8 @@ impl std::fmt::Display for Command {
             Command::AddResearchers(all) => write!(out, "add {} researchers", all.len()),
             Command::RetireDeposit { lab, number } => write!(out, "retire {number} of {lab}"),
             Command::RevokeLab(name) => write!(out, "revoke lab {name}"),
+            Command::SetSuspended { lab, suspended: true } => write!(out, "suspend lab {lab}"),
+            Command::SetSuspended { lab, .. } => write!(out, "reinstate lab {lab}"),
             Command::RevokeResearcher(name) => write!(out, "revoke researcher {name}"),
             Command::RevokeCertificate(serial) => write!(out, "revoke certificate {serial}"),
             Command::SetGroup { group, researchers, is_member } => {

@@ -32,6 +32,7 @@ pub struct Step {
 pub struct Lab {
     pub name: String,
     pub contact: String,
+    pub suspended: bool,
     pub revoked: bool,
     /// It is `revoked` by its own wish.
     pub has_left: bool,
@@ -128,6 +129,7 @@ impl Lab {
             id,
             name: self.name.clone(),
             contact: self.contact.clone(),
+            suspended: self.suspended,
             deposits: step.deposits,
             retired: self.retired[..step.retired as usize].to_vec(),
             latest: latest.collect(),
@@ -155,6 +157,7 @@ impl Lab {
             id,
             name: self.name.clone(),
             contact: self.contact.clone(),
+            suspended: self.suspended,
             deposits: self.count(),
             retired: self.retired.len() as u32,
             spectra: self.spectra,

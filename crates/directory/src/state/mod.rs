@@ -6,6 +6,7 @@ pub mod format1;
 mod groups;
 mod lab;
 mod lab_change;
+mod suspension;
 #[cfg(test)]
 mod tests;
 
@@ -77,6 +78,7 @@ impl State {
             Command::BeginEra(era) => self.begin_era(era),
             Command::NoteLoss(node) => drop(self.loss_reported_by.get_or_insert(node)),
             Command::RevokeLab(name) => self.revoke_lab(&name)?,
+            Command::SetSuspended { lab, suspended } => self.set_suspended(&lab, suspended)?,
             Command::RevokeResearcher(name) => self.revoke_researcher(name)?,
             Command::RevokeCertificate(serial) => self.revoke(Revocation::Certificate(serial)),
             Command::SetGroup { group, researchers, is_member } => {

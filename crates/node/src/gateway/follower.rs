@@ -84,6 +84,7 @@ impl Knowledge {
         }
         let labs = delta.labs.into_iter().map(|lab| {
             self.view.add_bins(lab.id, &lab.new_bins);
+            self.view.set_suspended(lab.id, lab.suspended);
             self.view.note_recorded(lab.id, lab.deposits);
             let (name, contact, retired) =
                 (lab.name.into(), lab.contact.into(), lab.retired.into());

@@ -6,6 +6,7 @@ mod deadline;
 mod desk;
 mod doubts;
 mod fair_share;
+mod first_hits;
 mod follower;
 mod peaks_endpoint;
 mod quotas;
@@ -28,6 +29,7 @@ use net::{Endpoint, Metrics};
 use parking_lot::RwLock;
 
 use self::desk::Desk;
+use self::first_hits::FirstHits;
 use self::follower::Knowledge;
 use self::quotas::Quotas;
 use crate::config::{GatewayConfig, NodeConfig};
@@ -41,6 +43,7 @@ struct Gateway {
     knowledge: RwLock<Knowledge>,
     switchboard: Arc<Switchboard<Desk>>,
     quotas: Quotas,
+    first_hits: FirstHits,
     answered: AtomicU64,
     refused: AtomicU64,
     roll_calls: AtomicU64,
@@ -60,6 +63,7 @@ pub async fn run(
         knowledge: RwLock::default(),
         switchboard: Switchboard::start(Desk::new(&node.tuning), &node.tuning),
         quotas: Quotas::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        first_hits: FirstHits::default(),
         answered: AtomicU64::new(0),
         refused: AtomicU64::new(0),
         roll_calls: AtomicU64::new(0),
@@ -71,7 +75,8 @@ pub async fn run(
     tokio::spawn(check_in::forever(endpoint.clone(), directory, Arc::default(), move || Report {
         trouble: own.trouble(),
         labs_up: own.switchboard.labs_up(),
-        is_top_tier: false,
+        first_hits: own.first_hits.recent(std::time::Instant::now()),
+        ..Report::default()
     }));
     for aggregator in &config.aggregators {
         let switchboard = gateway.switchboard.clone();

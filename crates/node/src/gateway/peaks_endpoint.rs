@@ -24,6 +24,9 @@ pub(super) async fn peaks(
     let roster = gateway.knowledge.read().view.roster().clone();
     let member = (roster.iter().find(|member| *member.name == lab))
         .ok_or_else(|| Problem::not_found("no member lab has that name"))?;
+    if gateway.knowledge.read().view.is_suspended(member.id) {
+        return Err(Problem::forbidden(format!("the administrator has suspended {lab}")));
+    }
     let not_held =
         || Problem::not_found(format!("{lab} holds no entry {index} in deposit {deposit}"));
     // The lab itself may not have heard of a retirement yet.

@@ -113,6 +113,7 @@ async fn answer(
     caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
     let answer = ask_labs(gateway, caller, batch, cut_off).await?;
     roll_call::follow_up(gateway, &answer);
+    gateway.first_hits.note(&answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
     let last_start = deadline.last_start(json.len());

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use net::{Connection, FrameReceiver, FrameSender};
-use search::{Down, LabState, LeafLink, PULSE, Route, Up, wire};
-use tokio::time::timeout;
+use search::{Down, LabState, LeafLink, PULSE, Route, SendLimit, Up, wire};
+use tokio::time::{sleep_until, timeout};
 
 use super::Lab;
 use super::cancellation::Cancellations;
@@ -34,12 +34,16 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
     let mut choice = lab.preference.link(place);
     let mut policy = lab.custody.access.watch_policy();
     let (mut published, mut offered) = (None, None);
+    let (mut most_published, mut next_outline) = (None, Instant::now());
     loop {
         let Holdings { snapshot, through, retired, is_catching_up, .. } =
             holdings.borrow_and_update().clone();
         // It falls when the lab starts over, after which the numbers may mean other deposits.
         published = published.map(|published: u32| published.min(through));
-        if published.is_none_or(|published| published < through) {
+        let has_news = |published: Option<u32>| published.is_none_or(|so_far| so_far < through);
+        // An outline may wait only if the leaf knows that it lacks those deposits.
+        let may_wait = published >= most_published;
+        if has_news(published) && (next_outline <= Instant::now() || !may_wait) {
             let (after, retired) = (published.unwrap_or(0), retired.len() as u32);
             let with_summary =
                 lab.publishes_summary && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
@@ -47,8 +51,11 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
                 let outline = Box::new(snapshot.outline(after, with_summary)?);
                 anyhow::Ok(wire::encode_up(&[Up::Outline { after, through, retired, outline }]))
             });
-            sender.send(frame.await??).await?;
+            let frame = frame.await??;
+            next_outline = Instant::now() + SendLimit::pause_after_outline(frame.len());
+            sender.send(frame).await?;
             published = Some(through);
+            most_published = most_published.max(published);
         } else {
             // A snapshot keeps merged-away segments in memory.
             drop(snapshot);
@@ -64,6 +71,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             changed = holdings.changed() => changed?,
             changed = policy.changed() => changed?,
             () = choice.changed() => {}
+            () = sleep_until(next_outline.into()), if has_news(published) => {}
         }
     }
 }

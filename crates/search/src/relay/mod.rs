@@ -7,6 +7,7 @@ mod children;
 mod dispatch;
 mod errands;
 mod gathering;
+mod hit_checks;
 mod ration;
 mod shedding;
 mod ticks;
@@ -270,6 +271,12 @@ impl Relay {
         let says_too_much =
             child.is_lab() && (reply.outcomes.len() > 1 || !reply.ceilings.is_empty());
         if says_too_much || !gathering.is_plausible(child_id, &reply) {
+            return self.expel(child_id, now);
+        }
+        // Only at a leaf: aggregators are trusted to have done this.
+        if child.is_lab()
+            && !hit_checks::could_be_found(&reply.hits, &gathering.pack, &gathering.terms.options)
+        {
             return self.expel(child_id, now);
         }
         if child.is_lab() && !child.ration.spend(&reply.hits, now) {

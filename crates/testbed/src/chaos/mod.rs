@@ -23,6 +23,7 @@ use stage::{HEALING_LIMIT, Stage, eventually};
 pub use verdict::Report;
 
 use crate::checker::Promise;
+use crate::hostile_lab::{Attack, HostileLab};
 use crate::mesh::{Mesh, MeshOptions};
 
 /// Each lab's first deposit. It goes through HTTP like the others, so that it can be sent again.
@@ -84,6 +85,10 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     let filled = tokio::time::timeout(HEALING_LIMIT, join_all(first_deposits)).await;
     anyhow::ensure!(filled.is_ok(), "the mesh takes no deposits even without faults");
 
+    // Two more nodes of the last lab, for the whole run. Like hiccups, they excuse nothing.
+    let hostile = |attack| HostileLab::start(&stage.mesh, stage.labs.len() - 1, attack);
+    let (flood, liar) = (hostile(Attack::Flood)?, hostile(Attack::ImpossibleHits)?);
+
     let (nemesis, until) =
         (Nemesis::new(&stage), stage.now() + Duration::from_secs(options.seconds));
     let faults = async {
@@ -100,6 +105,10 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     tokio::try_join!(faults, nemesis.hiccup(options.seed, until), async {
         Ok(tokio::join!(searches, join_all(deposits)))
     })?;
+
+    let (bytes, lies) = (flood.flood_bytes_to_leaves(), liar.forged_replies());
+    stage.note(format_args!("hostile nodes sent leaves {bytes} bytes and {lies} forged replies"));
+    drop((flood, liar));
 
     if let Err(lack) = check_healing(&stage).await {
         stage.fail(format!("the mesh did not heal: {lack}"));

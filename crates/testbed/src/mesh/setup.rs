@@ -134,9 +134,15 @@ impl<'a> Setup<'a> {
                     node.duty == Duty::Leaf && regional.region == node.region
                 };
                 let parents = self.addresses(regionals.filter(is_parent));
+                let accepts_labs = Some(node.duty == Duty::Leaf);
                 (
                     Identity::node(Role::Aggregator, &node.name),
-                    RoleConfig::Aggregator(AggregatorConfig { listen, parents, status_listen }),
+                    RoleConfig::Aggregator(AggregatorConfig {
+                        listen,
+                        parents,
+                        accepts_labs,
+                        status_listen,
+                    }),
                 )
             }
             Duty::Lab { lab } => {

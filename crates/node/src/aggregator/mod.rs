@@ -1,12 +1,15 @@
 //! An aggregator of any tier: a relay between whoever dials it and the parents that it dials.
 //! It keeps nothing on disk, and learns all it needs from its children.
 
+mod labs;
+
 use std::sync::Arc;
 
 use directory::{DirectoryClient, Report};
 use net::{Connection, Endpoint, Metrics, Role};
 use search::{Relay, Route};
 
+use self::labs::LabLinks;
 use crate::check_in;
 use crate::config::{AggregatorConfig, NodeConfig};
 use crate::dialer::keep_dialling;
@@ -32,6 +35,8 @@ pub async fn run(
         trouble: own.trouble(),
         labs_up: own.switchboard.labs_up(),
         is_top_tier: own.is_top_tier,
+        offences: own.switchboard.recent_offences(),
+        ..Report::default()
     }));
     for parent in &config.parents {
         let switchboard = switchboard.clone();
@@ -40,10 +45,12 @@ pub async fn run(
         }));
     }
 
+    let labs = Arc::new(LabLinks::new(switchboard.clone(), config.accepts_labs));
     tokio::spawn(async move {
         let assembly = Arc::<Assembly>::default();
         loop {
-            tokio::spawn(welcome(listener.accept().await, switchboard.clone(), assembly.clone()));
+            let connection = listener.accept().await;
+            tokio::spawn(welcome(connection, switchboard.clone(), assembly.clone(), labs.clone()));
         }
     });
     shutdown.await;
@@ -55,6 +62,7 @@ async fn welcome(
     connection: Connection,
     switchboard: Arc<Switchboard<Relay>>,
     assembly: Arc<Assembly>,
+    labs: Arc<LabLinks>,
 ) {
     let peer = connection.peer().clone();
     let outcome = if peer.role == Role::Gateway {
@@ -63,7 +71,10 @@ async fn welcome(
             Ok(None) => return,
             Err(error) => Err(error),
         }
+    } else if let Some(lab) = peer.lab_id() {
+        labs.serve(lab, connection).await
     } else {
+        labs.note_lower_tier();
         switchboard.serve_child(peer.clone(), trunk::plain(connection)).await
     };
     let error = outcome.err().map(|error| format!("{error:#}"));

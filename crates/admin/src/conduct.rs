@@ -1,0 +1,80 @@
+//! What gateways and aggregators have seen a lab do that an administrator should look into.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use directory::{LabSummary, Offence, Sighting};
+use spectra::LabId;
+
+/// With fewer first hits in all, a share is chance.
+const MIN_FIRST_HITS: u64 = 100;
+/// A small lab may well win many times its share, so it must also matter to the answers.
+const MIN_SUSPECT_SHARE: f64 = 0.2;
+/// As odds, so that a lab with a third of the spectra can be implausible too.
+const MIN_SUSPECT_ODDS_RATIO: f64 = 10.0;
+
+#[derive(Default)]
+pub(crate) struct Conduct {
+    first_hits: BTreeMap<LabId, u64>,
+    all_first_hits: u64,
+    all_spectra: u64,
+    offences: BTreeMap<LabId, BTreeSet<Offence>>,
+}
+
+impl Conduct {
+    /// `witnesses` are gateways and aggregators: a lab's word about other labs counts for nothing.
+    pub fn of<'a>(labs: &[LabSummary], witnesses: impl Iterator<Item = &'a Sighting>) -> Conduct {
+        let all_spectra = labs.iter().filter(|lab| !lab.revoked).map(|lab| lab.spectra).sum();
+        let mut conduct = Conduct { all_spectra, ..Conduct::default() };
+        for Sighting { report, .. } in witnesses {
+            for &(lab, count) in &report.first_hits {
+                *conduct.first_hits.entry(lab).or_default() += count;
+                conduct.all_first_hits += count;
+            }
+            for &(lab, offence) in &report.offences {
+                conduct.offences.entry(lab).or_default().insert(offence);
+            }
+        }
+        conduct
+    }
+
+    pub fn first_hit_share(&self, lab: LabId) -> Option<f64> {
+        let own = self.first_hits.get(&lab).copied().unwrap_or(0);
+        (self.all_first_hits >= MIN_FIRST_HITS).then(|| own as f64 / self.all_first_hits as f64)
+    }
+
+    pub fn warnings(&self, lab: &LabSummary) -> Vec<String> {
+        let held = lab.spectra as f64 / self.all_spectra.max(1) as f64;
+        let share = self.first_hit_share(lab.id).filter(|&share| is_implausible(share, held));
+        let implausible = share.map(|share| {
+            let (share, held) = (100.0 * share, 100.0 * held);
+            format!("it has an implausible {share:.0}% of the first hits, with {held:.1}% of the spectra")
+        });
+        let offences =
+            self.offences.get(&lab.id).into_iter().flatten().map(|offence| match offence {
+                Offence::Invalid => "it sent a reply that no honest lab would",
+                Offence::Flooding => "it sent a leaf more than a lab may",
+                Offence::WrongTier => "it dialled an aggregator that is no leaf",
+            });
+        implausible.into_iter().chain(offences.map(String::from)).collect()
+    }
+}
+
+/// Both are shares: of the first hits, and of the spectra.
+fn is_implausible(won: f64, held: f64) -> bool {
+    won >= MIN_SUSPECT_SHARE && won * (1.0 - held) > MIN_SUSPECT_ODDS_RATIO * held * (1.0 - won)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_implausible;
+
+    #[test]
+    fn a_share_is_implausible_only_if_it_is_large_and_far_beyond_the_labs_size() {
+        for (won, held) in [(1.0, 0.5), (0.9, 0.25), (0.2, 0.001)] {
+            assert!(is_implausible(won, held), "{won} with {held}");
+        }
+        for (won, held) in [(1.0, 1.0), (0.95, 0.9), (0.6, 0.25), (0.1, 0.0001)] {
+            assert!(!is_implausible(won, held), "{won} with {held}");
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! An aggregator's links to labs, which it does not trust: who may connect, and how much each may send.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{bail, ensure};
+use bytes::Bytes;
+use directory::Offence;
+use net::{Connection, FrameReceiver};
+use parking_lot::Mutex;
+use search::wire::{self, WireError};
+use search::{ChildId, Relay, SendLimit, Up};
+use spectra::LabId;
+use tokio::sync::watch;
+
+use crate::switchboard::Switchboard;
+use crate::trunk;
+
+/// Decoding a larger frame would hold up the other labs, so another thread does it.
+const LARGE_FRAME_BYTES: usize = 256 << 10;
+
+pub struct LabLinks {
+    switchboard: Arc<Switchboard<Relay>>,
+    /// The setting `accepts_labs`.
+    setting: Option<bool>,
+    are_accepted: watch::Sender<bool>,
+    /// By the name on the certificate, so only the authority can make it grow.
+    limits: Mutex<HashMap<String, Arc<Mutex<SendLimit>>>>,
+}
+
+impl LabLinks {
+    pub fn new(switchboard: Arc<Switchboard<Relay>>, setting: Option<bool>) -> LabLinks {
+        let are_accepted = watch::Sender::new(setting.unwrap_or(true));
+        LabLinks { switchboard, setting, are_accepted, limits: Mutex::default() }
+    }
+
+    /// Another aggregator has dialled this one, which is therefore no leaf.
+    pub fn note_lower_tier(&self) {
+        self.are_accepted.send_replace(self.setting.unwrap_or(false));
+    }
+
+    /// Serves the link until it fails.
+    pub async fn serve(&self, lab: LabId, connection: Connection) -> anyhow::Result<()> {
+        let (peer, now) = (connection.peer().clone(), Instant::now());
+        let new_limit = || Arc::new(Mutex::new(SendLimit::new(now)));
+        let limit = self.limits.lock().entry(peer.name.clone()).or_insert_with(new_limit).clone();
+        ensure!(limit.lock().admit_connection(now), "it has sent too much lately");
+        let mut are_accepted = self.are_accepted.subscribe();
+        if !*are_accepted.borrow() {
+            self.switchboard.note_offence(lab, Offence::WrongTier);
+            bail!("this aggregator is no leaf; if labs should dial it, set `accepts_labs = true`");
+        }
+
+        let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
+        let child = self.switchboard.add_child(&peer, trunk::plain_sender(sender));
+        let outcome = tokio::select! {
+            outcome = self.read(lab, child, receiver, &limit) => outcome,
+            _ = are_accepted.wait_for(|are| !are) => Ok(()),
+        };
+        self.switchboard.remove_child(child);
+        outcome
+    }
+
+    async fn read(
+        &self,
+        lab: LabId,
+        child: ChildId,
+        mut receiver: FrameReceiver,
+        limit: &Mutex<SendLimit>,
+    ) -> anyhow::Result<()> {
+        while let Some(frame) = receiver.next().await? {
+            let frame_bytes = frame.len();
+            let messages = match frame_bytes > LARGE_FRAME_BYTES {
+                true => tokio::task::spawn_blocking(move || decode(&frame)).await?,
+                false => decode(&frame),
+            };
+            let price = SendLimit::price(frame_bytes, messages.as_deref().unwrap_or_default());
+            let wait = self.switchboard.tell(|relay, now| {
+                let mut limit = limit.lock();
+                limit.charge(price, now);
+                messages?.into_iter().for_each(|message| relay.hear_child(child, message, now));
+                Ok::<_, WireError>(limit.wait(now))
+            });
+            if let Some(wait) = wait? {
+                self.switchboard.note_offence(lab, Offence::Flooding);
+                tokio::time::sleep(wait).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn decode(frame: &Bytes) -> Result<Vec<Up>, WireError> {
+    wire::decode_up(frame).collect()
+}

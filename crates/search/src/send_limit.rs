@@ -1,0 +1,123 @@
+//! How much one node of a lab may send one leaf.
+//!
+//! A leaf has one thread for all its labs. So whatever a lab sends is priced, as the time that must
+//! pass before it could send the same again, and the leaf stops reading from a lab that is in debt.
+//! Each price keeps one kind of traffic to a small part of that thread, far above any honest need.
+
+use std::time::{Duration, Instant};
+
+use crate::Up;
+
+const CONNECTION: Duration = Duration::from_secs(1);
+const OUTLINE: Duration = Duration::from_millis(20);
+const FRAME: Duration = Duration::from_micros(40);
+const MESSAGE: Duration = Duration::from_micros(4);
+/// Hits are read in place, and all else must be decoded: 250 MB and 4 MB a second.
+const NANOS_PER_HIT_BYTE: u64 = 4;
+const NANOS_PER_OTHER_BYTE: u64 = 250;
+/// Enough for a node to restart several times in a row, with a large outline each time.
+const MAX_SAVINGS: Duration = Duration::from_secs(16);
+
+/// It outlives the node's connections, so that dialling again gains nothing.
+pub struct SendLimit {
+    /// When the savings will be full again.
+    full_at: Instant,
+}
+
+impl SendLimit {
+    pub fn new(now: Instant) -> SendLimit {
+        SendLimit { full_at: now }
+    }
+
+    /// How long nothing may be read from the node, if it is in debt.
+    pub fn wait(&self, now: Instant) -> Option<Duration> {
+        self.full_at.checked_duration_since(now + MAX_SAVINGS)
+    }
+
+    /// Returns false, and charges nothing, while the node is in debt.
+    pub fn admit_connection(&mut self, now: Instant) -> bool {
+        let is_admitted = self.wait(now).is_none();
+        if is_admitted {
+            self.charge(CONNECTION, now);
+        }
+        is_admitted
+    }
+
+    pub fn charge(&mut self, price: Duration, now: Instant) {
+        self.full_at = self.full_at.max(now) + price;
+    }
+
+    /// The price of a frame of so many bytes, in which these messages could be read.
+    pub fn price(frame_bytes: usize, messages: &[Up]) -> Duration {
+        let (mut price, mut hit_bytes) = (FRAME, 0);
+        for message in messages {
+            price += if matches!(message, Up::Outline { .. }) { OUTLINE } else { MESSAGE };
+            if let Up::Reply(reply) = message {
+                hit_bytes += reply.hits.byte_count();
+            }
+        }
+        let other_bytes = frame_bytes.saturating_sub(hit_bytes) as u64;
+        let nanos = hit_bytes as u64 * NANOS_PER_HIT_BYTE + other_bytes * NANOS_PER_OTHER_BYTE;
+        price + Duration::from_nanos(nanos)
+    }
+
+    /// How long an honest node waits after an outline of so many bytes, before it sends the next.
+    /// That leaves half its limit for replies. A late outline only makes the leaf ask more.
+    pub fn pause_after_outline(frame_bytes: usize) -> Duration {
+        2 * (OUTLINE + Self::price(frame_bytes, &[]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spectra::Hit;
+
+    use super::*;
+    use crate::{Reply, wire};
+
+    #[test]
+    fn a_flood_is_held_to_its_rate_and_dialling_again_does_not_help() {
+        let start = Instant::now();
+        let (mut limit, mut now, mut sent) = (SendLimit::new(start), start, 0);
+        while now < start + Duration::from_secs(100) {
+            limit.charge(SendLimit::price(1_000_000, &[]), now);
+            sent += 1;
+            if let Some(wait) = limit.wait(now) {
+                assert!(!limit.admit_connection(now));
+                now += wait;
+            }
+        }
+        assert!((400..=470).contains(&sent), "{sent} MB");
+    }
+
+    #[test]
+    fn the_busiest_honest_lab_never_waits() {
+        let hit = Hit {
+            score: 1,
+            lab: 0,
+            deposit: 1,
+            index: 0,
+            peptide: "LVNELTEFAKLVNELTEFAK".into(),
+            charge: 2,
+            precursor_mz: 500.0,
+            matched_peaks: 1,
+            usi: None,
+        };
+        let mut reply = Reply::default();
+        (0..400).for_each(|_| reply.hits.push(0, (&hit).into()));
+        let frame = [Up::Reply(reply)];
+        let price = SendLimit::price(wire::encode_up(&frame).len(), &frame);
+        // 2,500 replies a second, each in a frame of its own, beside outlines without a break.
+        let (mut now, gap, outline_bytes) = (Instant::now(), Duration::from_micros(400), 27 << 20);
+        let (mut limit, mut next_outline) = (SendLimit::new(now), now);
+        for _ in 0..250_000 {
+            if next_outline <= now {
+                limit.charge(OUTLINE + SendLimit::price(outline_bytes, &[]), now);
+                next_outline = now + SendLimit::pause_after_outline(outline_bytes);
+            }
+            limit.charge(price, now);
+            assert_eq!(limit.wait(now), None);
+            now += gap;
+        }
+    }
+}

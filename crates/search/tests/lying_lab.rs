@@ -1,0 +1,78 @@
+//! Each thing that a leaf checks in a hit, at the edge between what it takes and what it refuses.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use spectra::{Hit, LabId, Query, SearchOptions};
+use spectramesh_search::*;
+
+/// The query has m/z 500 and peaks of weights 200, 100 and 100, so one matched peak scores at most
+/// sqrt(4 / 6), and two at most sqrt(5 / 6).
+fn is_taken(query_charge: u8, hits: &[Hit]) -> bool {
+    let (now, mut leaf, lab) = (Instant::now(), Relay::new(Tuning::default()), LabId(0));
+    let (parent, child) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(lab), now));
+    leaf.hear_child(child, Up::Reach { version: 0, routes: vec![Route::new(lab, 0)] }, now);
+    let peaks = [(200_000, 100), (300_000, 200), (400_000, 100)].into_iter().collect();
+    let query = Query { key: 50_000_000, charge: query_charge, peaks };
+    let options = SearchOptions { k: 2, isotope_errors: vec![0, 1], ..SearchOptions::default() };
+    let ask = Ask {
+        id: 1,
+        budget_ms: 900,
+        is_first_wave: false,
+        terms: Terms { options, ..Terms::default() }.into(),
+        targets: [Target { lab, rank: 0, pin: Pin { deposits: 1, ..Pin::default() } }].into(),
+        probes: Probes::all(Arc::new(Pack::new(&[query.clone(), query]))),
+    };
+    leaf.hear_parent(parent, Down::Ask(ask), now);
+    let now = now + Duration::from_millis(50);
+    let id = leaf.poll(now).into_iter().find_map(|command| match command {
+        Command::SendDown(_, ref frame) if let [.., Down::Ask(ask)] = &frame[..] => Some(ask.id),
+        _ => None,
+    });
+    let outcomes = [(0, Outcome::Covered)].into();
+    let mut reply = Reply { id: id.unwrap(), outcomes, ..Reply::default() };
+    hits.iter().for_each(|hit| reply.hits.push(0, hit.into()));
+    leaf.hear_child(child, Up::Reply(reply), now);
+    !leaf.poll(now).iter().any(|command| matches!(command, Command::Disconnect(_)))
+}
+
+fn hit() -> Hit {
+    Hit {
+        score: 1_000_000,
+        lab: 0,
+        deposit: 1,
+        index: 0,
+        peptide: "PEPK".into(),
+        charge: 2,
+        precursor_mz: 500.0,
+        matched_peaks: 3,
+        usi: None,
+    }
+}
+
+#[test]
+fn the_precursor_must_lie_in_a_window_of_the_hits_charge() {
+    let at = |query_charge, charge, precursor_mz| {
+        is_taken(query_charge, &[Hit { charge, precursor_mz, ..hit() }])
+    };
+    assert!(at(2, 2, 500.01) && at(2, 2, 499.99) && at(2, 2, 499.4983) && at(0, 3, 499.6655));
+    assert!(!at(2, 2, 500.01001) && !at(2, 2, 499.98999) && !at(0, 3, 499.4983));
+    assert!(!at(2, 2, -1.0) && !at(2, 2, 1e300) && !at(2, 3, 500.0) && !at(0, 0, 500.0));
+}
+
+#[test]
+fn the_matched_peaks_must_be_enough_for_the_score() {
+    let with = |matched_peaks, score| is_taken(2, &[Hit { matched_peaks, score, ..hit() }]);
+    assert!(with(1, 816_497) && with(2, 912_871) && with(3, 1_000_000) && with(3, 1));
+    assert!(!with(1, 816_499) && !with(2, 912_873));
+    assert!(!with(0, 1) && !with(4, 1) && !with(255, 1_000_000));
+}
+
+#[test]
+fn a_peptide_must_look_like_one_and_a_spectrum_has_at_most_k_hits() {
+    let named = |peptide: &str| is_taken(2, &[Hit { peptide: peptide.into(), ..hit() }]);
+    assert!(named("[Acetyl]-PEPK[Marqué]"));
+    assert!(!named("=1+1") && !named("PEPK\t=1+1") && !named("PEPK\u{1b}[2J"));
+    let hits = [0, 1, 2].map(|index| Hit { index, ..hit() });
+    assert!(is_taken(2, &hits[..2]) && !is_taken(2, &hits));
+}
