@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use spectra::{Entry, Peaks, Spectrum};
 
+use crate::peptide::Peptide;
 use crate::proteome::{COMMON_SHARE, Proteome, RARE_ORGANISMS};
 use crate::random::{Random, exp, mix};
-use crate::scan::{Scan, Setup};
+use crate::scan::{FRAGMENT_ERROR, Scan, Setup};
 
 /// Combinations of instrument, method and sample in one lab.
 const SETUPS: u64 = 16;
@@ -29,6 +30,8 @@ pub struct LabSource {
     rare: [Proteome; 2],
     band: Range<f64>,
     prepared_only: bool,
+    fragment_error: f64,
+    has_replicates: bool,
 }
 
 impl LabSource {
@@ -39,7 +42,25 @@ impl LabSource {
         let from = 400.0 + random.below(500) as f64;
         let band = if profile.specialist { from..from + SPECIALTY } else { 0.0..f64::INFINITY };
         let common = Proteome::common(world);
-        Self { seed, common, rare, band, prepared_only: profile.prepared_only }
+        Self {
+            seed,
+            common,
+            rare,
+            band,
+            prepared_only: profile.prepared_only,
+            fragment_error: FRAGMENT_ERROR,
+            has_replicates: true,
+        }
+    }
+
+    /// The same lab with an instrument whose fragments have this deviation, and not 1.7 ppm.
+    pub fn with_fragment_error_ppm(self, ppm: f64) -> Self {
+        Self { fragment_error: ppm * 1e-6, ..self }
+    }
+
+    /// A lab that measures a new random peptide every time, as a consensus library seems to.
+    pub fn without_replicates(self) -> Self {
+        Self { has_replicates: false, ..self }
     }
 
     pub fn entry(&self, deposit: u32, index: u32) -> Entry {
@@ -67,7 +88,12 @@ impl LabSource {
         loop {
             let rare = &self.rare[random.below(2) as usize];
             let proteome = if random.chance(COMMON_SHARE) { &self.common } else { rare };
-            let scan = Scan::new(proteome.draw(&mut random), setup, &mut random);
+            let peptide = match self.has_replicates {
+                true => proteome.draw(&mut random),
+                false => Peptide::new(random.bits()),
+            };
+            let mut scan = Scan::new(peptide, setup, &mut random);
+            scan.fragment_error = self.fragment_error;
             if self.band.contains(&scan.precursor_mz) {
                 return scan;
             }

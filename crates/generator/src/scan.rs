@@ -23,7 +23,7 @@ const HIGHEST_MZ: f64 = 2000.0;
 /// Ions closer than this make one peak.
 const RESOLUTION: f64 = 0.004;
 /// The deviations of a measured m/z, as fractions.
-const FRAGMENT_ERROR: f64 = 1.7e-6;
+pub(crate) const FRAGMENT_ERROR: f64 = 1.7e-6;
 const PRECURSOR_ERROR: f64 = 2e-6;
 
 /// An instrument, a method and a kind of sample. Under one set-up a peptide elutes with the same
@@ -35,6 +35,7 @@ pub(crate) struct Setup(pub u64);
 pub(crate) struct Scan {
     pub peptide: Peptide,
     pub precursor_mz: f64,
+    pub fragment_error: f64,
     setup: Setup,
     seed: u64,
 }
@@ -42,7 +43,8 @@ pub(crate) struct Scan {
 impl Scan {
     pub fn new(peptide: Peptide, setup: Setup, random: &mut Random) -> Self {
         let measured = peptide.mz() * (1.0 + PRECURSOR_ERROR * f64::from(random.normal()));
-        Self { peptide, precursor_mz: in_steps(measured, 1e5), setup, seed: random.bits() }
+        let (precursor_mz, fragment_error) = (in_steps(measured, 1e5), FRAGMENT_ERROR);
+        Self { peptide, precursor_mz, fragment_error, setup, seed: random.bits() }
     }
 
     pub fn spectrum(&self) -> Spectrum {
@@ -73,7 +75,7 @@ impl Scan {
         let seen = detect(ions, noise, &mut scan);
         let added = (4 + peaks / 5).max(peaks.saturating_sub(seen));
         self.add_noise(added, signal, &mut scan, ions);
-        let (mz, intensity) = record(ions, peaks, signal, &mut scan);
+        let (mz, intensity) = record(ions, peaks, signal, self.fragment_error, &mut scan);
         Spectrum {
             precursor_mz: self.precursor_mz,
             charge: Some(self.peptide.charge),
@@ -132,7 +134,13 @@ fn detect(ions: &mut Ions, noise: f32, scan: &mut Random) -> usize {
 /// Turns the strongest ions into peaks in order of m/z, with the digits that a converter would
 /// write. Each loop that has no branch takes several peaks at a time.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2"))]
-fn record(ions: &Ions, most: usize, signal: f32, scan: &mut Random) -> (Vec<f64>, Vec<f64>) {
+fn record(
+    ions: &Ions,
+    most: usize,
+    signal: f32,
+    error: f64,
+    scan: &mut Random,
+) -> (Vec<f64>, Vec<f64>) {
     let (ordered, scale) = (ions.strongest(most), 11.0 + 0.8 * f64::from(signal));
     let (mut mz, mut intensity) = (vec![0.0; ordered.len()], vec![0.0; ordered.len()]);
     for ((mz, height), &packed) in mz.iter_mut().zip(&mut intensity).zip(&ordered) {
@@ -154,7 +162,7 @@ fn record(ions: &Ions, most: usize, signal: f32, scan: &mut Random) -> (Vec<f64>
     intensity.truncate(peaks);
 
     scan.with_normals(&mut mz, |exact, normal| {
-        in_steps(exact * (1.0 + FRAGMENT_ERROR * f64::from(normal)), 1e5)
+        in_steps(exact * (1.0 + error * f64::from(normal)), 1e5)
     });
     for height in &mut intensity {
         *height = in_steps(*height, 10.0);

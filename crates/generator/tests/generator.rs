@@ -1,7 +1,7 @@
 use std::collections::HashSet;
 
 use spectra::{Peaks, Query};
-use spectramesh_generator::{LabProfile, QueryMix, World, calibration, lab_sizes};
+use spectramesh_generator::{LabProfile, LabSource, QueryMix, World, calibration, lab_sizes};
 
 #[test]
 fn every_median_is_near_the_real_one() {
@@ -78,4 +78,18 @@ fn lab_sizes_span_tenfold_and_keep_their_sum() {
     assert_eq!(sizes.iter().sum::<u64>(), 4_000_000);
     let spread = *sizes.iter().max().unwrap() as f64 / *sizes.iter().min().unwrap() as f64;
     assert!((spread - 10.0).abs() < 0.01);
+}
+
+#[test]
+fn a_lab_can_lack_replicates_or_accuracy() {
+    let lab = World::new(6).lab(0, LabProfile::default());
+    let peptides =
+        |lab: &LabSource| (0..5_000).map(|n| lab.peptide(1, n)).collect::<HashSet<_>>().len();
+    assert!(peptides(&lab) < 4_800 && peptides(&lab.clone().without_replicates()) > 4_990);
+
+    let mz = |ppm| lab.clone().with_fragment_error_ppm(ppm).entry(1, 0).spectrum.mz;
+    let squares =
+        mz(5.0).into_iter().zip(mz(0.0)).map(|(mz, exact)| ((mz / exact - 1.0) * 1e6).powi(2));
+    let deviation = (squares.sum::<f64>() / mz(0.0).len() as f64).sqrt();
+    assert!((4.0..6.0).contains(&deviation), "{deviation} ppm");
 }

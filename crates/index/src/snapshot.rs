@@ -155,6 +155,13 @@ impl Snapshot {
         self.segments.iter().map(|segment| segment.bytes().len() as u64).sum()
     }
 
+    /// What this snapshot and `other` take while both are held.
+    pub fn bytes_together_with(&self, other: &Snapshot) -> u64 {
+        let own: BTreeSet<_> = self.segments.iter().map(Arc::as_ptr).collect();
+        let others = other.segments.iter().filter(|segment| !own.contains(&Arc::as_ptr(segment)));
+        self.bytes() + others.map(|segment| segment.bytes().len() as u64).sum::<u64>()
+    }
+
     /// Whether a search or a scrub has found damage in memory.
     pub fn is_damaged(&self) -> bool {
         self.segments.iter().any(|segment| segment.is_damaged())

@@ -1,6 +1,6 @@
 //! The index's settings.
 
-/// A large layer has about this many segments, so that rewriting one takes little room.
+/// A large layer has at least this many segments, so that rewriting one takes little room.
 const SEGMENTS_PER_LAYER: u64 = 128;
 
 /// Sizes that change speed and never an answer. Tests shrink them, to reach with a few thousand
@@ -12,7 +12,7 @@ pub struct Tuning {
     /// A layer of this many spectra, or a segment as dense as one, is a compact fragment index.
     /// Below that, sweeping rows is quicker.
     pub fragment_index_rows: u64,
-    /// The spectra in a segment of a small layer. A large layer's have up to eight times as many.
+    /// The spectra in a segment of a small layer. A large layer's have up to four times as many.
     pub segment_spectra: u64,
 }
 
@@ -24,6 +24,6 @@ impl Default for Tuning {
 
 impl Tuning {
     pub(crate) fn spectra_per_segment(&self, layer_spectra: u64) -> u64 {
-        (layer_spectra / SEGMENTS_PER_LAYER).clamp(self.segment_spectra, 8 * self.segment_spectra)
+        (layer_spectra / SEGMENTS_PER_LAYER).clamp(self.segment_spectra, 4 * self.segment_spectra)
     }
 }

@@ -28,4 +28,6 @@ fn an_unmerged_lab_keeps_its_latest_deposits_apart() {
     };
     let report = run(&options, |_| ()).unwrap();
     assert_eq!((report.segments, report.wrong), (vec![19_000, 1_000], 0));
+    assert_eq!(report.growth.unwrap().deposits, 2);
+    assert!(report.disk_bytes_per_spectrum > 350.0, "the log and the index both count");
 }

@@ -35,9 +35,18 @@ pub struct Arguments {
     /// Spectra in each deposit that fills the lab.
     #[arg(long, default_value_t = 250_000)]
     deposit_size: u32,
-    /// Leave the segments as background merging would, and not as one.
+    /// Leave the layers as background merging would, and not as one.
     #[arg(long)]
     unmerged: bool,
+    /// Let so many of the last deposits come one by one, with only background merges.
+    #[arg(long, value_name = "DEPOSITS", default_value_t = 0, help_heading = "Other labs")]
+    grown_by: usize,
+    /// Give every spectrum a peptide of its own.
+    #[arg(long, help_heading = "Other labs")]
+    no_replicates: bool,
+    /// The deviation of the library's fragments. [default: 1.7]
+    #[arg(long, value_name = "PPM", help_heading = "Other labs")]
+    fragment_error_ppm: Option<f64>,
 
     /// The lowest score of a hit.
     #[arg(long, default_value_t = 0.0, help_heading = "Other jobs")]
@@ -90,6 +99,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         raw_peaks: arguments.raw_peaks,
         deposit_size: arguments.deposit_size,
         unmerged: arguments.unmerged,
+        grown_by: arguments.grown_by,
+        no_replicates: arguments.no_replicates,
+        fragment_error_ppm: arguments.fragment_error_ppm,
         threads: arguments.threads,
         deposit_rate: arguments.deposit_rate,
         arrivals: arguments.arrivals.map(Duration::from_secs),

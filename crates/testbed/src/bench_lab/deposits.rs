@@ -12,7 +12,7 @@ use library::Library;
 
 use super::timing::Stand;
 use super::workload::{Stream, Workload};
-use super::{Arrivals, Options, Report, fill, process};
+use super::{Arrivals, Growth, Options, Report, fill, process};
 
 const DEPOSIT_SPECTRA: u32 = 50_000;
 const DEPOSIT_EVERY: Duration = Duration::from_secs(10);
@@ -47,7 +47,7 @@ pub(super) fn rate(options: &Options, scratch: &Path) -> Result<f64> {
     Ok(searchable as f64 / spent.as_secs_f64())
 }
 
-/// Times queries while another thread deposits and merges, and again once the lab is one segment.
+/// Times queries while another thread deposits and merges, and again once the lab is one layer.
 pub(super) fn arrivals(
     options: &Options,
     library: &Library,
@@ -95,7 +95,7 @@ fn keep_depositing(options: &Options, library: &Library, duration: Duration) -> 
     while Instant::now() < end {
         let next = end.min(Instant::now() + DEPOSIT_EVERY);
         number += 1;
-        fill::deposit(library, &source, number, DEPOSIT_SPECTRA)?;
+        fill::deposit(library, &source, number, DEPOSIT_SPECTRA, &mut Growth::default())?;
         thread::sleep(next.saturating_duration_since(Instant::now()));
     }
     Ok(())

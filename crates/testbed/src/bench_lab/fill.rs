@@ -2,44 +2,57 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use generator::{LabProfile, LabSource};
 use library::{Digest, Library, Prefilled};
 use rayon::prelude::*;
 
-use super::Options;
+use super::{Growth, Options};
 
 /// Present only in a lab that holds exactly what its folder's name says.
 const FILLED: &str = "filled";
 const NAME: &str = "generated";
 /// An unmerged lab takes the last twentieth of its deposits one by one. That is nearly the most
-/// that a full lab ever holds outside its largest segment.
+/// that a full lab ever holds outside its largest layer.
 const RECENT_ONE_IN: usize = 20;
 
-pub(super) fn labs(options: &Options, dir: &Path) -> Result<Vec<PathBuf>> {
+/// Each lab's folder, and how it grew if it did so now.
+pub(super) fn labs(options: &Options, dir: &Path) -> Result<Vec<(PathBuf, Option<Growth>)>> {
     let Options { seed, spectra, deposit_size, .. } = *options;
     let peaks = if options.raw_peaks { "raw" } else { "prepared" };
-    let shape = if options.unmerged { "unmerged" } else { "merged" };
+    let mut shape = match recent_deposits(options) {
+        0 => "merged".to_owned(),
+        recent => format!("grown{recent}"),
+    };
+    shape.extend(options.no_replicates.then_some("-unique"));
+    shape.extend(options.fragment_error_ppm.map(|ppm| format!("-{ppm}ppm")));
     let fill_one = |lab| {
         let folder = dir.join(format!("lab-{seed}-{lab}-{spectra}-{deposit_size}-{peaks}-{shape}"));
-        fill(options, lab, &folder).with_context(|| format!("cannot fill {}", folder.display()))?;
-        Ok(folder)
+        let growth = fill(options, lab, &folder)
+            .with_context(|| format!("cannot fill {}", folder.display()))?;
+        Ok((folder, growth))
     };
     (0..options.labs).into_par_iter().map(fill_one).collect()
 }
 
-fn fill(options: &Options, lab: u32, folder: &Path) -> Result<()> {
+fn recent_deposits(options: &Options) -> usize {
+    let deposits = deposit_sizes(options).len();
+    let unmerged = if options.unmerged { deposits.div_ceil(RECENT_ONE_IN) } else { 0 };
+    unmerged.max(options.grown_by).min(deposits)
+}
+
+fn fill(options: &Options, lab: u32, folder: &Path) -> Result<Option<Growth>> {
     if folder.exists() && !folder.join(FILLED).exists() {
         fs::remove_dir_all(folder)?;
     }
     let library = Library::open(folder)?;
     if library.index().snapshot().spectra() == options.spectra {
-        return Ok(());
+        return Ok(None);
     }
     let (source, sizes) = (source(options, lab), deposit_sizes(options));
-    let recent = if options.unmerged { sizes.len().div_ceil(RECENT_ONE_IN) } else { 0 };
-    let (old, recent) = sizes.split_at(sizes.len() - recent);
+    let (old, recent) = sizes.split_at(sizes.len() - recent_deposits(options));
     let threads = rayon::current_num_threads().div_ceil(options.labs as usize);
     // A new version of the index needs building again, but the log has not changed.
     let logged = old.iter().map(|&(number, _)| (number, digest(number)));
@@ -53,10 +66,12 @@ fn fill(options: &Options, lab: u32, folder: &Path) -> Result<()> {
         let (source, (_, spectra)) = (&source, sizes[number as usize - 1]);
         anyhow::Ok((0..spectra).map(move |index| source.entry(number, index)))
     })?;
+    let mut growth = Growth::default();
     for &(number, spectra) in recent {
-        deposit(&library, &source, number, spectra)?;
+        deposit(&library, &source, number, spectra, &mut growth)?;
     }
-    Ok(fs::write(folder.join(FILLED), "")?)
+    fs::write(folder.join(FILLED), "")?;
+    Ok((!recent.is_empty()).then_some(growth))
 }
 
 /// Takes in one deposit, and merges what is then due, as a lab's node does.
@@ -65,12 +80,37 @@ pub(super) fn deposit(
     source: &LabSource,
     number: u32,
     spectra: u32,
+    growth: &mut Growth,
 ) -> Result<()> {
     let entries = (0..spectra).map(|index| anyhow::Ok(source.entry(number, index)));
     library.stage(NAME, digest(number), entries)??;
     library.confirm(&digest(number), number)?;
-    while library.index().merge_step()? {}
+
+    let (index, began) = (library.index(), Instant::now());
+    let bytes_before = index.snapshot().bytes();
+    loop {
+        // A step writes its segment before those that it replaces can go.
+        let before = index.snapshot();
+        if !index.merge_step()? {
+            break;
+        }
+        let extra =
+            index.snapshot().bytes_together_with(&before) as f64 / bytes_before as f64 - 1.0;
+        growth.most_extra_share = growth.most_extra_share.max(extra);
+    }
+    growth.merge_s += began.elapsed().as_secs_f64();
+    growth.deposits += 1;
+    growth.most_layers = growth.most_layers.max(index.snapshot().layer_sizes().len());
     Ok(())
+}
+
+/// The size of all the files in a lab's folder.
+pub(super) fn disk_bytes(folder: &Path) -> Result<u64> {
+    let size = |entry: std::io::Result<fs::DirEntry>| match entry?.path() {
+        path if path.is_dir() => disk_bytes(&path),
+        path => Ok(path.metadata()?.len()),
+    };
+    fs::read_dir(folder)?.map(size).sum()
 }
 
 /// Marks a lab that is about to change, so that the next run fills it afresh.
@@ -79,7 +119,12 @@ pub(super) fn disown(folder: &Path) -> Result<()> {
 }
 
 pub(super) fn source(options: &Options, lab: u32) -> LabSource {
-    options.world().lab(lab, LabProfile { specialist: false, prepared_only: !options.raw_peaks })
+    let profile = LabProfile { prepared_only: !options.raw_peaks, ..LabProfile::default() };
+    let mut source = options.world().lab(lab, profile);
+    if let Some(ppm) = options.fragment_error_ppm {
+        source = source.with_fragment_error_ppm(ppm);
+    }
+    if options.no_replicates { source.without_replicates() } else { source }
 }
 
 /// The number and the size of each of a lab's deposits.

@@ -19,7 +19,7 @@ use index::{Searcher, Snapshot};
 use library::Library;
 use spectra::SearchOptions;
 
-pub use report::{Arrivals, Report, Scaling};
+pub use report::{Arrivals, Growth, Report, Scaling};
 use timing::{Pass, Stand};
 use workload::{Stream, Workload};
 
@@ -42,8 +42,12 @@ pub struct Options {
     pub dir: Option<PathBuf>,
     pub raw_peaks: bool,
     pub deposit_size: u32,
-    /// Leaves the segments as background merging would, and not as one.
+    /// Leaves the layers as background merging would, and not as one.
     pub unmerged: bool,
+    /// So many of the last deposits come one by one, with only background merges.
+    pub grown_by: usize,
+    pub no_replicates: bool,
+    pub fragment_error_ppm: Option<f64>,
     pub threads: Option<usize>,
     pub deposit_rate: bool,
     pub arrivals: Option<Duration>,
@@ -66,6 +70,9 @@ impl Options {
             raw_peaks: false,
             deposit_size: 250_000,
             unmerged: false,
+            grown_by: 0,
+            no_replicates: false,
+            fragment_error_ppm: None,
             threads: None,
             deposit_rate: false,
             arrivals: None,
@@ -90,9 +97,12 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
     let dir = options.dir.as_deref().unwrap_or(scratch.path());
 
     progress("filling the lab");
-    let started = Instant::now();
-    let folders = fill::labs(options, dir)?;
-    let fill_s = started.elapsed().as_secs_f64();
+    let (started, cpu_before) = (Instant::now(), process::cpu_time());
+    let (folders, growths): (Vec<_>, Vec<_>) = fill::labs(options, dir)?.into_iter().unzip();
+    let (fill_s, fill_cpu) = (started.elapsed().as_secs_f64(), process::cpu_time() - cpu_before);
+    let fill_peak_bytes = process::peak_resident_bytes();
+    let disk_bytes = folders.iter().map(|folder| fill::disk_bytes(folder)).sum::<Result<u64>>()?;
+    let per_spectrum = |total: f64| total / (options.spectra * u64::from(options.labs)) as f64;
 
     let (resident_before, started) = (process::resident_bytes(), Instant::now());
     let libraries = folders.iter().map(|f| Library::open(f)).collect::<Result<Vec<_>, _>>()?;
@@ -140,8 +150,12 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
         hits_per_query: Pass::mean(&open_passes, Pass::hits_per_query),
         hits_per_query_with_threshold: Pass::mean(&bounded_passes, Pass::hits_per_query),
         median_threshold: bounded.median_threshold(),
-        resident_bytes_per_spectrum: resident as f64 / (options.spectra * labs.len() as u64) as f64,
+        resident_bytes_per_spectrum: per_spectrum(resident as f64),
+        disk_bytes_per_spectrum: per_spectrum(disk_bytes as f64),
         fill_s,
+        fill_cpu_us_per_spectrum: per_spectrum(fill_cpu.as_secs_f64() * 1e6),
+        fill_peak_bytes,
+        growth: growths.into_iter().flatten().next(),
         restart_s,
         checked: passes().map(Pass::answers).sum(),
         wrong: passes().map(|pass| stand.wrong_answers(pass)).sum(),
@@ -162,7 +176,7 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
     }
     if let Some(duration) = options.arrivals {
         progress("timing while deposits arrive");
-        // Old snapshots would keep merged segments on the disk.
+        // Old snapshots would keep merged segments in memory.
         drop(labs);
         fill::disown(&folders[0])?;
         deposits::arrivals(options, &libraries[0], duration, &mut report)?;

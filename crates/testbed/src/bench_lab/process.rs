@@ -1,11 +1,19 @@
-//! What this process uses, as Linux tells it. Elsewhere, both figures are zero.
+//! What this process uses, as Linux tells it. Elsewhere, the figures are zero.
 
 use std::fs;
 use std::time::Duration;
 
 pub(super) fn resident_bytes() -> u64 {
+    status_bytes("VmRSS:")
+}
+
+pub(super) fn peak_resident_bytes() -> u64 {
+    status_bytes("VmHWM:")
+}
+
+fn status_bytes(field: &str) -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+    let line = status.lines().find_map(|line| line.strip_prefix(field));
     1024 * line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0)
 }
 

@@ -8,7 +8,7 @@ use serde::Serialize;
 pub struct Report {
     pub spectra: u64,
     pub labs: u32,
-    /// The spectra in each segment.
+    /// The spectra in each layer.
     pub segments: Vec<u64>,
     /// The log holds only the peaks that preparation keeps. The index is the same either way.
     pub prepared_only: bool,
@@ -23,7 +23,14 @@ pub struct Report {
     pub hits_per_query_with_threshold: f64,
     pub median_threshold: f64,
     pub resident_bytes_per_spectrum: f64,
+    /// The log and the index together.
+    pub disk_bytes_per_spectrum: f64,
     pub fill_s: f64,
+    pub fill_cpu_us_per_spectrum: f64,
+    /// The most memory that the process held until the labs were filled.
+    pub fill_peak_bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub growth: Option<Growth>,
     /// From opening the lab's folder to being able to answer, with its files in the page cache.
     pub restart_s: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -34,6 +41,16 @@ pub struct Report {
     pub arrivals: Option<Arrivals>,
     pub checked: usize,
     pub wrong: usize,
+}
+
+/// Deposits that came one by one, and the merges that followed them.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Growth {
+    pub deposits: u32,
+    pub merge_s: f64,
+    pub most_layers: usize,
+    /// The most that segments took during a merge, beyond the index before it, as a share of that.
+    pub most_extra_share: f64,
 }
 
 /// Many threads on one lab, with no threshold.
@@ -70,6 +87,14 @@ impl fmt::Display for Report {
             cost(self.us_per_query_with_threshold, self.hits_per_query_with_threshold),
         )?;
         line("resident per spectrum", format!("{:.0} bytes", self.resident_bytes_per_spectrum))?;
+        line("on disk per spectrum", format!("{:.0} bytes", self.disk_bytes_per_spectrum))?;
+        if let Some(Growth { deposits, merge_s, most_extra_share, .. }) = self.growth {
+            let extra = 100.0 * most_extra_share;
+            line(
+                &format!("merging {deposits} deposits"),
+                format!("{merge_s:.0} s, {extra:.1}% more room"),
+            )?;
+        }
         line("fill, restart", format!("{:.1} s, {:.2} s", self.fill_s, self.restart_s))?;
         if let Some(Scaling { threads, speedup, .. }) = self.scaling {
             line(&format!("{threads} threads"), format!("{speedup:.1} times one"))?;
