@@ -84,8 +84,8 @@ fn lab_sizes_span_tenfold_and_keep_their_sum() {
 fn a_lab_can_lack_replicates_or_accuracy() {
     let lab = World::new(6).lab(0, LabProfile::default());
     let peptides =
-        |lab: &LabSource| (0..5_000).map(|n| lab.peptide(1, n)).collect::<HashSet<_>>().len();
-    assert!(peptides(&lab) < 4_800 && peptides(&lab.clone().without_replicates()) > 4_990);
+        |lab: &LabSource| (0..50_000).map(|n| lab.peptide(1, n)).collect::<HashSet<_>>().len();
+    assert!(peptides(&lab) < 45_000 && peptides(&lab.clone().without_replicates()) > 49_900);
 
     let mz = |ppm| lab.clone().with_fragment_error_ppm(ppm).entry(1, 0).spectrum.mz;
     let squares =
