@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Core;
 use crate::raft::{Incarnation, Membership};
-use crate::{DirectoryError, Phase};
+use crate::{Cursor, DirectoryError, Phase};
 
 /// How long one call works on an admission. The newcomer calls until it is in.
 pub const ADMISSION_PATIENCE: Duration = Duration::from_secs(2);
@@ -47,7 +47,7 @@ fn next_step(current: &Membership, newcomer: Incarnation, has_barrier: bool) -> 
 }
 
 impl Core {
-    pub async fn admit(&self, newcomer: Incarnation) -> Result<(), DirectoryError> {
+    pub async fn admit(&self, newcomer: Incarnation, cursor: Cursor) -> Result<(), DirectoryError> {
         if newcomer.slot() >= self.peers.slots() || newcomer.slot() == self.slot {
             let slot = newcomer.slot();
             return Err(DirectoryError::Invalid(format!("slot {slot} cannot be filled from here")));
@@ -55,7 +55,12 @@ impl Core {
         let admitted = async {
             // A leader that has just lost its majority would fill an empty disk with a log that
             // may be stale, and so hide from recovery how many disks were lost.
-            self.read_index().await?;
+            let index = self.read_index().await?;
+            let _ = self.machine.progress().wait_for(|applied| *applied > index).await;
+            // Raft takes a snapshot to be beyond doubt, and would never mend this one.
+            if self.machine.read().state.lacks(cursor) {
+                return Err(DirectoryError::Rewound);
+            }
             while self.phase() == Phase::Leading {
                 match self.take_step(newcomer).await {
                     Step::Done => return Ok(()),

@@ -42,7 +42,9 @@ impl Core {
             PeerRequest::Raft(target, message) => self.deliver(target, message).await,
             PeerRequest::Standing => Ok(PeerReply::Standing(self.standing())),
             PeerRequest::Pledge(pledge) => self.pledge(pledge).await.map(PeerReply::Pledged),
-            PeerRequest::Admit(newcomer) => self.admit(newcomer).await.map(|()| PeerReply::Done),
+            PeerRequest::Admit(newcomer, cursor) => {
+                self.admit(newcomer, cursor).await.map(|()| PeerReply::Done)
+            }
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
             PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
         }

@@ -16,9 +16,9 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
-use crate::DirectoryError;
 use crate::raft::{Incarnation, LogId, Snapshot, SnapshotMeta, Types, Vote, weight};
 use crate::state::Command;
+use crate::{Cursor, DirectoryError};
 use net::rpc::Client;
 
 pub const MAX_PEER_FRAME: usize = 16 << 20;
@@ -39,7 +39,8 @@ pub enum PeerRequest {
     Standing,
     Pledge(Pledge),
     /// To the leader, from here on.
-    Admit(Incarnation),
+    /// With how far the newcomer's snapshot has come.
+    Admit(Incarnation, Cursor),
     ReadIndex,
     Propose(Command),
 }

@@ -11,13 +11,15 @@ use super::admission::ADMISSION_PATIENCE;
 use super::peers::{Lane, PEER_PATIENCE, PeerReply, PeerRequest, Standing};
 use super::recovery::{Verdict, judge};
 use super::{Core, ReplicaError};
-use crate::Phase;
+use crate::{DirectoryError, Phase};
 
 const PAUSE_WHEN_SERVING: Duration = Duration::from_millis(500);
 const PAUSE_OTHERWISE: Duration = Duration::from_millis(100);
 /// With every slot present, elections that take longer than this are stuck.
 const TIME_FOR_ELECTIONS: Duration = Duration::from_secs(8);
 const OVERRIDE_LASTS: Duration = Duration::from_secs(30);
+const ABANDONED: &str = "the operator, since its disk has records that the other replicas gave up when \
+                         they went back to a backup; empty its `data_dir`, and start it again";
 
 /// What the loop tells operators, and what they tell it.
 #[derive(Default)]
@@ -100,11 +102,15 @@ impl Core {
         if !matches!(self.phase(), Phase::Joining | Phase::Leaderless) {
             return self.wait_for(String::new());
         }
-        self.wait_for(format!("slot {} to bring it up to date", leader.id.slot()));
-        let request = PeerRequest::Admit(self.life().id);
+        if self.notes().waiting_for != ABANDONED {
+            self.wait_for(format!("slot {} to bring it up to date", leader.id.slot()));
+        }
+        let request = PeerRequest::Admit(self.life().id, self.machine.read().state.cursor());
         let patience = ADMISSION_PATIENCE + PEER_PATIENCE;
-        if let Err(error) = self.ask(leader.id.slot(), Lane::Control, &request, patience).await {
-            tracing::info!(%error, "not admitted yet");
+        match self.ask(leader.id.slot(), Lane::Control, &request, patience).await {
+            Ok(_) => {}
+            Err(DirectoryError::Rewound) => self.wait_for(ABANDONED.to_owned()),
+            Err(error) => tracing::info!(%error, "not admitted yet"),
         }
     }
 

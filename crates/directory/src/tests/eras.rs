@@ -60,3 +60,29 @@ async fn a_lab_is_in_doubt_after_a_restart_and_takes_no_number_before_it_has_loo
     assert!(is_confirmed().await);
     assert_ledger(&lab, [1]).await;
 }
+
+#[tokio::test]
+async fn a_replica_whose_snapshot_is_from_a_history_that_was_given_up_stays_out() {
+    let mut cluster = Cluster::start(3, 10).await;
+    let (lab, backup) = (cluster.lab(0), cluster.copy_disk(cluster.healed().await));
+    for seed in 1..=30 {
+        record(&lab, seed).await;
+    }
+    let has_snapshot = |disk: &Disk| disk.0.contains_key("snapshot");
+    let later = eventually("a snapshot", || Some(cluster.copy_disk(0)).filter(has_snapshot)).await;
+    for slot in 0..3 {
+        cluster.kill(slot).await;
+        cluster.swap_disk(slot, &backup);
+    }
+    for slot in 0..3 {
+        cluster.boot(slot).await;
+    }
+    let follower = (cluster.healed().await + 1) % 3;
+    cluster.kill(follower).await;
+    cluster.swap_disk(follower, &later);
+    cluster.boot(follower).await;
+    let asks =
+        || cluster.status(follower).waiting_for.contains("empty its `data_dir`").then_some(());
+    eventually("it asks for its operator", asks).await;
+    assert_ledger(&lab, []).await;
+}

@@ -14,8 +14,8 @@ use crate::checker::{Promise, SentDeposit};
 use crate::http::Reply;
 use crate::oracle::Deposit;
 
-const PATIENCE: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub const PATIENCE: Duration = Duration::from_secs(10);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A lab has several, so that its deposits race, and new files come while others are in doubt.
 pub const CURATORS_PER_LAB: u64 = 2;
 
@@ -85,7 +85,7 @@ pub async fn deposit_new(stage: &Stage, lab: &Lab, first_node: usize, spectra: u
     file
 }
 
-fn file_name(file: usize) -> String {
+pub fn file_name(file: usize) -> String {
     format!("file-{file}.mgf")
 }
 
@@ -107,6 +107,7 @@ async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), 
             return Ok(());
         }
         (429 | 503, _) => {}
+        (409, _) if stage.history().is_withdrawn(file) => {}
         _ => {
             let detail = format!(
                 "{} answered {}, of {spectra} spectra, with {text}",
@@ -162,15 +163,23 @@ async fn restore(stage: &Stage, lab: &Lab, node: usize, safe_until: Duration) ->
     restored
 }
 
-/// Whether the node lists exactly the acknowledged files, each under its receipt's number.
+/// Whether the node lists exactly the acknowledged files, each under its receipt's number, and the
+/// withdrawn ones as such and without their names.
 pub async fn audit(stage: &Stage, lab: &Lab, node: usize) -> Result<(), String> {
     let list = list(stage, lab, node).await.ok_or("it does not list its deposits")?;
-    let listed: Vec<_> =
-        list.deposits.into_iter().map(|record| (record.deposit, record.name)).collect();
+    let listed: Vec<_> = list
+        .deposits
+        .into_iter()
+        .map(|record| (record.deposit, record.name, record.withdrawn))
+        .collect();
     let history = stage.history();
     let own = history.files.iter().enumerate().filter(|(_, sent)| sent.lab == lab.listed.name);
-    let mut acknowledged: Vec<_> =
-        own.filter_map(|(file, sent)| Some((sent.receipts.first()?.1, file_name(file)))).collect();
+    let expected = own.filter_map(|(file, sent)| {
+        let withdrawn = history.is_withdrawn(file);
+        let name = if withdrawn { String::new() } else { file_name(file) };
+        Some((sent.receipts.first()?.1, name, withdrawn))
+    });
+    let mut acknowledged: Vec<_> = expected.collect();
     acknowledged.sort();
     match (0..listed.len().max(acknowledged.len()))
         .find(|&at| listed.get(at) != acknowledged.get(at))

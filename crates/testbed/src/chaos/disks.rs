@@ -48,7 +48,7 @@ pub fn corrupt(dir: &Path, random: &mut impl Rng) -> io::Result<String> {
     Ok(deeds.join(", "))
 }
 
-fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
+pub fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for entry in unless_gone(fs::read_dir(dir))?.into_iter().flatten() {
         let path = entry?.path();

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::schedule::{Fault, Track};
+use super::withdrawals::Withdrawal;
 use crate::checker::{SentDeposit, SentSearch, Violation};
 
 #[derive(Default)]
@@ -13,11 +14,19 @@ pub struct History {
     /// A file's place here is its name.
     pub files: Vec<SentDeposit>,
     pub first_attempts: Vec<Attempt>,
+    pub withdrawals: Vec<Withdrawal>,
     pub blows: Vec<Blow>,
     /// Those that were plain at the time. The checker finds the rest afterwards.
     pub violations: Vec<Violation>,
     /// Nodes that crashed by themselves or did not recover.
     pub failures: Vec<String>,
+}
+
+impl History {
+    /// Whether a withdrawal of the file has been sent, confirmed or not.
+    pub fn is_withdrawn(&self, file: usize) -> bool {
+        self.withdrawals.iter().any(|withdrawal| withdrawal.file == file)
+    }
 }
 
 /// The first sending of a file.

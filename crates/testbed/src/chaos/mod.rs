@@ -10,6 +10,7 @@ mod schedule;
 mod stage;
 mod timekeeper;
 mod verdict;
+mod withdrawals;
 
 use std::path::Path;
 use std::time::Duration;
@@ -92,18 +93,19 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     let (nemesis, until) =
         (Nemesis::new(&stage), stage.now() + Duration::from_secs(options.seconds));
     let faults = async {
+        let tracks = Track::all().map(|track| nemesis.follow(track, options.seed, until));
         let outcome =
-            try_join_all(Track::all().map(|track| nemesis.follow(track, options.seed, until)))
-                .await;
+            tokio::try_join!(try_join_all(tracks), nemesis.restore_directory(options.seed, until));
         stage.close();
         outcome
     };
     let curators = stage.labs.iter().flat_map(|lab| (0..CURATORS_PER_LAB).map(move |_| lab));
     let deposits =
         curators.zip(options.seed << 32..).map(|(lab, seed)| curators::curate(&stage, lab, seed));
+    let withdrawals = stage.labs.iter().map(|lab| withdrawals::withdraw(&stage, lab, options.seed));
     let searches = researchers::search(&stage, options.seed, options.batches_per_s.into());
     tokio::try_join!(faults, nemesis.hiccup(options.seed, until), async {
-        Ok(tokio::join!(searches, join_all(deposits)))
+        Ok(tokio::join!(searches, join_all(deposits), join_all(withdrawals)))
     })?;
 
     let (bytes, lies) = (flood.flood_bytes_to_leaves(), liar.forged_replies());
@@ -113,6 +115,7 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     if let Err(lack) = check_healing(&stage).await {
         stage.fail(format!("the mesh did not heal: {lack}"));
     }
+    withdrawals::check_erased(&stage).await;
     stage.with_processes(|_| ()).await;
     let history = std::mem::take(&mut *stage.history());
     let labs: Vec<_> =

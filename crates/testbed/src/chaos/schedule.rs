@@ -40,6 +40,8 @@ pub enum Harm {
     /// The schedule in which plain Raft forgets: the one follower that shares the leader's latest
     /// writes comes back with an old disk, just as the leader is cut off.
     Amnesia,
+    /// Every replica of the directory comes back from a backup. It has a schedule of its own.
+    Restore,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,7 +167,7 @@ fn weighted<T: Copy, const N: usize>(random: &mut ChaCha8Rng, choices: [(T, u32)
 }
 
 impl Harm {
-    fn spoils_disk(self) -> bool {
+    pub fn spoils_disk(self) -> bool {
         matches!(self, Self::OldDisk { .. } | Self::EmptyDisk | Self::CorruptDisk | Self::Amnesia)
     }
 
@@ -188,6 +190,7 @@ impl fmt::Display for Harm {
             Self::EmptyDisk => "empty disk",
             Self::CorruptDisk => "corrupt disk",
             Self::Amnesia => "old disk, leader cut off",
+            Self::Restore => "all from a backup",
         })
     }
 }

@@ -37,6 +37,7 @@ pub struct Report {
     /// says that the machine was too busy to offer the load.
     pub worst_client_lag_ms: u128,
     pub deposits: usize,
+    pub withdrawals: usize,
     pub judged_deposits: usize,
     pub acknowledged_share: f64,
     /// By role and kind of fault, in rising order.
@@ -50,7 +51,16 @@ pub fn judge(
     labs: &[(String, usize)],
     deadline_slack: Duration,
 ) -> Report {
-    let History { searches, files, first_attempts, blows, mut violations, mut failures } = history;
+    let History {
+        searches,
+        files,
+        first_attempts,
+        withdrawals,
+        blows,
+        mut violations,
+        mut failures,
+    } = history;
+    violations.extend(super::withdrawals::violations(&withdrawals, &searches));
     let prolonged = prolong_stranded(&blows);
     let searches = searches.into_iter().map(|(gateway, mut search)| {
         let span = search.sent..search.finished;
@@ -124,6 +134,7 @@ pub fn judge(
         shortfalls: verdict.shortfalls,
         worst_client_lag_ms: lags.max().unwrap_or_default().as_millis(),
         deposits: record.deposits.len(),
+        withdrawals: withdrawals.len(),
         judged_deposits: judged.len(),
         acknowledged_share,
         recovery_ms,
@@ -201,8 +212,8 @@ impl fmt::Display for Report {
         }
         writeln!(
             out,
-            "\n{} faults, {} answers, {} query spectra checked, {} deposits",
-            self.faults, self.answers, self.checked, self.deposits
+            "\n{} faults, {} answers, {} query spectra checked, {} deposits, {} withdrawals",
+            self.faults, self.answers, self.checked, self.deposits, self.withdrawals
         )?;
         let (good, acknowledged) = (self.good_share * 100.0, self.acknowledged_share * 100.0);
         writeln!(

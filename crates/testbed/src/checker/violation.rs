@@ -17,6 +17,8 @@ pub enum Promise {
     Exact,
     /// An answer comes by the deadline or is refused, and is never silently incomplete.
     Timely,
+    /// A withdrawn deposit's hits stop within 10 s, and every node erases it.
+    Withdrawn,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

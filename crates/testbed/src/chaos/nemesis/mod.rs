@@ -1,5 +1,7 @@
 //! Deals the schedule's faults to real processes, and times their recovery.
 
+mod restore;
+
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -12,14 +14,14 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::history::Blow;
 use super::schedule::{Apart, Direction, Fault, Harm, LAB_TRACKS, Reach, Track};
 use super::stage::{Lab, Stage, eventually};
-use super::{curators, disks};
+use super::{curators, disks, withdrawals};
 use crate::checker::Outcome;
 use crate::mesh::Duty;
 
@@ -35,6 +37,10 @@ pub struct Nemesis<'a> {
     network: Mutex<Faults>,
     /// When each node's last backup was begun.
     backups: RefCell<HashMap<String, Duration>>,
+    /// Held from a fault of the directory's until its recovery.
+    directory_turn: Mutex<()>,
+    /// Read while a lab's disk is spoilt, and written while the directory is restored.
+    lab_disks: RwLock<()>,
 }
 
 /// Whom a fault concerns.
@@ -47,13 +53,21 @@ struct Target<'a> {
 
 impl<'a> Nemesis<'a> {
     pub fn new(stage: &'a Stage) -> Self {
-        Self { stage, network: Mutex::default(), backups: RefCell::default() }
+        let (network, backups, directory_turn, lab_disks) = Default::default();
+        Self { stage, network, backups, directory_turn, lab_disks }
     }
 
     /// Ends with the track's victims recovered, or with a failure on record.
     pub async fn follow(&self, track: Track, seed: u64, until: Duration) -> Result<()> {
         for mut fault in track.faults(seed) {
             sleep(fault.after).await;
+            let _turns = match track {
+                Track::Directory => (Some(self.directory_turn.lock().await), None),
+                Track::Labs(_) if fault.harm.spoils_disk() => {
+                    (None, Some(self.lab_disks.read().await))
+                }
+                _ => (None, None),
+            };
             let Some(left) = until.checked_sub(self.stage.now()) else { break };
             fault.lasts = fault.lasts.min(left);
             let mut random = ChaCha8Rng::seed_from_u64(fault.seed);
@@ -155,6 +169,15 @@ impl<'a> Nemesis<'a> {
             Err(lack) => stage
                 .fail(format!("no recovery from {} of {name} at {start:.3?}: {lack}", fault.harm)),
         }
+        let took = stage.now() - end;
+        if let Some(lab) = target.lab.filter(|_| recovery.is_ok())
+            && fault.harm.stops_process()
+            && fault.harm != Harm::Pause
+        {
+            for node in victims {
+                withdrawals::check_returned(stage, lab, node, start).await;
+            }
+        }
         stage.history().blows.push(Blow {
             track,
             fault,
@@ -162,7 +185,7 @@ impl<'a> Nemesis<'a> {
             lab: target.lab.map(|lab| lab.place),
             is_outage: target.victims == target.group.len() || fault.reach == Reach::Majority,
             during: start..end,
-            recovery: recovery.is_ok().then(|| stage.now() - end),
+            recovery: recovery.is_ok().then_some(took),
         });
         Ok(recovery.is_ok())
     }
@@ -196,6 +219,7 @@ impl<'a> Nemesis<'a> {
                 }
                 self.restart(victims).await?;
             }
+            Harm::Restore => unreachable!("it is on no track's schedule"),
             Harm::Amnesia => self.tempt_to_forget(target, fault.lasts).await?,
             Harm::Kill | Harm::OldDisk { .. } | Harm::EmptyDisk | Harm::CorruptDisk => {
                 self.kill(victims).await;
