@@ -125,6 +125,10 @@ impl Mesh {
         setup.write_files()?;
         folder.note_launch(&Launch { options: options.clone(), base_port })?;
         let file = setup.mesh_file(binary);
+        for node in file.nodes.iter().filter(|node| node.lab.is_some()) {
+            let log = folder.log(&node.name);
+            super::old_logs::remove_file_names(&log).map_err(LaunchError::at(&log))?;
+        }
         let local = LocalMesh { folder, plan, file, base_port };
         Ok(Mesh { local, running: HashMap::new(), _ports: ports, _lock: lock })
     }
@@ -182,6 +186,10 @@ impl Mesh {
     async fn await_readiness(&mut self, partial_will_do: bool) -> Result<(), LaunchError> {
         let local = self.local.clone();
         let mut readiness = Readiness::new(&local);
+        if partial_will_do && let Ok(roster) = local.directory()?.roster().await {
+            let former = roster.labs.into_iter().filter(|lab| lab.revoked);
+            readiness.leave_out(former.map(|lab| lab.name).collect());
+        }
         let (mut least, mut progressed, mut told) = (u64::MAX, Instant::now(), Instant::now());
         while let Some(lack) = readiness.lack().await {
             self.ensure_all_running()?;

@@ -6,6 +6,7 @@ mod error;
 mod folder;
 mod launcher;
 mod local;
+mod old_logs;
 mod options;
 mod overrides;
 mod packing;

@@ -17,6 +17,8 @@ pub struct Readiness<'a> {
     http: Http,
     /// The nodes that have not said yet that they are healthy.
     unheard: Vec<&'a api::MeshNode>,
+    /// Labs that have left the mesh, or were revoked.
+    former_labs: Vec<String>,
     probe: Bytes,
 }
 
@@ -42,7 +44,13 @@ impl<'a> Readiness<'a> {
             ..Default::default()
         };
         let probe = serde_json::to_vec(&probe).expect("a request is valid JSON").into();
-        Readiness { mesh, http: Http::default(), unheard: mesh.file.nodes.iter().collect(), probe }
+        let unheard = mesh.file.nodes.iter().collect();
+        Readiness { mesh, http: Http::default(), unheard, former_labs: Vec::new(), probe }
+    }
+
+    pub fn leave_out(&mut self, former_labs: Vec<String>) {
+        self.unheard.retain(|node| node.lab.as_ref().is_none_or(|lab| !former_labs.contains(lab)));
+        self.former_labs = former_labs;
     }
 
     /// `None` once every local node is healthy, and every local gateway gives a complete answer
@@ -109,7 +117,9 @@ impl<'a> Readiness<'a> {
                 return Some(Lack { amount: u32::MAX.into(), description, answering: false });
             }
         };
-        let mut lacks = self.mesh.plan.labs.iter().filter_map(|lab| {
+        let members =
+            self.mesh.plan.labs.iter().filter(|lab| !self.former_labs.contains(&lab.name));
+        let mut lacks = members.filter_map(|lab| {
             let wanted = lab.collection.prefilled_deposits();
             let (amount, state) = match answer.coverage.covered.get(&lab.name) {
                 Some(&count) if count >= wanted => return None,
