@@ -176,7 +176,8 @@ class Floods:
         def half(size):
             return wire.message("POST", "/v1/search", token, b" " * size, {"Content-Length": size + 1})
 
-        return Flood(self.urls[0], 340, [half(1_900_000)] * 300 + [half(1_000_000 >> n // 2) for n in range(40)])
+        return Flood(self.urls[0], 340, [half(1_900_000)] * 300 + [half(1_000_000 >> n // 2) for n in range(40)],
+                     pause=0.01)
 
     def unfinished(self):
         return self.flood([self.halves(self.token)])

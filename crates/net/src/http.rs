@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::ConnectInfo;
-use axum::http::HeaderMap;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderMap, HeaderValue};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -186,19 +187,27 @@ async fn serve_connection(
     Served { from, arrival, charges, slot, identify, router, stopping }: Served,
 ) {
     let (stream, expiry) = PunctualStream::new(stream);
+    let previous_arrival = Mutex::new(None);
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         if let Some(client) = identify(request.headers()) {
             slot.used_by(client);
         }
         request.extensions_mut().insert(Disconnect(slot.evicted.clone()));
         request.extensions_mut().insert(ConnectInfo(from));
-        request.extensions_mut().insert(*arrival.lock());
+        let arrival = *arrival.lock();
+        request.extensions_mut().insert(arrival);
+        // A few bytes of pipelined requests buy a client much work, and no usual client sends any.
+        let is_pipelined = previous_arrival.lock().replace(arrival.0) == Some(arrival.0);
         let (response, expiry) = (router.clone().call(request.map(PacedBody::new)), expiry.clone());
         let charges = charges.clone();
         async move {
-            response.await.inspect(|response| {
+            response.await.map(|mut response| {
+                if is_pipelined {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
                 *expiry.lock() = response.extensions().get().copied();
                 charges.lock().extend(response.extensions().get().cloned());
+                response
             })
         }
     });

@@ -91,3 +91,10 @@ async fn a_request_that_stalls_is_cut_off() {
         assert!(!exchange(port, unfinished).await.contains("200 OK"));
     }
 }
+
+#[tokio::test]
+async fn a_connection_that_sends_requests_ahead_of_its_answers_is_closed() {
+    let (_, port) = echo_server("127.0.0.1:0").await;
+    let requests = REQUEST.replace("connection: close\r\n", "").repeat(5) + REQUEST;
+    assert_eq!(exchange(port, &requests).await.matches("ping").count(), 2);
+}
