@@ -46,8 +46,13 @@ impl Leaf {
 }
 
 fn costly_ask(id: u64) -> Down {
+    ask(id, 500.0)
+}
+
+fn ask(id: u64, precursor_da: f64) -> Down {
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-    let options = SearchOptions { precursor: PrecursorTolerance::Da(500.0), ..Default::default() };
+    let options =
+        SearchOptions { precursor: PrecursorTolerance::Da(precursor_da), ..Default::default() };
     Down::Ask(Ask {
         id,
         budget_ms: 60_000,
@@ -59,7 +64,7 @@ fn costly_ask(id: u64) -> Down {
             pin: Pin { deposits: 1, retired: 0, after: 0 },
         }]
         .into(),
-        probes: Probes::all(Arc::new(Pack::new(&[query]))),
+        probes: Probes::all(Arc::new(Pack::new(&vec![query; 200]))),
     })
 }
 
@@ -83,4 +88,13 @@ fn the_asks_of_a_parent_that_has_gone_are_cancelled() {
     let id = leaf.hear(costly_ask(7))[0].1;
     leaf.relay.remove_parent(leaf.parent);
     assert_eq!(leaf.sent_to_lab(), [("cancel", id)]);
+}
+
+/// Each gateway admits only a few, but there may be any number of gateways.
+#[test]
+fn costly_asks_leave_a_lab_room_for_an_ordinary_one() {
+    let mut leaf = Leaf::new();
+    (0..1100).for_each(|id| leaf.relay.hear_parent(leaf.parent, costly_ask(id), leaf.now));
+    leaf.sent_to_lab();
+    assert!(matches!(leaf.hear(ask(2000, 0.01))[..], [("ask", _)]));
 }

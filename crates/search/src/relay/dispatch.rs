@@ -145,7 +145,8 @@ impl Dispatch<'_> {
                     (child_id, child, tick)
                 }
             };
-            child.owe(id, pack.len(), sent);
+            // Costly work waits behind all other work at a lab, and so must not make it look full.
+            child.owe(id, if is_costly(&terms.options) { 1 } else { pack.len() }, sent);
             gathering.slots[place].tries.push((child_id, true));
         }
         for (child_id, targets) in by_aggregator {
