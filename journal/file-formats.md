@@ -67,7 +67,7 @@ MSP (3.0 µs for 23 peaks), mzSpecLib (20 µs for 212) and mzML (140 MB/s) have 
 - All 33 real files give their counts. With pyteomics 5.0.2, 4,289 MGF and mzML spectra were compared value for value. Two things differed:
   the charge above, and numpress m/z, by about 5e-8 in the spectra that we looked at, which pyteomics narrows to 32 bits.
 - Tests cut a sample of every format at every byte, plain and gzipped.
-- A seeded mutation test and `crates/formats/fuzz` share their invariants: no panic, every entry accounted for under its own index,
+- A seeded mutation test and a target in `fuzz/` share their invariants: no panic, every entry accounted for under its own index,
   and every accepted entry unchanged by being written and read again, which holds peptides to being canonical.
   libFuzzer ran 3.7 million inputs in 24 core-minutes, and found nothing.
 - The engines' tables in the tests are written by hand. We had no real ones, so those are the least proven part.

@@ -6,6 +6,8 @@
 mod client;
 mod era;
 mod error;
+#[doc(hidden)]
+pub mod fuzzing;
 mod protocol;
 mod raft;
 mod records;

@@ -9,6 +9,8 @@ mod bulk;
 mod disk;
 mod error;
 mod format;
+#[doc(hidden)]
+pub mod fuzzing;
 mod library;
 mod log;
 #[cfg(test)]

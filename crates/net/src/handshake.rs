@@ -84,7 +84,7 @@ impl Secured {
 }
 
 /// The greeting at the start of `bytes` and its size, once all of it is there.
-fn parse_greeting<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>> {
+pub(crate) fn parse_greeting<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>> {
     let Some((&[v0, v1, l0, l1], rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let theirs = u16::from_le_bytes([v0, v1]);
     if theirs != WIRE_VERSION {

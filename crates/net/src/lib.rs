@@ -13,6 +13,8 @@ mod error;
 mod expiry;
 mod file;
 mod frame;
+#[doc(hidden)]
+pub mod fuzzing;
 mod handshake;
 pub mod http;
 mod identity;

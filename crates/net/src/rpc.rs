@@ -206,6 +206,6 @@ fn encode(number: u64, message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(&(number, message)).expect("messages are plain data of known length").into()
 }
 
-fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
+pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
     postcard::from_bytes(frame).map_err(|_| NetError::Protocol("a malformed call or reply"))
 }

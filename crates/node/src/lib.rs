@@ -6,6 +6,8 @@ mod check_in;
 pub mod config;
 mod dialer;
 pub mod enrolment;
+#[doc(hidden)]
+pub mod fuzzing;
 mod gateway;
 mod lab;
 mod moment;

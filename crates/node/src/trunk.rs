@@ -157,13 +157,13 @@ impl TrunkReceiver {
 
 /// The numbers of the frames that have come.
 #[derive(Default)]
-struct Arrivals {
+pub struct Arrivals {
     all_below: u64,
     beyond: BTreeSet<u64>,
 }
 
 impl Arrivals {
-    fn is_first(&mut self, number: u64) -> anyhow::Result<bool> {
+    pub fn is_first(&mut self, number: u64) -> anyhow::Result<bool> {
         ensure!(self.beyond.len() < MAX_OVERTAKING, "a lane has fallen too far behind");
         let is_first = number >= self.all_below && self.beyond.insert(number);
         while self.beyond.remove(&self.all_below) {

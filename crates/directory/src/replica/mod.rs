@@ -6,7 +6,7 @@ mod erasing;
 mod leader;
 mod listener;
 mod peer_service;
-mod peers;
+pub(crate) mod peers;
 mod recovery;
 mod service;
 mod upkeep;

@@ -41,10 +41,13 @@ pub fn body(bytes: &[u8]) -> io::Result<(u32, &[u8])> {
 }
 
 pub fn push_record(out: &mut Vec<u8>, record: &impl Serialize) {
-    let encoded = postcard::to_stdvec(record).expect("records hold only plain data");
+    push_encoded(out, &postcard::to_stdvec(record).expect("records hold only plain data"));
+}
+
+pub fn push_encoded(out: &mut Vec<u8>, encoded: &[u8]) {
     out.extend_from_slice(&(encoded.len() as u64).to_le_bytes());
-    out.extend_from_slice(&checksum(&encoded));
-    out.extend_from_slice(&encoded);
+    out.extend_from_slice(&checksum(encoded));
+    out.extend_from_slice(encoded);
 }
 
 /// Takes the next record off `bytes`, unless it is cut short or damaged.

@@ -1,6 +1,6 @@
 //! A replica's disk: `log` and `snapshot`.
 
-mod file;
+pub mod file;
 mod log;
 mod machine;
 #[cfg(test)]

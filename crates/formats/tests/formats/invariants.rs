@@ -1,4 +1,4 @@
-//! What must hold for any bytes at all. The seeded mutation test and `cargo fuzz` share these.
+//! What must hold for any bytes at all. The seeded mutation test and `fuzz/` share these.
 
 use spectramesh_formats::{
     Composition, Identifications, Inspection, LibraryItem, Peptide, Problem, mgf, read_library,

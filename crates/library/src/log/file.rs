@@ -14,13 +14,13 @@ use crate::disk::Draft;
 use crate::format::VERSION;
 use crate::{Damage, Digest, Error};
 
-const MAGIC: &[u8] = b"SpectraMesh deposit";
+pub const MAGIC: &[u8] = b"SpectraMesh deposit";
 /// More than a block that ends in the largest entry can take.
 const MAX_FRAME_BYTES: u32 = 40 << 20;
 
-const HEADER: u8 = b'H';
-const BLOCK: u8 = b'B';
-const MANIFEST: u8 = b'M';
+pub const HEADER: u8 = b'H';
+pub const BLOCK: u8 = b'B';
+pub const MANIFEST: u8 = b'M';
 
 /// What the directory needs to record a deposit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,11 @@ fn checksum(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> [u8; 4] {
         hasher.update(part);
     }
     hasher.finalize().to_le_bytes()
+}
+
+pub fn frame(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_le_bytes();
+    [&[kind][..], &length, payload, &checksum(digest, place, kind, payload)].concat()
 }
 
 pub struct DepositWriter {
@@ -77,10 +82,9 @@ impl DepositWriter {
     }
 
     fn write_frame(&mut self, kind: u8, payload: &[u8]) -> io::Result<()> {
-        let length = (payload.len() as u32).to_le_bytes();
-        let checksum = checksum(&self.digest, self.frames, kind, payload);
+        let frame = frame(&self.digest, self.frames, kind, payload);
         self.frames += 1;
-        self.draft.append(&[&[kind][..], &length, payload, &checksum].concat())
+        self.draft.append(&frame)
     }
 }
 

@@ -1,9 +1,9 @@
 //! A lab's node: it keeps the lab's deposits (`custody`), and searches them for its leaves.
 
-mod access;
+pub(crate) mod access;
 mod cancellation;
 mod crew;
-mod custody;
+pub(crate) mod custody;
 mod leaf_links;
 mod load;
 mod preference;

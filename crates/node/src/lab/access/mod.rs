@@ -1,8 +1,8 @@
 //! The lab's policy and the day's budgets, as this node keeps them. `search::Access` decides.
 
-mod budget_file;
+pub(crate) mod budget_file;
 mod policy_change;
-mod policy_file;
+pub(crate) mod policy_file;
 
 use std::path::PathBuf;
 use std::sync::Arc;

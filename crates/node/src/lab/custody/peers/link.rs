@@ -65,8 +65,8 @@ pub enum Message {
 /// What each node tells the other whenever they compare their records.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Shared {
-    retired: Arc<[u32]>,
-    withdrawn: Vec<u32>,
+    pub retired: Arc<[u32]>,
+    pub withdrawn: Vec<u32>,
     name_key: NameKey,
 }
 
@@ -89,7 +89,7 @@ impl Message {
         postcard::to_extend(self, vec![VERSION]).expect("a Vec takes any message").into()
     }
 
-    fn decode(frame: &[u8]) -> Result<Message, LinkError> {
+    pub fn decode(frame: &[u8]) -> Result<Message, LinkError> {
         match frame.split_first() {
             Some((&VERSION, body)) => postcard::from_bytes(body).map_err(|_| LinkError::Unexpected),
             Some((&version, _)) => Err(LinkError::Version(version)),

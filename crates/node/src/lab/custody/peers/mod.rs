@@ -5,7 +5,7 @@
 
 mod access;
 mod answering;
-mod link;
+pub(crate) mod link;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;

@@ -1,0 +1,50 @@
+//! A fuzz target for every decoder of messages and of files. README.md says how to run them.
+//!
+//! A target hands its bytes to a decoder, and whatever that accepts to the code that would use it.
+//! Checksums are added here, so that the fuzzer reaches what lies behind them. Private decoders are
+//! reached through their crate's module `fuzzing`.
+
+// The invariants that `formats` shares with its own tests know it by this name.
+extern crate formats as spectramesh_formats;
+
+mod index_files;
+mod lab_files;
+mod search_frames;
+mod texts;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Must return for any bytes.
+    pub check: fn(&[u8]),
+    /// Valid inputs, made by the encoders, so that they follow the formats.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+const fn target(name: &'static str, check: fn(&[u8]), seeds: fn() -> Vec<Vec<u8>>) -> Target {
+    Target { name, check, seeds }
+}
+
+pub const TARGETS: &[Target] = &[
+    target("tls_records", net::fuzzing::tls_records, net::fuzzing::tls_seeds),
+    target("certificates", net::fuzzing::certificates, net::fuzzing::certificate_seeds),
+    target("frames", frames, Vec::new),
+    target("search_down", search_frames::down, search_frames::down_seeds),
+    target("search_up", search_frames::up, search_frames::up_seeds),
+    target("directory_messages", directory::fuzzing::messages, directory::fuzzing::message_seeds),
+    target("lab_messages", node::fuzzing::lab_messages, Vec::new),
+    target("directory_files", lab_files::directory, directory::fuzzing::file_seeds),
+    target("deposit_file", library::fuzzing::deposit_file, lab_files::deposit_seeds),
+    target("index_files", index_files::check, index_files::seeds),
+    target("lab_files", lab_files::accounts, lab_files::account_seeds),
+    target("settings", texts::settings, texts::settings_seeds),
+    target("search_request", texts::search_request, texts::search_request_seeds),
+    target("spectrum_files", texts::spectrum_files, texts::spectrum_file_seeds),
+];
+
+/// What lies between TLS and the messages, and the messages of enrolment.
+fn frames(bytes: &[u8]) {
+    net::fuzzing::frames(bytes);
+    net::fuzzing::call::<node::enrolment::Application>(bytes);
+    net::fuzzing::call::<node::enrolment::Decision>(bytes);
+    node::fuzzing::trunk_headers(bytes);
+}

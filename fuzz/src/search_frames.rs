@@ -1,0 +1,175 @@
+//! The search protocol, as a relay, a lab and a gateway take it in.
+
+use std::time::{Duration, Instant};
+
+use search::{
+    Access, Ask, Budgets, ChildKind, Command, Coordinator, Down, Errand, Hits, LabState, LeafLink,
+    Member, Outcome, Pack, Permission, Policy, Reason, Relay, Reply, Route, Selection, Terms,
+    Tuning, Up, View, wire,
+};
+use spectra::{Bins, HitRef, LabId, Outline, Query};
+
+use crate::index_files;
+
+const LAB: LabId = LabId(0);
+
+fn view() -> View {
+    let (mut view, mut bins, query) = (View::default(), Bins::default(), index_files::query());
+    bins.insert(query.key, query.charge);
+    view.add_bins(LAB, &bins);
+    let (contact, retired, latest) = Default::default();
+    view.set_member(Member {
+        id: LAB,
+        name: "lab".into(),
+        contact,
+        deposits: 1,
+        retired,
+        latest,
+        is_confirmed: true,
+    });
+    view
+}
+
+fn outline(Query { key, charge, peaks }: Query) -> Up {
+    let mut outline = Box::new(Outline::new(true));
+    outline.add(key, charge, || peaks);
+    Up::Outline { after: 0, through: 1, retired: 0, outline }
+}
+
+fn reach() -> Up {
+    Up::Reach { version: 0, routes: vec![Route::new(LAB, 0)] }
+}
+
+fn tuning() -> Tuning {
+    Tuning { ceilings_from: 0, ..Tuning::default() }
+}
+
+/// Whatever a node passes on, its neighbour must be able to read, or their link would break.
+fn check_readable(commands: Vec<Command>) {
+    for command in commands {
+        match command {
+            Command::SendDown(_, messages) => {
+                wire::decode_down(&wire::encode_down(&messages).concat().into()).unwrap();
+            }
+            Command::SendUp(_, messages) => {
+                assert!(wire::decode_up(&wire::encode_up(&messages)).all(|up| up.is_ok()));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn later(now: Instant) -> impl Iterator<Item = Instant> {
+    [0, 50, 400, 2000, 200_000].into_iter().map(move |ms| now + Duration::from_millis(ms))
+}
+
+pub fn down(bytes: &[u8]) {
+    let Ok(messages) = wire::decode_down(&bytes.to_vec().into()) else { return };
+    let (now, mut leaf) = (Instant::now(), Relay::new(tuning()));
+    let (parent, child) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(LAB), now));
+    leaf.hear_child(child, reach(), now);
+    leaf.hear_child(child, outline(index_files::query()), now);
+    messages.iter().for_each(|message| leaf.hear_parent(parent, message.clone(), now));
+    later(now).for_each(|now| check_readable(leaf.poll(now)));
+
+    let state = LabState {
+        through: 1,
+        retired: &[],
+        retired_at_least: 0,
+        damaged: false,
+        leased_count: &|| Some(1),
+    };
+    for everyone in [Permission::Trusted, Permission::Standard] {
+        let policy = Policy::for_everyone(everyone);
+        let mut access = Access { policy, budgets: Budgets::new(3, 0, 0) };
+        let actions = LeafLink::new(LAB).handle_frame(messages.clone(), &state, &mut access, now);
+        for Ask { terms, probes, .. } in actions.searches.iter().flatten() {
+            index_files::search_sound_index(&terms.options, probes.pack());
+        }
+    }
+}
+
+/// A gateway with one batch under way, and what it has sent to its one child.
+fn gateway(kind: ChildKind, now: Instant) -> (Coordinator, search::ChildId, Vec<Down>) {
+    let mut gateway = Coordinator::new(tuning(), now);
+    let child = gateway.relay().add_child(kind, now);
+    gateway.relay().hear_child(child, reach(), now);
+    submit(&mut gateway, now);
+    let (researcher, groups) = Default::default();
+    gateway.send_errand(Errand { researcher, groups, lab: LAB, deposit: 1, index: 0 }, now);
+    let sent = gateway.poll(now).into_iter().flat_map(|command| match command {
+        Command::SendDown(_, messages) => messages,
+        _ => Vec::new(),
+    });
+    let sent = sent.collect();
+    (gateway, child, sent)
+}
+
+fn submit(gateway: &mut Coordinator, now: Instant) {
+    let pack = Pack::new(&[index_files::query(), index_files::query()]);
+    let batch = view().route(Terms::default(), pack, &Selection::default());
+    gateway.submit(batch, now + Duration::from_secs(1), now);
+}
+
+/// A coordinator holds a relay, so this covers a leaf's side as well as a gateway's.
+pub fn up(bytes: &[u8]) {
+    for kind in [ChildKind::Lab(LAB), ChildKind::Aggregator] {
+        let now = Instant::now();
+        let (mut gateway, child, _) = gateway(kind, now);
+        for message in wire::decode_up(bytes).map_while(Result::ok) {
+            gateway.relay().hear_child(child, message, now);
+        }
+        // This one is routed by whatever the child has just said.
+        submit(&mut gateway, now);
+        later(now).for_each(|now| check_readable(gateway.poll(now)));
+        let answers = gateway.take_answers();
+        assert_eq!(answers.len(), 2);
+        for (_, answer) in answers {
+            let is_sound =
+                |(probe, hit): (u8, HitRef)| probe < 2 && (hit.lab, hit.deposit) == (0, 1);
+            assert!(answer.hits.iter().all(is_sound));
+            assert!(answer.hits.is_empty() || answer.missing.is_empty());
+        }
+    }
+}
+
+pub fn down_seeds() -> Vec<Vec<u8>> {
+    let (_, _, mut sent) = gateway(ChildKind::Aggregator, Instant::now());
+    sent.extend([Down::Cancel(1), Down::Reminder(view().roster()[0].reminder())]);
+    vec![wire::encode_down(&sent).concat()]
+}
+
+pub fn up_seeds() -> Vec<Vec<u8>> {
+    let (_, _, sent) = gateway(ChildKind::Aggregator, Instant::now());
+    let Some(Down::Ask(ask)) = sent.iter().find(|message| matches!(message, Down::Ask(_))) else {
+        panic!("the gateway sent no ask");
+    };
+    let (mut hits, precursor_mz) = (Hits::default(), index_files::PRECURSOR_MZ);
+    for (index, peptide) in [(0, b"PEPK"), (1, b"PEPR")] {
+        let (score, lab, deposit, charge, matched_peaks) = (900 - index, 0, 1, 2, 1);
+        let usi = b"mzspec:PXD000001:run:scan:1";
+        hits.push(
+            0,
+            HitRef {
+                score,
+                lab,
+                deposit,
+                index,
+                peptide,
+                charge,
+                precursor_mz,
+                matched_peaks,
+                usi,
+            },
+        );
+    }
+    let refusal = Reply::refusing(ask, Reason::Stalled);
+    let covered = Reply { outcomes: [(0, Outcome::Covered)].into(), hits, ..refusal.clone() };
+    let bounded = Reply { ceilings: vec![(0, vec![0, 5])], ..refusal };
+    let frames = [
+        vec![Up::Reply(covered), Up::Pong(1)],
+        vec![Up::Reply(bounded), Up::Pulse],
+        vec![outline(index_files::query()), reach()],
+    ];
+    frames.iter().map(|frame| wire::encode_up(frame).to_vec()).collect()
+}
