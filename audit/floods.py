@@ -211,12 +211,13 @@ class Floods:
         request = search(self.token, 0, size, charge=None, deadline_ms=60000, **options)
         return [Flood(url, 550, [request]) for url in self.urls]
 
-    def abandoned(self, size=200):
-        result = self.needing("open", self.flood(self.costly(size, precursor_da=500, fragment_da=0.5)))
+    def abandoned(self, size=200, provoking="open"):
+        result = self.needing(provoking, self.flood(self.costly(size, precursor_da=500, fragment_da=0.5)))
         return self.then_idle(result, "its clients had gone")
 
     def abandoned_small(self):
-        return self.abandoned(size=25)
+        """Those that are admitted end before their clients go, so this is about refusing the others."""
+        return self.abandoned(size=25, provoking="429")
 
     def nearly_costly(self):
         """The most work that does not count as costly."""
