@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
 use crate::{Ask, Down, Errand, Pack, Probes, Reminder, ShedCounts, Target, Terms, Up};
 
@@ -106,7 +107,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
                 let pack =
                     Pack::parse(frame.slice_ref(probes)).map_err(|_| WireError::Malformed)?;
                 let is_sane = budget_ms <= MAX_BUDGET_MS
-                    && (1..=MAX_K).contains(&terms.options.k)
+                    && are_sane(&terms.options)
                     && targets.is_sorted_by(|a, b| a.rank < b.rank);
                 if !is_sane {
                     return Err(WireError::Malformed);
@@ -122,6 +123,16 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
         });
     }
     Ok(messages)
+}
+
+/// A negative tolerance would turn a window inside out.
+fn are_sane(options: &SearchOptions) -> bool {
+    let (PrecursorTolerance::Ppm(precursor) | PrecursorTolerance::Da(precursor)) =
+        options.precursor;
+    let (FragmentTolerance::Ppm(fragment) | FragmentTolerance::Da(fragment)) = options.fragment;
+    (1..=MAX_K).contains(&options.k)
+        && [precursor, fragment].iter().all(|tolerance| (0.0..=f64::MAX).contains(tolerance))
+        && options.isotope_errors.len() <= usize::from(u8::MAX)
 }
 
 fn rough_size(message: &Up) -> usize {
