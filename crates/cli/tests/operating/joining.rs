@@ -21,7 +21,7 @@ async fn an_invitation_and_one_command_make_a_lab_searchable() {
     operator.run(&format!("deposit run.mgf --url http://{listen} --token {token}"));
     let answer = eventually(
         "the new lab is searched",
-        async || operator.search(&query).await,
+        async || operator.standard_search(&query).await,
         |answer| answer["coverage"]["covered"]["hill"] == 1,
     )
     .await;
@@ -71,7 +71,8 @@ async fn a_running_lab_renews_its_certificate_and_one_revocation_covers_both() {
     let log = operator.await_text("hill.log", "renewed the certificate").await;
     assert!(expiry().await > first_expiry + 300 * 24 * 3600);
     assert!(!log.contains("lost the link"), "{log}");
-    let covered = async || operator.search(&query).await["coverage"]["covered"]["hill"].clone();
+    let covered =
+        async || operator.standard_search(&query).await["coverage"]["covered"]["hill"].clone();
     eventually("the lab is covered", covered, |count| *count == 0).await;
 
     // Under the renewed certificate, which only a new process is sure to show.
@@ -108,7 +109,8 @@ async fn a_revoked_node_says_so_and_a_new_invitation_gives_it_a_new_key() {
     assert!(operator.run(&join).contains("new key"));
     assert_ne!(key(), revoked_key);
     let _lab = operator.start("hill", "node --config hill/node.toml");
-    let covered = async || operator.search(&query).await["coverage"]["covered"]["hill"].clone();
+    let covered =
+        async || operator.standard_search(&query).await["coverage"]["covered"]["hill"].clone();
     eventually("its deposit is searched again", covered, |count| *count == 1).await;
     operator.run(&format!("deposits --url http://{listen} --token {token}"));
 }

@@ -139,6 +139,16 @@ impl Operator {
     /// The status and the body. The window is so wide that every lab is asked.
     pub async fn search_as(&self, gateway: usize, token: &str, query: &Value) -> (u16, Value) {
         let request = json!({"spectra": [query], "precursor_da": 500, "deadline_ms": 5000});
+        self.post(gateway, token, request).await
+    }
+
+    /// The only kind of search that a newly joined lab answers.
+    pub async fn standard_search(&self, query: &Value) -> Value {
+        let request = json!({"spectra": [query], "deadline_ms": 5000});
+        self.post(0, &self.mesh.file.researchers[0].token, request).await.1
+    }
+
+    async fn post(&self, gateway: usize, token: &str, request: Value) -> (u16, Value) {
         let url = format!("{}/v1/search", self.mesh.file.gateways[gateway]);
         let reply = Http::default().post(&url, token, request.to_string().into(), PATIENCE).await;
         reply.map(|reply| (reply.status, serde_json::from_slice(&reply.body).unwrap())).unwrap()
