@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 use spectra::{Entry, score};
 
+use super::hit_checks::HitChecks;
 use super::{ChildId, ParentId};
 use crate::hits::Pile;
 use crate::wire::FULL_FRAME_BYTES;
@@ -57,6 +58,7 @@ pub(super) struct Gathering {
     pub parent: ParentId,
     pub terms: Arc<Terms>,
     pub pack: Arc<Pack>,
+    pub hit_checks: HitChecks,
     pub is_first_wave: bool,
     pub expires: Instant,
     /// How long news waits for more, once the first `flush_at` has passed.
@@ -91,6 +93,7 @@ impl Gathering {
         Gathering {
             parent,
             hits: Pile::default(),
+            hit_checks: HitChecks::default(),
             pack: ask.probes.pack().clone(),
             terms: ask.terms,
             expires: now + budget,

@@ -274,9 +274,8 @@ impl Relay {
             return self.expel(child_id, now);
         }
         // Only at a leaf: aggregators are trusted to have done this.
-        if child.is_lab()
-            && !hit_checks::could_be_found(&reply.hits, &gathering.pack, &gathering.terms.options)
-        {
+        let Gathering { hit_checks, pack, terms, .. } = gathering;
+        if child.is_lab() && !hit_checks.could_be_found(&reply.hits, pack, &terms.options) {
             return self.expel(child_id, now);
         }
         if child.is_lab() && !child.ration.spend(&reply.hits, now) {
