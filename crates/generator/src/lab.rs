@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use spectra::{Entry, Peaks, Spectrum};
 
+use crate::MassSlice;
 use crate::peptide::Peptide;
 use crate::proteome::{COMMON_SHARE, Proteome, RARE_ORGANISMS};
 use crate::random::{Random, exp, mix};
@@ -27,7 +28,9 @@ pub struct LabProfile {
 pub struct LabSource {
     seed: u64,
     common: Proteome,
+    organisms: [u64; 2],
     rare: [Proteome; 2],
+    slice: Option<MassSlice>,
     band: Range<f64>,
     prepared_only: bool,
     fragment_error: f64,
@@ -38,13 +41,16 @@ impl LabSource {
     pub(crate) fn new(world: u64, lab_index: u32, profile: LabProfile) -> Self {
         let seed = mix(mix(world, 10), u64::from(lab_index));
         let mut random = Random::new(seed);
-        let rare = [(); 2].map(|()| Proteome::rare(world, random.below(RARE_ORGANISMS)));
+        let organisms = [(); 2].map(|()| random.below(RARE_ORGANISMS));
+        let rare = organisms.map(|organism| Proteome::rare(world, organism));
         let from = 400.0 + random.below(500) as f64;
         let band = if profile.specialist { from..from + SPECIALTY } else { 0.0..f64::INFINITY };
         let common = Proteome::common(world);
         Self {
             seed,
             common,
+            organisms,
+            slice: None,
             rare,
             band,
             prepared_only: profile.prepared_only,
@@ -61,6 +67,11 @@ impl LabSource {
     /// A lab that measures a new random peptide every time, as a consensus library seems to.
     pub fn without_replicates(self) -> Self {
         Self { has_replicates: false, ..self }
+    }
+
+    /// The same lab with only the precursors of `slice`, whether it is a specialist or not.
+    pub fn within(self, slice: &MassSlice) -> Self {
+        Self { slice: Some(slice.clone()), ..self }
     }
 
     pub fn entry(&self, deposit: u32, index: u32) -> Entry {
@@ -84,6 +95,9 @@ impl LabSource {
     pub(crate) fn scan(&self, deposit: u32, index: u32) -> Scan {
         let mut random = Random::new(mix(self.seed, u64::from(deposit) << 32 | u64::from(index)));
         let setup = Setup(mix(!self.seed, random.below(SETUPS)));
+        if let Some(slice) = &self.slice {
+            return slice.scan(self.organisms, setup, &mut random);
+        }
         // The emptiest band holds one precursor in twenty.
         loop {
             let rare = &self.rare[random.below(2) as usize];

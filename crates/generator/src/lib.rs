@@ -23,9 +23,11 @@ mod proteome;
 mod queries;
 mod random;
 mod scan;
+mod slice;
 
 pub use lab::{LabProfile, LabSource, lab_sizes};
 pub use queries::{QueryMix, QuerySource};
+pub use slice::MassSlice;
 
 /// The peptides that exist, how popular each is, and which labs study which organisms.
 #[derive(Clone, Copy, Debug)]

@@ -34,6 +34,23 @@ impl Proteome {
         Self { seed: mix(world, 3), plateau: 10_000.0, span: 9.210 }
     }
 
+    /// That of a spectrum of any lab.
+    pub fn held(world: u64, random: &mut Random) -> Self {
+        match random.chance(COMMON_SHARE) {
+            true => Self::common(world),
+            false => Self::rare(world, random.below(RARE_ORGANISMS)),
+        }
+    }
+
+    pub fn precursors(&self) -> u64 {
+        (self.plateau * (exp(self.span) - 1.0)).ceil() as u64
+    }
+
+    /// That [`Self::draw`] gives this rank.
+    pub fn chance_of(&self, rank: u64) -> f64 {
+        1.0 / (self.span * (rank as f64 + 0.5 + self.plateau))
+    }
+
     pub fn draw(&self, random: &mut Random) -> Peptide {
         let rank = self.plateau * (exp(self.span * random.unit()) - 1.0);
         self.peptide(rank as i64 as u64)

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use spectra::Spectrum;
 
+use crate::MassSlice;
 use crate::peptide::Peptide;
-use crate::proteome::{COMMON_SHARE, Proteome, RARE_ORGANISMS};
+use crate::proteome::Proteome;
 use crate::random::{Random, mix};
 use crate::scan::{Scan, Setup};
 
@@ -40,11 +41,17 @@ pub struct QuerySource {
     world: u64,
     seed: u64,
     mix: QueryMix,
+    slice: Option<MassSlice>,
 }
 
 impl QuerySource {
     pub(crate) fn new(world: u64, query_mix: QueryMix) -> Self {
-        Self { world, seed: mix(mix(world, 20), query_mix.stream), mix: query_mix }
+        Self { world, seed: mix(mix(world, 20), query_mix.stream), mix: query_mix, slice: None }
+    }
+
+    /// Only queries inside `slice`. The share of unheld peptides stays; none is crowded or hot.
+    pub fn within(self, slice: &MassSlice) -> Self {
+        Self { slice: Some(slice.clone()), ..self }
     }
 
     pub fn spectrum(&self, n: u64) -> Spectrum {
@@ -66,10 +73,27 @@ impl QuerySource {
         let mut random = Random::new(mix(self.seed, n));
         // No query is measured under a set-up that a lab has used.
         let setup = Setup(random.bits());
+        if let Some(slice) = &self.slice {
+            return self.scan_within(slice, setup, &mut random);
+        }
         let in_band = random.chance(CROWDED_SHARE);
         loop {
             let scan = Scan::new(self.draw(&mut random), setup, &mut random);
             if !self.mix.crowded || CROWDED_BAND.contains(&scan.precursor_mz) == in_band {
+                return scan;
+            }
+        }
+    }
+
+    fn scan_within(&self, slice: &MassSlice, setup: Setup, random: &mut Random) -> Scan {
+        let is_unheld = random.chance(self.mix.unheld_share);
+        loop {
+            let proteome = match is_unheld {
+                true => Proteome::unheld(self.world),
+                false => Proteome::held(self.world, random),
+            };
+            let scan = Scan::new(proteome.draw(random), setup, random);
+            if slice.holds_query(&scan) {
                 return scan;
             }
         }
@@ -81,10 +105,8 @@ impl QuerySource {
             Proteome::unheld(self.world).draw(random)
         } else if kind < self.mix.unheld_share + self.mix.hot_share {
             Proteome::common(self.world).peptide(random.below(HOT_PEPTIDES))
-        } else if random.chance(COMMON_SHARE) {
-            Proteome::common(self.world).draw(random)
         } else {
-            Proteome::rare(self.world, random.below(RARE_ORGANISMS)).draw(random)
+            Proteome::held(self.world, random).draw(random)
         }
     }
 }

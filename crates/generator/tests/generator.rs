@@ -1,7 +1,9 @@
 use std::collections::HashSet;
 
 use spectra::{Peaks, Query};
-use spectramesh_generator::{LabProfile, LabSource, QueryMix, World, calibration, lab_sizes};
+use spectramesh_generator::{
+    LabProfile, LabSource, MassSlice, QueryMix, World, calibration, lab_sizes,
+};
 
 #[test]
 fn every_median_is_near_the_real_one() {
@@ -92,4 +94,33 @@ fn a_lab_can_lack_replicates_or_accuracy() {
         mz(5.0).into_iter().zip(mz(0.0)).map(|(mz, exact)| ((mz / exact - 1.0) * 1e6).powi(2));
     let deviation = (squares.sum::<f64>() / mz(0.0).len() as f64).sqrt();
     assert!((4.0..6.0).contains(&deviation), "{deviation} ppm");
+}
+
+#[test]
+fn a_query_in_a_slice_has_as_many_candidates_as_in_whole_labs() {
+    let world = World::new(1);
+    // For each million spectra of the whole labs.
+    let mean_candidates = |share: f64| {
+        let slice = (share < 1.0).then(|| MassSlice::new(&world, share));
+        let labs = (0..10).map(|lab| world.lab(lab, LabProfile::default()));
+        let labs = labs.map(|lab| slice.iter().fold(lab, |lab, slice| lab.within(slice)));
+        let mut library: Vec<(u8, f64)> = labs
+            .flat_map(|lab| (0..20_000).map(move |n| lab.precursor(1, n)))
+            .map(|(mz, charge)| (charge, mz))
+            .collect();
+        library.sort_by(|a, b| a.partial_cmp(b).unwrap());
+        let queries = world.queries(QueryMix::default());
+        let queries = slice.iter().fold(queries, |queries, slice| queries.within(slice));
+        let candidates = (0..2000).map(|n| queries.precursor(n)).map(|(mz, charge)| {
+            let below =
+                |factor: f64| library.partition_point(|&other| other < (charge, mz * factor));
+            below(1.0 + 20e-6) - below(1.0 - 20e-6)
+        });
+        candidates.sum::<usize>() as f64 / 2000.0 * 5.0 * share
+    };
+    let whole = mean_candidates(1.0);
+    for share in [0.0025, 0.1] {
+        let sliced = mean_candidates(share);
+        assert!((sliced / whole - 1.0).abs() < 0.1, "{sliced} at {share}, and {whole} in all");
+    }
 }

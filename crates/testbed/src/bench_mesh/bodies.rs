@@ -3,11 +3,11 @@
 use api::{MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
 use bytes::Bytes;
 use futures::StreamExt;
-use generator::{QueryMix, QuerySource, World};
+use generator::{QueryMix, QuerySource};
 use tokio::sync::mpsc;
 
 use super::workload::{Batch, Workload};
-use crate::mesh::MeshOptions;
+use crate::mesh::Plan;
 
 /// As many decimals as an instrument's MGF export has.
 const MZ_DECIMALS: usize = 5;
@@ -22,9 +22,9 @@ pub struct Requests {
 }
 
 impl Requests {
-    pub fn new(options: &MeshOptions, workload: &Workload, stream: u64) -> Requests {
+    pub fn new(plan: &Plan, workload: &Workload, stream: u64) -> Requests {
         let mix = QueryMix { stream, crowded: workload.hot_bins, ..Default::default() };
-        Requests { queries: World::new(options.seed).queries(mix), min_score: workload.min_score }
+        Requests { queries: plan.queries(mix), min_score: workload.min_score }
     }
 
     pub fn body(&self, batch: &Batch) -> Bytes {
@@ -140,6 +140,8 @@ impl Supply {
 
 #[cfg(test)]
 mod tests {
+    use generator::World;
+
     use super::*;
 
     #[test]

@@ -96,7 +96,7 @@ pub async fn run(
     settings: RunSettings,
 ) -> anyhow::Result<Share> {
     let mut share = run_unchecked(mesh, workload, settings, None).await?;
-    let requests = Requests::new(&share.options, workload, settings.query_stream);
+    let requests = Requests::new(&mesh.plan, workload, settings.query_stream);
     let (plan, runs) = (mesh.plan.clone(), [(requests, std::mem::take(&mut share.sample))]);
     let exactness =
         tokio::task::spawn_blocking(move || sample::check(&plan, &runs)).await?.remove(0);
@@ -116,6 +116,10 @@ pub(super) async fn run_unchecked(
     let rates = [workload.batches_per_s, workload.greedy_batches_per_s];
     ensure!(rates.iter().all(|rate| (0.0..=1e5).contains(rate)), "rates must be from 0 to 100,000");
     let (plan, options) = (&mesh.plan, &mesh.plan.options);
+    ensure!(
+        !workload.hot_bins || options.mass_slice.is_none(),
+        "--hot-bins does not go with --mass-slice"
+    );
     workload.slowdown.validate(plan, workload.warm_up)?;
     let seed = options.seed.wrapping_add(step.as_ref().map_or(0, |step| step.number));
     let schedule = workload.schedule(seed, plan.labs.len(), options.researchers);
@@ -130,7 +134,7 @@ pub(super) async fn run_unchecked(
     let (is_step, ranges) = (step.is_some(), step.and_then(|step| step.ranges));
     let (timeout, memory) =
         if is_step { (STEP_TIMEOUT, STEP_MEMORY) } else { (TIMEOUT, usize::MAX) };
-    let requests = Requests::new(options, workload, settings.query_stream);
+    let requests = Requests::new(plan, workload, settings.query_stream);
     let cores = std::thread::available_parallelism()?.get();
     let memory = memory.min(available_memory() / 8);
     let supply = Supply::start(requests.clone(), batches, memory, cores.div_ceil(2));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use generator::{LabProfile, LabSource, QueryMix, World};
+use generator::{LabProfile, LabSource, MassSlice, QueryMix, World};
 
 use super::MeshOptions;
 use crate::oracle::Deposit;
@@ -13,6 +13,8 @@ pub const LIVE_DEPOSIT_SPECTRA: u32 = 1000;
 #[derive(Clone, Debug)]
 pub struct Collection {
     source: Arc<LabSource>,
+    /// Later deposits are never sliced, or they would soon make a slice denser than a whole lab.
+    later_source: Arc<LabSource>,
     /// How many spectra the lab starts with.
     pub prefilled_spectra: u64,
     deposit_size: u64,
@@ -20,15 +22,20 @@ pub struct Collection {
 
 impl Collection {
     /// One for each lab.
-    pub fn all(options: &MeshOptions) -> Vec<Collection> {
+    pub fn all(options: &MeshOptions, slice: Option<&MassSlice>) -> Vec<Collection> {
         let world = World::new(options.seed);
         let sizes = options.spectra_of_labs();
         let prepared_only = options.prepared_only();
         let specialists = (options.specialists * f64::from(options.labs)).round() as u32;
-        let collections = (0..).zip(sizes).map(|(lab, prefilled_spectra)| {
+        let collections = (0..).zip(sizes).map(|(lab, size)| {
             let profile = LabProfile { specialist: lab < specialists, prepared_only };
-            let source = Arc::new(world.lab(lab, profile));
-            Collection { source, prefilled_spectra, deposit_size: options.deposit_size }
+            let whole = world.lab(lab, profile);
+            Collection {
+                source: Arc::new(slice.into_iter().fold(whole.clone(), LabSource::within)),
+                later_source: Arc::new(whole),
+                prefilled_spectra: (size as f64 * options.mass_slice.unwrap_or(1.0)).round() as u64,
+                deposit_size: options.deposit_size,
+            }
         });
         collections.collect()
     }
@@ -40,11 +47,11 @@ impl Collection {
     /// The deposit with this number, from 1. There is no last one.
     pub fn deposit(&self, number: u32) -> Deposit {
         let before = u64::from(number - 1) * self.deposit_size;
-        let spectra = match self.prefilled_spectra.saturating_sub(before) {
-            0 => LIVE_DEPOSIT_SPECTRA,
-            left => left.min(self.deposit_size) as u32,
+        let (source, spectra) = match self.prefilled_spectra.saturating_sub(before) {
+            0 => (&self.later_source, LIVE_DEPOSIT_SPECTRA),
+            left => (&self.source, left.min(self.deposit_size) as u32),
         };
-        Deposit::Generated { source: self.source.clone(), deposit: number, spectra }
+        Deposit::Generated { source: source.clone(), deposit: number, spectra }
     }
 }
 

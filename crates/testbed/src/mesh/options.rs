@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use generator::{MassSlice, World};
 use serde::{Deserialize, Serialize};
 
 use super::LaunchError;
@@ -32,6 +33,10 @@ pub struct MeshOptions {
     #[arg(long, value_parser = parse_lab_sizes, default_value = "", hide_default_value = true)]
     #[arg(value_name = "SPECTRA", help_heading = "Labs")]
     pub lab_sizes: LabSizes,
+    /// Keep only this share of every lab's spectra, in a few narrow ranges of precursors, and put all
+    /// queries there. A query meets as many candidates as in whole labs, whose sizes the flags still give.
+    #[arg(long, value_name = "SHARE", help_heading = "Labs")]
+    pub mass_slice: Option<f64>,
     /// The most spectra in each of the deposits that a lab starts with.
     #[arg(long, default_value_t = usual_deposit_size(), value_name = "SPECTRA", help_heading = "Labs")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
@@ -155,7 +160,12 @@ impl MeshOptions {
         self.fan_out.unwrap_or(if is_crowded { 128 } else { 32 })
     }
 
-    /// How many spectra each lab starts with.
+    pub(super) fn slice(&self) -> Option<MassSlice> {
+        let share = self.mass_slice.filter(|&share| share < 1.0)?;
+        Some(MassSlice::new(&World::new(self.seed), share))
+    }
+
+    /// How many spectra each lab starts with, if it is whole.
     pub fn spectra_of_labs(&self) -> Vec<u64> {
         match self.lab_sizes.as_slice() {
             [] => generator::lab_sizes(self.seed, self.labs as usize, self.spectra_per_lab),
@@ -179,6 +189,10 @@ impl MeshOptions {
             "--directory-replicas must be 3 or 5"
         } else if !(0.0..=1.0).contains(&self.specialists) {
             "--specialists must be between 0 and 1"
+        } else if self.mass_slice.is_some_and(|f| !(MassSlice::LEAST_SHARE..=1.0).contains(&f)) {
+            "--mass-slice must be between 0.0005 and 1"
+        } else if self.mass_slice.is_some() && self.specialists > 0.0 {
+            "--mass-slice does not go with --specialists"
         } else if ![0, self.labs as usize].contains(&self.lab_sizes.len()) {
             "--lab-sizes must give one size for each of the --labs"
         } else if self.machine >= self.hosts.len().max(1) {
@@ -197,6 +211,7 @@ impl MeshOptions {
                 format!("--spectra-per-lab {}", options.spectra_per_lab),
                 format!("--lab-sizes {:?}", options.lab_sizes),
                 format!("--seed {}", options.seed),
+                format!("--mass-slice {}", options.mass_slice.unwrap_or(1.0)),
                 format!("--deposit-size {}", options.deposit_size),
                 format!("--pack-labs {}", if options.pack_labs { "on" } else { "off" }),
                 format!("--peaks {}", if options.prepared_only() { "prepared" } else { "all" }),

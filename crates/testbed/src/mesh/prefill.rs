@@ -86,7 +86,8 @@ pub fn prefill_own_lab(
     }
     let order = fs::read(&path).and_then(|text| Ok(serde_json::from_slice(&text)?));
     let Order { options, lab, lab_name } = order.map_err(LaunchError::at(&path))?;
-    let (collection, began) = (Collection::all(&options).swap_remove(lab), Instant::now());
+    let (collection, began) =
+        (Collection::all(&options, options.slice().as_ref()).swap_remove(lab), Instant::now());
     empty(&config.data_dir)?;
     let library = Library::open_with_index_in_memory(&config.data_dir)?;
     let work = || {

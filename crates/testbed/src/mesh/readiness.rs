@@ -5,7 +5,7 @@ use std::time::Duration;
 use api::{Coverage, QuerySpectrum, SearchAnswer, SearchRequest, Status};
 use bytes::Bytes;
 use futures::StreamExt;
-use generator::{QueryMix, World};
+use generator::QueryMix;
 
 use super::LocalMesh;
 use crate::http::Http;
@@ -34,7 +34,7 @@ pub struct Lack {
 impl<'a> Readiness<'a> {
     pub fn new(mesh: &'a LocalMesh) -> Readiness<'a> {
         let options = &mesh.plan.options;
-        let queries = World::new(options.seed).queries(QueryMix::default());
+        let queries = mesh.plan.queries(QueryMix::default());
         let spectra = (0..16).map(|n| QuerySpectrum::new(n.to_string(), queries.spectrum(n)));
         let probe = SearchRequest {
             spectra: spectra.collect(),

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use api::{MeshFile, MeshLab, MeshNode, MeshResearcher};
-use generator::{QueryMix, World};
+use generator::QueryMix;
 use net::{Authority, Identity, NetConfig, Role, WanConfig};
 use node::config::{
     AggregatorConfig, DirectoryConfig, GatewayConfig, LabConfig, NodeConfig, RoleConfig, Tuning,
@@ -56,7 +56,7 @@ impl<'a> Setup<'a> {
     /// New measurements of popular peptides. Their titles give away what they really are.
     fn write_example(&self, path: &Path) -> std::io::Result<()> {
         let mix = QueryMix { unheld_share: 0.0, hot_share: 1.0, ..Default::default() };
-        let queries = World::new(self.plan.options.seed).queries(mix);
+        let queries = self.plan.queries(mix);
         let mut mgf = Vec::new();
         for scan in 0..EXAMPLE_QUERIES {
             let title = format!("scan={scan}, generated from {}", queries.peptide(scan));

@@ -26,7 +26,7 @@ use super::bodies::Requests;
 use super::run::{AsStep, run_unchecked};
 use super::sample_ranges::SampleRanges;
 use super::{RunSettings, Workload};
-use crate::mesh::{Mesh, MeshOptions};
+use crate::mesh::{Mesh, MeshOptions, Plan};
 
 /// From the end of a step to the next one's warm-up: time for the last answers, and to write a share.
 const GAP: Duration = Duration::from_secs(3);
@@ -71,7 +71,7 @@ pub async fn run(
     let results = Results::create(&scale.results, options.machine)?;
     let disks = [Some(dir.to_owned()), options.second_dir.clone()].into_iter().flatten();
     let vitals = VitalsRecorder::start(results.clone(), options.machine, disks.collect());
-    let ranges = sample_ranges(options, scale, workload);
+    let ranges = sample_ranges(&Plan::new(options)?, scale, workload);
     let mut mesh = Mesh::launch(dir, options, binary).await?;
     let bulletin = Bulletin::open(&mesh).await?;
     vitals.watch_labs(&mesh);
@@ -123,7 +123,7 @@ pub async fn run(
 
 /// Wide enough that each step is sent about twice as many spectra in them as it is to check.
 fn sample_ranges(
-    options: &MeshOptions,
+    plan: &Plan,
     scale: &ScaleOptions,
     common: &Workload,
 ) -> Option<Arc<SampleRanges>> {
@@ -132,9 +132,12 @@ fn sample_ranges(
         let check = step.workload(common, mean_batch, &scale.steps).check;
         2.0 * check as f64 / (step.batches_per_s * mean_batch * step.seconds as f64)
     });
-    let (share, queries) = (needed.fold(0.0, f64::max), Requests::new(options, common, 0).queries);
-    let draw = || SampleRanges::draw(&queries, options.seed, scale.check_ranges, share);
-    (scale.check_ranges > 0 && share < 0.25).then(draw).map(Arc::new)
+    let (share, queries) = (needed.fold(0.0, f64::max), Requests::new(plan, common, 0).queries);
+    let draw = || SampleRanges::draw(&queries, plan.options.seed, scale.check_ranges, share);
+    // The queries of a slice share their candidates already.
+    (scale.check_ranges > 0 && share < 0.25 && plan.options.mass_slice.is_none())
+        .then(draw)
+        .map(Arc::new)
 }
 
 async fn sleep_until(time: SystemTime) {

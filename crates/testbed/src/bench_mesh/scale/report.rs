@@ -50,7 +50,7 @@ impl ScaleReport {
             // Only a machine that sent batches is sure to know their size.
             shares.sort_by_key(|share| (share.batches.offered.is_empty(), share.options.machine));
             let first = &shares[0];
-            let requests = Requests::new(&first.options, &first.workload, first.query_stream);
+            let requests = Requests::new(&plan, &first.workload, first.query_stream);
             let sample = shares.iter_mut().flat_map(|share| std::mem::take(&mut share.sample));
             samples.push((requests, sample.collect()));
             steps.push(join(&plan, shares, &mut earlier)?);

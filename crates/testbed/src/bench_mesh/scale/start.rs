@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use generator::{QueryMix, World};
+use generator::QueryMix;
 
 use super::super::bodies::Requests;
 use super::super::skim;
@@ -52,7 +52,7 @@ async fn watch_labs(
     vitals: &VitalsRecorder,
 ) {
     let Some(gateway) = mesh.file.gateways.first() else { return std::future::pending().await };
-    let queries = World::new(mesh.plan.options.seed).queries(QueryMix::default());
+    let queries = mesh.plan.queries(QueryMix::default());
     let requests = Requests { queries, min_score: None };
     let (http, labs) = (Http::default(), mesh.plan.labs.len());
     let (mut last_told, mut post_at) = (None, f64::INFINITY);
