@@ -114,6 +114,13 @@ impl Library {
         Ok(manifest)
     }
 
+    /// The same for the log alone. A node that lacks many deposits indexes them together afterwards.
+    pub fn restore(&self, digest: Digest, copy: Draft) -> Result<Manifest, Error> {
+        let manifest = file::replay(copy.read()?, &digest, |_| ())?;
+        self.log.commit(copy, &digest)?;
+        Ok(manifest)
+    }
+
     /// Opens a deposit's file, to be copied to another node of the lab.
     pub fn export(&self, digest: &Digest) -> Result<File, Error> {
         Ok(File::open(self.log.path(digest))?)

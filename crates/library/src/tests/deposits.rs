@@ -120,3 +120,28 @@ fn a_copy_is_adopted_only_under_its_own_digest() {
     assert_eq!(library.digests(), [digest(1)]);
     assert_eq!(replayed(&library, 1).unwrap(), entries(1, 50));
 }
+
+/// Version 0.1 wrote this file. Every later version must read it.
+#[test]
+fn a_log_of_the_first_format_is_still_read() {
+    let (sample, folder) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/testdata/format-1/log"), tempdir().unwrap());
+    let file = fs::read_dir(sample).unwrap().next().unwrap().unwrap();
+    fs::create_dir(folder.path().join("log")).unwrap();
+    fs::copy(file.path(), folder.path().join("log").join(file.file_name())).unwrap();
+
+    let library = Library::open(folder.path()).unwrap();
+    let (digest, mut entries) = (library.digests()[0], Vec::new());
+    let manifest = library.replay(&digest, |entry| entries.push(entry.clone())).unwrap();
+    let spectrum = Spectrum {
+        precursor_mz: 582.3189,
+        charge: Some(2),
+        mz: vec![147.1128, 218.1499, 951.478234],
+        intensity: vec![1200.5, 310.0, 88000.25],
+    };
+    let usi = Some("mzspec:PXD000001:run:scan:17".to_owned());
+    assert_eq!(entries[0], Entry { index: 0, peptide: "LVNELTEFAK".into(), usi, spectrum });
+    assert_eq!((&*manifest.name, &*entries[1].peptide), ("s.mgf", "PEPTIDEK"));
+    library.confirm(&digest, 1).unwrap();
+    assert_eq!(searchable(&library), 2);
+}

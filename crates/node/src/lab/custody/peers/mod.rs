@@ -119,7 +119,9 @@ impl Peer {
         let (mut link, answer) = self.ask(custody, Message::Fetch(digest)).await?;
         let has_it = answer != Message::Lacking;
         if has_it {
-            custody.adopt(digest, link.receive_file(custody, answer).await?).await?;
+            let copy = link.receive_file(custody, answer).await?;
+            custody.on_disk(move |library| library.restore(digest, copy)).await?;
+            custody.take_note_of(digest);
         }
         self.put_back(link);
         Ok(has_it)

@@ -22,20 +22,16 @@ pub async fn run(custody: Arc<Custody>) {
 
 /// Says whether nothing is left to do.
 async fn catch_up(custody: &Arc<Custody>) -> bool {
-    let mut wanted = custody.state().ledger.unsearchable();
-    // The operator should hear of what is lost before a long rebuild, not after it.
-    wanted.sort_by_cached_key(|record| custody.library.holds(&record.digest));
+    let wanted = custody.state().ledger.unsearchable();
     let mut sources = Sources::all(custody);
     let (mut is_done, mut is_hindered) = (true, false);
     let mut hinder = |obstacle| {
         is_hindered = true;
         custody.state().obstacle = Some(obstacle);
     };
-    let first_held = wanted.iter().position(|record| custody.library.holds(&record.digest));
-    for (nth, record) in wanted.iter().enumerate() {
-        if Some(nth) == first_held && nth + 1 < wanted.len() {
-            custody.index_together(&wanted[nth..]).await;
-        }
+    // The log first: the operator should hear of what is lost before a long rebuild, not after it.
+    let mut held = Vec::new();
+    for record in wanted {
         // A long refill must not fetch what has been withdrawn since it began.
         if custody.state().ledger.is_retired(record.number) {
             continue;
@@ -46,10 +42,16 @@ async fn catch_up(custody: &Arc<Custody>) -> bool {
         };
         // A silent peer is no proof of a loss, and an operator who is told of one may retire the
         // deposit, which cannot be undone.
-        note_loss(custody, record, is_held == Ok(false));
-        if is_held != Ok(true) {
-            is_done = false;
-        } else if let Err(error) = custody.install(record).await {
+        note_loss(custody, &record, is_held == Ok(false));
+        is_done &= is_held == Ok(true);
+        held.extend((is_held == Ok(true)).then_some(record));
+    }
+    held.retain(|record| !custody.state().ledger.is_retired(record.number));
+    if held.len() > 1 {
+        custody.index_together(&held).await;
+    }
+    for record in held {
+        if let Err(error) = custody.install(&record).await {
             tracing::warn!(deposit = record.number, %error, "cannot index a deposit");
             is_done = false;
             match error {
