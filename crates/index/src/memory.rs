@@ -6,6 +6,8 @@ use std::ops::{Deref, DerefMut, Range};
 use memmap2::MmapMut;
 
 const HUGE_PAGE: usize = 2 << 20;
+/// Memory goes back in steps of this. Hundreds of runs are read at one pace, and each lags by a step.
+const RELEASED: usize = 256 << 10;
 
 /// Its bytes start on a page.
 pub(crate) struct Memory {
@@ -35,9 +37,9 @@ impl Memory {
         Ok(memory)
     }
 
-    /// Hands back the whole huge pages that a reader has left behind by passing over `read`.
+    /// Hands back the pages that a reader has left behind by passing over `read`.
     pub fn release(&mut self, read: Range<usize>) {
-        let [start, end] = [read.start, read.end].map(|offset| offset / HUGE_PAGE * HUGE_PAGE);
+        let [start, end] = [read.start, read.end].map(|offset| offset / RELEASED * RELEASED);
         if start < end {
             let (advice, offset) = (memmap2::UncheckedAdvice::DontNeed, self.bytes.start + start);
             // SAFETY: this zeroes the bytes, which `&mut self` allows.

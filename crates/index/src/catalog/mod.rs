@@ -4,6 +4,8 @@ mod bulk;
 mod merge;
 mod policy;
 mod scrub;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashSet;
 use std::path::Path;

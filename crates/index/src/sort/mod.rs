@@ -146,6 +146,11 @@ impl Sorter {
         }
         let (precursor_mz, index) = (spectrum.precursor_mz, *index);
         let spectrum = Stored { charge, key, precursor_mz, deposit, index, peptide, usi, peaks };
+        if self.batch.bytes.len() > self.run_bytes / 16 {
+            // Doubling on would leave as much again with the allocator.
+            let room = self.run_bytes + packed::MAX_BYTES;
+            self.batch.bytes.reserve_exact(room.saturating_sub(self.batch.bytes.len()));
+        }
         self.batch.push(&spectrum);
         self.bins.insert(key, charge);
         if self.batch.bytes.len() >= self.run_bytes {

@@ -11,6 +11,8 @@ use spectra::MAX_PEAKS;
 
 use crate::stored::{Place, Stored, place_of};
 
+/// More than any record takes.
+pub(super) const MAX_BYTES: usize = 4096;
 const KEYS_PER_MZ: f64 = 100_000.0;
 const HAS_PRECURSOR: u8 = 1 << 7;
 const PEPTIDE_BITS: u32 = 12;
