@@ -152,8 +152,8 @@ impl LeafLink {
             [target] if target.lab == self.lab => target.pin,
             _ => return Err(Reason::Unreachable),
         };
-        // A gateway that asks the lab to vouch may have been out of touch for any length of time.
-        let at_least = if ask.terms.vouch { state.retired.len() } else { state.retired_at_least };
+        // A gateway that asks the lab to vouch is told below what it has missed.
+        let at_least = if ask.terms.vouch { 0 } else { state.retired_at_least };
         let can_leave_out = at_least..=state.retired.len();
         if state.through < pin.deposits || !can_leave_out.contains(&(pin.retired as usize)) {
             return Err(if state.damaged { Reason::Damaged } else { Reason::Behind });
@@ -166,7 +166,10 @@ impl LeafLink {
             Some(deposits) if deposits > pin.deposits && !ask.terms.as_of => {
                 Err(Reason::Ahead(deposits))
             }
-            Some(_) => Ok(()),
+            Some(_) => match state.retired.get(pin.retired as usize) {
+                Some(&number) => Err(Reason::AlsoRetired(number)),
+                None => Ok(()),
+            },
         }
     }
 }

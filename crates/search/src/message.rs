@@ -208,6 +208,8 @@ pub enum Reason {
     Unproven,
     /// Without a directory, it vouches for this many deposits, which is more than its pin.
     Ahead(u32),
+    /// Without a directory, it says that this deposit was the next to be retired after its pin's.
+    AlsoRetired(u32),
     /// It sent something that no honest lab would.
     Invalid,
     /// Its policy does not allow the search.
@@ -238,7 +240,7 @@ impl fmt::Display for Reason {
             Reason::Overloaded => "overloaded",
             Reason::Behind => "behind",
             Reason::Damaged => "damaged",
-            Reason::Unproven | Reason::Ahead(_) => "unproven",
+            Reason::Unproven | Reason::Ahead(_) | Reason::AlsoRetired(_) => "unproven",
             Reason::Invalid => "invalid",
             Reason::Declined(_) => "declined",
             Reason::Excluded => "excluded",

@@ -138,6 +138,18 @@ impl View {
         }
     }
 
+    /// A lab that was `pinned` so says which of its deposits was retired next.
+    pub fn note_retired(&mut self, pinned: &Member, number: u32) {
+        let roster = Arc::make_mut(self.vouched.get_or_insert_with(|| self.roster.clone()));
+        if let Some(member) = roster.iter_mut().find(|member| member.id == pinned.id)
+            && member.retired == pinned.retired
+            && (1..=member.deposits).contains(&number)
+            && !member.retired.contains(&number)
+        {
+            member.retired = member.retired.iter().copied().chain([number]).collect();
+        }
+    }
+
     /// The directory has spoken again.
     pub fn forget_vouched(&mut self) {
         self.vouched = None;

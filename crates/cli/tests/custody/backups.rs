@@ -32,19 +32,18 @@ async fn a_running_gateway_and_lab_notice_even_once_the_revision_has_caught_up()
     curator.deposit(3).await;
     lab.await_covered(&[1, 2, 3]).await;
 
-    let gateway = "gateway-0-0";
-    [gateway, LAB].iter().for_each(|node| lab.mesh.pause(node));
+    [GATEWAY, LAB].iter().for_each(|node| lab.mesh.pause(node));
     lab.restore_directory(backup);
     let admin = lab.mesh.directory().unwrap();
     for serial in 1..=20 {
         eventually(async || admin.revoke_certificate(serial).await.map_err(|e| e.to_string()))
             .await;
     }
-    [gateway, LAB].iter().for_each(|node| lab.mesh.resume(node));
+    [GATEWAY, LAB].iter().for_each(|node| lab.mesh.resume(node));
 
     assert_eq!(curator.deposit(4).await, 4);
     lab.await_covered(&[1, 2, 3, 4]).await;
-    for node in [gateway, LAB] {
+    for node in [GATEWAY, LAB] {
         eventually(async || has_logged_the_loss(&lab, node)).await;
     }
     let is_noted = async || match admin.roster().await {
@@ -63,7 +62,7 @@ async fn a_gateway_that_remembers_nothing_waits_for_a_lab_that_is_down() {
         curator.deposit(seed).await;
     }
 
-    let nodes = ["gateway-0-0", NODES[0], NODES[1]];
+    let nodes = [GATEWAY, NODES[0], NODES[1]];
     nodes.iter().for_each(|node| lab.mesh.kill(node));
     lab.restore_directory(backup);
     lab.mesh.restart(nodes[0]).unwrap();

@@ -16,6 +16,8 @@ pub const LAB: &str = "lab-0000";
 /// The lab's nodes.
 pub const NODES: [&str; 3] = [LAB, "lab-0000-1", "lab-0000-2"];
 pub const DIRECTORY: [&str; 3] = ["directory-0", "directory-1", "directory-2"];
+/// The one that is searched.
+pub const GATEWAY: &str = "gateway-0-0";
 pub const SPECTRA: u32 = 60;
 /// Only keeps a broken mesh from hanging the tests.
 const PATIENCE: Duration = Duration::from_secs(90);

@@ -144,3 +144,21 @@ async fn a_lab_leaves_by_itself_and_a_backup_of_the_directory_does_not_bring_it_
     };
     eventually(has_left).await;
 }
+
+#[tokio::test]
+async fn a_gateway_that_missed_withdrawals_hears_of_them_from_the_lab() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    curator.deposit(2).await;
+    lab.await_covered(&[1, 2]).await;
+
+    lab.mesh.pause(GATEWAY);
+    curator.deposit(3).await;
+    for path in ["deposits/3", "deposits/1"] {
+        assert_eq!(curator.delete(path).await, 200);
+    }
+    DIRECTORY.iter().for_each(|replica| lab.mesh.kill(replica));
+    lab.mesh.resume(GATEWAY);
+    await_retired(&lab, &[1, 2, 3], &[3, 1]).await;
+}

@@ -45,6 +45,9 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
             Reason::Ahead(deposits) => {
                 gateway.knowledge.write().view.note_vouched(member.id, deposits);
             }
+            Reason::AlsoRetired(number) => {
+                gateway.knowledge.write().view.note_retired(member, number)
+            }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {
                 gateway.switchboard.tell(|desk, now| desk.remind(member.reminder(), now));

@@ -23,7 +23,7 @@ impl Relay {
         for &(place, outcome) in troubled {
             let retry = match outcome {
                 // The gateway needs this count, which another node's refusal would replace.
-                Outcome::Missing(Reason::Ahead(_)) => false,
+                Outcome::Missing(Reason::Ahead(_) | Reason::AlsoRetired(_)) => false,
                 // All nodes of a lab have one policy.
                 Outcome::Missing(Reason::Declined(_)) => false,
                 // Another node of the same lab may be in better shape.
@@ -62,9 +62,9 @@ impl Relay {
                 Outcome::Missing(Reason::Stalled) if is_hoped_for => {
                     gathering.record(place, Outcome::Late);
                 }
-                Outcome::Missing(Reason::Ahead(_) | Reason::Declined(_)) => {
-                    gathering.record(place, outcome)
-                }
+                Outcome::Missing(
+                    Reason::Ahead(_) | Reason::AlsoRetired(_) | Reason::Declined(_),
+                ) => gathering.record(place, outcome),
                 Outcome::Missing(_) if is_hoped_for => {}
                 _ => gathering.record(place, outcome),
             }

@@ -12,9 +12,9 @@ use tokio::time::sleep;
 
 use super::Custody;
 
-/// Gateways hear of a retirement about 1.5 s after the lab, and until then their batches count the
-/// deposit. The lab keeps it this much longer, so that it is not `behind` for them.
-const TIME_FOR_GATEWAYS: Duration = Duration::from_secs(4);
+/// A gateway's batches count a deposit until it hears of the retirement, or its view expires after
+/// 8 s. The lab keeps the deposit for that long, so that it is not `behind` for them.
+const TIME_FOR_GATEWAYS: Duration = Duration::from_secs(9);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 /// Apart from [`run`], which a large index can keep busy for minutes.
