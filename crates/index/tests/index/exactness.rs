@@ -13,7 +13,7 @@ pub fn searchers() -> Vec<Searcher> {
     Simd::ALL.map(Searcher::up_to).into_iter().chain([Searcher::plain()]).collect()
 }
 
-fn random_options(random: &mut StdRng) -> SearchOptions {
+pub fn random_options(random: &mut StdRng) -> SearchOptions {
     use {FragmentTolerance as Fragment, PrecursorTolerance as Precursor};
     let precursors = [0.0, 2.0, 20.0, 20.0].map(Precursor::Ppm);
     let fragments = [0.0, 0.02, 0.02, 0.02, 0.06, 0.5, 1.0].map(Fragment::Da);

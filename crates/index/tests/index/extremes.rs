@@ -1,0 +1,128 @@
+//! Libraries that defeat the kernel's bounds, and segments whose bytes are wrong.
+
+use std::fs;
+use std::path::Path;
+
+use rand::prelude::*;
+use spectra::{
+    Distinct, Entry, FragmentTolerance, HitRef, PackedQuery, Query, SearchOptions, Spectrum,
+};
+use spectramesh_index::{Index, Probe, Scope, Tuning};
+
+use crate::exactness::{random_options, searchers};
+use crate::fixture::{BruteForce, Chemistry, install, pack, search};
+
+fn compact_index(dir: &Path) -> Index {
+    Index::open_tuned(dir, Tuning { fragment_index_rows: 0, ..Tuning::default() }).unwrap()
+}
+
+/// Fifty peaks, spread at random over `width` above m/z 500.
+fn spectrum(random: &mut StdRng, width: f64) -> Spectrum {
+    Spectrum {
+        precursor_mz: 2000.0,
+        charge: Some(2),
+        mz: (0..50).map(|_| 500.0 + random.random_range(0.0..width)).collect(),
+        intensity: (0..50).map(|_| *[1.0, 4.0, 99.0].choose(random).unwrap()).collect(),
+    }
+}
+
+fn library(count: u32, peptides: u32, mut spectrum: impl FnMut() -> Spectrum) -> Vec<Entry> {
+    let peptide = |index| format!("PEPT{}K", index % peptides);
+    let entry = |index| Entry { index, peptide: peptide(index), usi: None, spectrum: spectrum() };
+    (0..count).map(entry).collect()
+}
+
+fn assert_exact(entries: Vec<Entry>, other_query: &Spectrum) {
+    let queries = [&entries[entries.len() / 2].spectrum, other_query].map(Query::prepare);
+    let dir = tempfile::tempdir().unwrap();
+    let (index, deposits) = (compact_index(dir.path()), [entries]);
+    install(&index, 1, &deposits[0]);
+    let (snapshot, brute_force) = (index.snapshot(), BruteForce::new(&deposits));
+    for (distinct, fragment) in [(Distinct::Peptide, 0.02), (Distinct::Spectrum, 0.5)] {
+        let fragment = FragmentTolerance::Da(fragment);
+        let options = SearchOptions { distinct, fragment, ..SearchOptions::default() };
+        for query in &queries {
+            let expected = brute_force.search(Scope::EVERYTHING, &options, query);
+            assert!(!expected.is_empty());
+            for searcher in &mut searchers() {
+                let probes = [(query.clone(), 0)];
+                let hits = search(searcher, &snapshot, Scope::EVERYTHING, &options, &probes);
+                assert_eq!(hits[0], expected, "{options:?}");
+            }
+        }
+    }
+}
+
+/// They fill several legs of blocks, and every one ties with every other.
+#[test]
+fn copies_of_one_spectrum() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let one = spectrum(random, 10.0);
+    assert_exact(library(55_000, 2, || one.clone()), &spectrum(random, 10.0));
+}
+
+#[test]
+fn no_replicates_at_all() {
+    let random = &mut StdRng::seed_from_u64(2);
+    let query = spectrum(random, 900.0);
+    assert_exact(library(8000, u32::MAX, || spectrum(random, 900.0)), &query);
+}
+
+/// The small library is searched through its postings. The large one has too many for that.
+#[test]
+fn fifty_peaks_within_one_tolerance() {
+    let random = &mut StdRng::seed_from_u64(3);
+    for (count, peptides) in [(40, 3), (40, u32::MAX), (300, 100)] {
+        let query = spectrum(random, 0.02);
+        assert_exact(library(count, peptides, || spectrum(random, 0.02)), &query);
+    }
+}
+
+/// The file's checksum is made to fit, so this stands for damage to a running lab's memory.
+#[test]
+fn no_bytes_of_a_compact_segment_crash_a_search_or_forge_a_hit() {
+    let mut chemistry = Chemistry::new(5);
+    let entries = chemistry.deposit(400);
+    let dir = tempfile::tempdir().unwrap();
+    install(&compact_index(dir.path()), 1, &entries);
+    let read = |file: std::io::Result<fs::DirEntry>| {
+        let path = file.unwrap().path();
+        (fs::read(&path).unwrap(), path)
+    };
+    let mut files: Vec<_> = fs::read_dir(dir.path()).unwrap().map(read).collect();
+    files.sort_by_key(|(bytes, _)| bytes.len());
+    let (sound, path) = files.pop().unwrap();
+
+    let (mut searchers, mut hits, mut stops) = (searchers(), 0, 0);
+    for _ in 0..400 {
+        let (random, mut bytes) = (&mut chemistry.random, sound[..sound.len() - 4].to_vec());
+        for _ in 0..*[1, 4, 40].choose(random).unwrap() {
+            let start = random.random_range(0..bytes.len());
+            let (length, byte) = (*[1, 4, 300].choose(random).unwrap(), random.random());
+            let byte = *[0, 255, byte].choose(random).unwrap();
+            bytes[start..].iter_mut().take(length).for_each(|old| *old = byte);
+        }
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        fs::write(&path, bytes).unwrap();
+        files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+
+        let (options, query) = (random_options(random), pack(&chemistry.query()));
+        let probes = [Probe { query: PackedQuery::split(&query).unwrap().0, threshold: 0 }];
+        let snapshot = compact_index(dir.path()).snapshot();
+        for searcher in &mut searchers {
+            let check = |_, hit: HitRef<'_>| {
+                let Entry { peptide, usi, spectrum, .. } = &entries[hit.index as usize];
+                assert_eq!((hit.deposit, hit.precursor_mz), (1, spectrum.precursor_mz));
+                assert_eq!(hit.peptide, peptide.as_bytes());
+                assert_eq!(hit.usi, usi.as_deref().unwrap_or("").as_bytes());
+                hits += 1;
+            };
+            let scope = Scope::EVERYTHING;
+            if searcher.search(&snapshot, scope, &options, &probes, &mut || true, check).is_err() {
+                assert!(snapshot.is_damaged());
+                stops += 1;
+            }
+        }
+    }
+    assert!(hits > 100 && stops > 100, "{hits} hits, {stops} searches stopped");
+}
