@@ -20,19 +20,6 @@ pub(crate) fn line(address: usize) {
     let _ = address;
 }
 
-/// Draws a line that has already arrived into the first-level cache.
-#[inline(always)]
-pub(crate) fn near(address: usize) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: as for `line`.
-    #[allow(unsafe_code, unused_unsafe)]
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(address));
-    }
-    let _ = address;
-}
-
 #[inline(always)]
 pub(crate) fn address_of<T: ?Sized>(value: &T) -> usize {
     std::ptr::from_ref(value).addr()

@@ -7,7 +7,7 @@
 
 use bytemuck::{Pod, Zeroable, cast_slice, from_bytes};
 
-use super::posting::{Column, Line};
+use super::posting::{Column, Columns, Line};
 use super::{Damaged, GROUPS, Label};
 
 pub(super) const ALIGNMENT: usize = 64;
@@ -76,7 +76,7 @@ impl BlockEntry {
     pub(super) fn is_sound(&self, body_bytes: usize) -> bool {
         self.offset.is_multiple_of(ALIGNMENT as u64)
             && self.offset.saturating_add(self.bytes.into()) <= body_bytes as u64
-            && self.columns_start() <= self.bytes as usize
+            && self.columns_start() + Column::READ_BYTES <= self.bytes as usize
             && self.first_key <= self.last_key
             && usize::from(self.groups) <= GROUPS
     }
@@ -105,11 +105,12 @@ impl<'a> Block<'a> {
         cast_slice(&self.bytes[self.entry.lines_start()..self.entry.columns_start()])
     }
 
-    /// Any `start` gives some column.
     #[inline(always)]
-    pub fn column(self, start: u32) -> Column<'a> {
-        let last = self.bytes.last_chunk().expect("a block has a head");
-        Column(self.bytes.get(start as usize..).and_then(<[u8]>::first_chunk).unwrap_or(last))
+    pub fn columns(self) -> Columns<'a> {
+        let bytes = &self.bytes[self.entry.columns_start()..];
+        // Said here, this spares every read its own check.
+        assert!(bytes.len() >= Column::READ_BYTES);
+        Columns(bytes)
     }
 
     #[inline(always)]

@@ -10,7 +10,10 @@ use super::posting::{Column, Line, MAX_OFFSET, MIN_SINGLE_OFFSET, Posting};
 use super::{BlockEntry, GROUPS, Head, LANES, ones};
 
 /// A directory's entries have 16 bits.
-const MAX_POSTINGS: usize = u16::MAX as usize / Line::SLOTS * Line::POSTINGS;
+const MAX_LINES: usize = u16::MAX as usize / Line::SLOTS;
+const MAX_POSTINGS: usize = MAX_LINES * Line::POSTINGS;
+/// So has a line's base. Each line may need two bytes to align its first column.
+const MAX_COLUMN_BYTES: usize = u16::MAX as usize * Line::COLUMN_ALIGNMENT - 2 * MAX_LINES;
 
 #[derive(Default)]
 pub(super) struct BlockWriter {
@@ -37,7 +40,8 @@ struct Group {
 
 #[derive(Clone, Copy, Default)]
 struct Unsorted {
-    posting: Posting,
+    /// A column's has no place yet.
+    posting: u32,
     cell: u16,
     /// 0 for a single.
     column_bytes: u16,
@@ -54,8 +58,9 @@ impl BlockWriter {
         is_first: bool,
         out: &mut Vec<u8>,
     ) {
-        let is_full =
-            self.groups.len() == GROUPS || self.postings.len() + LANES * MAX_PEAKS > MAX_POSTINGS;
+        let is_full = self.groups.len() == GROUPS
+            || self.postings.len() + LANES * MAX_PEAKS > MAX_POSTINGS
+            || self.columns.len() + 4 * LANES * MAX_PEAKS > MAX_COLUMN_BYTES;
         if is_full || charge != self.charge {
             self.close(out);
         }
@@ -124,7 +129,7 @@ impl BlockWriter {
                 (0, highest.div_ceil(WHOLE_SHARE) as u8)
             };
             self.postings.push(Unsorted {
-                posting: Posting { weight, place, group, bin: bin as u8 },
+                posting: Posting::new(bin as u8, group, place, weight).0,
                 cell: cell_of(bin) as u16,
                 column_bytes: (self.columns.len() - column_start) as u16,
                 column_start: column_start as u32,
@@ -151,25 +156,12 @@ impl BlockWriter {
             ..BlockEntry::default()
         };
         let start = out.len();
-        out.extend_from_slice(bytes_of(&self.head(&entry)));
+        out.resize(start + size_of::<Head>(), 0);
         out.extend_from_slice(cast_slice(&directory));
         out.resize(start + entry.columns_start(), 0);
-        // So that every column can be copied as a fixed number of bytes.
-        self.columns.extend([0; Column::MAX_BYTES]);
-        for (nth, postings) in sorted.chunks(Line::POSTINGS).enumerate() {
-            let first_column = out.len();
-            let mut line = Line { columns: (first_column - start) as u32, ..Line::zeroed() };
-            for (slot, unsorted) in line.postings.iter_mut().zip(postings) {
-                let (column, bytes) = (out.len(), usize::from(unsorted.column_bytes));
-                *slot = unsorted.posting;
-                slot.place |= if bytes == 0 { 0 } else { ((column - first_column) / 2) as u8 };
-                let source = &self.columns[unsorted.column_start as usize..];
-                out.extend_from_slice(&source[..Column::MAX_BYTES]);
-                out.truncate(column + bytes);
-            }
-            out[start + entry.lines_start() + nth * size_of::<Line>()..][..size_of::<Line>()]
-                .copy_from_slice(bytes_of(&line));
-        }
+        self.write_lines(&sorted, start + entry.lines_start(), out);
+        let head = self.head(&entry, out.len() - start);
+        out[start..][..size_of::<Head>()].copy_from_slice(bytes_of(&head));
         out.append(&mut self.labels);
         // The last label is read as far as any other.
         let bytes = (out.len() - start + Label::READ_BYTES).next_multiple_of(ALIGNMENT);
@@ -183,8 +175,32 @@ impl BlockWriter {
         self.columns.clear();
     }
 
-    fn head(&self, entry: &BlockEntry) -> Head {
-        let (mut head, labels_start) = (Head::zeroed(), entry.columns_start() + self.columns.len());
+    /// Fills in the lines at `lines_start`, and appends their columns.
+    fn write_lines(&mut self, sorted: &[Unsorted], lines_start: usize, out: &mut Vec<u8>) {
+        // So that every column can be copied as a fixed number of bytes.
+        self.columns.extend([0; Column::MAX_BYTES]);
+        let columns_start = out.len();
+        for (nth, postings) in sorted.chunks(Line::POSTINGS).enumerate() {
+            let base = (out.len() - columns_start).div_ceil(Line::COLUMN_ALIGNMENT);
+            let (first_column, mut line) =
+                (columns_start + base * Line::COLUMN_ALIGNMENT, Line::zeroed());
+            out.resize(first_column, 0);
+            line.0[Line::POSTINGS] = (base as u32) << 16;
+            for (slot, unsorted) in line.0.iter_mut().zip(postings) {
+                let (column, bytes) = (out.len(), usize::from(unsorted.column_bytes));
+                let place = if bytes == 0 { 0 } else { (column - first_column) / 2 };
+                *slot = unsorted.posting | Posting::new(0, 0, place as u8, 0).0;
+                let source = &self.columns[unsorted.column_start as usize..];
+                out.extend_from_slice(&source[..Column::MAX_BYTES]);
+                out.truncate(column + bytes);
+            }
+            out[lines_start + nth * size_of::<Line>()..][..size_of::<Line>()]
+                .copy_from_slice(bytes_of(&line));
+        }
+    }
+
+    fn head(&self, entry: &BlockEntry, labels_start: usize) -> Head {
+        let mut head = Head::zeroed();
         head.labels[0] = labels_start as u32;
         for (number, group) in self.groups.iter().enumerate() {
             head.lowest_keys[number] = entry.coarse(group.lowest_key);

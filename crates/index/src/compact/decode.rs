@@ -4,7 +4,7 @@ use spectra::{MAX_PEAKS, Peaks};
 
 use super::cells::{BIN_POSITIONS, SLAB_BINS, SLABS, cell_of};
 use super::label::VerifiedLabel;
-use super::posting::Line;
+use super::posting::{Line, Posting};
 use super::{Block, Damaged, Prepared};
 
 /// One spectrum's peaks so far, each as `position << 8 | weight`.
@@ -54,7 +54,7 @@ impl<'a> Block<'a> {
             spectra += label.lanes();
         }
         let mut gathered = vec![Gathered { count: 0, peaks: [0; MAX_PEAKS] }; spectra];
-        let (directory, lines) = (self.directory(), self.lines());
+        let (directory, lines, columns) = (self.directory(), self.lines(), self.columns());
         let first_slot = |slab: u32| {
             usize::from(directory[(cell_of(slab * SLAB_BINS) as usize).min(directory.len() - 1)])
         };
@@ -64,9 +64,12 @@ impl<'a> Block<'a> {
             end = first_slot(slab + 1).max(start);
             for slot in start..end {
                 let line = lines.get(slot / Line::SLOTS).ok_or(Damaged)?;
-                let Some(&posting) = line.postings.get(slot % Line::SLOTS) else { continue };
-                let first_lane = first_lanes.get(usize::from(posting.group)).ok_or(Damaged)?;
-                let position = (slab * SLAB_BINS + u32::from(posting.bin)) * BIN_POSITIONS;
+                let Some(&word) = line.0[..Line::POSTINGS].get(slot % Line::SLOTS) else {
+                    continue;
+                };
+                let posting = Posting(word);
+                let first_lane = first_lanes.get(posting.group() as usize).ok_or(Damaged)?;
+                let position = (slab * SLAB_BINS + posting.bin()) * BIN_POSITIONS;
                 let mut add = |lane: usize, (offset, weight): (u32, u8)| {
                     let one = gathered.get_mut(first_lane + lane).ok_or(Damaged)?;
                     *one.peaks.get_mut(one.count).ok_or(Damaged)? =
@@ -75,9 +78,10 @@ impl<'a> Block<'a> {
                     Ok(())
                 };
                 if posting.is_single() {
-                    add(posting.single_lane(), (posting.single_offset(), posting.weight))?;
+                    let peak = (posting.single_offset(), posting.weight() as u8);
+                    add(posting.single_lane() as usize, peak)?;
                 } else {
-                    let column = self.column(line.column_of(posting));
+                    let column = columns.at(posting.column(line.base()));
                     column.peaks().try_for_each(|(lane, peak)| add(lane, peak))?;
                 }
             }

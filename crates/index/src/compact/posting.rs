@@ -19,53 +19,79 @@ const OFFSET_BITS: usize = 3;
 /// Places from this one up mark singles.
 const FIRST_SINGLE: u8 = 192;
 
-#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
-#[repr(C, align(4))]
-pub(crate) struct Posting {
-    pub weight: u8,
-    pub place: u8,
-    pub group: u8,
-    pub bin: u8,
-}
+#[derive(Clone, Copy)]
+pub(crate) struct Posting(pub u32);
 
 impl Posting {
+    /// The lowest single, byte by byte.
+    pub const FIRST_SINGLE: Posting = Posting::new(0, 0, FIRST_SINGLE, 0);
+
+    #[inline(always)]
+    pub const fn new(bin: u8, group: u8, place: u8, weight: u8) -> Posting {
+        Posting(u32::from_be_bytes([bin, group, place, weight]))
+    }
+
     pub(super) fn place_of_single(lane: usize, offset: u32) -> u8 {
         FIRST_SINGLE | ((offset - MIN_SINGLE_OFFSET) as u8) << 4 | lane as u8
     }
 
     #[inline(always)]
-    pub fn is_single(self) -> bool {
-        self.place >= FIRST_SINGLE
+    pub fn bin(self) -> u32 {
+        self.0 >> 24
     }
 
     #[inline(always)]
-    pub fn single_lane(self) -> usize {
-        usize::from(self.place) % LANES
+    pub fn group(self) -> u32 {
+        self.0 >> 16 & 255
+    }
+
+    #[inline(always)]
+    pub fn place(self) -> u32 {
+        self.0 >> 8 & 255
+    }
+
+    #[inline(always)]
+    pub fn weight(self) -> u32 {
+        self.0 & 255
+    }
+
+    #[inline(always)]
+    pub fn is_single(self) -> bool {
+        self.place() >= FIRST_SINGLE.into()
+    }
+
+    #[inline(always)]
+    pub fn single_lane(self) -> u32 {
+        self.place() % LANES as u32
     }
 
     #[inline(always)]
     pub fn single_offset(self) -> u32 {
-        u32::from(self.place >> 4 & 3) + MIN_SINGLE_OFFSET
+        (self.place() >> 4 & 3) + MIN_SINGLE_OFFSET
+    }
+
+    /// Where its column starts among the block's. Only the high half of `base` counts.
+    #[inline(always)]
+    pub fn column(self, base: u32) -> u32 {
+        (base >> 16) * Line::COLUMN_ALIGNMENT as u32 + 2 * self.place()
     }
 }
 
-/// One cache line of postings.
+/// One cache line: 15 postings, and then their *base*. Its high half says where the first of their
+/// columns starts, and its low half is zero.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub(crate) struct Line {
-    pub postings: [Posting; Line::POSTINGS],
-    /// Where in the block the first of their columns starts. Places count on from it, in twos.
-    pub columns: u32,
-}
+pub(crate) struct Line(pub [u32; Line::SLOTS]);
 
 impl Line {
     pub const POSTINGS: usize = 15;
     /// A directory names posting `n` of line `l` as `l * SLOTS + n`.
     pub const SLOTS: usize = 16;
+    pub(super) const COLUMN_ALIGNMENT: usize = 4;
 
     #[inline(always)]
-    pub fn column_of(&self, posting: Posting) -> u32 {
-        self.columns.wrapping_add(2 * u32::from(posting.place))
+    pub fn base(&self) -> u32 {
+        self.0[Line::POSTINGS]
     }
 }
 
@@ -75,6 +101,19 @@ impl Line {
 /// These bytes are read as a fixed number, so they run on into whatever follows the column.
 #[derive(Clone, Copy)]
 pub(crate) struct Column<'a>(pub &'a [u8; Column::READ_BYTES]);
+
+/// A block's columns, and whatever follows them.
+#[derive(Clone, Copy)]
+pub(crate) struct Columns<'a>(pub &'a [u8]);
+
+impl<'a> Columns<'a> {
+    /// Any `start` gives some column.
+    #[inline(always)]
+    pub fn at(self, start: u32) -> Column<'a> {
+        let start = (start as usize).min(self.0.len() - Column::READ_BYTES);
+        Column(self.0[start..].first_chunk().expect("a block is padded"))
+    }
+}
 
 impl<'a> Column<'a> {
     pub const MAX_BYTES: usize = 2 + LANES + LANES * OFFSET_BITS / 8;

@@ -3,6 +3,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::{Block, BlockEntry, Damaged};
+use crate::prefetch;
+use crate::stored::place_of;
 
 /// A segment's blocks. A peptide's replicates stay together, so the keys of neighbours overlap.
 pub(crate) struct Table {
@@ -40,10 +42,27 @@ impl Table {
     /// The places of all blocks that hold such keys, and seldom of one that holds none.
     #[inline]
     pub fn blocks_in(&self, charge: u8, keys: &RangeInclusive<u32>) -> Range<usize> {
-        let (low, high) = (place_of(charge, *keys.start()), place_of(charge, *keys.end()));
-        let first = self.highest_so_far.partition_point(|&highest| highest < low);
+        let first = self.first_reaching(charge, *keys.start());
+        first..self.end_from(first, charge, *keys.end())
+    }
+
+    #[inline]
+    pub fn first_reaching(&self, charge: u8, key: u32) -> usize {
+        self.highest_so_far.partition_point(|&highest| highest < place_of(charge, key))
+    }
+
+    /// Asks memory for what a usual window that starts at this block will read.
+    #[inline]
+    pub fn ask_for(&self, first: usize) {
+        let usual = first..self.entries.len().min(first + 4);
+        prefetch::whole(&self.lowest_to_come[usual.clone()]);
+        prefetch::whole(&self.entries[usual]);
+    }
+
+    #[inline]
+    pub fn end_from(&self, first: usize, charge: u8, key: u32) -> usize {
         let rest = self.lowest_to_come[first..].iter();
-        first..first + rest.take_while(|&&lowest| lowest <= high).count()
+        first + rest.take_while(|&&lowest| lowest <= place_of(charge, key)).count()
     }
 
     /// `body` starts on a cache line, and has the length that [`Self::new`] was told.
@@ -52,10 +71,4 @@ impl Table {
         let entry = &self.entries[place];
         Block { entry, bytes: &body[entry.offset as usize..][..entry.bytes as usize] }
     }
-}
-
-/// Orders as the pair does.
-#[inline]
-fn place_of(charge: u8, key: u32) -> u64 {
-    u64::from(charge) << 32 | u64::from(key)
 }

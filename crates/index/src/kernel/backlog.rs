@@ -47,16 +47,17 @@ impl Backlog {
         self.asked = until;
     }
 
-    /// Calls `work` on each of `items`, and with each asks for a line if any is left.
+    /// Calls `work` on each number below `count`, and with each asks for a line if any is left.
     #[inline(always)]
-    pub fn ask_during<T>(&mut self, items: &[T], mut work: impl FnMut(usize, &T)) {
-        let lines = &self.lines[self.asked..self.queued];
-        let asked = lines.len().min(items.len());
-        for (place, item) in items.iter().enumerate() {
-            if place < asked {
-                prefetch::line(lines[place]);
-            }
-            work(place, item);
+    pub fn ask_during(&mut self, count: usize, mut work: impl FnMut(usize)) {
+        let lines = &self.lines[self.asked..self.queued.min(self.asked + count)];
+        let asked = lines.len().min(count);
+        for (nth, &line) in lines[..asked].iter().enumerate() {
+            prefetch::line(line);
+            work(nth);
+        }
+        for nth in asked..count {
+            work(nth);
         }
         self.asked += asked;
     }
@@ -75,6 +76,18 @@ impl Backlog {
         self.queued += items.len();
     }
 
+    /// Queues the lines of `value` that the first `count` of `numbers` name.
+    #[inline(always)]
+    pub fn push_first_lines<T: ?Sized, const N: usize>(
+        &mut self,
+        value: &T,
+        numbers: &[u32; N],
+        count: usize,
+    ) {
+        self.push_lines(value, numbers, |&number| number as usize);
+        self.queued -= N - count;
+    }
+
     /// Queues all of `value`.
     #[inline(always)]
     pub fn push<T: ?Sized>(&mut self, value: &T) {
@@ -88,12 +101,6 @@ impl Backlog {
             *line = start + LINE * nth;
         }
         self.queued += (start % LINE + bytes).div_ceil(LINE).min(MOST);
-    }
-
-    /// Lets `fill` write up to `most` addresses and say how many they are.
-    #[inline(always)]
-    pub fn push_with(&mut self, most: usize, fill: impl FnOnce(&mut [usize]) -> usize) {
-        self.queued += fill(self.room(most)).min(most);
     }
 
     #[inline(always)]

@@ -1,181 +1,184 @@
-//! A bound for every group of a leg: the sum over the postings that the query reaches.
+//! A bound for every group of a leg, from the postings that the query reaches.
 //!
-//! The walk keeps the postings that match, and one long loop then adds them up. They are kept
-//! further, since they lead to the columns of the groups that pass.
+//! The walk lists those as pairs, and one long loop then adds up their products. A column counts
+//! for its whole group, and a single only for its lane: the bound is the sum of the columns, plus
+//! the highest of the lanes' own sums.
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::Vectors;
 use super::backlog::Backlog;
-use super::lookups::{Lookups, MAX_LOOKUPS, VECTOR};
-use super::plan::{Plan, Visit};
+use super::lookups::{Lookups, MAX_LOOKUPS};
+use super::pairs::{PairVectors, Pairs, Tag, WRITER_VECTORS};
+use super::plan::Plan;
 use super::stretch::Stretch;
-use super::vectors::Filter;
-use crate::compact::cells::SLAB_BINS;
-use crate::compact::posting::Line;
-use crate::compact::{GROUPS, Head};
-use crate::prefetch;
+use super::vectors::{VECTOR, Vectors};
+use crate::compact::posting::Posting;
+use crate::compact::{GROUPS, Head, LANES};
 
 /// Bounds count in this many millionths, so that they fit 16 bits.
 pub(super) const BOUND_UNIT: u32 = 16;
 /// Covers what 32-bit arithmetic can lose.
 pub(super) const SAFETY_FACTOR: f32 = 1.0001;
-/// A match names its visit in one byte.
-const RUN_VISITS: usize = 256;
-/// The visits between drawing a line into the first-level cache and reading it.
-const LOOKAHEAD: usize = 12;
+/// The rows before it are the lanes'.
+const COLUMNS_ROW: usize = LANES;
 
-/// A posting that a query peak may reach.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Pod, Zeroable)]
-#[repr(C, align(4))]
-pub(super) struct Match {
-    /// The product of the weights, raised to the next multiple of 16, plus the posting's slot.
-    pub product: u16,
-    pub group: u8,
-    /// Counted from the start of its [`Run`].
-    pub visit: u8,
-}
-
-impl Match {
-    #[inline(always)]
-    pub fn slot(self) -> usize {
-        usize::from(self.product) % Line::SLOTS
-    }
-}
-
-/// The matches of some visits in a row, all to one block.
-pub(super) struct Run {
-    pub stretch: usize,
-    pub first_visit: usize,
-    pub matches: Range<usize>,
-}
-
-#[derive(Default)]
-pub(super) struct Matches {
-    /// It only grows, and has a vector's room after every run.
-    pub all: Vec<Match>,
-    pub runs: Vec<Run>,
-}
-
-/// Sets each stretch's bounds.
-#[inline(always)]
-pub(super) fn find(
-    vectors: impl Vectors,
-    leg: &mut [Stretch<'_>],
-    lookups: &Lookups,
-    plan: &Plan,
-    matches: &mut Matches,
-    backlog: &mut Backlog,
-) {
-    matches.runs.clear();
-    let (mut end, mut filters) = (0, Filters::zeroed());
-    for (place, stretch) in leg.iter_mut().enumerate() {
-        let Some(span) = stretch.span() else { continue };
-        vectors.enable(
-            #[inline(always)]
-            || filters.set(lookups, span),
-        );
-        let mut sums = [0; GROUPS];
-        for first_visit in stretch.visits.clone().step_by(RUN_VISITS) {
-            let visits =
-                &plan.visits[first_visit..stretch.visits.end.min(first_visit + RUN_VISITS)];
-            let room = end + (visits.len() + 1) * Line::SLOTS;
-            matches.all.resize(room.max(matches.all.len()), Match::default());
-            let (lines, out) = (stretch.block.lines(), &mut matches.all[end..]);
-            let found = vectors.enable(
-                #[inline(always)]
-                || walk(vectors, lines, visits, (&filters, lookups), out, backlog),
-            );
-            add_up(out, found, &mut sums, backlog);
-            matches.runs.push(Run { stretch: place, first_visit, matches: end..end + found });
-            end += found;
-        }
-        vectors.enable(
-            #[inline(always)]
-            || scale(&sums, lookups.squared_norm, stretch),
-        );
-    }
-}
-
-/// For each lookup, the bins and groups that it wants in one block: see [`Filter`].
-#[derive(Clone, Copy, Zeroable)]
-struct Filters {
+/// Memory for one block at a time.
+#[derive(Zeroable)]
+#[repr(C, align(64))]
+pub(super) struct Sums {
+    /// Rows of a sum for each group, all zero between blocks. Only the first 17 are ever touched,
+    /// but with so many any 16 bits are a place.
+    sums: [u32; 1 << 16],
+    terms: [Term; WRITER_VECTORS * VECTOR],
+    /// For each lookup, the bins and groups that it wants: see [`Vectors::within`].
     lowest: [u32; MAX_LOOKUPS],
     widths: [u32; MAX_LOOKUPS],
 }
 
-impl Filters {
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(4))]
+struct Term {
+    product: u16,
+    place: u16,
+}
+
+impl Sums {
+    /// Sets the stretch's bounds, and adds its pairs to `pairs`.
     #[inline(always)]
-    fn set(&mut self, lookups: &Lookups, (first_group, last_group): (u32, u32)) {
-        for vector in 0..lookups.count.div_ceil(VECTOR).min(MAX_LOOKUPS / VECTOR) {
-            for lookup in vector * VECTOR..(vector + 1) * VECTOR {
-                let (first, last) = (lookups.first_bins[lookup], lookups.last_bins[lookup]);
-                self.lowest[lookup] = (first % SLAB_BINS) << 24 | first_group << 16;
-                self.widths[lookup] =
-                    (last - first) << 24 | (last_group - first_group) << 16 | 0xffff;
-            }
+    pub fn bound(
+        &mut self,
+        vectors: impl Vectors,
+        stretch: &mut Stretch<'_>,
+        (lookups, plan): (&Lookups, &Plan),
+        pairs: &mut Pairs,
+        backlog: &mut Backlog,
+    ) {
+        let Some(span) = stretch.span() else { return };
+        let first_pair = pairs.len();
+        self.set_filters(lookups, span);
+        for first in stretch.visits.clone().step_by(WRITER_VECTORS) {
+            let (visits, start) =
+                (first..stretch.visits.end.min(first + WRITER_VECTORS), pairs.len());
+            vectors.enable(
+                #[inline(always)]
+                || self.walk(vectors, stretch, (lookups, plan), visits, pairs, backlog),
+            );
+            let found = start..pairs.len();
+            self.multiply(pairs.vectors(found.clone()));
+            self.add_up(found.len(), backlog);
+        }
+        stretch.pairs = first_pair..pairs.len();
+        self.collect(stretch, span, lookups.squared_norm);
+    }
+
+    #[inline(always)]
+    fn set_filters(&mut self, lookups: &Lookups, (first_group, last_group): (u8, u8)) {
+        for lookup in 0..lookups.padded_count() {
+            let (first, last) = (lookups.first_bins[lookup], lookups.last_bins[lookup]);
+            self.lowest[lookup] = Posting::new(first as u8, first_group, 0, 0).0;
+            self.widths[lookup] =
+                Posting::new((last - first) as u8, last_group - first_group, 255, 255).0;
         }
     }
-}
 
-/// Writes the matches of `visits` to the front of `out`, and returns how many they are.
-#[inline(always)]
-fn walk(
-    vectors: impl Vectors,
-    lines: &[Line],
-    visits: &[Visit],
-    (filters, lookups): (&Filters, &Lookups),
-    out: &mut [Match],
-    backlog: &mut Backlog,
-) -> usize {
-    let draw_near =
-        |visit: &Visit| prefetch::near(lines.as_ptr().addr() + visit.line() * size_of::<Line>());
-    visits.iter().take(LOOKAHEAD).for_each(draw_near);
-    let mut found = 0;
-    backlog.ask_during(
-        visits,
-        #[inline(always)]
-        |nth, visit| {
-            visits.get(nth + LOOKAHEAD).map(draw_near);
-            let lookup = usize::from(visit.lookup());
-            let filter = Filter {
-                postings: visit.postings(),
-                lowest: filters.lowest[lookup],
-                widths: filters.widths[lookup],
-                weight: lookups.weights[lookup],
-            };
-            let room = out[found..].first_chunk_mut().expect("each visit has room for a line");
-            found += vectors.match_line(&lines[visit.line()], filter, nth as u8, room);
-        },
-    );
-    found
-}
+    #[inline(always)]
+    fn walk(
+        &self,
+        vectors: impl Vectors,
+        stretch: &Stretch<'_>,
+        (lookups, plan): (&Lookups, &Plan),
+        visits: Range<usize>,
+        pairs: &mut Pairs,
+        backlog: &mut Backlog,
+    ) {
+        let (owners, visits) = (&plan.lookups[visits.clone()], &plan.visits[visits]);
+        let lines = stretch.block.lines();
+        pairs.write(
+            #[inline(always)]
+            |writer| {
+                backlog.ask_during(
+                    visits.len(),
+                    #[inline(always)]
+                    |nth| {
+                        let (visit, lookup) = (&visits[nth], usize::from(owners[nth]));
+                        let line = &lines[usize::from(visit.line)];
+                        let kept = vectors.within(
+                            &line.0,
+                            visit.postings,
+                            self.lowest[lookup],
+                            self.widths[lookup],
+                        );
+                        writer.push_tagged(
+                            vectors,
+                            &line.0,
+                            Tag(line.base() | lookups.tags[lookup]),
+                            kept,
+                        );
+                    },
+                );
+            },
+        );
+    }
 
-#[inline(never)]
-fn add_up(matches: &mut [Match], count: usize, sums: &mut [u32; GROUPS], backlog: &mut Backlog) {
-    const AT_ONCE: usize = 8;
-    matches[count..][..AT_ONCE].fill(Match::default());
-    backlog.ask_during(&matches.as_chunks::<AT_ONCE>().0[..count.div_ceil(AT_ONCE)], |_, some| {
-        for one in some {
-            let sum = &mut sums[usize::from(one.group)];
-            *sum = sum.wrapping_add(one.product.into());
+    #[inline(always)]
+    fn multiply(&mut self, pairs: PairVectors<'_>) {
+        let terms: &mut [u32] = bytemuck::cast_slice_mut(&mut self.terms);
+        let pairs = pairs.postings.as_flattened().iter().zip(pairs.tags.as_flattened());
+        for (term, (&posting, &tag)) in terms.iter_mut().zip(pairs) {
+            let posting = Posting(posting);
+            let row = if posting.is_single() { posting.single_lane() } else { COLUMNS_ROW as u32 };
+            let place = row * GROUPS as u32 + posting.group();
+            *term = place << 16 | (posting.weight() * Tag(tag).weight());
         }
-    });
-}
+    }
 
-/// A sum cannot overflow: a group has 800 postings at most, and each meets 50 query peaks at most.
-#[inline(always)]
-fn scale(sums: &[u32; GROUPS], squared_norm: u32, stretch: &mut Stretch<'_>) {
-    // Adding this leaves a float's nearest whole number in its low bits.
-    const ROUNDER: f32 = (1 << 23) as f32;
-    let length = (squared_norm.max(1) as f32).sqrt();
-    let factor = SAFETY_FACTOR * 1e6 / BOUND_UNIT as f32 / Head::UNIT_SCALE / length;
-    let scales = &stretch.block.head().scales;
-    for ((bound, &sum), &scale) in stretch.bounds.iter_mut().zip(sums).zip(scales) {
-        let sum = sum.min(i32::MAX as u32) as i32 as f32;
-        let rounded = (sum * f32::from(scale) * factor + ROUNDER).to_bits() - ROUNDER.to_bits();
-        *bound = rounded.min(u16::MAX.into()) as u16;
+    #[inline(never)]
+    fn add_up(&mut self, count: usize, backlog: &mut Backlog) {
+        const AT_ONCE: usize = 8;
+        let terms = &mut self.terms;
+        terms[count..][..AT_ONCE].fill(Term::zeroed());
+        let terms = &terms.as_chunks::<AT_ONCE>().0[..count.div_ceil(AT_ONCE)];
+        backlog.ask_during(
+            terms.len(),
+            #[inline(always)]
+            |nth| {
+                for term in &terms[nth] {
+                    let sum = &mut self.sums[usize::from(term.place)];
+                    *sum = sum.wrapping_add(term.product.into());
+                }
+            },
+        );
+    }
+
+    /// No sum overflows: a group has 800 postings at most, and each meets 50 query peaks at most.
+    #[inline(always)]
+    fn collect(&mut self, stretch: &mut Stretch<'_>, (first, last): (u8, u8), squared_norm: u32) {
+        // Adding this leaves a float's nearest whole number in its low bits.
+        const ROUNDER: f32 = (1 << 23) as f32;
+        let length = (squared_norm.max(1) as f32).sqrt();
+        let factor = SAFETY_FACTOR * 1e6 / BOUND_UNIT as f32 / Head::UNIT_SCALE / length;
+        let (rows, scales) = (
+            self.sums.as_chunks_mut::<VECTOR>().0,
+            stretch.block.head().scales.as_chunks::<VECTOR>().0,
+        );
+        for part in usize::from(first) / VECTOR..usize::from(last) / VECTOR + 1 {
+            let mut take = |row: usize| std::mem::take(&mut rows[row * GROUPS / VECTOR + part]);
+            let mut highest = [0; VECTOR];
+            for lane in 0..LANES {
+                for (highest, sum) in highest.iter_mut().zip(take(lane)) {
+                    *highest = sum.max(*highest);
+                }
+            }
+            let (columns, mut bounds) = (take(COLUMNS_ROW), [0; VECTOR]);
+            for (nth, bound) in bounds.iter_mut().enumerate() {
+                let sum =
+                    columns[nth].wrapping_add(highest[nth]).min(i32::MAX as u32) as i32 as f32;
+                let rounded = (sum * f32::from(scales[part][nth]) * factor + ROUNDER).to_bits();
+                *bound = (rounded - ROUNDER.to_bits()).min(u16::MAX.into()) as u16;
+            }
+            stretch.bounds.as_chunks_mut().0[part] = bounds;
+        }
     }
 }

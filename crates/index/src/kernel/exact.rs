@@ -3,12 +3,13 @@
 //! The score takes pairs greedily, each peak at most once. But most pairs have no rival, and are
 //! simply added up. Only the others are sorted.
 
-use std::hint::select_unpredictable;
-
+use super::lanes::Contender;
 use super::lookups::Lookups;
-use super::shortlist::Pair;
-use crate::compact::Block;
+use super::pairs::Pairs;
+use super::shortlist::Shortlist;
+use super::vectors::Vectors;
 use crate::compact::cells::BIN_POSITIONS;
+use crate::compact::posting::{Columns, Posting};
 
 // A rival is `!product | query peak | position | column`, which orders rivals as the score does.
 // The last two name the library peak.
@@ -16,45 +17,68 @@ const COLUMN_BITS: u32 = 20;
 const LIBRARY_BITS: u32 = 22 + COLUMN_BITS;
 const PRODUCT_SHIFT: u32 = 6 + LIBRARY_BITS;
 
-/// The dot product and the number of matched peaks.
-#[inline(always)]
-pub(super) fn score(
-    block: Block<'_>,
-    pairs: &[Pair],
-    lookups: &Lookups,
-    lane: usize,
-    rivals: &mut Vec<u64>,
-) -> (u32, u8) {
-    rivals.resize(rivals.len().max(pairs.len()), 0);
-    let (mut count, mut dot) = (0, 0u32);
-    // The clusters of query peaks that have a pair, and those that have several.
-    let (mut paired, mut contested) = (0u64, 0u64);
-    for pair in pairs {
-        let (posting, lookup) = (pair.posting, &lookups.all[pair.lookup()]);
-        let column = block.column(pair.column());
-        let (lanes, (offset, weight)) = select_unpredictable(
-            posting.is_single(),
-            (1 << posting.single_lane(), (posting.single_offset(), posting.weight)),
-            (column.lanes(), column.peak(lane)),
+/// Holds one group at a time.
+#[derive(Default)]
+pub(super) struct Scorer {
+    pairs: Pairs,
+    /// It only grows.
+    rivals: Vec<u64>,
+}
+
+impl Scorer {
+    #[inline(always)]
+    pub fn load(&mut self, vectors: impl Vectors, shortlist: &Shortlist, contender: Contender) {
+        let part = &shortlist.parts[usize::from(contender.part)];
+        let all = shortlist.pairs.vectors(part.columns.start..part.singles.end);
+        let (lowest, widths) =
+            (Posting::new(0, contender.group, 0, 0), Posting::new(255, 0, 255, 255));
+        self.pairs.clear();
+        self.pairs.extend_selected(
+            vectors,
+            all,
+            #[inline(always)]
+            |postings| vectors.within(postings, u16::MAX, lowest.0, widths.0),
         );
-        let position = lookup.slab + u32::from(posting.bin) * BIN_POSITIONS + offset;
-        let is_pair =
-            (lanes >> lane & 1 == 1) & (position.wrapping_sub(lookup.lowest) <= lookup.width);
-        let product = u32::from(weight) * u32::from(lookup.weight);
-        rivals[count] = u64::from(!product) << PRODUCT_SHIFT
-            | u64::from(lookup.peak) << LIBRARY_BITS
-            | u64::from(position) << COLUMN_BITS
-            | u64::from(pair.column() / 2);
-        let cluster = u64::from(is_pair) << lookup.cluster;
-        (paired, contested) = (paired | cluster, contested | paired & cluster);
-        (count, dot) =
-            (count + usize::from(is_pair), dot.wrapping_add(product * u32::from(is_pair)));
+        self.rivals.resize(self.rivals.len().max(self.pairs.len()), 0);
     }
-    if contested == 0 {
-        return (dot, count as u8);
+
+    /// The dot product and the number of matched peaks.
+    #[inline(always)]
+    pub fn score(&mut self, columns: Columns<'_>, lookups: &Lookups, lane: usize) -> (u32, u8) {
+        let (mut count, mut dot, rivals) = (0, 0u32, &mut self.rivals[..]);
+        // The clusters of query peaks that have a pair, and those that have several.
+        let (mut paired, mut contested) = (0u64, 0u64);
+        for (posting, tag) in self.pairs.iter(0..self.pairs.len()) {
+            let (has_peak, (offset, weight), name) = if posting.is_single() {
+                (
+                    posting.single_lane() as usize == lane,
+                    (posting.single_offset(), posting.weight()),
+                    0,
+                )
+            } else {
+                let (start, column) = (tag.column(posting), columns.at(tag.column(posting)));
+                let (offset, weight) = column.peak(lane);
+                (column.lanes() >> lane & 1 == 1, (offset, weight.into()), start + 1)
+            };
+            let lookup = &lookups.all[tag.lookup()];
+            let position = lookup.slab + posting.bin() * BIN_POSITIONS + offset;
+            let is_pair = has_peak & (position.wrapping_sub(lookup.lowest) <= lookup.width);
+            let product = weight * tag.weight();
+            rivals[count] = u64::from(!product) << PRODUCT_SHIFT
+                | u64::from(lookup.peak) << LIBRARY_BITS
+                | u64::from(position) << COLUMN_BITS
+                | u64::from(name);
+            let cluster = u64::from(is_pair) << lookup.cluster;
+            (paired, contested) = (paired | cluster, contested | paired & cluster);
+            (count, dot) =
+                (count + usize::from(is_pair), dot.wrapping_add(product * u32::from(is_pair)));
+        }
+        if contested == 0 {
+            return (dot, count as u8);
+        }
+        let (lost_dot, lost_count) = settle(&mut rivals[..count], lookups, contested);
+        (dot.wrapping_sub(lost_dot), (count - lost_count) as u8)
     }
-    let (lost_dot, lost_count) = settle(&mut rivals[..count], lookups, contested);
-    (dot.wrapping_sub(lost_dot), (count - lost_count) as u8)
 }
 
 /// The sum of the products of the pairs that lose to a rival, and their number.

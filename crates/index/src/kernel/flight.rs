@@ -1,25 +1,25 @@
 //! One probe's way through the kernel. Each step reads what the step before asked for.
 
-use std::ops::{Range, RangeInclusive};
-
-use super::bounds::{self, Matches};
+use super::bounds::Sums;
+use super::exact::Scorer;
+use super::lanes::Contenders;
+use super::locate::Cover;
 use super::lookups::Lookups;
-use super::plan::Plan;
+use super::pairs::Pairs;
+use super::plan::{Plan, Slots};
 use super::rank::Best;
-use super::shortlist::{Shortlist, Sorting};
+use super::shortlist::Shortlist;
 use super::stretch::Stretch;
 use super::{Search, Vectors};
 use crate::ranking::Ranking;
-use crate::segment::Segment;
 use crate::window::Windows;
-use crate::{Probe, Stopped, prefetch};
+use crate::{Probe, Stopped};
 
 /// A wide window is searched this many blocks at a time, each *leg* with the threshold of the last.
 const MAX_LEG_BLOCKS: usize = 12;
 
 #[derive(Clone, Copy)]
 enum Step {
-    Open,
     Plan,
     Bound,
     FindLabels,
@@ -31,30 +31,34 @@ enum Step {
 pub(super) struct Buffers {
     lookups: Box<Lookups>,
     plan: Plan,
-    /// In use only while a leg has rounds to come.
-    matches: Matches,
+    /// All of the leg's, but only while it has rounds to come.
+    pairs: Pairs,
     shortlist: Shortlist,
 }
 
 /// Memory that is used within one step. All flights share it, so that it stays in cache.
-#[derive(Default)]
 pub(super) struct Scratch {
-    windows: Windows,
-    matches: Matches,
-    pub sorting: Sorting,
-    pub rivals: Vec<u64>,
+    pub windows: Windows,
+    slots: Box<Slots>,
+    sums: Box<Sums>,
+    all_pairs: Pairs,
+    chosen_pairs: Pairs,
+    pub contenders: Contenders,
+    pub scorer: Scorer,
 }
 
-/// Blocks that a window covers and that no leg has taken yet.
-struct Remaining<'a> {
-    segment: &'a Segment,
-    keys: RangeInclusive<u32>,
-    blocks: Range<usize>,
+impl Default for Scratch {
+    fn default() -> Scratch {
+        let (windows, all_pairs, chosen_pairs, contenders, scorer) = Default::default();
+        let (slots, sums) = (bytemuck::zeroed_box(), bytemuck::zeroed_box());
+        Scratch { windows, slots, sums, all_pairs, chosen_pairs, contenders, scorer }
+    }
 }
 
 pub(super) struct Flight<'a, 'buffers> {
     next_step: Step,
-    remaining: Vec<Remaining<'a>>,
+    /// The blocks that no leg has taken yet, the next ones last.
+    remaining: Vec<Cover<'a>>,
     leg: Vec<Stretch<'a>>,
     best: Best<'a>,
     buffers: &'buffers mut Buffers,
@@ -63,35 +67,25 @@ pub(super) struct Flight<'a, 'buffers> {
 impl<'a, 'buffers> Flight<'a, 'buffers> {
     pub fn new(buffers: &'buffers mut Buffers) -> Self {
         let (remaining, leg, best) = Default::default();
-        Flight { next_step: Step::Open, remaining, leg, best, buffers }
+        Flight { next_step: Step::Plan, remaining, leg, best, buffers }
     }
 
     pub fn hits(&mut self) -> &mut Ranking<'a> {
         &mut self.best.hits
     }
 
+    /// Says whether a step follows.
     pub fn start(
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'a, '_, '_>,
         probe: &Probe<'_>,
-    ) {
-        let (snapshot, options, query) = (search.snapshot, search.options, probe.query);
-        self.next_step = Step::Open;
-        self.best.threshold = probe.threshold.max(options.floor).max(1);
-        let windows = &mut search.scratch.windows;
-        for (charge, keys) in windows.of(options, query.key(), query.charge(), snapshot.charges()) {
-            for (segment, keys) in snapshot.compact_segments(charge, &keys) {
-                let Some((table, _)) = segment.compact() else { continue };
-                let blocks = table.blocks_in(charge, &keys);
-                let entries = &table.entries()[blocks.clone()];
-                prefetch::whole(&entries[..entries.len().min(MAX_LEG_BLOCKS)]);
-                self.remaining.push(Remaining { segment, keys, blocks });
-            }
-        }
-        // The largest layer first, for it gives the others the best threshold.
-        self.remaining.reverse();
-        self.buffers.lookups.load(vectors, query, options.fragment, search.backlog);
+        covers: &[Cover<'a>],
+    ) -> bool {
+        self.best.threshold = probe.threshold.max(search.options.floor).max(1);
+        self.remaining.extend(covers.iter().rev().cloned());
+        self.buffers.lookups.load(vectors, probe.query, search.options.fragment, search.backlog);
+        self.next_leg(search)
     }
 
     /// Says whether another step follows.
@@ -102,53 +96,95 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
         search: &mut Search<'a, '_, '_>,
     ) -> Result<bool, Stopped> {
         let Flight { leg, best, .. } = self;
-        let Buffers { lookups, plan, matches, shortlist } = self.buffers;
+        let Buffers { lookups, plan, shortlist, .. } = self.buffers;
         self.next_step = match self.next_step {
-            Step::Open => return Ok(self.next_leg(search)),
             Step::Plan => {
-                plan.make(vectors, leg, lookups, search.backlog);
+                let (slots, backlog) = (&mut *search.scratch.slots, &mut *search.backlog);
+                vectors.enable(
+                    #[inline(always)]
+                    || plan.make(vectors, leg, lookups, slots, backlog),
+                );
                 Step::Bound
             }
             Step::Bound => {
-                search.pace.spend(8 * leg.len() as u32)?;
-                for stretch in leg.iter().filter(|stretch| stretch.must_be_scanned) {
-                    best.scan(search, stretch, lookups)?;
-                }
-                let mut fresh = std::mem::take(&mut search.scratch.matches);
-                bounds::find(vectors, leg, lookups, plan, &mut fresh, search.backlog);
-                shortlist.start(search.options);
-                shortlist.choose(vectors, search, leg, (plan, &fresh), best.threshold);
-                if shortlist.has_left_some {
-                    std::mem::swap(matches, &mut fresh);
-                }
-                search.scratch.matches = fresh;
-                return Ok(self.next_round(search));
+                self.bound(vectors, search)?;
+                return Ok(self.next_round(vectors, search, true));
             }
             Step::FindLabels => {
-                shortlist.ask_for_labels(leg, search.backlog);
+                vectors.enable(
+                    #[inline(always)]
+                    || shortlist.ask_for_labels(leg, search.backlog),
+                );
                 Step::Rank
             }
             Step::Rank => {
-                best.rank(vectors, search, leg, lookups, shortlist)?;
-                if !shortlist.has_left_some {
-                    return Ok(self.next_leg(search));
-                }
-                shortlist.choose(vectors, search, leg, (plan, matches), best.threshold);
-                return Ok(self.next_round(search));
+                let (contenders, limits) =
+                    (&mut search.scratch.contenders, (lookups.squared_norm, best.threshold));
+                vectors.enable(
+                    #[inline(always)]
+                    || contenders.find(vectors, (leg, shortlist), limits, search.backlog),
+                )?;
+                vectors.enable(
+                    #[inline(always)]
+                    || best.rank(vectors, search, (leg, shortlist), lookups),
+                )?;
+                return Ok(match shortlist.has_left_some {
+                    true => self.next_round(vectors, search, false),
+                    false => self.next_leg(search),
+                });
             }
         };
         Ok(true)
     }
 
-    fn next_round(&mut self, search: &mut Search<'a, '_, '_>) -> bool {
+    fn bound(
+        &mut self,
+        vectors: impl Vectors,
+        search: &mut Search<'a, '_, '_>,
+    ) -> Result<(), Stopped> {
+        let Buffers { lookups, plan, shortlist, .. } = self.buffers;
+        shortlist.start(search.options);
+        search.scratch.all_pairs.clear();
+        for stretch in &mut self.leg {
+            search.pace.spend(8)?;
+            if stretch.must_be_scanned {
+                self.best.scan(search, stretch, lookups)?;
+            }
+            let (Scratch { sums, all_pairs, .. }, backlog) =
+                (&mut *search.scratch, &mut *search.backlog);
+            vectors.enable(
+                #[inline(always)]
+                || sums.bound(vectors, stretch, (lookups, plan), all_pairs, backlog),
+            );
+        }
+        Ok(())
+    }
+
+    fn next_round(
+        &mut self,
+        vectors: impl Vectors,
+        search: &mut Search<'a, '_, '_>,
+        is_first: bool,
+    ) -> bool {
+        let Buffers { pairs: kept_pairs, shortlist, .. } = self.buffers;
+        let Scratch { all_pairs, chosen_pairs, .. } = search.scratch;
+        let pairs = (if is_first { &*all_pairs } else { &*kept_pairs }, chosen_pairs);
+        let (leg, wanted) = (&mut self.leg, (search.options.distinct, self.best.threshold));
+        vectors.enable(
+            #[inline(always)]
+            || shortlist.choose(vectors, leg, pairs, wanted, search.backlog),
+        );
+        if is_first && shortlist.has_left_some {
+            std::mem::swap(kept_pairs, all_pairs);
+        }
         self.next_step = Step::FindLabels;
-        !self.buffers.shortlist.groups().is_empty() || self.next_leg(search)
+        !shortlist.parts.is_empty() || self.next_leg(search)
     }
 
     fn next_leg(&mut self, search: &mut Search<'a, '_, '_>) -> bool {
         self.leg.clear();
         while self.leg.len() < MAX_LEG_BLOCKS
-            && let Some(Remaining { segment, keys, blocks }) = self.remaining.last_mut()
+            && let Some(Cover { segment, keys, blocks, .. }) = self.remaining.last_mut()
         {
             let Some((place, (table, body))) = blocks.next().zip(segment.compact()) else {
                 self.remaining.pop();

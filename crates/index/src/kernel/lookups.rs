@@ -3,15 +3,14 @@
 use bytemuck::{Pod, Zeroable};
 use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery, Peaks};
 
-use super::Vectors;
 use super::backlog::Backlog;
+use super::vectors::{VECTOR, Vectors};
 use crate::compact::cells::{BIN_POSITIONS, SLAB_BINS, SLABS, cell_of};
 use crate::compact::posting::MAX_OFFSET;
 
 /// Enough for a fragment tolerance of 2 Da. A byte names any of them.
 pub(super) const MAX_LOOKUPS: usize = 256;
-/// Loops over lookups go in whole vectors of this many.
-pub(super) const VECTOR: usize = 16;
+
 const CELLS_PER_LINE: u32 = 32;
 const LAST_POSITION: u32 = SLABS * SLAB_BINS * BIN_POSITIONS - 1;
 
@@ -41,7 +40,8 @@ pub(super) struct Lookups {
     pub clusters: [u8; 64],
     pub first_bins: [u32; MAX_LOOKUPS],
     pub last_bins: [u32; MAX_LOOKUPS],
-    pub weights: [u32; MAX_LOOKUPS],
+    /// What each lookup adds to a line's base to make a [`Tag`](super::pairs::Tag).
+    pub tags: [u32; MAX_LOOKUPS],
     pub first_cells: [u32; MAX_LOOKUPS],
     pub end_cells: [u32; MAX_LOOKUPS],
     directory_lines: [u16; 2 * MAX_LOOKUPS],
@@ -59,7 +59,7 @@ impl Default for Lookups {
             clusters: [0; _],
             first_bins: [0; _],
             last_bins: [0; _],
-            weights: [0; _],
+            tags: [0; _],
             first_cells: [0; _],
             end_cells: [0; _],
             directory_lines: [0; _],
@@ -92,6 +92,12 @@ impl Lookups {
         );
     }
 
+    /// The count in whole vectors, which spares a loop its remainder.
+    #[inline(always)]
+    pub fn padded_count(&self) -> usize {
+        self.count.next_multiple_of(VECTOR).min(MAX_LOOKUPS)
+    }
+
     /// The lines of any block's directory that hold the lookups' cells.
     #[inline(always)]
     pub fn directory_lines(&self) -> &[u16] {
@@ -115,7 +121,7 @@ impl Lookups {
                 *self.all.get_mut(count)? =
                     Lookup { slab, lowest, width, weight, peak, cluster, padding: 0 };
                 (self.first_bins[count], self.last_bins[count]) = (bin, last_bin);
-                self.weights[count] = weight.into();
+                self.tags[count] = (count as u32) << 8 | u32::from(weight);
                 (count, bin) = (count + 1, last_bin + 1);
             }
         }
@@ -124,11 +130,9 @@ impl Lookups {
 
     #[inline(always)]
     fn find_cells(&mut self) {
-        for vector in 0..self.count.div_ceil(VECTOR).min(MAX_LOOKUPS / VECTOR) {
-            for lookup in vector * VECTOR..(vector + 1) * VECTOR {
-                self.first_cells[lookup] = cell_of(self.first_bins[lookup]);
-                self.end_cells[lookup] = cell_of(self.last_bins[lookup]) + 1;
-            }
+        for lookup in 0..self.padded_count() {
+            self.first_cells[lookup] = cell_of(self.first_bins[lookup]);
+            self.end_cells[lookup] = cell_of(self.last_bins[lookup]) + 1;
         }
         let (mut count, mut last_line) = (0, u32::MAX);
         for (first, end) in self.first_cells.iter().zip(&self.end_cells).take(self.count) {

@@ -10,7 +10,10 @@ mod backlog;
 mod bounds;
 mod exact;
 mod flight;
+mod lanes;
+mod locate;
 mod lookups;
+mod pairs;
 mod plan;
 mod rank;
 mod shortlist;
@@ -22,6 +25,7 @@ use std::collections::VecDeque;
 use spectra::SearchOptions;
 
 use flight::{Buffers, Flight, Scratch};
+use locate::{PROBES_AT_ONCE, locate};
 use vectors::{Cpu, Vectors};
 
 use crate::pace::Pace;
@@ -29,10 +33,10 @@ use crate::ranking::Ranking;
 use crate::{Probe, Scope, Simd, Snapshot, Stopped};
 use backlog::Backlog;
 
-const MAX_FLIGHTS: usize = 12;
+const MAX_FLIGHTS: usize = 8;
 /// The steps that a probe usually takes. New probes start this many turns apart, so that long and
 /// short steps are mixed.
-const USUAL_STEPS: usize = 5;
+const USUAL_STEPS: usize = 4;
 
 /// What the probes of one search share.
 struct Search<'a, 'call, 'pace> {
@@ -48,7 +52,8 @@ pub(crate) struct Kernel {
     cpu: Cpu,
     buffers: Vec<Buffers>,
     backlog: Backlog,
-    scratch: Scratch,
+    /// Made at the first search, which a thin lab never has.
+    scratch: Option<Scratch>,
 }
 
 impl Kernel {
@@ -57,7 +62,8 @@ impl Kernel {
         Kernel { cpu: Cpu::up_to(limit), buffers, backlog, scratch }
     }
 
-    /// Hands each probe's place and hits to `finish`, which must empty the list.
+    /// Hands a probe's place and hits to `finish`, which must empty the list. A probe without
+    /// candidates may be left out.
     pub fn search<'a>(
         &mut self,
         snapshot: &'a Snapshot,
@@ -70,6 +76,7 @@ impl Kernel {
         let Kernel { cpu, buffers, backlog, scratch } = self;
         let seats = probes.len().min(MAX_FLIGHTS);
         buffers.resize_with(buffers.len().max(seats), Buffers::default);
+        let scratch = scratch.get_or_insert_default();
         let search = &mut Search { snapshot, scope, options, pace, backlog, scratch };
         let flights = &mut buffers[..seats].iter_mut().map(Flight::new).collect::<Vec<_>>();
         match *cpu {
@@ -93,14 +100,28 @@ fn take_turns<'a>(
     let mut flying = VecDeque::with_capacity(flights.len());
     let mut idle: Vec<_> = flights.iter_mut().collect();
     let mut waiting = probes.iter().enumerate();
-    let mut turns_to_next_start = 0;
+    let (mut covers, mut next_cover, mut turns_to_next_start) = (Vec::new(), 0, 0);
     loop {
         let may_start = waiting.len() > 0 && (turns_to_next_start == 0 || flying.is_empty());
         if let Some(flight) = idle.pop_if(|_| may_start)
             && let Some((place, probe)) = waiting.next()
         {
             search.pace.spend(1)?;
-            flight.start(vectors, search, probe);
+            if place % PROBES_AT_ONCE == 0 {
+                let (some, windows) = (
+                    &probes[place..probes.len().min(place + PROBES_AT_ONCE)],
+                    &mut search.scratch.windows,
+                );
+                locate(search.snapshot, search.options, some, windows, &mut covers);
+                next_cover = 0;
+            }
+            let rest = &covers[next_cover..];
+            let own = rest.iter().take_while(|cover| cover.probe == place % PROBES_AT_ONCE).count();
+            next_cover += own;
+            if !flight.start(vectors, search, probe, &rest[..own]) {
+                idle.push(flight);
+                continue;
+            }
             turns_to_next_start = flying.len().min(USUAL_STEPS - 1);
             flying.push_back((place, flight, search.backlog.mark()));
         } else if let Some((place, flight, mark)) = flying.pop_front() {

@@ -3,10 +3,12 @@
 //! They are listed first, so that they can be asked for ahead of time. It also makes the walk one
 //! long loop: a loop for each lookup would end on a branch that cannot be foreseen.
 
-use super::Vectors;
+use bytemuck::{Pod, Zeroable};
+
 use super::backlog::Backlog;
-use super::lookups::Lookups;
+use super::lookups::{Lookups, MAX_LOOKUPS};
 use super::stretch::Stretch;
+use super::vectors::{VECTOR, Vectors};
 use crate::compact::posting::Line;
 
 /// A block has half as many lines at most. Only peaks that crowd into one tolerance, in the query
@@ -14,36 +16,29 @@ use crate::compact::posting::Line;
 const MAX_BLOCK_VISITS: usize = 8192;
 /// With this many visits in a leg, its remaining blocks are scanned. That bounds its memory.
 const MAX_LEG_VISITS: usize = 4 * MAX_BLOCK_VISITS;
-/// Visits are written this many at a time, and the surplus is overwritten.
-const STRIDE: usize = 8;
-const ALL_POSTINGS: u64 = (1 << Line::POSTINGS) - 1;
 
-/// `postings << 32 | lookup << 16 | line`
-#[derive(Clone, Copy, Default)]
-pub(super) struct Visit(u64);
-
-impl Visit {
-    #[inline(always)]
-    pub fn line(&self) -> usize {
-        usize::from(self.0 as u16)
-    }
-
-    #[inline(always)]
-    pub fn lookup(&self) -> u8 {
-        (self.0 >> 16) as u8
-    }
-
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Visit {
+    pub line: u16,
     /// A bit for each posting of the line that lies in the lookup's cells.
-    #[inline(always)]
-    pub fn postings(&self) -> u16 {
-        (self.0 >> 32) as u16
-    }
+    pub postings: u16,
 }
 
+/// Both lists only grow. Each stretch knows its part.
 #[derive(Default)]
 pub(super) struct Plan {
-    /// It only grows. Each stretch knows its part.
     pub visits: Vec<Visit>,
+    /// The lookup of each visit.
+    pub lookups: Vec<u8>,
+}
+
+/// For each lookup, the slots of its postings in one block, and how many lines they lie in.
+#[derive(Zeroable)]
+pub(super) struct Slots {
+    starts: [u32; MAX_LOOKUPS],
+    ends: [u32; MAX_LOOKUPS],
+    lines: [u32; MAX_LOOKUPS],
 }
 
 impl Plan {
@@ -53,80 +48,93 @@ impl Plan {
         vectors: impl Vectors,
         leg: &mut [Stretch<'_>],
         lookups: &Lookups,
+        slots: &mut Slots,
         backlog: &mut Backlog,
     ) {
-        vectors.enable(
-            #[inline(always)]
-            || {
-                let mut start = 0;
-                for stretch in leg {
-                    stretch.narrow(vectors);
-                    if stretch.span().is_none() {
-                        continue;
-                    }
-                    let Some(end) = self.list(stretch, lookups, start, backlog) else {
-                        (stretch.must_be_scanned, stretch.groups) = (true, [0; _]);
-                        continue;
-                    };
-                    (stretch.visits, start) = (start..end, end);
-                    let (head, visits) =
-                        (stretch.block.head(), &self.visits[stretch.visits.clone()]);
-                    backlog.push_lines(stretch.block.lines(), visits, Visit::line);
-                    backlog.push(&head.scales);
-                    backlog.push(&head.first_groups);
-                }
-            },
-        );
+        let mut start = 0;
+        for stretch in leg {
+            stretch.narrow(vectors);
+            if stretch.span().is_none() {
+                continue;
+            }
+            backlog.ask(12);
+            let count = slots.read(stretch, lookups);
+            if lookups.are_too_many || count > MAX_BLOCK_VISITS.min(MAX_LEG_VISITS - start) {
+                (stretch.must_be_scanned, stretch.groups) = (true, [0; _]);
+                continue;
+            }
+            backlog.ask(12);
+            (stretch.visits, start) = (start..start + count, start + count);
+            self.list(slots, lookups.count, stretch);
+            let (head, visits) = (stretch.block.head(), &self.visits[stretch.visits.clone()]);
+            backlog.push_lines(stretch.block.lines(), visits, |visit| visit.line.into());
+            backlog.push(&head.scales);
+            backlog.push(&head.first_groups);
+        }
     }
 
-    /// Lists one block's visits from `start` on, and returns their end unless they are too many.
+    /// Writes a whole vector of visits for each lookup, and the next overwrites the surplus.
     #[inline(always)]
-    fn list(
-        &mut self,
-        stretch: &Stretch<'_>,
-        lookups: &Lookups,
-        start: usize,
-        backlog: &mut Backlog,
-    ) -> Option<usize> {
-        if lookups.are_too_many {
-            return None;
+    fn list(&mut self, slots: &Slots, lookups: usize, stretch: &Stretch<'_>) {
+        let room = stretch.visits.end + VECTOR;
+        if self.visits.len() < room {
+            self.visits.resize(2 * room, Visit::default());
+            self.lookups.resize(2 * room, 0);
         }
-        let directory = stretch.block.directory();
-        let slots = stretch.block.lines().len() * Line::SLOTS;
-        let slot_of = |cell: u32| usize::from(directory[(cell as usize).min(directory.len() - 1)]);
-        let cells = lookups.first_cells.iter().zip(&lookups.end_cells).take(lookups.count);
-        let mut end = start;
-        for (lookup, (&first_cell, &end_cell)) in cells.enumerate() {
-            if lookup % 8 == 0 {
-                backlog.ask(4);
-            }
-            let (first_slot, end_slot) = (slot_of(first_cell), slot_of(end_cell).min(slots));
-            let first_line = first_slot / Line::SLOTS;
-            let lines = end_slot.div_ceil(Line::SLOTS).wrapping_sub(first_line);
-            let lines = std::hint::select_unpredictable(first_slot < end_slot, lines, 0);
-            if end + lines + STRIDE > self.visits.len() {
-                self.grow(start, end + lines)?;
-            }
-            let visits = &mut self.visits[end..];
-            let mut next = ALL_POSTINGS << 32 | (lookup << 16 | first_line) as u64;
-            for stride in
-                visits.as_chunks_mut::<STRIDE>().0.iter_mut().take(lines.div_ceil(STRIDE).max(1))
-            {
-                for (visit, nth) in stride.iter_mut().zip(0..) {
-                    *visit = Visit(next + nth);
+        let (visits, owners) = (&mut self.visits[..room], &mut self.lookups[..room]);
+        let mut next = stretch.visits.start;
+        for lookup in 0..lookups.min(MAX_LOOKUPS) {
+            let (mut start, end) = (slots.starts[lookup], slots.ends[lookup]);
+            let last = next + slots.lines[lookup] as usize;
+            loop {
+                let some = visits_from(start, end);
+                visits[next..next + VECTOR].copy_from_slice(bytemuck::cast_slice(&some));
+                owners[next..next + VECTOR].fill(lookup as u8);
+                if next + VECTOR >= last {
+                    break;
                 }
-                next += STRIDE as u64;
+                (next, start) = (next + VECTOR, (start / SLOTS + VECTOR as u32) * SLOTS);
             }
-            visits[0].0 &= !(((1 << (first_slot % Line::SLOTS)) - 1) << 32);
-            visits[lines.max(1) - 1].0 &= (2 << (32 + end_slot.wrapping_sub(1) % Line::SLOTS)) - 1;
-            end += lines;
+            next = last;
         }
-        (end - start <= MAX_BLOCK_VISITS).then_some(end)
     }
+}
 
-    #[cold]
-    fn grow(&mut self, start: usize, end: usize) -> Option<()> {
-        let is_allowed = end - start <= MAX_BLOCK_VISITS && end <= MAX_LEG_VISITS;
-        is_allowed.then(|| self.visits.resize(end + 32 * STRIDE, Visit::default()))
+const SLOTS: u32 = Line::SLOTS as u32;
+
+/// The first visits that cover the slots from `start` to `end`.
+#[inline(always)]
+fn visits_from(start: u32, end: u32) -> [u32; VECTOR] {
+    let mut visits = [0; VECTOR];
+    for (visit, nth) in visits.iter_mut().zip(0..VECTOR as u32) {
+        let line = start / SLOTS + nth;
+        let from = |slot: u32| {
+            u32::MAX << 16 << (slot.max(line * SLOTS) - line * SLOTS).min(Line::POSTINGS as u32)
+        };
+        *visit = from(start) ^ from(end) | line;
+    }
+    visits
+}
+
+impl Slots {
+    /// Returns the number of lines in all.
+    #[inline(always)]
+    fn read(&mut self, stretch: &Stretch<'_>, lookups: &Lookups) -> usize {
+        let (directory, count) = (stretch.block.directory(), lookups.count.min(MAX_LOOKUPS));
+        let last_cell = directory.len() - 1;
+        for lookup in 0..count {
+            self.starts[lookup] =
+                directory[(lookups.first_cells[lookup] as usize).min(last_cell)].into();
+            self.ends[lookup] =
+                directory[(lookups.end_cells[lookup] as usize).min(last_cell)].into();
+        }
+        let (all_slots, mut total) = (stretch.block.lines().len() as u32 * SLOTS, 0);
+        for lookup in 0..lookups.padded_count() {
+            let (start, end) = (self.starts[lookup], self.ends[lookup].min(all_slots));
+            let has_any = (start < end) & ((lookup as u32) < count as u32);
+            self.lines[lookup] = if has_any { end.div_ceil(SLOTS) - start / SLOTS } else { 0 };
+            total += self.lines[lookup];
+        }
+        total as usize
     }
 }

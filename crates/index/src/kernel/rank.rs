@@ -1,28 +1,16 @@
-//! From a round's groups to hits: a bound for each lane, and an exact score for those that pass.
-
-use std::hint::select_unpredictable;
+//! From a round's contenders to hits.
 
 use spectra::score::{self, Match};
 use spectra::{Distinct, HitRef, Peaks, SearchOptions};
 
-use super::bounds::{BOUND_UNIT, SAFETY_FACTOR};
+use super::lanes::{Contender, lane_of, reaches};
 use super::lookups::Lookups;
-use super::shortlist::{Chosen, Pair, Shortlist};
+use super::shortlist::Shortlist;
 use super::stretch::Stretch;
-use super::{Search, Vectors, exact};
+use super::{Search, Vectors};
 use crate::Stopped;
-use crate::compact::{Damaged, LANES, Label, Prepared};
+use crate::compact::{Damaged, Prepared};
 use crate::ranking::Ranking;
-
-/// A single is added as a column of one lane, whose weights start at its own place in this.
-static EVERY_WEIGHT: [u8; 256 + LANES] = {
-    let (mut weights, mut place) = ([0; _], 0);
-    while place < 256 {
-        weights[place] = place as u8;
-        place += 1;
-    }
-    weights
-};
 
 /// A probe's hits so far.
 #[derive(Default)]
@@ -38,70 +26,52 @@ impl<'a> Best<'a> {
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'a, '_, '_>,
-        leg: &[Stretch<'a>],
+        (leg, shortlist): (&[Stretch<'a>], &Shortlist),
         lookups: &Lookups,
-        shortlist: &Shortlist,
     ) -> Result<(), Stopped> {
-        vectors.enable(
-            #[inline(always)]
-            || {
-                for chosen in shortlist.groups() {
-                    if falls_short(chosen, self.threshold) {
-                        break;
-                    }
-                    let (stretch, pairs) =
-                        (&leg[usize::from(chosen.stretch)], shortlist.pairs_of(chosen));
-                    match self.rank_group(vectors, search, stretch, lookups, chosen, pairs) {
-                        Ok(scored) => search.pace.spend(1 + scored)?,
-                        Err(damaged) => return Err(stretch.report(damaged)),
-                    }
-                }
-                Ok(())
-            },
-        )
+        for nth in 0..search.scratch.contenders.all.len() {
+            let contender = search.scratch.contenders.all[nth];
+            if !reaches(contender.highest, self.threshold) {
+                break;
+            }
+            let stretch = &leg[shortlist.parts[usize::from(contender.part)].stretch];
+            match self.rank_group(vectors, search, (stretch, shortlist), lookups, contender) {
+                Ok(scored) => search.pace.spend(1 + scored)?,
+                Err(damaged) => return Err(stretch.report(damaged)),
+            }
+        }
+        Ok(())
     }
 
-    /// Returns how many lanes it scored.
+    /// Scores lanes, the highest bound first, while they could enter. Returns how many it scored.
     #[inline(always)]
     fn rank_group(
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'a, '_, '_>,
-        stretch: &Stretch<'a>,
+        (stretch, shortlist): (&Stretch<'a>, &Shortlist),
         lookups: &Lookups,
-        chosen: &Chosen,
-        pairs: &[Pair],
+        contender: Contender,
     ) -> Result<u32, Damaged> {
-        let (block, options) = (stretch.block, search.options);
-        let label = block.label(chosen.group)?;
+        let (block, options, scratch) = (stretch.block, search.options, &mut *search.scratch);
+        let label = block.label(contender.group)?;
         let mut needed = self.needed_by(label.peptide, options);
-        if falls_short(chosen, needed) {
-            return Ok(0);
-        }
-        search.backlog.ask(4);
-        let sums = vectors.sum_lanes(pairs.iter().map(
-            #[inline(always)]
-            |pair| {
-                let (posting, column) = (pair.posting, block.column(pair.column()));
-                let own_weight = EVERY_WEIGHT[posting.weight.into()..].first_chunk();
-                let single = (1 << posting.single_lane(), own_weight.expect("the table runs on"));
-                let (lanes, weights) = select_unpredictable(
-                    posting.is_single(),
-                    single,
-                    (column.lanes(), column.weights()),
-                );
-                (lanes, weights, lookups.weights[pair.lookup()])
-            },
-        ));
-        let (mut bounds, mut scored) = (LaneBounds::new(&sums, &label, stretch, lookups), 0);
-        while let Some(lane) = bounds.next_reaching(needed) {
+        let (mut bound, mut scored) = (contender.highest, 0);
+        while reaches(bound, needed) {
+            let lane = lane_of(bound);
+            bound = scratch.contenders.bounds[usize::from(contender.bounds)].highest_below(bound);
             if !search.scope.holds(stretch.segment.deposit_of(label.identity(lane)?.0)) {
                 continue;
             }
+            if scored == 0 {
+                scratch.scorer.load(vectors, shortlist, contender);
+            }
             scored += 1;
-            search.backlog.ask(8);
-            let (dot, matched_peaks) =
-                exact::score(block, pairs, lookups, lane, &mut search.scratch.rivals);
+            search.backlog.ask(12);
+            let (dot, matched_peaks) = vectors.enable(
+                #[inline(always)]
+                || scratch.scorer.score(block.columns(), lookups, lane),
+            );
             let millionths =
                 score::millionths(dot, lookups.squared_norm, label.key_and_norm(lane).1);
             if millionths >= needed {
@@ -167,50 +137,5 @@ impl<'a> Best<'a> {
             usi,
         };
         self.threshold = self.threshold.max(self.hits.offer(hit, options));
-    }
-}
-
-#[inline(always)]
-fn falls_short(chosen: &Chosen, score: u32) -> bool {
-    u32::from(chosen.bound) < score / BOUND_UNIT
-}
-
-/// A group's lanes, the highest bound first.
-struct LaneBounds {
-    /// The bits of a positive float, which order as it does. The lowest four are the lane's number.
-    bounds: [u32; LANES],
-    last_given: u32,
-}
-
-impl LaneBounds {
-    /// A lane outside the window gets 0.
-    #[inline(always)]
-    fn new(
-        sums: &[u32; LANES],
-        label: &Label<'_>,
-        stretch: &Stretch<'_>,
-        lookups: &Lookups,
-    ) -> LaneBounds {
-        let factor = SAFETY_FACTOR * 1e6 / (lookups.squared_norm.max(1) as f32).sqrt();
-        let (mut bounds, facts) = ([0; LANES], label.facts());
-        for (lane, bound) in bounds.iter_mut().enumerate() {
-            let (key, squared_norm) = label.unpack(facts[lane]);
-            let millionths = (sums[lane] & i32::MAX as u32) as f32 * factor
-                / (squared_norm.max(1) as f32).sqrt();
-            let is_candidate = ((lane as u32) < label.lanes() as u32) & stretch.holds(key);
-            *bound = u32::from(is_candidate) * (millionths.to_bits() & !15 | lane as u32);
-        }
-        LaneBounds { bounds, last_given: u32::MAX }
-    }
-
-    #[inline(always)]
-    fn next_reaching(&mut self, score: u32) -> Option<usize> {
-        let mut highest = 0;
-        for bound in self.bounds {
-            highest = highest.max(if bound < self.last_given { bound } else { 0 });
-        }
-        self.last_given = highest;
-        // A score is rounded to the nearest millionth.
-        (highest >= (score as f32 - 0.5).to_bits()).then_some(highest as usize % LANES)
     }
 }

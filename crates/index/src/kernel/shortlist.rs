@@ -1,68 +1,52 @@
-//! The groups that a round looks into, each with the postings that the query matched.
+//! The groups that a round looks into, and their pairs.
 //!
 //! With a good threshold one round takes every group that passes. With a weak one most would pass,
 //! so the first round takes only the best few peptides, and the threshold that they give spares
 //! the next round most of the others.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use spectra::{Distinct, SearchOptions};
 
 use super::backlog::Backlog;
-use super::bounds::{BOUND_UNIT, Match, Matches, Run};
-use super::plan::Plan;
+use super::bounds::BOUND_UNIT;
+use super::pairs::{Pairs, Tag, first};
 use super::stretch::{Stretch, both};
-use super::{Search, Vectors};
-use crate::compact::posting::{Column, Line, Posting};
-use crate::compact::{GROUPS, GroupSet, Label, ones};
-use crate::prefetch::LINE;
+use super::vectors::{VECTOR, Vectors, Words};
+use crate::compact::posting::{Column, Posting};
+use crate::compact::{GroupSet, Label, ones};
+use crate::prefetch::{self, LINE};
 
-/// A posting of a chosen group, and the lookup that matched it.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Pair {
-    pub posting: Posting,
-    /// `column << 8 | lookup`
-    rest: u32,
-}
-
-impl Pair {
-    #[inline(always)]
-    pub fn lookup(self) -> usize {
-        usize::from(self.rest as u8)
-    }
-
-    /// Where its column starts, or 0 for a single.
-    #[inline(always)]
-    pub fn column(self) -> u32 {
-        self.rest >> 8
-    }
-}
-
-pub(super) struct Chosen {
-    pub bound: u16,
-    pub stretch: u8,
-    pub group: u8,
-    pairs: Range<u32>,
+/// The groups that were chosen from one stretch.
+pub(super) struct Part {
+    pub stretch: usize,
+    pub groups: GroupSet,
+    /// Their pairs. The singles follow the columns.
+    pub columns: Range<usize>,
+    pub singles: Range<usize>,
 }
 
 #[derive(Default)]
 pub(super) struct Shortlist {
-    /// The highest bound first.
-    groups: Vec<Chosen>,
-    /// It only grows.
-    pairs: Vec<Pair>,
+    pub parts: Vec<Part>,
+    pub pairs: Pairs,
     /// How many peptides the next round should take.
     quota: u32,
     /// Whether this round left out groups that passed the threshold.
     pub has_left_some: bool,
 }
 
-/// One block's matches on their way to being pairs. Both lists only grow.
-#[derive(Default)]
-pub(super) struct Sorting {
-    kept: Vec<Match>,
-    pairs: Vec<Pair>,
+impl Part {
+    #[inline(always)]
+    pub fn groups(&self) -> impl Iterator<Item = u8> + use<> {
+        let mut left = self.groups;
+        std::iter::from_fn(move || {
+            let word = left.iter().position(|&bits| bits != 0)?;
+            let bit = ones(left[word]).next()?;
+            left[word] &= left[word] - 1;
+            Some((64 * word + bit) as u8)
+        })
+    }
 }
 
 impl Shortlist {
@@ -70,62 +54,56 @@ impl Shortlist {
         self.quota = u32::from(options.k) * 3 / 2 + 1;
     }
 
-    #[inline(always)]
-    pub fn groups(&self) -> &[Chosen] {
-        &self.groups
-    }
-
-    #[inline(always)]
-    pub fn pairs_of(&self, chosen: &Chosen) -> &[Pair] {
-        &self.pairs[chosen.pairs.start as usize..chosen.pairs.end as usize]
-    }
-
-    /// Takes the next round's groups out of the leg, and asks for their columns.
+    /// Takes the next round's groups out of the leg, and asks for their columns. `all` has the
+    /// whole leg's pairs.
     #[inline(always)]
     pub fn choose(
         &mut self,
         vectors: impl Vectors,
-        search: &mut Search<'_, '_, '_>,
         leg: &mut [Stretch<'_>],
-        (plan, matches): (&Plan, &Matches),
-        threshold: u32,
+        (all, scratch): (&Pairs, &mut Pairs),
+        (distinct, threshold): (Distinct, u32),
+        backlog: &mut Backlog,
     ) {
         let least = (threshold / BOUND_UNIT).clamp(1, u16::MAX.into()) as u16;
-        let distinct = search.options.distinct;
-        let cut = vectors.enable(
-            #[inline(always)]
-            || self.find_cut(vectors, leg, distinct, least),
-        );
+        let cut = self.find_cut(vectors, leg, distinct, least);
         (self.has_left_some, self.quota) = (cut > least, self.quota.saturating_mul(4));
-        self.groups.clear();
-        for runs in matches.runs.chunk_by(|one, next| one.stretch == next.stretch) {
-            let (stretch, sorting) = (&mut leg[runs[0].stretch], &mut search.scratch.sorting);
-            let backlog = &mut *search.backlog;
-            vectors.enable(
+        self.parts.clear();
+        self.pairs.clear();
+        for (place, stretch) in leg.iter_mut().enumerate() {
+            let groups = both(stretch.groups, vectors.at_least(&stretch.bounds, cut));
+            if groups == [0; _] {
+                continue;
+            }
+            stretch.keep([!groups[0], !groups[1], !groups[2], !groups[3]]);
+            backlog.ask(16);
+            scratch.clear();
+            scratch.extend_selected(
+                vectors,
+                all.vectors(stretch.pairs.clone()),
                 #[inline(always)]
-                || {
-                    let chosen = both(stretch.groups, vectors.at_least(&stretch.bounds, cut));
-                    if chosen != [0; _] {
-                        stretch.keep([!chosen[0], !chosen[1], !chosen[2], !chosen[3]]);
-                        let count = sorting.gather(
-                            vectors,
-                            stretch,
-                            &chosen,
-                            (plan, matches, runs),
-                            backlog,
-                        );
-                        self.add(
-                            stretch,
-                            runs[0].stretch,
-                            chosen,
-                            &sorting.pairs[..count],
-                            backlog,
-                        );
-                    }
-                },
+                |postings| vectors.of_groups(postings, &groups),
             );
+            backlog.ask(16);
+            let (start, chosen) = (self.pairs.len(), scratch.vectors(0..scratch.len()));
+            self.pairs.extend_selected(
+                vectors,
+                chosen,
+                #[inline(always)]
+                |postings| !singles_of(vectors, postings),
+            );
+            let columns = start..self.pairs.len();
+            self.pairs.extend_selected(
+                vectors,
+                chosen,
+                #[inline(always)]
+                |postings| singles_of(vectors, postings),
+            );
+            let singles = columns.end..self.pairs.len();
+            let part = Part { stretch: place, groups, columns, singles };
+            self.ask_for_columns(vectors, stretch, &part, backlog);
+            self.parts.push(part);
         }
-        self.groups.sort_unstable_by_key(|chosen| Reverse(chosen.bound));
     }
 
     /// A bound that about a quota of peptides reach, or `least` if not many more reach that.
@@ -153,44 +131,52 @@ impl Shortlist {
         low
     }
 
-    /// Adds one block's chosen groups, and sorts their pairs by group.
+    /// Asks too for the places of the groups' labels.
     #[inline(always)]
-    fn add(
-        &mut self,
+    fn ask_for_columns(
+        &self,
+        vectors: impl Vectors,
         stretch: &Stretch<'_>,
-        place: usize,
-        chosen: GroupSet,
-        pairs: &[Pair],
+        part: &Part,
         backlog: &mut Backlog,
     ) {
-        let mut cursors = [0u32; GROUPS];
-        pairs.iter().for_each(|pair| cursors[usize::from(pair.posting.group)] += 1);
-        let mut end = self.groups.last().map_or(0, |last| last.pairs.end);
-        for (part, bits) in chosen.into_iter().enumerate() {
-            for group in ones(bits).map(|bit| 64 * part + bit) {
-                let start = end;
-                end += std::mem::replace(&mut cursors[group], start);
-                let (bound, pairs) = (stretch.bounds[group], start..end);
-                self.groups.push(Chosen { bound, stretch: place as u8, group: group as u8, pairs });
-                backlog.push(&stretch.block.head().labels[group..][..2]);
+        let starts = &stretch.block.head().labels;
+        part.groups().for_each(|group| backlog.push(&starts[group.into()..][..2]));
+        let (pairs, columns) =
+            (self.pairs.vectors(part.columns.clone()), stretch.block.columns().0);
+        let mut left = part.columns.len();
+        for (postings, tags) in pairs.postings.iter().zip(pairs.tags) {
+            let (mut first_lines, mut last_lines) = ([0; VECTOR], [0; VECTOR]);
+            for nth in 0..VECTOR {
+                let start = Tag(tags[nth]).column(Posting(postings[nth]));
+                first_lines[nth] = start / LINE as u32;
+                last_lines[nth] = (start + Column::MAX_BYTES as u32 - 1) / LINE as u32;
             }
-        }
-        self.pairs.resize(self.pairs.len().max(end as usize), Pair::default());
-        for &pair in pairs {
-            let cursor = &mut cursors[usize::from(pair.posting.group)];
-            // It is out of bounds only if the block changed after the walk.
-            if let Some(sorted) = self.pairs.get_mut(*cursor as usize) {
-                *sorted = pair;
+            // The groups of one peptide often have their columns in the same lines.
+            let mut lines_before = [u32::MAX; VECTOR];
+            lines_before[1..].copy_from_slice(&last_lines[..VECTOR - 1]);
+            let new_firsts = differing(vectors, &first_lines, &lines_before) & first(left);
+            let new_lasts = differing(vectors, &last_lines, &lines_before) & first(left);
+            let crosses = differing(vectors, &first_lines, &last_lines);
+            for (lines, kept) in [(first_lines, new_firsts), (last_lines, new_lasts & crosses)] {
+                let mut wanted = [0; VECTOR];
+                vectors.compress(&lines, kept, &mut wanted);
+                backlog.push_first_lines(columns, &wanted, kept.count_ones() as usize);
             }
-            *cursor += 1;
+            left = left.saturating_sub(VECTOR);
         }
     }
 
+    #[inline(always)]
     pub fn ask_for_labels(&self, leg: &[Stretch<'_>], backlog: &mut Backlog) {
-        for chosen in &self.groups {
-            let block = leg[usize::from(chosen.stretch)].block;
-            let bytes = block.label_bytes(chosen.group).unwrap_or_default();
-            backlog.push_span::<4>(bytes.as_ptr().addr(), bytes.len().max(Label::READ_BYTES));
+        for part in &self.parts {
+            for group in part.groups() {
+                let bytes = leg[part.stretch].block.label_bytes(group).unwrap_or_default();
+                backlog.push_span::<4>(
+                    prefetch::address_of(bytes),
+                    bytes.len().max(Label::READ_BYTES),
+                );
+            }
         }
     }
 }
@@ -213,75 +199,16 @@ fn count_reaching(
     count
 }
 
-impl Sorting {
-    /// Turns the matches of the `chosen` groups into pairs, and returns how many they are.
-    #[inline(always)]
-    fn gather(
-        &mut self,
-        vectors: impl Vectors,
-        stretch: &Stretch<'_>,
-        chosen: &GroupSet,
-        (plan, matches, runs): (&Plan, &Matches, &[Run]),
-        backlog: &mut Backlog,
-    ) -> usize {
-        let (lines, block) = (stretch.block.lines(), stretch.block.bytes.as_ptr().addr());
-        let mut count = 0;
-        for run in runs {
-            let kept = self.keep(vectors, matches, run, chosen, backlog);
-            self.pairs.resize(self.pairs.len().max(count + kept), Pair::default());
-            let (visits, pairs) =
-                (&plan.visits[run.first_visit..], &mut self.pairs[count..][..kept]);
-            backlog.push_with(
-                2 * kept,
-                #[inline(always)]
-                |addresses| {
-                    let (mut queued, mut last_line) = (0, 0);
-                    for (pair, one) in pairs.iter_mut().zip(&self.kept) {
-                        let visit = &visits[usize::from(one.visit)];
-                        let line = &lines[visit.line()];
-                        let posting =
-                            bytemuck::cast_ref::<_, [Posting; Line::SLOTS]>(line)[one.slot()];
-                        let is_column = !posting.is_single();
-                        let column =
-                            std::hint::select_unpredictable(is_column, line.column_of(posting), 0);
-                        *pair = Pair { posting, rest: column << 8 | u32::from(visit.lookup()) };
-                        let start = block + column as usize;
-                        // The groups of one peptide often have their columns in the same line.
-                        for line in [start / LINE, (start + Column::MAX_BYTES - 1) / LINE] {
-                            addresses[queued] = line * LINE;
-                            queued += usize::from(is_column & (line != last_line));
-                            last_line = line;
-                        }
-                    }
-                    queued
-                },
-            );
-            count += kept;
-        }
-        count
-    }
+#[inline(always)]
+fn singles_of(vectors: impl Vectors, postings: &Words) -> u16 {
+    vectors.within(postings, u16::MAX, Posting::FIRST_SINGLE.0, !Posting::FIRST_SINGLE.0)
+}
 
-    #[inline(always)]
-    fn keep(
-        &mut self,
-        vectors: impl Vectors,
-        matches: &Matches,
-        run: &Run,
-        chosen: &GroupSet,
-        backlog: &mut Backlog,
-    ) -> usize {
-        let (count, mut kept) = (run.matches.len(), 0);
-        self.kept.resize(self.kept.len().max(count + Line::SLOTS), Match::default());
-        let all = &matches.all[run.matches.start..].as_chunks().0[..count.div_ceil(Line::SLOTS)];
-        backlog.ask_during(
-            all,
-            #[inline(always)]
-            |nth, some| {
-                let present = ((1u32 << (count - nth * Line::SLOTS).min(Line::SLOTS)) - 1) as u16;
-                let room = self.kept[kept..].first_chunk_mut().expect("there is room for all");
-                kept += vectors.keep_chosen(some, present, chosen, room);
-            },
-        );
-        kept
+#[inline(always)]
+fn differing(vectors: impl Vectors, one: &Words, other: &Words) -> u16 {
+    let mut differences = *one;
+    for (difference, other) in differences.iter_mut().zip(other) {
+        *difference ^= other;
     }
+    !vectors.within(&differences, u16::MAX, 0, 0)
 }

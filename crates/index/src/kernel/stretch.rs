@@ -19,6 +19,8 @@ pub(super) struct Stretch<'a> {
     pub groups: GroupSet,
     /// Its part of the plan.
     pub visits: Range<usize>,
+    /// Its part of the leg's pairs.
+    pub pairs: Range<usize>,
     /// The query reaches so many postings that decoding the block takes less memory.
     pub must_be_scanned: bool,
     /// For each group, in units of [`BOUND_UNIT`](super::bounds::BOUND_UNIT).
@@ -36,6 +38,7 @@ impl<'a> Stretch<'a> {
             highest_key: *keys.end(),
             groups: std::array::from_fn(|part| ((1u128 << below(part)) - 1) as u64),
             visits: 0..0,
+            pairs: 0..0,
             must_be_scanned: false,
             bounds: [0; GROUPS],
         }
@@ -76,11 +79,11 @@ impl<'a> Stretch<'a> {
 
     /// The first and the last of its groups.
     #[inline(always)]
-    pub fn span(&self) -> Option<(u32, u32)> {
+    pub fn span(&self) -> Option<(u8, u8)> {
         let [low, high]: [u128; 2] = bytemuck::cast(self.groups);
         let first = if low != 0 { low.trailing_zeros() } else { 128 + high.trailing_zeros() };
         let last = if high != 0 { 128 + high.ilog2() } else { low.checked_ilog2()? };
-        Some((first, last))
+        Some((first as u8, last as u8))
     }
 
     #[inline(always)]

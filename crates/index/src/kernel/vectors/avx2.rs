@@ -6,17 +6,13 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, must_cast};
+use bytemuck::cast;
 
-use super::{Filter, Match, Vectors};
-use crate::compact::posting::Line;
+use super::{Vectors, Words};
 use crate::compact::{GROUPS, GroupSet, LANES};
 
 /// The words in one register.
 const HALF: usize = 8;
-/// 16, which raises a product, plus each posting's slot.
-const SLOTS: [__m256i; 2] =
-    must_cast([16u32, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31]);
 
 /// For each set of eight lanes: its members, and each lane's place among them (or 0x80 for none).
 static SHUFFLES: ([[u8; HALF]; 256], [[u8; HALF]; 256]) = {
@@ -56,22 +52,13 @@ impl Avx2 {
         unsafe { _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(cast(bytes))) }
     }
 
-    /// Writes at `count` the words that have a bit in `allowed` and whose `tests` are negative.
+    /// The words for which `test` sets the sign bit.
     #[inline(always)]
-    fn append(
-        self,
-        words: __m256i,
-        tests: __m256i,
-        allowed: u8,
-        out: &mut [Match; Line::SLOTS],
-        count: usize,
-    ) -> usize {
+    fn select(self, words: &Words, test: impl Fn(__m256i) -> __m256i) -> u16 {
+        let [low, high]: [__m256i; 2] = cast(*words);
         unsafe {
-            let kept = _mm256_movemask_ps(cast(tests)) as u8 & allowed;
-            let packed =
-                _mm256_permutevar8x32_epi32(words, self.widen(SHUFFLES.0[usize::from(kept)]));
-            out[count..][..HALF].copy_from_slice(&cast::<_, [Match; HALF]>(packed));
-            count + kept.count_ones() as usize
+            (_mm256_movemask_ps(cast(test(low))) | _mm256_movemask_ps(cast(test(high))) << HALF)
+                as u16
         }
     }
 }
@@ -118,82 +105,56 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
-    fn match_line(
-        self,
-        line: &Line,
-        filter: Filter,
-        visit: u8,
-        out: &mut [Match; Line::SLOTS],
-    ) -> usize {
-        let (halves, mut count): ([__m256i; 2], _) = (cast(*line), 0);
-        for (half, allowed) in filter.postings.to_le_bytes().into_iter().enumerate() {
-            unsafe {
-                let postings = halves[half];
-                let above = _mm256_sub_epi8(postings, self.all(filter.lowest));
-                let beyond = _mm256_subs_epu8(above, self.all(filter.widths));
-                // The group's half of each word is multiplied by one.
-                let products = _mm256_mullo_epi16(
-                    _mm256_and_si256(postings, self.all(0xff_00ff)),
-                    self.all(1 << 16 | filter.weight),
-                );
-                let matches = _mm256_add_epi32(
-                    _mm256_and_si256(products, self.all(!15)),
-                    _mm256_or_si256(SLOTS[half], self.all(u32::from(visit) << 24)),
-                );
-                count = self.append(
-                    matches,
-                    _mm256_cmpeq_epi32(beyond, self.all(0)),
-                    allowed,
-                    out,
-                    count,
-                );
-            }
-        }
-        count
+    fn within(self, words: &Words, among: u16, lowest: u32, widths: u32) -> u16 {
+        among
+            & self.select(
+                words,
+                #[inline(always)]
+                |words| unsafe {
+                    let above = _mm256_sub_epi8(words, self.all(lowest));
+                    _mm256_cmpeq_epi32(_mm256_subs_epu8(above, self.all(widths)), self.all(0))
+                },
+            )
     }
 
     #[inline(always)]
-    fn keep_chosen(
-        self,
-        matches: &[Match; Line::SLOTS],
-        present: u16,
-        chosen: &GroupSet,
-        out: &mut [Match; Line::SLOTS],
-    ) -> usize {
-        let (halves, mut count): ([__m256i; 2], _) = (cast(*matches), 0);
-        for (matches, allowed) in halves.into_iter().zip(present.to_le_bytes()) {
-            unsafe {
+    fn of_groups(self, postings: &Words, groups: &GroupSet) -> u16 {
+        self.select(
+            postings,
+            #[inline(always)]
+            |postings| unsafe {
                 let words =
-                    _mm256_permutevar8x32_epi32(cast(*chosen), _mm256_srli_epi32::<21>(matches));
+                    _mm256_permutevar8x32_epi32(cast(*groups), _mm256_srli_epi32::<21>(postings));
                 let to_the_top =
-                    _mm256_andnot_si256(_mm256_srli_epi32::<16>(matches), self.all(31));
-                count =
-                    self.append(matches, _mm256_sllv_epi32(words, to_the_top), allowed, out, count);
-            }
-        }
-        count
+                    _mm256_andnot_si256(_mm256_srli_epi32::<16>(postings), self.all(31));
+                _mm256_sllv_epi32(words, to_the_top)
+            },
+        )
     }
 
     #[inline(always)]
-    fn sum_lanes<'a>(
-        self,
-        columns: impl Iterator<Item = (u16, &'a [u8; LANES], u32)>,
-    ) -> [u32; LANES] {
-        let mut sums = [self.all(0); 2];
-        for (lanes, weights, factor) in columns {
-            let mut taken = 0;
-            for (sums, lanes) in sums.iter_mut().zip(lanes.to_le_bytes()) {
-                let weights: [u8; HALF] = *weights[taken..].first_chunk().expect("half are left");
-                taken = lanes.count_ones() as usize;
-                unsafe {
-                    let places = _mm_cvtsi64_si128(cast(SHUFFLES.1[usize::from(lanes)]));
-                    let spread = _mm_shuffle_epi8(_mm_cvtsi64_si128(cast(weights)), places);
-                    let products =
-                        _mm256_madd_epi16(_mm256_cvtepu8_epi32(spread), self.all(factor));
-                    *sums = _mm256_add_epi32(*sums, products);
-                }
-            }
+    fn compress(self, words: &Words, kept: u16, out: &mut Words) {
+        let (halves, mut start): ([__m256i; 2], _) = (cast(*words), 0);
+        for (words, kept) in halves.into_iter().zip(kept.to_le_bytes()) {
+            let members = self.widen(SHUFFLES.0[usize::from(kept)]);
+            let packed: [u32; HALF] = cast(unsafe { _mm256_permutevar8x32_epi32(words, members) });
+            out[start..][..HALF].copy_from_slice(&packed);
+            start = kept.count_ones() as usize;
         }
-        cast(sums)
+    }
+
+    #[inline(always)]
+    fn add_column(self, lanes: u16, weights: &[u8; LANES], factor: u32, sums: &mut Words) {
+        let mut start = 0;
+        for (sums, lanes) in sums.as_chunks_mut::<HALF>().0.iter_mut().zip(lanes.to_le_bytes()) {
+            let weights: [u8; HALF] = *weights[start..].first_chunk().expect("half are left");
+            start = lanes.count_ones() as usize;
+            *sums = cast(unsafe {
+                let places = _mm_cvtsi64_si128(cast(SHUFFLES.1[usize::from(lanes)]));
+                let spread = _mm_shuffle_epi8(_mm_cvtsi64_si128(cast(weights)), places);
+                let products = _mm256_madd_epi16(_mm256_cvtepu8_epi32(spread), self.all(factor));
+                _mm256_add_epi32(cast(*sums), products)
+            });
+        }
     }
 }

@@ -6,15 +6,10 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, must_cast};
+use bytemuck::cast;
 
-use super::{Filter, Match, Vectors};
-use crate::compact::posting::Line;
+use super::{Vectors, Words};
 use crate::compact::{GROUPS, GroupSet, LANES};
-
-/// 16, which raises a product, plus each posting's slot.
-const SLOTS: __m512i =
-    must_cast([16u32, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31]);
 
 #[derive(Clone, Copy)]
 pub(in crate::kernel) struct Avx512(());
@@ -64,62 +59,35 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
-    fn match_line(
-        self,
-        line: &Line,
-        filter: Filter,
-        visit: u8,
-        out: &mut [Match; Line::SLOTS],
-    ) -> usize {
+    fn within(self, words: &Words, among: u16, lowest: u32, widths: u32) -> u16 {
         unsafe {
-            let postings: __m512i = cast(*line);
-            let above = _mm512_sub_epi8(postings, self.all(filter.lowest));
-            let beyond = _mm512_subs_epu8(above, self.all(filter.widths));
-            let passing = _mm512_mask_testn_epi32_mask(filter.postings, beyond, beyond);
-            let weights = _mm512_and_si512(postings, self.all(0xff));
-            let products = _mm512_madd_epi16(weights, self.all(filter.weight));
-            // The group's byte from the postings, and all but the lowest four bits of the products.
-            let mixed = _mm512_ternarylogic_epi32::<0xca>(self.all(0xff_0000), postings, products);
-            let matches = _mm512_add_epi32(
-                _mm512_and_si512(mixed, self.all(!15)),
-                _mm512_or_si512(SLOTS, self.all(u32::from(visit) << 24)),
-            );
-            *out = cast(_mm512_mask_compress_epi32(matches, passing, matches));
-            passing.count_ones() as usize
+            let above = _mm512_sub_epi8(cast(*words), self.all(lowest));
+            let beyond = _mm512_subs_epu8(above, self.all(widths));
+            _mm512_mask_testn_epi32_mask(among, beyond, beyond)
         }
     }
 
     #[inline(always)]
-    fn keep_chosen(
-        self,
-        matches: &[Match; Line::SLOTS],
-        present: u16,
-        chosen: &GroupSet,
-        out: &mut [Match; Line::SLOTS],
-    ) -> usize {
+    fn of_groups(self, postings: &Words, groups: &GroupSet) -> u16 {
         unsafe {
-            let (matches, chosen) = (cast(*matches), _mm512_broadcast_i64x4(cast(*chosen)));
-            let words = _mm512_permutexvar_epi32(_mm512_srli_epi32::<21>(matches), chosen);
-            let bits = _mm512_rorv_epi32(words, _mm512_srli_epi32::<16>(matches));
-            let kept = _mm512_mask_test_epi32_mask(present, bits, self.all(1));
-            *out = cast(_mm512_mask_compress_epi32(matches, kept, matches));
-            kept.count_ones() as usize
+            let (postings, groups) = (cast(*postings), _mm512_broadcast_i64x4(cast(*groups)));
+            let words = _mm512_permutexvar_epi32(_mm512_srli_epi32::<21>(postings), groups);
+            let bits = _mm512_rolv_epi32(self.all(1), _mm512_srli_epi32::<16>(postings));
+            _mm512_test_epi32_mask(words, bits)
         }
     }
 
     #[inline(always)]
-    fn sum_lanes<'a>(
-        self,
-        columns: impl Iterator<Item = (u16, &'a [u8; LANES], u32)>,
-    ) -> [u32; LANES] {
-        let mut sums = self.all(0);
-        for (lanes, &weights, factor) in columns {
-            unsafe {
-                let weights = _mm512_cvtepu8_epi32(_mm_maskz_expand_epi8(lanes, cast(weights)));
-                sums = _mm512_add_epi32(sums, _mm512_madd_epi16(weights, self.all(factor)));
-            }
-        }
-        cast(sums)
+    fn compress(self, words: &Words, kept: u16, out: &mut Words) {
+        *out = cast(unsafe { _mm512_mask_compress_epi32(cast(*words), kept, cast(*words)) });
+    }
+
+    #[inline(always)]
+    fn add_column(self, lanes: u16, weights: &[u8; LANES], factor: u32, sums: &mut Words) {
+        *sums = cast(unsafe {
+            let weights = _mm512_cvtepu8_epi32(_mm_maskz_expand_epi8(lanes, cast(*weights)));
+            _mm512_add_epi32(cast(*sums), _mm512_madd_epi16(weights, self.all(factor)))
+        });
     }
 }
 

@@ -8,22 +8,12 @@ mod avx2;
 mod avx512;
 mod portable;
 
-use super::bounds::Match;
 use crate::Simd;
-use crate::compact::posting::Line;
 use crate::compact::{GROUPS, GroupSet, LANES};
 
-/// Which postings of a line a lookup wants.
-#[derive(Clone, Copy)]
-pub(super) struct Filter {
-    /// A bit for each that lies in its cells.
-    pub postings: u16,
-    /// Each byte of a posting, less this one's, must be at most the same byte of `widths`.
-    pub lowest: u32,
-    pub widths: u32,
-    /// The query peak's.
-    pub weight: u32,
-}
+/// The words in one vector. A set of them is a `u16`.
+pub(super) const VECTOR: usize = 16;
+pub(super) type Words = [u32; VECTOR];
 
 /// A value of such a type proves that the processor has its instructions.
 pub(super) trait Vectors: Copy {
@@ -35,29 +25,17 @@ pub(super) trait Vectors: Copy {
 
     fn at_least(self, bounds: &[u16; GROUPS], least: u16) -> GroupSet;
 
-    /// Puts the postings that pass `filter` at the front of `out`, and returns how many they are.
-    fn match_line(
-        self,
-        line: &Line,
-        filter: Filter,
-        visit: u8,
-        out: &mut [Match; Line::SLOTS],
-    ) -> usize;
+    /// Those of `among` whose every byte, less that byte of `lowest`, is at most that of `widths`.
+    fn within(self, words: &Words, among: u16, lowest: u32, widths: u32) -> u16;
 
-    /// The same for the matches that have a bit in `present` and whose group is `chosen`.
-    fn keep_chosen(
-        self,
-        matches: &[Match; Line::SLOTS],
-        present: u16,
-        chosen: &GroupSet,
-        out: &mut [Match; Line::SLOTS],
-    ) -> usize;
+    /// The postings whose group is one of `groups`.
+    fn of_groups(self, postings: &Words, groups: &GroupSet) -> u16;
 
-    /// Each column comes as its lanes, their weights, and the weight to multiply them by.
-    fn sum_lanes<'a>(
-        self,
-        columns: impl Iterator<Item = (u16, &'a [u8; LANES], u32)>,
-    ) -> [u32; LANES];
+    /// Puts the `kept` words at the front of `out`, and anything in the rest of it.
+    fn compress(self, words: &Words, kept: u16, out: &mut Words);
+
+    /// Adds a column's weights, times `factor`, to the sums of its lanes.
+    fn add_column(self, lanes: u16, weights: &[u8; LANES], factor: u32, sums: &mut Words);
 }
 
 #[derive(Clone, Copy)]

@@ -1,0 +1,148 @@
+//! A bound for each spectrum of a round's groups: the sum of all its pairs, over its own length.
+
+use std::cmp::Reverse;
+
+use bytemuck::Zeroable;
+
+use super::backlog::Backlog;
+use super::bounds::SAFETY_FACTOR;
+use super::shortlist::{Part, Shortlist};
+use super::stretch::Stretch;
+use super::vectors::{Vectors, Words};
+use crate::Stopped;
+use crate::compact::{GROUPS, LANES, Label};
+
+/// A group's bounds. Each is the bits of a positive float, which order as it does, with the lane's
+/// number in the lowest four. A lane outside the window has 0.
+#[derive(Clone, Copy)]
+pub(super) struct LaneBounds(Words);
+
+/// A group of which some lane may be a hit.
+#[derive(Clone, Copy)]
+pub(super) struct Contender {
+    pub highest: u32,
+    pub part: u8,
+    pub group: u8,
+    /// The place of its [`LaneBounds`].
+    pub bounds: u16,
+}
+
+#[derive(Zeroable)]
+#[repr(C, align(64))]
+struct LaneSums([Words; GROUPS]);
+
+pub(super) struct Contenders {
+    /// The highest bound first.
+    pub all: Vec<Contender>,
+    pub bounds: Vec<LaneBounds>,
+    sums: Box<LaneSums>,
+}
+
+impl Default for Contenders {
+    fn default() -> Contenders {
+        Contenders { all: Vec::new(), bounds: Vec::new(), sums: bytemuck::zeroed_box() }
+    }
+}
+
+impl Contenders {
+    #[inline(always)]
+    pub fn find(
+        &mut self,
+        vectors: impl Vectors,
+        (leg, shortlist): (&[Stretch<'_>], &Shortlist),
+        (squared_norm, threshold): (u32, u32),
+        backlog: &mut Backlog,
+    ) -> Result<(), Stopped> {
+        self.all.clear();
+        self.bounds.clear();
+        let factor = SAFETY_FACTOR * 1e6 / (squared_norm.max(1) as f32).sqrt();
+        for (place, part) in shortlist.parts.iter().enumerate() {
+            let stretch = &leg[part.stretch];
+            vectors.enable(
+                #[inline(always)]
+                || self.sums.add_up(vectors, stretch, shortlist, part, backlog),
+            );
+            for group in part.groups() {
+                backlog.ask(2);
+                let label =
+                    stretch.block.label(group).map_err(|damaged| stretch.report(damaged))?;
+                let bounds =
+                    LaneBounds::new(&self.sums.0[usize::from(group)], factor, &label, stretch);
+                let highest = bounds.highest_below(u32::MAX);
+                if reaches(highest, threshold) {
+                    self.all.push(Contender {
+                        highest,
+                        part: place as u8,
+                        group,
+                        bounds: self.bounds.len() as u16,
+                    });
+                    self.bounds.push(bounds);
+                }
+            }
+        }
+        self.all.sort_unstable_by_key(|contender| Reverse(contender.highest));
+        Ok(())
+    }
+}
+
+impl LaneSums {
+    #[inline(always)]
+    fn add_up(
+        &mut self,
+        vectors: impl Vectors,
+        stretch: &Stretch<'_>,
+        shortlist: &Shortlist,
+        part: &Part,
+        backlog: &mut Backlog,
+    ) {
+        part.groups().for_each(|group| self.0[usize::from(group)] = [0; LANES]);
+        let columns = stretch.block.columns();
+        for start in part.columns.clone().step_by(32) {
+            backlog.ask(8);
+            for (posting, tag) in shortlist.pairs.iter(start..part.columns.end.min(start + 32)) {
+                let (column, sums) =
+                    (columns.at(tag.column(posting)), &mut self.0[posting.group() as usize]);
+                vectors.add_column(column.lanes(), column.weights(), tag.weight(), sums);
+            }
+        }
+        for (posting, tag) in shortlist.pairs.iter(part.singles.clone()) {
+            let sum = &mut self.0[posting.group() as usize][posting.single_lane() as usize];
+            *sum = sum.wrapping_add(posting.weight() * tag.weight());
+        }
+    }
+}
+
+impl LaneBounds {
+    #[inline(always)]
+    fn new(sums: &Words, factor: f32, label: &Label<'_>, stretch: &Stretch<'_>) -> LaneBounds {
+        let (mut bounds, facts) = ([0; LANES], label.facts());
+        for (lane, bound) in bounds.iter_mut().enumerate() {
+            let (key, squared_norm) = label.unpack(facts[lane]);
+            let sum = (sums[lane] & i32::MAX as u32) as f32;
+            let millionths = sum * factor / (squared_norm.max(1) as f32).sqrt();
+            let is_candidate = ((lane as u32) < label.lanes() as u32) & stretch.holds(key);
+            *bound = u32::from(is_candidate) * (millionths.to_bits() & !15 | lane as u32);
+        }
+        LaneBounds(bounds)
+    }
+
+    #[inline(always)]
+    pub fn highest_below(&self, limit: u32) -> u32 {
+        let mut highest = 0;
+        for bound in self.0 {
+            highest = highest.max(if bound < limit { bound } else { 0 });
+        }
+        highest
+    }
+}
+
+#[inline(always)]
+pub(super) fn lane_of(bound: u32) -> usize {
+    bound as usize % LANES
+}
+
+/// Whether a lane with this bound may have this score, which is rounded to the nearest millionth.
+#[inline(always)]
+pub(super) fn reaches(bound: u32, score: u32) -> bool {
+    bound >= (score as f32 - 0.5).to_bits()
+}
