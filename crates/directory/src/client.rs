@@ -12,7 +12,7 @@ use crate::protocol::{MAX_PAGE, MAX_REPLY, PATIENCE, Reply, Request, Response};
 use crate::state::{Command, LabChange, MAX_MEMBERS_AT_ONCE, MAX_NAMES_AT_ONCE};
 use crate::{
     Cursor, Delta, DirectoryError, Era, Ledger, NewDeposit, NewLab, NewResearcher, News,
-    ReplicaStatus, Report, Roster, SealedName, Sighting,
+    ReplicaStatus, Report, Restoration, Roster, SealedName, Sighting,
 };
 use net::rpc::Client;
 
@@ -63,22 +63,14 @@ impl DirectoryClient {
         self.change_lab(LabChange::Record(deposit)).await
     }
 
-    /// Records a deposit under `number`, which must be the next, or not at all.
-    pub async fn record_again(
-        &self,
-        number: u32,
-        deposit: NewDeposit,
-    ) -> Result<(), DirectoryError> {
-        self.change_lab(LabChange::RecordAgain(number, deposit)).await.map(drop)
-    }
-
-    pub async fn retire_again(&self, number: u32) -> Result<(), DirectoryError> {
-        self.change_lab(LabChange::RetireAgain(number)).await.map(drop)
-    }
-
-    /// Says that the directory has all that the lab ever acknowledged, so that gateways may rely on it.
-    pub async fn confirm(&self) -> Result<(), DirectoryError> {
-        self.change_lab(LabChange::Confirm).await.map(drop)
+    /// Puts back what the directory lacks. It fails if a deposit would get another number.
+    pub async fn restore(&self, mut lost: Restoration) -> Result<(), DirectoryError> {
+        loop {
+            self.change_lab(LabChange::Restore(lost.take_part())).await?;
+            if !lost.has_records() {
+                return Ok(());
+            }
+        }
     }
 
     /// Gives names, by digest, to recorded deposits that have none.

@@ -12,6 +12,7 @@ mod protocol;
 mod raft;
 mod records;
 mod replica;
+mod restoration;
 mod state;
 mod storage;
 #[cfg(test)]
@@ -22,4 +23,5 @@ pub use era::{Cursor, Era, WENT_BACK};
 pub use error::DirectoryError;
 pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
+pub use restoration::Restoration;
 pub use state::check_name;

@@ -9,8 +9,8 @@ use crate::{
     Cursor, Delta, DirectoryError, Era, Ledger, News, ReplicaStatus, Report, Roster, Sighting,
 };
 
-/// Room for a deposit with every bin, which is the most that a lab ever sends.
-pub const MAX_MEMBER_REQUEST: usize = 64 << 10;
+/// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
+pub const MAX_MEMBER_REQUEST: usize = 128 << 10;
 pub const MAX_ADMIN_REQUEST: usize = 1 << 20;
 pub const MAX_REPLY: usize = 32 << 20;
 pub const MAX_PAGE: u32 = 8 << 20;

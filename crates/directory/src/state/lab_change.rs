@@ -5,7 +5,8 @@ use spectra::{Bins, LabId};
 
 use super::command::require;
 use super::{Outcome, State};
-use crate::{DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, SealedName};
+use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
+use crate::{DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, Restoration, SealedName};
 
 /// With room to spare in a member's largest request.
 pub const MAX_NAMES_AT_ONCE: usize = 128;
@@ -13,12 +14,7 @@ pub const MAX_NAMES_AT_ONCE: usize = 128;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LabChange {
     Record(NewDeposit),
-    /// A deposit that the directory has lost, which must get the number that it had.
-    RecordAgain(u32, NewDeposit),
-    /// A retirement that the directory has lost.
-    RetireAgain(u32),
-    /// The directory has all that the lab has ever acknowledged.
-    Confirm,
+    Restore(Restoration),
     /// Names for deposits that have none, by digest.
     Name(Vec<([u8; 32], SealedName)>),
     Withdraw(u32),
@@ -30,10 +26,17 @@ impl LabChange {
         let check_name = |name: &SealedName| {
             require(name.0.len() <= MAX_SEALED_NAME, "a deposit's sealed name is too long")
         };
+        let check = |deposit: &NewDeposit| {
+            require(deposit.spectra <= u64::from(u32::MAX), "a deposit has too many spectra")?;
+            check_name(&deposit.name)
+        };
         match self {
-            LabChange::Record(deposit) | LabChange::RecordAgain(_, deposit) => {
-                require(deposit.spectra <= u64::from(u32::MAX), "a deposit has too many spectra")?;
-                check_name(&deposit.name)
+            LabChange::Record(deposit) => check(deposit),
+            LabChange::Restore(Restoration { deposits, retired, withdrawn, .. }) => {
+                let fits = deposits.len() <= MAX_DEPOSITS_AT_ONCE
+                    && retired.len() + withdrawn.len() <= MAX_RETIREMENTS_AT_ONCE;
+                require(fits, "too many records in one call")?;
+                deposits.iter().try_for_each(check)
             }
             LabChange::Name(names) => {
                 require(names.len() <= MAX_NAMES_AT_ONCE, "too many names in one call")?;
@@ -45,8 +48,11 @@ impl LabChange {
 
     pub(super) fn weight(&self) -> usize {
         match self {
-            LabChange::Record(deposit) | LabChange::RecordAgain(_, deposit) => {
-                deposit.bins.serialized_size()
+            LabChange::Record(deposit) => deposit.bins.serialized_size(),
+            LabChange::Restore(Restoration { deposits, bins, .. }) => {
+                let each =
+                    |deposit: &NewDeposit| 64 + MAX_SEALED_NAME + deposit.bins.serialized_size();
+                bins.serialized_size() + deposits.iter().map(each).sum::<usize>()
             }
             LabChange::Name(names) => names.len() * (32 + MAX_SEALED_NAME),
             _ => 0,
@@ -56,8 +62,9 @@ impl LabChange {
     /// The names that it carries, each with its deposit's digest.
     pub(super) fn names_mut(&mut self) -> Vec<(&[u8; 32], &mut SealedName)> {
         match self {
-            LabChange::Record(deposit) | LabChange::RecordAgain(_, deposit) => {
-                vec![(&deposit.digest, &mut deposit.name)]
+            LabChange::Record(deposit) => vec![(&deposit.digest, &mut deposit.name)],
+            LabChange::Restore(Restoration { deposits, .. }) => {
+                deposits.iter_mut().map(|deposit| (&deposit.digest, &mut deposit.name)).collect()
             }
             LabChange::Name(names) => names.iter_mut().map(|(key, name)| (&*key, name)).collect(),
             _ => Vec::new(),
@@ -79,40 +86,55 @@ impl State {
         // A withdrawal overtook this change, which has brought the name back into the log.
         let is_late = change.names_mut().iter().any(|(digest, _)| self.is_name_erased(id, digest));
         self.erasures += u64::from(is_late);
-        let lab = self.member(id)?;
+        self.member(id)?;
         if era.is_some_and(|era| era != self.eras.current) {
             return Err(DirectoryError::NewEra);
         }
         match change {
             LabChange::Record(deposit) => return self.record_deposit(id, deposit),
-            LabChange::RecordAgain(number, deposit) => {
-                let due = lab.number_of(&deposit.digest).unwrap_or(lab.count() + 1);
-                require(due == number, format_args!("deposit {number} would now be {due}"))?;
-                return self.record_deposit(id, deposit);
-            }
-            LabChange::RetireAgain(number) => self.retire_deposit(id, number)?,
-            LabChange::Confirm if lab.confirmed_at.is_some() => {}
-            LabChange::Confirm => {
-                let next_revision = self.revision + 1;
-                self.change_lab(id, |lab| {
-                    lab.confirmed_at = Some(next_revision);
-                    Bins::default()
-                });
-            }
+            LabChange::Restore(restoration) => self.restore(id, restoration)?,
             LabChange::Name(names) => {
                 let lab = self.lab_mut(id);
                 names.into_iter().for_each(|(digest, name)| lab.name_deposit(&digest, name));
             }
-            LabChange::Withdraw(number) => {
-                self.retire_deposit(id, number)?;
-                self.erasures += u64::from(self.lab_mut(id).withdraw(number));
-            }
+            LabChange::Withdraw(number) => self.withdraw(id, number)?,
             LabChange::Leave => {
                 self.lab_mut(id).has_left = true;
                 self.end_membership(id);
             }
         }
         Ok(0)
+    }
+
+    fn withdraw(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {
+        self.retire_deposit(id, number)?;
+        self.erasures += u64::from(self.lab_mut(id).withdraw(number));
+        Ok(())
+    }
+
+    /// Several of a lab's nodes may each send the same records.
+    fn restore(&mut self, id: LabId, restoration: Restoration) -> Result<(), DirectoryError> {
+        let Restoration { first, deposits, bins, retired, withdrawn, confirms } = restoration;
+        let new_bins = self.labs[&id].unknown_bins(bins);
+        if !new_bins.is_empty() {
+            self.change_lab(id, |_| new_bins);
+        }
+        for (number, deposit) in (u64::from(first)..).zip(deposits) {
+            let lab = &self.labs[&id];
+            let due = lab.number_of(&deposit.digest).unwrap_or(lab.count() + 1);
+            require(number == u64::from(due), format_args!("deposit {number} would now be {due}"))?;
+            self.record_deposit(id, deposit)?;
+        }
+        retired.into_iter().try_for_each(|number| self.retire_deposit(id, number))?;
+        withdrawn.into_iter().try_for_each(|number| self.withdraw(id, number))?;
+        if confirms && self.labs[&id].confirmed_at.is_none() {
+            let next_revision = self.revision + 1;
+            self.change_lab(id, |lab| {
+                lab.confirmed_at = Some(next_revision);
+                Bins::default()
+            });
+        }
+        Ok(())
     }
 
     /// The directory may have lost records, so every lab is in doubt until it says otherwise.

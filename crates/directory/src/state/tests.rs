@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::protocol::Request;
-use crate::{SealedName, token_hash};
+use crate::{Restoration, SealedName, token_hash};
 
 fn with_labs(count: u32) -> State {
     let lab = |id| NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };
@@ -55,10 +55,15 @@ fn requests() -> Vec<Vec<u8>> {
     let deposit = NewDeposit { digest: [1; 32], name: SealedName(vec![7; 3]), spectra: 5, bins };
     let changes = [
         LabChange::Name(vec![(deposit.digest, deposit.name.clone())]),
-        LabChange::RecordAgain(1, deposit.clone()),
+        LabChange::Restore(Restoration {
+            first: 1,
+            deposits: vec![deposit.clone()],
+            bins: deposit.bins.clone(),
+            retired: vec![1],
+            withdrawn: vec![1],
+            confirms: true,
+        }),
         LabChange::Record(deposit),
-        LabChange::RetireAgain(1),
-        LabChange::Confirm,
         LabChange::Withdraw(1),
         LabChange::Leave,
     ];

@@ -13,6 +13,12 @@ async fn restart(cluster: &mut Cluster, disk: Option<&Disk>) {
     cluster.boot(0).await;
 }
 
+fn restoration(first: u32, seeds: impl IntoIterator<Item = u32>) -> Restoration {
+    let mut restoration = Restoration { first, confirms: true, ..Restoration::default() };
+    seeds.into_iter().for_each(|seed| restoration.push(deposit(seed)));
+    restoration
+}
+
 #[tokio::test]
 async fn a_cursor_outlives_a_restart_and_not_a_backup_whose_revision_has_caught_up() {
     let mut cluster = Cluster::start(1, 1000).await;
@@ -45,20 +51,24 @@ async fn a_lab_is_in_doubt_after_a_restart_and_takes_no_number_before_it_has_loo
     let is_confirmed =
         async || persist(|| gateway.changes_since(Cursor::default())).await.labs[0].is_confirmed;
     let before = lab.in_era(persist(|| lab.ledger(0)).await.era);
-    persist(|| before.confirm()).await;
+    persist(|| before.restore(restoration(1, []))).await;
     assert!(is_confirmed().await);
 
     restart(&mut cluster, None).await;
     assert_eq!(settled(|| before.record_deposit(deposit(1))).await, Err(DirectoryError::NewEra));
-    assert_eq!(settled(|| before.confirm()).await, Err(DirectoryError::NewEra));
+    assert_eq!(settled(|| before.restore(restoration(1, []))).await, Err(DirectoryError::NewEra));
     assert!(!is_confirmed().await);
 
     let now = lab.in_era(persist(|| lab.ledger(0)).await.era);
-    assert!(settled(|| now.record_again(2, deposit(2))).await.is_err());
-    persist(|| now.record_again(1, deposit(1))).await;
-    persist(|| now.confirm()).await;
-    assert!(is_confirmed().await);
-    assert_ledger(&lab, [1]).await;
+    assert!(settled(|| now.restore(restoration(2, [2]))).await.is_err());
+    assert!(!is_confirmed().await);
+    // Another of the lab's nodes has made a start. The rest takes several calls.
+    persist(|| now.restore(Restoration { confirms: false, ..restoration(1, [1]) })).await;
+    let all = Restoration { retired: vec![300, 2], ..restoration(1, 1..=300) };
+    persist(|| now.restore(all.clone())).await;
+    let view = persist(|| gateway.changes_since(Cursor::default())).await.labs.remove(0);
+    assert_eq!((view.is_confirmed, view.new_bins.len(), view.retired), (true, 300, vec![300, 2]));
+    assert_ledger(&lab, 1..=300).await;
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Labs that have yet to confirm their records, after the directory has restarted.
 //!
 //! A directory cannot tell whether it came back from a backup, so its count for a lab means nothing
-//! until that lab agrees. Nearly all do within a second or two. For that long the gateway keeps what
+//! until that lab agrees. Nearly all do within a few seconds. For that long the gateway keeps what
 //! it knew of the others, and lets its view age as if the directory were still away. Only then
 //! does it list the rest as `unproven`.
 
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use search::{Member, View};
 use spectra::LabId;
 
-const TIME_TO_CONFIRM: Duration = Duration::from_secs(3);
+const TIME_TO_CONFIRM: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct Doubts {

@@ -118,7 +118,8 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
             Ok(delta) => delta,
             Err(DirectoryError::Rewound) => {
                 tracing::error!("{}", directory::WENT_BACK);
-                let _ = directory.report_loss().await;
+                let reporter = directory.clone();
+                tokio::spawn(async move { reporter.report_loss().await });
                 let mut knowledge = gateway.knowledge.write();
                 knowledge.unlisted = knowledge.tokens_by_name.keys().cloned().collect();
                 knowledge.rewinds += 1;

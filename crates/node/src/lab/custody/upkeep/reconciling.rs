@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use directory::{DirectoryError, RecordedDeposit};
+use directory::{DirectoryError, RecordedDeposit, Restoration};
 use library::Manifest;
 use search::Reminder;
 use tokio::time::sleep;
@@ -32,7 +32,7 @@ pub async fn read_directory(custody: &Arc<Custody>) {
     loop {
         let outcome = match try_to_reconcile(custody).await {
             Err(DirectoryError::NotAMember) if custody.state().ledger.has_joined() => {
-                report_loss(custody).await;
+                report_loss(custody);
                 custody.directory.rejoin().await.map(|()| Progress::ReadAgain)
             }
             outcome => outcome,
@@ -64,7 +64,7 @@ async fn try_to_reconcile(custody: &Arc<Custody>) -> Result<Progress, DirectoryE
     // The first read is of everything, for the ledger file has no names.
     let mut page = custody.directory.ledger(if was_reconciled { listed } else { 0 }).await?;
     if had_left {
-        report_loss(custody).await;
+        report_loss(custody);
         return custody.directory.leave().await.map(|()| Progress::Done);
     }
     let is_new_era = *custody.era.borrow() != Some(page.era);
@@ -76,30 +76,36 @@ async fn try_to_reconcile(custody: &Arc<Custody>) -> Result<Progress, DirectoryE
     }
     if is_new_era && !custody.state().ledger.agrees_with(&page) {
         custody.start_over(page.count);
-        report_loss(custody).await;
+        report_loss(custody);
         return Ok(Progress::ReadAgain);
     }
     custody.learn_retirements(&page.retired, &page.withdrawn);
-    if known.exceeds(&page) {
-        report_loss(custody).await;
-        return recording_again::run(custody, &page).await.map(|()| Progress::ReadAgain);
+    let has_lost = known.exceeds(&page);
+    if has_lost {
+        report_loss(custody);
     }
     // Every receipt was preceded by two nodes knowing its record; `vouching` counts the same way.
-    if !page.is_confirmed && !peers::hear_from(custody, custody.peers.len().saturating_sub(1)).await
-    {
-        return Err(DirectoryError::Unavailable(
-            "too few of the lab's nodes answer to check it".into(),
-        ));
+    let witnesses = custody.peers.len().saturating_sub(1);
+    if !page.is_confirmed && !peers::hear_from(custody, witnesses).await {
+        let reason = "too few of the lab's nodes answer to check it";
+        return Err(DirectoryError::Unavailable(reason.into()));
     }
-    if is_new_era && custody.state().ledger.extent().exceeds(&page) {
+    // What came since the read may be lost, or merely new. Only another read can tell.
+    if !has_lost && is_new_era && custody.state().ledger.extent().exceeds(&page) {
         return Ok(Progress::ReadAgain);
     }
-    if !page.is_confirmed {
-        let directory = custody.directory.in_era(page.era);
-        if custody.peers.is_empty() {
-            recording_again::record_all_files(custody, &directory).await?;
+    if has_lost || !page.is_confirmed {
+        let lost = recording_again::missing_from(custody, &page).await;
+        let (has_records, confirms) = (lost.has_records(), !page.is_confirmed);
+        if custody.state().resets != resets {
+            return Ok(Progress::ReadAgain);
         }
-        directory.confirm().await?;
+        if has_records || confirms {
+            custody.directory.in_era(page.era).restore(Restoration { confirms, ..lost }).await?;
+        }
+        if has_records {
+            return Ok(Progress::ReadAgain);
+        }
     }
     if !was_reconciled {
         erasing::erase_before_answering(custody).await;
@@ -118,9 +124,10 @@ async fn try_to_reconcile(custody: &Arc<Custody>) -> Result<Progress, DirectoryE
     Ok(Progress::Done)
 }
 
-async fn report_loss(custody: &Custody) {
+fn report_loss(custody: &Custody) {
     tracing::error!("{}", directory::WENT_BACK);
-    let _ = custody.directory.report_loss().await;
+    let directory = custody.directory.clone();
+    tokio::spawn(async move { directory.report_loss().await });
 }
 
 pub async fn when_reminded(custody: Arc<Custody>) {
