@@ -8,8 +8,9 @@ pub(crate) fn line(address: usize) {
     // SAFETY: SSE is part of x86-64, and a prefetch reads nothing, whatever the address.
     #[allow(unsafe_code, unused_unsafe)]
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::without_provenance(address));
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // Not the hint for the second-level cache: an EPYC ignores that for minutes at a time.
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(address));
     }
     #[cfg(target_arch = "aarch64")]
     // SAFETY: a prefetch reads nothing, whatever the address.
@@ -37,12 +38,4 @@ pub(crate) fn whole<T: ?Sized>(value: &T) {
     let (start, bytes) = (address_of(value), size_of_val(value));
     (0..bytes).step_by(LINE).for_each(|offset| line(start + offset));
     line(start + bytes.saturating_sub(1));
-}
-
-/// Asks for a line in every 32 KB of `value`, for the sake of their page table entries, eight of
-/// which share a line. A virtual machine's host may use small pages whatever its guest does.
-#[inline(always)]
-pub(crate) fn page_tables<T: ?Sized>(value: &T) {
-    const STRIDE: usize = 8 * 4096;
-    (0..size_of_val(value)).step_by(STRIDE).for_each(|offset| line(address_of(value) + offset));
 }

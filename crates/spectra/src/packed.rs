@@ -101,15 +101,21 @@ impl<'a> PackedQuery<'a> {
         }
     }
 
+    #[inline]
     pub fn peaks(self) -> Peaks {
-        let mut high_parts = self.high_parts();
-        let (low_halves, _) = self.low_halves().as_chunks::<2>();
-        let peaks = low_halves.iter().zip(self.weights()).zip(0..).map(|((&low, &weight), i)| {
-            let high = high_parts.trailing_zeros() - i;
-            high_parts &= high_parts - 1;
-            (high << 16 | u32::from(u16::from_le_bytes(low)), weight)
-        });
-        peaks.collect()
+        let (mut positions, mut count) = ([0; MAX_PEAKS], 0);
+        let high_parts = self.high_parts();
+        // A word at a time, which halves the work of finding each bit.
+        for (mut bits, first_bit) in [(high_parts as u64, 0), ((high_parts >> 64) as u64, 64)] {
+            while bits != 0 {
+                positions[count] = (first_bit + bits.trailing_zeros() - count as u32) << 16;
+                (bits, count) = (bits & (bits - 1), count + 1);
+            }
+        }
+        for (position, &low) in positions.iter_mut().zip(self.low_halves().as_chunks().0) {
+            *position |= u32::from(u16::from_le_bytes(low));
+        }
+        Peaks::from_parts(positions, self.weights())
     }
 
     pub fn unpack(self) -> Query {

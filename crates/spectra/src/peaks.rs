@@ -51,6 +51,14 @@ impl Peaks {
         sortable.iter().map(|&peak| (peak >> 8, peak as u8)).collect()
     }
 
+    /// `positions` is zero beyond the last of `weights`.
+    #[inline]
+    pub(crate) fn from_parts(positions: [u32; MAX_PEAKS], weights: &[u8]) -> Peaks {
+        let mut peaks = Peaks { len: weights.len() as u8, positions, weights: [0; MAX_PEAKS] };
+        peaks.weights[..weights.len()].copy_from_slice(weights);
+        peaks
+    }
+
     #[inline]
     pub fn len(&self) -> usize {
         usize::from(self.len)

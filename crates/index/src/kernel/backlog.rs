@@ -32,7 +32,7 @@ impl Backlog {
 
     #[inline(always)]
     pub fn ask_through(&mut self, Mark(end): Mark) {
-        self.ask((end + MARGIN).saturating_sub(self.forgotten + self.asked));
+        self.ask_until((end + MARGIN).saturating_sub(self.forgotten));
         if self.asked > MAX_ASKED {
             self.lines.copy_within(self.asked..self.queued, 0);
             (self.forgotten, self.queued) = (self.forgotten + self.asked, self.queued - self.asked);
@@ -40,26 +40,24 @@ impl Backlog {
         }
     }
 
+    /// Asks for the next `LINES`. The kernel does so in proportion to its work, since memory is
+    /// then never idle and never waited for: about one line in 10 ns.
     #[inline(always)]
-    pub fn ask(&mut self, lines: usize) {
-        let until = (self.asked + lines).min(self.queued);
-        self.lines[self.asked..until].iter().for_each(|&address| prefetch::line(address));
-        self.asked = until;
+    pub fn ask<const LINES: usize>(&mut self) {
+        match self.lines[self.asked..self.queued].first_chunk::<LINES>() {
+            Some(lines) => {
+                lines.iter().copied().for_each(prefetch::line);
+                self.asked += LINES;
+            }
+            None => self.ask_until(self.queued),
+        }
     }
 
-    /// Calls `work` on each number below `count`, and with each asks for a line if any is left.
     #[inline(always)]
-    pub fn ask_during(&mut self, count: usize, mut work: impl FnMut(usize)) {
-        let lines = &self.lines[self.asked..self.queued.min(self.asked + count)];
-        let asked = lines.len().min(count);
-        for (nth, &line) in lines[..asked].iter().enumerate() {
-            prefetch::line(line);
-            work(nth);
-        }
-        for nth in asked..count {
-            work(nth);
-        }
-        self.asked += asked;
+    fn ask_until(&mut self, end: usize) {
+        let end = end.min(self.queued).max(self.asked);
+        self.lines[self.asked..end].iter().copied().for_each(prefetch::line);
+        self.asked = end;
     }
 
     /// Queues, for each of `items`, the line of `value` whose number `line_of` gives.
@@ -88,6 +86,14 @@ impl Backlog {
         self.queued -= N - count;
     }
 
+    /// Queues a line in every 32 KB of `value`, for the sake of their page table entries, eight of
+    /// which share a line. A virtual machine's host may use small pages whatever its guest does.
+    #[inline(always)]
+    pub fn push_page_tables(&mut self, value: &[u8]) {
+        const STRIDE: usize = 8 * 4096;
+        self.push_strides::<16>(prefetch::address_of(value), STRIDE, value.len().div_ceil(STRIDE));
+    }
+
     /// Queues all of `value`.
     #[inline(always)]
     pub fn push<T: ?Sized>(&mut self, value: &T) {
@@ -97,10 +103,15 @@ impl Backlog {
     /// Queues the lines of some bytes, or the first `MOST` of them.
     #[inline(always)]
     pub fn push_span<const MOST: usize>(&mut self, start: usize, bytes: usize) {
+        self.push_strides::<MOST>(start, LINE, (start % LINE + bytes).div_ceil(LINE));
+    }
+
+    #[inline(always)]
+    fn push_strides<const MOST: usize>(&mut self, start: usize, stride: usize, count: usize) {
         for (line, nth) in self.room(MOST).iter_mut().zip(0..) {
-            *line = start + LINE * nth;
+            *line = start + stride * nth;
         }
-        self.queued += (start % LINE + bytes).div_ceil(LINE).min(MOST);
+        self.queued += count.min(MOST);
     }
 
     #[inline(always)]

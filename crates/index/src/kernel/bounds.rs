@@ -70,6 +70,7 @@ impl Sums {
             self.add_up(found.len(), backlog);
         }
         stretch.pairs = first_pair..pairs.len();
+        backlog.ask::<12>();
         self.collect(stretch, span, lookups.squared_norm);
     }
 
@@ -98,12 +99,10 @@ impl Sums {
         pairs.write(
             #[inline(always)]
             |writer| {
-                backlog.ask_during(
-                    visits.len(),
-                    #[inline(always)]
-                    |nth| {
-                        let (visit, lookup) = (&visits[nth], usize::from(owners[nth]));
-                        let line = &lines[usize::from(visit.line)];
+                for (visits, owners) in visits.chunks(24).zip(owners.chunks(24)) {
+                    backlog.ask::<8>();
+                    for (visit, &lookup) in visits.iter().zip(owners) {
+                        let (line, lookup) = (&lines[usize::from(visit.line)], usize::from(lookup));
                         let kept = vectors.within(
                             &line.0,
                             visit.postings,
@@ -116,8 +115,8 @@ impl Sums {
                             Tag(line.base() | lookups.tags[lookup]),
                             kept,
                         );
-                    },
-                );
+                    }
+                }
             },
         );
     }
@@ -139,17 +138,15 @@ impl Sums {
         const AT_ONCE: usize = 8;
         let terms = &mut self.terms;
         terms[count..][..AT_ONCE].fill(Term::zeroed());
-        let terms = &terms.as_chunks::<AT_ONCE>().0[..count.div_ceil(AT_ONCE)];
-        backlog.ask_during(
-            terms.len(),
-            #[inline(always)]
-            |nth| {
-                for term in &terms[nth] {
+        for terms in terms.as_chunks::<AT_ONCE>().0[..count.div_ceil(AT_ONCE)].chunks(16) {
+            backlog.ask::<6>();
+            for some in terms {
+                for term in some {
                     let sum = &mut self.sums[usize::from(term.place)];
                     *sum = sum.wrapping_add(term.product.into());
                 }
-            },
-        );
+            }
+        }
     }
 
     /// No sum overflows: a group has 800 postings at most, and each meets 50 query peaks at most.

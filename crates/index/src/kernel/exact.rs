@@ -8,7 +8,7 @@ use super::lookups::Lookups;
 use super::pairs::Pairs;
 use super::shortlist::Shortlist;
 use super::vectors::Vectors;
-use crate::compact::cells::BIN_POSITIONS;
+use crate::compact::cells::{BIN_POSITIONS, SLAB_BINS};
 use crate::compact::posting::{Columns, Posting};
 
 // A rival is `!product | query peak | position | column`, which orders rivals as the score does.
@@ -60,15 +60,17 @@ impl Scorer {
                 let (offset, weight) = column.peak(lane);
                 (column.lanes() >> lane & 1 == 1, (offset, weight.into()), start + 1)
             };
-            let lookup = &lookups.all[tag.lookup()];
-            let position = lookup.slab + posting.bin() * BIN_POSITIONS + offset;
-            let is_pair = has_peak & (position.wrapping_sub(lookup.lowest) <= lookup.width);
+            let peak = usize::from(lookups.peaks[tag.lookup()]) % 64;
+            let bin = lookups.first_bins[tag.lookup()] / SLAB_BINS * SLAB_BINS + posting.bin();
+            let position = bin * BIN_POSITIONS + offset;
+            let is_pair =
+                has_peak & (lookups.lowest[peak] <= position) & (position <= lookups.highest[peak]);
             let product = weight * tag.weight();
             rivals[count] = u64::from(!product) << PRODUCT_SHIFT
-                | u64::from(lookup.peak) << LIBRARY_BITS
+                | (peak as u64) << LIBRARY_BITS
                 | u64::from(position) << COLUMN_BITS
                 | u64::from(name);
-            let cluster = u64::from(is_pair) << lookup.cluster;
+            let cluster = u64::from(is_pair) << lookups.clusters[peak];
             (paired, contested) = (paired | cluster, contested | paired & cluster);
             (count, dot) =
                 (count + usize::from(is_pair), dot.wrapping_add(product * u32::from(is_pair)));

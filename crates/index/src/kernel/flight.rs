@@ -1,5 +1,7 @@
 //! One probe's way through the kernel. Each step reads what the step before asked for.
 
+use spectra::Peaks;
+
 use super::bounds::Sums;
 use super::exact::Scorer;
 use super::lanes::Contenders;
@@ -27,13 +29,20 @@ enum Step {
 }
 
 /// Memory that a flight keeps from search to search.
-#[derive(Default)]
 pub(super) struct Buffers {
+    query: Peaks,
     lookups: Box<Lookups>,
     plan: Plan,
     /// All of the leg's, but only while it has rounds to come.
     pairs: Pairs,
     shortlist: Shortlist,
+}
+
+impl Default for Buffers {
+    fn default() -> Buffers {
+        let (query, plan, pairs, shortlist) = Default::default();
+        Buffers { query, lookups: bytemuck::zeroed_box(), plan, pairs, shortlist }
+    }
 }
 
 /// Memory that is used within one step. All flights share it, so that it stays in cache.
@@ -84,7 +93,16 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
     ) -> bool {
         self.best.threshold = probe.threshold.max(search.options.floor).max(1);
         self.remaining.extend(covers.iter().rev().cloned());
-        self.buffers.lookups.load(vectors, probe.query, search.options.fragment, search.backlog);
+        let Buffers { query, lookups, .. } = self.buffers;
+        vectors.enable(
+            #[inline(always)]
+            || {
+                search.backlog.ask::<16>();
+                *query = probe.query.peaks();
+                search.backlog.ask::<16>();
+                lookups.load(query, search.options.fragment);
+            },
+        );
         self.next_leg(search)
     }
 
@@ -142,13 +160,13 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
         vectors: impl Vectors,
         search: &mut Search<'a, '_, '_>,
     ) -> Result<(), Stopped> {
-        let Buffers { lookups, plan, shortlist, .. } = self.buffers;
+        let Buffers { query, lookups, plan, shortlist, .. } = self.buffers;
         shortlist.start(search.options);
         search.scratch.all_pairs.clear();
         for stretch in &mut self.leg {
             search.pace.spend(8)?;
             if stretch.must_be_scanned {
-                self.best.scan(search, stretch, lookups)?;
+                self.best.scan(search, stretch, query)?;
             }
             let (Scratch { sums, all_pairs, .. }, backlog) =
                 (&mut *search.scratch, &mut *search.backlog);

@@ -62,8 +62,8 @@ impl Contenders {
                 #[inline(always)]
                 || self.sums.add_up(vectors, stretch, shortlist, part, backlog),
             );
-            for group in part.groups() {
-                backlog.ask(2);
+            for group in shortlist.groups_of(part) {
+                backlog.ask::<3>();
                 let label =
                     stretch.block.label(group).map_err(|damaged| stretch.report(damaged))?;
                 let bounds =
@@ -95,10 +95,10 @@ impl LaneSums {
         part: &Part,
         backlog: &mut Backlog,
     ) {
-        part.groups().for_each(|group| self.0[usize::from(group)] = [0; LANES]);
+        shortlist.groups_of(part).for_each(|group| self.0[usize::from(group)] = [0; LANES]);
         let columns = stretch.block.columns();
         for start in part.columns.clone().step_by(32) {
-            backlog.ask(8);
+            backlog.ask::<7>();
             for (posting, tag) in shortlist.pairs.iter(start..part.columns.end.min(start + 32)) {
                 let (column, sums) =
                     (columns.at(tag.column(posting)), &mut self.0[posting.group() as usize]);

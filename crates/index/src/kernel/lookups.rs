@@ -1,95 +1,75 @@
 //! A query as the runs of bins that its peaks reach: one *lookup* for each peak and slab.
+//!
+//! Each peak's first lookup has the peak's own number. Those for further slabs follow them.
 
-use bytemuck::{Pod, Zeroable};
-use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery, Peaks};
+use bytemuck::Zeroable;
+use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
 
-use super::backlog::Backlog;
-use super::vectors::{VECTOR, Vectors};
+use super::vectors::VECTOR;
 use crate::compact::cells::{BIN_POSITIONS, SLAB_BINS, SLABS, cell_of};
+use crate::compact::ones;
 use crate::compact::posting::MAX_OFFSET;
 
 /// Enough for a fragment tolerance of 2 Da. A byte names any of them.
 pub(super) const MAX_LOOKUPS: usize = 256;
-
+const PADDED_PEAKS: usize = MAX_PEAKS.next_multiple_of(VECTOR);
 const CELLS_PER_LINE: u32 = 32;
 const LAST_POSITION: u32 = SLABS * SLAB_BINS * BIN_POSITIONS - 1;
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub(super) struct Lookup {
-    /// The first position of its slab.
-    pub slab: u32,
-    /// Its peak pairs with the positions from `lowest` to `lowest + width`.
-    pub lowest: u32,
-    pub width: u32,
-    pub weight: u8,
-    pub peak: u8,
-    /// The first of the peaks whose reaches chain to its own. Only they can compete with it.
-    pub cluster: u8,
-    padding: u8,
-}
-
+#[derive(Zeroable)]
+#[repr(C, align(64))]
 pub(super) struct Lookups {
-    pub peaks: Peaks,
-    pub squared_norm: u32,
-    /// The tolerance is so wide that there are none, and every block must be scanned.
-    pub are_too_many: bool,
-    pub count: usize,
-    pub all: [Lookup; MAX_LOOKUPS],
-    /// For each peak.
-    pub clusters: [u8; 64],
+    // For each peak.
+    /// It pairs with the positions from `lowest` to `highest`.
+    pub lowest: [u32; PADDED_PEAKS],
+    pub highest: [u32; PADDED_PEAKS],
+    /// The first of the peaks whose reaches chain to its own. Only they can compete with it.
+    pub clusters: [u8; PADDED_PEAKS],
+    // For each lookup.
+    pub peaks: [u8; MAX_LOOKUPS],
     pub first_bins: [u32; MAX_LOOKUPS],
     pub last_bins: [u32; MAX_LOOKUPS],
-    /// What each lookup adds to a line's base to make a [`Tag`](super::pairs::Tag).
-    pub tags: [u32; MAX_LOOKUPS],
     pub first_cells: [u32; MAX_LOOKUPS],
     pub end_cells: [u32; MAX_LOOKUPS],
-    directory_lines: [u16; 2 * MAX_LOOKUPS],
+    /// What it adds to a line's base to make a [`Tag`](super::pairs::Tag).
+    pub tags: [u32; MAX_LOOKUPS],
+    pub count: usize,
+    /// The tolerance is so wide that there are none, and every block must be scanned.
+    pub are_too_many: bool,
+    pub squared_norm: u32,
     directory_line_count: usize,
-}
-
-impl Default for Lookups {
-    fn default() -> Lookups {
-        Lookups {
-            peaks: Peaks::default(),
-            squared_norm: 0,
-            are_too_many: false,
-            count: 0,
-            all: Zeroable::zeroed(),
-            clusters: [0; _],
-            first_bins: [0; _],
-            last_bins: [0; _],
-            tags: [0; _],
-            first_cells: [0; _],
-            end_cells: [0; _],
-            directory_lines: [0; _],
-            directory_line_count: 0,
-        }
-    }
+    directory_lines: [u16; 2 * MAX_LOOKUPS],
 }
 
 impl Lookups {
     #[inline(always)]
-    pub fn load(
-        &mut self,
-        vectors: impl Vectors,
-        query: PackedQuery<'_>,
-        tolerance: FragmentTolerance,
-        backlog: &mut Backlog,
-    ) {
-        vectors.enable(
-            #[inline(always)]
-            || {
-                backlog.ask(8);
-                self.peaks = query.peaks();
-                self.squared_norm = self.peaks.squared_norm();
-                backlog.ask(8);
-                let count = self.list(tolerance);
-                (self.count, self.are_too_many) = (count.unwrap_or(0), count.is_none());
-                backlog.ask(8);
-                self.find_cells();
-            },
-        );
+    pub fn load(&mut self, query: &Peaks, tolerance: FragmentTolerance) {
+        let (mut positions, mut weights) = ([0; PADDED_PEAKS], [0; PADDED_PEAKS]);
+        positions[..query.len()].copy_from_slice(query.positions());
+        weights[..query.len()].copy_from_slice(query.weights());
+        let mut reaches = [tolerance.reach(0); PADDED_PEAKS];
+        if let FragmentTolerance::Ppm(_) = tolerance {
+            reaches = positions.map(|position| tolerance.reach(position));
+        }
+        let mut squared_norm = 0;
+        for peak in 0..PADDED_PEAKS {
+            let (position, reach) = (positions[peak], reaches[peak].min(LAST_POSITION));
+            let (lowest, highest) =
+                (position.saturating_sub(reach), LAST_POSITION.min(position + reach));
+            (self.lowest[peak], self.highest[peak]) = (lowest, highest);
+            self.set(
+                peak,
+                peak,
+                weights[peak],
+                lowest.saturating_sub(MAX_OFFSET).div_ceil(BIN_POSITIONS),
+            );
+            squared_norm += u32::from(weights[peak]).pow(2);
+        }
+        self.squared_norm = squared_norm;
+        self.find_clusters(query.len());
+        let count = self.add_further_slabs(&weights[..query.len()]);
+        (self.count, self.are_too_many) = (count.unwrap_or(0), count.is_none());
+        self.find_cells();
     }
 
     /// The count in whole vectors, which spares a loop its remainder.
@@ -104,25 +84,42 @@ impl Lookups {
         &self.directory_lines[..self.directory_line_count]
     }
 
-    /// Returns how many there are.
     #[inline(always)]
-    fn list(&mut self, tolerance: FragmentTolerance) -> Option<usize> {
-        let (mut count, mut cluster, mut reached) = (0, 0, 0);
-        for ((position, weight), peak) in self.peaks.iter().zip(0..MAX_PEAKS as u8) {
-            let reach = tolerance.reach(position);
-            let lowest = position.saturating_sub(reach);
-            let highest = position.saturating_add(reach).min(LAST_POSITION);
-            cluster = if lowest > reached { peak } else { cluster };
-            (self.clusters[usize::from(peak)], reached) = (cluster, highest);
-            let mut bin = lowest.saturating_sub(MAX_OFFSET).div_ceil(BIN_POSITIONS);
-            while bin <= highest / BIN_POSITIONS {
-                let last_bin = (highest / BIN_POSITIONS).min(bin | (SLAB_BINS - 1));
-                let (slab, width) = ((bin - bin % SLAB_BINS) * BIN_POSITIONS, highest - lowest);
-                *self.all.get_mut(count)? =
-                    Lookup { slab, lowest, width, weight, peak, cluster, padding: 0 };
-                (self.first_bins[count], self.last_bins[count]) = (bin, last_bin);
-                self.tags[count] = (count as u32) << 8 | u32::from(weight);
-                (count, bin) = (count + 1, last_bin + 1);
+    fn set(&mut self, lookup: usize, peak: usize, weight: u8, first_bin: u32) {
+        self.peaks[lookup] = peak as u8;
+        self.first_bins[lookup] = first_bin;
+        self.last_bins[lookup] =
+            (self.highest[peak] / BIN_POSITIONS).min(first_bin | (SLAB_BINS - 1));
+        self.tags[lookup] = (lookup as u32) << 8 | u32::from(weight);
+    }
+
+    #[inline(always)]
+    fn find_clusters(&mut self, peaks: usize) {
+        let mut cluster = 0;
+        for peak in 1..peaks.min(MAX_PEAKS) {
+            let is_apart = self.lowest[peak] > self.highest[peak - 1];
+            cluster = std::hint::select_unpredictable(is_apart, peak as u8, cluster);
+            self.clusters[peak] = cluster;
+        }
+    }
+
+    /// Returns how many lookups there are then.
+    #[inline(always)]
+    fn add_further_slabs(&mut self, weights: &[u8]) -> Option<usize> {
+        let (mut count, mut cut_short) = (weights.len(), 0);
+        for peak in 0..PADDED_PEAKS {
+            cut_short |=
+                u64::from(self.last_bins[peak] < self.highest[peak] / BIN_POSITIONS) << peak;
+        }
+        for peak in ones(cut_short & !(u64::MAX << weights.len())) {
+            let slabs = self.first_bins[peak] / SLAB_BINS + 1
+                ..=self.highest[peak] / BIN_POSITIONS / SLAB_BINS;
+            for slab in slabs {
+                if count == MAX_LOOKUPS {
+                    return None;
+                }
+                self.set(count, peak, weights[peak], slab * SLAB_BINS);
+                count += 1;
             }
         }
         Some(count)

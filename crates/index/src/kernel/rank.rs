@@ -67,7 +67,7 @@ impl<'a> Best<'a> {
                 scratch.scorer.load(vectors, shortlist, contender);
             }
             scored += 1;
-            search.backlog.ask(12);
+            search.backlog.ask::<16>();
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
                 || scratch.scorer.score(block.columns(), lookups, lane),
@@ -90,14 +90,14 @@ impl<'a> Best<'a> {
         &mut self,
         search: &mut Search<'a, '_, '_>,
         stretch: &Stretch<'a>,
-        lookups: &Lookups,
+        query: &Peaks,
     ) -> Result<(), Stopped> {
         let mut outcome = Ok(());
         let decoded = stretch.block.decode(|spectrum| {
             outcome = outcome.and_then(|()| search.pace.spend(8));
             let deposit = stretch.segment.deposit_of(spectrum.deposit);
             if outcome.is_ok() && stretch.holds(spectrum.key) && search.scope.holds(deposit) {
-                let found = score::cosine(&lookups.peaks, spectrum.peaks, search.options.fragment);
+                let found = score::cosine(query, spectrum.peaks, search.options.fragment);
                 if found.millionths >= self.threshold {
                     self.offer(stretch, spectrum, found, search.options);
                 }

@@ -14,13 +14,13 @@ use super::pairs::{Pairs, Tag, first};
 use super::stretch::{Stretch, both};
 use super::vectors::{VECTOR, Vectors, Words};
 use crate::compact::posting::{Column, Posting};
-use crate::compact::{GroupSet, Label, ones};
+use crate::compact::{Label, ones};
 use crate::prefetch::{self, LINE};
 
 /// The groups that were chosen from one stretch.
 pub(super) struct Part {
     pub stretch: usize,
-    pub groups: GroupSet,
+    pub groups: Range<usize>,
     /// Their pairs. The singles follow the columns.
     pub columns: Range<usize>,
     pub singles: Range<usize>,
@@ -29,6 +29,7 @@ pub(super) struct Part {
 #[derive(Default)]
 pub(super) struct Shortlist {
     pub parts: Vec<Part>,
+    pub groups: Vec<u8>,
     pub pairs: Pairs,
     /// How many peptides the next round should take.
     quota: u32,
@@ -36,22 +37,14 @@ pub(super) struct Shortlist {
     pub has_left_some: bool,
 }
 
-impl Part {
-    #[inline(always)]
-    pub fn groups(&self) -> impl Iterator<Item = u8> + use<> {
-        let mut left = self.groups;
-        std::iter::from_fn(move || {
-            let word = left.iter().position(|&bits| bits != 0)?;
-            let bit = ones(left[word]).next()?;
-            left[word] &= left[word] - 1;
-            Some((64 * word + bit) as u8)
-        })
-    }
-}
-
 impl Shortlist {
     pub fn start(&mut self, options: &SearchOptions) {
         self.quota = u32::from(options.k) * 3 / 2 + 1;
+    }
+
+    #[inline(always)]
+    pub fn groups_of(&self, part: &Part) -> impl Iterator<Item = u8> {
+        self.groups[part.groups.clone()].iter().copied()
     }
 
     /// Takes the next round's groups out of the leg, and asks for their columns. `all` has the
@@ -69,6 +62,7 @@ impl Shortlist {
         let cut = self.find_cut(vectors, leg, distinct, least);
         (self.has_left_some, self.quota) = (cut > least, self.quota.saturating_mul(4));
         self.parts.clear();
+        self.groups.clear();
         self.pairs.clear();
         for (place, stretch) in leg.iter_mut().enumerate() {
             let groups = both(stretch.groups, vectors.at_least(&stretch.bounds, cut));
@@ -76,7 +70,7 @@ impl Shortlist {
                 continue;
             }
             stretch.keep([!groups[0], !groups[1], !groups[2], !groups[3]]);
-            backlog.ask(16);
+            backlog.ask::<16>();
             scratch.clear();
             scratch.extend_selected(
                 vectors,
@@ -84,7 +78,7 @@ impl Shortlist {
                 #[inline(always)]
                 |postings| vectors.of_groups(postings, &groups),
             );
-            backlog.ask(16);
+            backlog.ask::<16>();
             let (start, chosen) = (self.pairs.len(), scratch.vectors(0..scratch.len()));
             self.pairs.extend_selected(
                 vectors,
@@ -100,7 +94,12 @@ impl Shortlist {
                 |postings| singles_of(vectors, postings),
             );
             let singles = columns.end..self.pairs.len();
-            let part = Part { stretch: place, groups, columns, singles };
+            let first_group = self.groups.len();
+            for (word, bits) in groups.into_iter().enumerate() {
+                self.groups.extend(ones(bits).map(|bit| (64 * word + bit) as u8));
+            }
+            let part =
+                Part { stretch: place, groups: first_group..self.groups.len(), columns, singles };
             self.ask_for_columns(vectors, stretch, &part, backlog);
             self.parts.push(part);
         }
@@ -141,11 +140,12 @@ impl Shortlist {
         backlog: &mut Backlog,
     ) {
         let starts = &stretch.block.head().labels;
-        part.groups().for_each(|group| backlog.push(&starts[group.into()..][..2]));
+        self.groups_of(part).for_each(|group| backlog.push(&starts[group.into()..][..2]));
         let (pairs, columns) =
             (self.pairs.vectors(part.columns.clone()), stretch.block.columns().0);
         let mut left = part.columns.len();
         for (postings, tags) in pairs.postings.iter().zip(pairs.tags) {
+            backlog.ask::<2>();
             let (mut first_lines, mut last_lines) = ([0; VECTOR], [0; VECTOR]);
             for nth in 0..VECTOR {
                 let start = Tag(tags[nth]).column(Posting(postings[nth]));
@@ -170,7 +170,7 @@ impl Shortlist {
     #[inline(always)]
     pub fn ask_for_labels(&self, leg: &[Stretch<'_>], backlog: &mut Backlog) {
         for part in &self.parts {
-            for group in part.groups() {
+            for group in self.groups_of(part) {
                 let bytes = leg[part.stretch].block.label_bytes(group).unwrap_or_default();
                 backlog.push_span::<4>(
                     prefetch::address_of(bytes),

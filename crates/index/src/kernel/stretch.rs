@@ -7,7 +7,7 @@ use super::backlog::Backlog;
 use super::lookups::Lookups;
 use crate::Stopped;
 use crate::compact::{Block, Damaged, GROUPS, GroupSet};
-use crate::prefetch;
+
 use crate::segment::Segment;
 
 pub(super) struct Stretch<'a> {
@@ -48,7 +48,7 @@ impl<'a> Stretch<'a> {
     #[inline]
     pub fn ask_for_directory(&self, lookups: &Lookups, backlog: &mut Backlog) {
         let (block, head) = (self.block, self.block.head());
-        prefetch::page_tables(block.bytes);
+        backlog.push_page_tables(block.bytes);
         if self.highest_key < block.entry.last_key {
             backlog.push(&head.lowest_keys);
         }
