@@ -98,16 +98,22 @@ async fn a_revoked_node_says_so_and_a_new_invitation_gives_it_a_new_key() {
     operator.run(&format!("deposit run.mgf --url http://{listen} --token {token}"));
     eventually("the lab is well", health, |(status, _)| *status == 200).await;
 
+    // As version 0.1 left the folder.
+    let mut files = fs::read_dir(operator.path("hill")).unwrap().map(|file| file.unwrap().path());
+    let request = files.find(|path| path.extension().is_some_and(|it| it == "csr"));
     let revoked_key = key();
+    fs::rename(request.unwrap(), operator.path("hill/node.csr")).unwrap();
+    assert!(operator.run(&join).contains("nothing was changed"));
+
     operator.run("admin revoke-certificate hill");
     let says_so = |(status, text): &(u16, String)| *status == 503 && text.contains("revoked");
     eventually("it says that it is revoked", health, says_so).await;
-    assert!(operator.run(&join).contains("nothing was changed"));
     drop(lab);
 
     operator.run(&invite);
     assert!(operator.run(&join).contains("new key"));
     assert_ne!(key(), revoked_key);
+    assert!(operator.run(&join).contains("nothing was changed"));
     let _lab = operator.start("hill", "node --config hill/node.toml");
     let covered =
         async || operator.standard_search(&query).await["coverage"]["covered"]["hill"].clone();

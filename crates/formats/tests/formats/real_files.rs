@@ -123,14 +123,8 @@ fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
     let Some(table) = read("identifications/yeast_hcd.comet.txt") else { return };
     let run = read("queries/yeast_hcd.mzML").unwrap();
     let identifications = Identifications::read(&table[..], "comet.txt", None).unwrap();
-    let mut peptides = Vec::new();
-    for item in identifications.annotate(&run[..], "yeast_hcd.mzML").unwrap() {
-        match item {
-            Ok(LibraryItem::Entry(entry)) => peptides.push(entry.peptide),
-            Ok(LibraryItem::Decoy { .. }) => {}
-            // Comet gives matches of one score the same rank.
-            Err(problem) => assert!(problem.message.contains("several peptides"), "{problem}"),
-        }
-    }
-    assert_eq!(peptides[0], "RGNVC[Carbamidomethyl]GDAK");
+    let items = identifications.annotate(&run[..], "yeast_hcd.mzML").unwrap();
+    let targets = items.filter(|item| !matches!(item, Ok(LibraryItem::Decoy { .. })));
+    let entries: Vec<_> = targets.map(as_entry).collect();
+    assert_eq!((entries.len(), entries[0].peptide.as_str()), (86, "RGNVC[Carbamidomethyl]GDAK"));
 }
