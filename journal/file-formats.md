@@ -71,3 +71,18 @@ MSP (3.0 µs for 23 peaks), mzSpecLib (20 µs for 212) and mzML (140 MB/s) have 
   and every accepted entry unchanged by being written and read again, which holds peptides to being canonical.
   libFuzzer ran 3.7 million inputs in 24 core-minutes, and found nothing.
 - The engines' tables in the tests are written by hand. We had no real ones, so those are the least proven part.
+
+## A peptide against its precursor
+
+Version 0.1 took `AK` at m/z 1234.567. Worse, it ignored Comet's `modifications` column, the only place where that table
+gives the fixed modifications, so a search returned `RGNVCGDAK` with a score of 1, 57 Da off. An entry is now faulty beyond 4 Da.
+Of our 17 real libraries, that refuses three entries in two files, and rightly: two lack their Carbamidomethyl, and one
+has lost its first methionine. It refuses none in the 19 files of the real federation.
+
+| Where `--fixed-modification` is applied | |
+|---|---|
+| At the lab, as a parameter | The same bytes could then mean two deposits, and restoring one would need the parameter to be recorded. |
+| **In the client, which sends rewritten MGF** | A deposit is still its bytes. Entries that are left out become placeholders, so that indexes stay. |
+
+A deposit of 0.1 may hold entries that are now faulty, and a recorded number never changes its content. So when a lab is sent
+known bytes and finds fewer entries than were recorded, it reads them again without the check.
