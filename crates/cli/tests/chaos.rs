@@ -11,7 +11,14 @@ fn a_short_run_of_faults_breaks_no_promise() {
     assert!(run.status.success(), "{printed}{}", String::from_utf8_lossy(&run.stderr));
     let report: serde_json::Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
     assert_eq!(report["violations"], 0);
-    for (figure, least) in [("faults", 7), ("answers", 50), ("deposits", 20), ("withdrawals", 3)] {
+    for (figure, least) in [
+        ("faults", 7),
+        ("answers", 50),
+        ("deposits", 20),
+        ("withdrawals", 3),
+        ("policy_changes", 2),
+        ("access_decisions", 10),
+    ] {
         assert!(report[figure].as_u64() >= Some(least), "too few {figure}: {printed}");
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::access::AccessRecord;
 use super::schedule::{Fault, Track};
 use super::withdrawals::Withdrawal;
 use crate::checker::{SentDeposit, SentSearch, Violation};
@@ -15,6 +16,7 @@ pub struct History {
     pub files: Vec<SentDeposit>,
     pub first_attempts: Vec<Attempt>,
     pub withdrawals: Vec<Withdrawal>,
+    pub access: Vec<AccessRecord>,
     pub blows: Vec<Blow>,
     /// Those that were plain at the time. The checker finds the rest afterwards.
     pub violations: Vec<Violation>,

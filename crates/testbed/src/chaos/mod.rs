@@ -1,6 +1,7 @@
 //! `spectramesh chaos`: a real mesh under search and deposit load, struck by seeded random faults.
 //! What its clients sent and got is then checked against every promise.
 
+mod access;
 mod curators;
 mod disks;
 mod history;
@@ -85,6 +86,8 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
         stage.labs.iter().map(|lab| curators::deposit_new(&stage, lab, 0, FIRST_DEPOSIT));
     let filled = tokio::time::timeout(HEALING_LIMIT, join_all(first_deposits)).await;
     anyhow::ensure!(filled.is_ok(), "the mesh takes no deposits even without faults");
+    let guarded_labs = access::chosen_labs(&stage);
+    try_join_all(guarded_labs.iter().map(|lab| access::set_budget(&stage, lab))).await?;
 
     // Two more nodes of the last lab, for the whole run. Like hiccups, they excuse nothing.
     let hostile = |attack| HostileLab::start(&stage.mesh, stage.labs.len() - 1, attack);
@@ -104,8 +107,9 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
         curators.zip(options.seed << 32..).map(|(lab, seed)| curators::curate(&stage, lab, seed));
     let withdrawals = stage.labs.iter().map(|lab| withdrawals::withdraw(&stage, lab, options.seed));
     let searches = researchers::search(&stage, options.seed, options.batches_per_s.into());
+    let policies = guarded_labs.iter().map(|lab| access::exercise(&stage, lab, options.seed));
     tokio::try_join!(faults, nemesis.hiccup(options.seed, until), async {
-        Ok(tokio::join!(searches, join_all(deposits), join_all(withdrawals)))
+        Ok(tokio::join!(searches, join_all(deposits), join_all(withdrawals), join_all(policies)))
     })?;
 
     let (bytes, lies) = (flood.flood_bytes_to_leaves(), liar.forged_replies());
@@ -115,6 +119,7 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     if let Err(lack) = check_healing(&stage).await {
         stage.fail(format!("the mesh did not heal: {lack}"));
     }
+    access::check_final_policies(&stage).await;
     withdrawals::check_erased(&stage).await;
     stage.with_processes(|_| ()).await;
     let history = std::mem::take(&mut *stage.history());

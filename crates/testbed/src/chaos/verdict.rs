@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::access::{self, SearchOutcome};
 use super::history::{Attempt, Blow, History};
 use super::schedule::{Harm, Track};
 use crate::checker::{self, Outcome, Promise, RECOVERY, Record, SentSearch, Shortfall, Violation};
@@ -21,6 +22,9 @@ const MAX_SHOWN: usize = 10;
 pub struct Report {
     pub seed: u64,
     pub faults: usize,
+    pub policy_changes: usize,
+    /// Searches that a lab answered or declined under a changing policy or a small budget.
+    pub access_decisions: usize,
     pub answers: u64,
     /// Broken promises, crashes, failures to heal and missed floors.
     pub violations: usize,
@@ -56,11 +60,15 @@ pub fn judge(
         files,
         first_attempts,
         withdrawals,
+        access,
         blows,
         mut violations,
         mut failures,
     } = history;
     violations.extend(super::withdrawals::violations(&withdrawals, &searches));
+    for record in &access {
+        violations.extend(access::violations(record, &labs[record.lab].0, &blows));
+    }
     let prolonged = prolong_stranded(&blows);
     let searches = searches.into_iter().map(|(gateway, mut search)| {
         let span = search.sent..search.finished;
@@ -124,6 +132,11 @@ pub fn judge(
     Report {
         seed,
         faults: blows.len(),
+        policy_changes: access.iter().map(|record| record.changes.len() - 1).sum(),
+        access_decisions: (access.iter())
+            .flat_map(|record| record.searches.iter().chain(&record.budgeted_searches))
+            .filter(|search| search.outcome != SearchOutcome::Unknown)
+            .count(),
         answers: verdict.answers,
         violations: violations.len() + failures.len(),
         broken,
@@ -215,6 +228,8 @@ impl fmt::Display for Report {
             "\n{} faults, {} answers, {} query spectra checked, {} deposits, {} withdrawals",
             self.faults, self.answers, self.checked, self.deposits, self.withdrawals
         )?;
+        let (changes, decisions) = (self.policy_changes, self.access_decisions);
+        writeln!(out, "{changes} changes of policy, and {decisions} searches held against them")?;
         let (good, acknowledged) = (self.good_share * 100.0, self.acknowledged_share * 100.0);
         writeln!(
             out,

@@ -5,7 +5,7 @@ use std::fmt;
 use api::Hit;
 use serde::{Deserialize, Serialize};
 
-/// The four promises of `docs/promises.md`.
+/// The promises of `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
@@ -19,6 +19,8 @@ pub enum Promise {
     Timely,
     /// A withdrawn deposit's hits stop within 10 s, and every node erases it.
     Withdrawn,
+    /// A lab answers a researcher only as its policy and budget allow, and declines only then.
+    Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
