@@ -101,7 +101,7 @@ impl FrameReceiver {
             if let Some(arrival) = self.line.pop(Instant::now(), &self.link.counters) {
                 return Poll::Ready(arrival);
             }
-            let Some(due) = self.line.next_arrival() else {
+            let Some(due) = self.line.next_wake() else {
                 return if self.reading { Poll::Pending } else { Poll::Ready(Ok(None)) };
             };
             let timer =

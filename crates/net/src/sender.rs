@@ -227,7 +227,7 @@ impl Writer {
             taken += header.len() + length;
             counters.frames_sent.fetch_add(1, Relaxed);
         }
-        (queue.line.next_arrival(), queue.finished)
+        (queue.line.next_wake(), queue.finished)
     }
 
     async fn write_pieces(&mut self) -> Result<()> {

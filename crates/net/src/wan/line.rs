@@ -20,6 +20,7 @@ const SEGMENT: usize = 1448;
 const SEGMENT_OVERHEAD: usize = 90;
 /// What Linux adds to the round trip to get its retransmission timeout.
 const MIN_TIMEOUT: Duration = Duration::from_millis(200);
+const BOTTLENECK_POLL: Duration = Duration::from_millis(50);
 
 /// A rate limit: bytes leave in the order in which they were offered.
 pub(crate) struct Pipe {
@@ -150,6 +151,13 @@ impl<T> Line<T> {
         let arrival = repairs.fold(first.last_sent, Instant::max) + first.delay;
         let Some(passing) = self.bottleneck.time_for(first.size) else { return Some(arrival) };
         Some(self.passed_bottleneck.map_or(arrival, |passed| passed.max(arrival)) + passing)
+    }
+
+    /// When to try [`Line::pop`] again. A bottleneck may be lifted at any time.
+    pub fn next_wake(&self) -> Option<Instant> {
+        let arrival = self.next_arrival()?;
+        let is_slowed = self.bottleneck.time_for(0).is_some();
+        Some(if is_slowed { arrival.min(Instant::now() + BOTTLENECK_POLL) } else { arrival })
     }
 
     /// The first frame, if it has arrived.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use net::wan::{Cut, Faults, Reset};
+use net::wan::{Cut, Faults, Reset, SlowLink};
 use net::{Endpoint, FrameReceiver, FrameSender, Identity, Role, Service, WanConfig};
 use tokio::time::timeout;
 
@@ -95,4 +95,25 @@ async fn a_reset_breaks_open_connections_once() {
 
     let (_dialled, accepted) = connect(&dialer, &acceptor, Service::Search).await.unwrap();
     assert!(timeout(A_WHILE, accepted.split(100).0.closed()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_frame_that_a_slow_link_holds_up_arrives_soon_after_the_link_recovers() {
+    let members = Members::new();
+    let slow_links = vec![SlowLink { nodes: vec!["dialer".into()], mbit_per_s: 0.001 }];
+    Faults { slow_links, ..Faults::default() }.save(&faults_file(&members)).unwrap();
+    let (dialer, acceptor) =
+        (placed(&members, "dialer", "lan", 0), placed(&members, "acceptor", "lan", 0));
+    let (dialled, accepted) = connect(&dialer, &acceptor, Service::Search).await.unwrap();
+    let (mut dialled, mut accepted) = (dialled.split(1 << 20), accepted.split(1 << 20));
+    // At that rate, each would take over two hours.
+    for sender in [&dialled.0, &accepted.0] {
+        sender.try_send(vec![0; 1_000_000].into()).unwrap();
+    }
+    let mut both = std::pin::pin!(async { tokio::join!(dialled.1.next(), accepted.1.next()) });
+    assert!(timeout(A_WHILE, &mut both).await.is_err());
+
+    Faults::default().save(&faults_file(&members)).unwrap();
+    let (there, back) = timeout(Duration::from_secs(60), both).await.unwrap();
+    assert!(there.unwrap().is_some() && back.unwrap().is_some());
 }

@@ -31,6 +31,9 @@ pub enum Harm {
     Pause,
     Cut(Direction, Apart),
     Reset,
+    /// It gets a part of the CPU that it has been using.
+    SlowCpu,
+    SlowLink,
     /// Comes back from a backup: a fresh one, or the last that was taken.
     OldDisk {
         fresh: bool,
@@ -99,9 +102,29 @@ impl Track {
 
     /// Endless.
     pub fn faults(self, seed: u64) -> impl Iterator<Item = Fault> {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        random.set_stream(Self::all().position(|track| track == self).unwrap_or(0) as u64 + 1);
-        std::iter::repeat_with(move || self.draw(&mut random))
+        let place = Self::all().position(|track| track == self).unwrap_or(0) as u64;
+        let [mut random, mut for_slowness] = [1, 101].map(|first_stream| {
+            let mut random = ChaCha8Rng::seed_from_u64(seed);
+            random.set_stream(first_stream + place);
+            random
+        });
+        let both = move || [Some(self.draw(&mut random)), self.draw_slowness(&mut for_slowness)];
+        std::iter::repeat_with(both).flatten().flatten()
+    }
+
+    /// Follows one fault in four.
+    fn draw_slowness(self, random: &mut ChaCha8Rng) -> Option<Fault> {
+        // CPU is taken away by stops. One that fell between a gateway's last look at the clock and
+        // its write would make an answer late, which no gateway can prevent.
+        let cpu_weight = u32::from(self != Self::Gateways);
+        let reach_all_weight = u32::from(matches!(self, Self::Labs(_)));
+        random.random_ratio(1, 4).then(|| Fault {
+            after: Duration::from_millis(random.random_range(100..500)),
+            harm: weighted(random, [(Harm::SlowCpu, cpu_weight), (Harm::SlowLink, 1)]),
+            reach: weighted(random, [(Reach::One, 2), (Reach::All, reach_all_weight)]),
+            lasts: Duration::from_millis(random.random_range(1_000..6_000)),
+            seed: random.random(),
+        })
     }
 
     fn draw(self, random: &mut ChaCha8Rng) -> Fault {
@@ -173,7 +196,7 @@ impl Harm {
 
     /// Whether the victim's process stops running for a while.
     pub fn stops_process(self) -> bool {
-        !matches!(self, Self::Cut(..) | Self::Reset)
+        !matches!(self, Self::Cut(..) | Self::Reset | Self::SlowCpu | Self::SlowLink)
     }
 }
 
@@ -186,6 +209,8 @@ impl fmt::Display for Harm {
             Self::Cut(Direction::Both, _) => "partition",
             Self::Cut(..) => "one-way cut",
             Self::Reset => "reset",
+            Self::SlowCpu => "slow CPU",
+            Self::SlowLink => "slow link",
             Self::OldDisk { .. } => "old disk",
             Self::EmptyDisk => "empty disk",
             Self::CorruptDisk => "corrupt disk",
@@ -210,6 +235,8 @@ mod tests {
             for kind in ["kill", "pause", "partition", "one-way cut", "old disk", "empty disk"] {
                 assert!(kinds.contains(kind), "no {kind} on {track:?}");
             }
+            assert!(kinds.contains("slow link"));
+            assert_eq!(kinds.contains("slow CPU"), track != Track::Gateways);
         }
     }
 }

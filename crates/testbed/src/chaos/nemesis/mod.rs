@@ -1,6 +1,7 @@
 //! Deals the schedule's faults to real processes, and times their recovery.
 
 mod restore;
+mod slowness;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -212,6 +213,8 @@ impl<'a> Nemesis<'a> {
                 let reset = Reset { number: random.random(), nodes };
                 self.change_network(|network| network.resets.push(reset)).await?;
             }
+            Harm::SlowCpu => self.slow_cpu(victims, fault.lasts, random).await,
+            Harm::SlowLink => self.slow_link(victims, fault.lasts, random).await?,
             Harm::CrashLoop => {
                 for _ in 0..4 {
                     self.restart(victims).await?;
