@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::coverage::SlowLabs;
 use super::sample::Exactness;
 use super::tally::{BatchTally, add_all};
-use super::usage::{Counters, DutyUsage, LOAD, MachineUsage};
+use super::usage::{Counters, DutyUsage, Gauge, LOAD, MachineUsage};
 use super::{Share, Workload};
 use crate::checker::{Members, Shortfall, Violation};
 use crate::mesh::{MeshOptions, Plan};
@@ -28,6 +28,7 @@ pub struct Report {
     pub mesh: MeshOptions,
     pub workload: Workload,
     pub counters_per_s: Counters,
+    pub gauges: BTreeMap<String, Gauge>,
     pub good_share_by_second: Vec<f64>,
     pub refused_share_by_second: Vec<f64>,
     pub coverage_share_by_second: Vec<f64>,
@@ -153,6 +154,7 @@ impl Share {
         self.violations.extend(other.violations);
         self.killed.extend(other.killed);
         self.slow_usage += other.slow_usage;
+        add_all(&mut self.gauges, other.gauges);
         add_all(&mut self.usage, other.usage);
         for (duty, counters) in other.counters {
             add_all(self.counters.entry(duty).or_default(), counters);
@@ -263,6 +265,7 @@ impl Report {
                 && acknowledged as f64 >= DEPOSIT_SHARE_NEEDED * all.deposits.due as f64,
             spectra_per_s_per_core: rounded(batches.spectra_per_s / all.cores as f64),
             batches,
+            gauges: all.gauges,
             usage: all.usage,
             killed: all.killed,
             workload: all.workload,

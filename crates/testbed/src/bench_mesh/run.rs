@@ -20,7 +20,8 @@ use super::sample_ranges::SampleRanges;
 use super::slow_labs::{SlowUsage, slow_labs};
 use super::tally::{BatchTally, Waits};
 use super::usage::{
-    CounterReading, Counters, CpuReading, DutyUsage, MachineUsage, available_memory,
+    CounterReading, Counters, CpuReading, DutyUsage, Gauge, MachineUsage, available_memory,
+    read_gauges,
 };
 use super::workload::Batch;
 use super::{Clock, Workload};
@@ -81,6 +82,8 @@ pub struct Share {
     pub(super) slow_usage: SlowUsage,
     pub(super) machine: MachineUsage,
     pub(super) counters: Counters,
+    /// As the load ended.
+    pub(super) gauges: BTreeMap<String, Gauge>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -180,9 +183,9 @@ pub(super) async fn run_unchecked(
         };
         let ran = (observations, clock.now(), CpuReading::take(mesh).since(&cpu_before), killed);
         end_run.send_replace(true);
-        ran
+        (ran, read_gauges(mesh, timeout).await)
     };
-    let (files, (observations, ran_for, (usage, machine), killed)) =
+    let (files, ((observations, ran_for, (usage, machine), killed), gauges)) =
         tokio::join!(futures::future::join_all(depositing), searching);
     slowed?;
     let mut observations = observations?;
@@ -217,6 +220,7 @@ pub(super) async fn run_unchecked(
         slow_usage,
         machine,
         counters,
+        gauges,
     })
 }
 

@@ -133,23 +133,14 @@ pub fn available_memory() -> usize {
 /// By duty, then by metric without its `spectramesh_` prefix.
 pub type Counters = BTreeMap<String, BTreeMap<String, f64>>;
 
-/// The counters of every node that answers, by its name.
-pub struct CounterReading(BTreeMap<String, (&'static str, BTreeMap<String, f64>)>);
+/// The duty and samples of every node that answers, by its name.
+type Metrics = BTreeMap<String, (&'static str, BTreeMap<String, f64>)>;
+
+pub struct CounterReading(Metrics);
 
 impl CounterReading {
     pub async fn take(mesh: &LocalMesh, timeout: Duration) -> CounterReading {
-        let mut pages = futures::stream::iter(mesh.plan.local_nodes())
-            .map(|node| async move {
-                (node, tokio::time::timeout(timeout, mesh.metrics(&node.name)).await)
-            })
-            .buffer_unordered(64);
-        let mut reading = BTreeMap::new();
-        while let Some((node, page)) = pages.next().await {
-            let Ok(Some(mut samples)) = page else { continue };
-            samples.retain(|series, _| only_rises(series));
-            reading.insert(node.name.clone(), (node.duty.name(), samples));
-        }
-        CounterReading(reading)
+        CounterReading(read_metrics(mesh, timeout, only_rises).await)
     }
 
     pub fn since(&self, earlier: &CounterReading) -> Counters {
@@ -166,6 +157,51 @@ impl CounterReading {
         }
         by_duty
     }
+}
+
+/// One gauge over several nodes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Gauge {
+    pub nodes: u32,
+    pub mean: f64,
+    pub most: f64,
+}
+
+impl std::ops::AddAssign for Gauge {
+    fn add_assign(&mut self, other: Gauge) {
+        self.most = if self.nodes == 0 { other.most } else { self.most.max(other.most) };
+        self.nodes += other.nodes;
+        self.mean += (other.mean - self.mean) * f64::from(other.nodes) / f64::from(self.nodes);
+    }
+}
+
+/// By duty and metric, as in `gateway.spectra_limit`. Those with labels are left out.
+pub async fn read_gauges(mesh: &LocalMesh, timeout: Duration) -> BTreeMap<String, Gauge> {
+    let mut gauges = BTreeMap::new();
+    let is_plain_gauge = |series: &str| !only_rises(series) && !series.contains('{');
+    for (duty, samples) in read_metrics(mesh, timeout, is_plain_gauge).await.into_values() {
+        let finite = samples.into_iter().filter(|(_, value)| value.is_finite());
+        let of_one =
+            |(name, mean)| (format!("{duty}.{name}"), Gauge { nodes: 1, mean, most: mean });
+        add_all(&mut gauges, finite.map(of_one));
+    }
+    gauges
+}
+
+async fn read_metrics(mesh: &LocalMesh, timeout: Duration, is_wanted: fn(&str) -> bool) -> Metrics {
+    let mut pages =
+        futures::stream::iter(mesh.plan.local_nodes())
+            .map(|node| async move {
+                (node, tokio::time::timeout(timeout, mesh.metrics(&node.name)).await)
+            })
+            .buffer_unordered(64);
+    let mut reading = BTreeMap::new();
+    while let Some((node, page)) = pages.next().await {
+        let Ok(Some(mut samples)) = page else { continue };
+        samples.retain(|series, _| is_wanted(series));
+        reading.insert(node.name.clone(), (node.duty.name(), samples));
+    }
+    reading
 }
 
 fn only_rises(series: &str) -> bool {
