@@ -81,19 +81,26 @@ impl Rules {
             })
     }
 
-    /// The score in millionths, and the number of matched peaks. Both sides are in order.
+    /// The score in millionths, and the number of matched peaks.
     pub fn score(&self, query: &[(i64, i64)], library: &[(i64, i64)]) -> (i64, u32) {
+        // Most peaks have no partner, which a coarse map of the library's positions shows quickly.
+        const CELLS: usize = 4096;
+        let mut is_occupied = [false; CELLS];
+        library.iter().for_each(|peak| is_occupied[(peak.0 >> 6) as usize % CELLS] = true);
         let mut pairs = Vec::new();
         for (q, &(query_position, query_weight)) in query.iter().enumerate() {
             let reach = match self.fragment_ppm {
                 Some(ppm) => round(query_position as f64 * ppm / 1e6),
                 None => round(self.fragment_da * 1000.0),
             };
-            let first = library.partition_point(|peak| peak.0 < query_position - reach);
-            let within_reach =
-                library[first..].iter().take_while(|p| p.0 <= query_position + reach);
-            for (l, &(_, weight)) in (first..).zip(within_reach) {
-                pairs.push((-query_weight * weight, q, l));
+            let mut cells = ((query_position - reach) >> 6)..=((query_position + reach) >> 6);
+            if !cells.any(|cell| is_occupied[cell as usize % CELLS]) {
+                continue;
+            }
+            for (l, &(position, weight)) in library.iter().enumerate() {
+                if (query_position - position).abs() <= reach {
+                    pairs.push((-query_weight * weight, q, l));
+                }
             }
         }
         pairs.sort_unstable();
