@@ -51,7 +51,8 @@ def mgf_entry(spectrum, **fields):
 
 
 def eventually(condition, what):
-    for _ in range(1200):
+    give_up = time.monotonic() + 120
+    while time.monotonic() < give_up:
         if outcome := condition():
             return outcome
         time.sleep(0.1)

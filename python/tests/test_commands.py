@@ -6,7 +6,7 @@ import subprocess
 import pandas
 from conftest import PATIENT, PEPTIDES, USI, eventually, mgf_entry, spectrum_of
 from openapi_spec_validator import validate
-from pyteomics import mztab
+from pyteomics import mass, mztab
 
 
 def test_every_format_holds_the_same_hits(mesh, queries, tmp_path):
@@ -73,7 +73,8 @@ def test_a_faulty_spectrum_stops_a_search_unless_it_may_be_skipped(mesh, queries
 
 def write_run(folder, name):
     """Three spectra as a search engine leaves them, of which one passes a cut of 1%."""
-    spectra = [{**spectrum_of("LVNELTEFAK", f"{name} {scan}"), "precursor_mz": 700.0} for scan in range(3)]
+    precursor_mz = mass.fast_mass("ELVISK", charge=2)
+    spectra = [{**spectrum_of("LVNELTEFAK", f"{name} {scan}"), "precursor_mz": precursor_mz} for scan in range(3)]
     (folder / f"{name}.tsv").write_text("scan\tpeptide\tcharge\tq-value\n1\tELVISK\t2\t0.001\n2\tLIVESK\t2\t0.03\n")
     (folder / f"{name}.mgf").write_text("".join(mgf_entry(each, SCANS=n) for n, each in enumerate(spectra, 1)))
 
@@ -100,7 +101,7 @@ def test_a_watched_folder_is_deposited_despite_a_faulty_file(mesh, tmp_path):
         eventually(lambda: "night.mgf" in names(), "the run is deposited")
         assert "faulty.mgf" not in names()
     finally:
-        watch.terminate()
+        watch.kill()
         watch.wait()
 
 
