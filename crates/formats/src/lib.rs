@@ -17,6 +17,7 @@
 //! assert_eq!(entry.peptide, "PEM[Oxidation]PK");
 //! ```
 
+mod acquisition;
 mod decimal;
 mod fields;
 mod format;
@@ -34,7 +35,9 @@ mod problem;
 mod reader;
 mod record;
 mod text;
+mod xml;
 
+pub use acquisition::Acquisition;
 pub use format::Format;
 pub use identifications::{AnnotatedRun, Identifications};
 pub use inspection::{Inspection, inspect};

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use spectra::{Entry, Spectrum};
 
+use crate::acquisition::measure;
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
@@ -62,18 +63,26 @@ pub(crate) struct Mgf<'a> {
     default_charge: Result<Charge, Fault>,
     /// One lost `BEGIN IONS` is one problem, not one for each peak.
     stray_reported: bool,
+    /// Before the first entry, Mascot takes numbers as a peptide mass fingerprint. An entry that
+    /// lost its `BEGIN IONS` there is still caught by its `END IONS`.
+    in_preamble: bool,
 }
 
 impl<'a> Mgf<'a> {
     pub fn new(lines: Lines<'a>) -> Self {
-        Self { lines, default_charge: Ok(Charge::Unstated), stray_reported: false }
+        Self {
+            lines,
+            default_charge: Ok(Charge::Unstated),
+            stray_reported: false,
+            in_preamble: true,
+        }
     }
 
     /// Finds the next `BEGIN IONS`, and gives its line.
     fn seek_entry(&mut self) -> Result<Option<u64>, Finding> {
         while let Some(Line { text, number, terminated, .. }) = self.lines.next()? {
             if is_marker(text, BEGIN) {
-                self.stray_reported = false;
+                (self.stray_reported, self.in_preamble) = (false, false);
                 return Ok(Some(number));
             }
             if !terminated && BEGIN.as_bytes().starts_with(text) {
@@ -83,6 +92,7 @@ impl<'a> Mgf<'a> {
                 Some((key, value)) if is(key, "CHARGE") => {
                     self.default_charge = Charge::parse(value)
                 }
+                None if self.in_preamble && text[0].is_ascii_digit() && !text.contains(&0) => {}
                 None if is_debris(text) && !self.stray_reported => {
                     self.stray_reported = true;
                     return Err(Finding::between_entries(
@@ -135,6 +145,12 @@ fn is_marker(line: &[u8], marker: &str) -> bool {
     starts_with(line, marker) && matches!(line[marker.len()..], [] | [b' ' | b'\t' | 0x1a, ..])
 }
 
+/// Summed scans have a range or a list of times: `61.2-63.0`, `61.2,63.0`.
+fn first_time(value: &[u8]) -> Option<f64> {
+    let text = str::from_utf8(value).ok()?;
+    measure(text).or_else(|| measure(text.split(['-', ',']).next()?))
+}
+
 /// Prose between entries is harmless. Peaks and binary data there mean that an entry was lost.
 fn is_debris(line: &[u8]) -> bool {
     line[0].is_ascii_digit()
@@ -158,7 +174,9 @@ struct Header {
 impl Header {
     fn read(&mut self, record: &mut Record, key: &[u8], value: &[u8]) -> Result<(), Fault> {
         if is(key, "PEPMASS") {
-            let mut words = value.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+            let value = value.split(|byte| b"#;!".contains(byte)).next().unwrap_or_default();
+            let words = value.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+            let mut words = words.take_while(|word| !is_comment(word));
             let mz = fields::mass("PEPMASS", words.next().unwrap_or_default())?;
             if record.precursor_mz.is_none() {
                 record.precursor_mz = mz;
@@ -177,6 +195,10 @@ impl Header {
             record.title = Some(fields::string(value));
         } else if is(key, "SCANS") {
             record.scan = fields::string(value).rsplit(':').next().and_then(leading_integer);
+        } else if is(key, "RTINSECONDS") {
+            record.acquisition.retention_time_s = first_time(value);
+        } else if is(key, "RTINMINUTES") {
+            record.acquisition.retention_time_s = first_time(value).map(|minutes| minutes * 60.0);
         } else if is(key, "USI") {
             record.usi = Some(fields::string(value));
         } else if is(key, "USER03") {

@@ -2,12 +2,12 @@
 
 use spectra::{Entry, Spectrum};
 
-use crate::Format;
 use crate::fields::Charge;
 use crate::peak_list::PeakList;
 use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
 use crate::text::excerpt;
+use crate::{Acquisition, Format};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct NamedSpectrum {
@@ -16,6 +16,7 @@ pub struct NamedSpectrum {
     /// The spectrum's place among the file's MS2 entries, from 0.
     pub index: u32,
     pub spectrum: Spectrum,
+    pub acquisition: Acquisition,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -54,6 +55,7 @@ pub(crate) struct Record {
     pub precursor_mz: Option<f64>,
     pub charge: Charge,
     pub peaks: PeakList,
+    pub acquisition: Acquisition,
     /// `None` when the entry names no peptide. A fault here does not matter to a query.
     pub peptide: Option<Result<Peptide, Fault>>,
     pub usi: Option<String>,
@@ -112,7 +114,7 @@ impl Record {
     pub fn into_query(mut self, format: Format) -> Result<NamedSpectrum, Finding> {
         let spectrum = self.take_spectrum(format)?;
         let id = self.title.unwrap_or_else(|| format!("index={}", self.index));
-        Ok(NamedSpectrum { id, index: self.index, spectrum })
+        Ok(NamedSpectrum { id, index: self.index, spectrum, acquisition: self.acquisition })
     }
 
     /// `warn` hears of an entry that is taken although its mass cannot be checked.

@@ -1,17 +1,19 @@
 //! mzML, read front to back. An index is checked for being whole, and otherwise ignored.
 
 mod array;
-mod elements;
+mod instruments;
 mod numpress;
 
 use std::collections::HashMap;
 
 use self::array::{Array, Quantity};
-use self::elements::{Element, Elements, Step};
+use self::instruments::Instruments;
+use crate::acquisition::measure;
 use crate::fields::{self, Charge};
 use crate::input::Input;
 use crate::problem::{Fault, Finding};
 use crate::record::{Parser, Record};
+use crate::xml::{Element, Elements, Step};
 
 /// Parameter groups stay in memory, and are applied to spectrum after spectrum.
 const MAX_GROUP_BYTES: usize = 1 << 20;
@@ -20,6 +22,7 @@ const MAX_GROUP_PARAMETERS: usize = 256;
 pub(crate) struct MzMl<'a> {
     elements: Elements<'a>,
     groups: Groups,
+    instruments: Instruments,
     /// Spectra of every level met so far.
     position: u64,
 }
@@ -34,7 +37,12 @@ struct Groups {
 
 impl<'a> MzMl<'a> {
     pub fn new(input: Input<'a>) -> Self {
-        Self { elements: Elements::new(input), groups: Groups::default(), position: 0 }
+        Self {
+            elements: Elements::new(input),
+            groups: Groups::default(),
+            instruments: Instruments::default(),
+            position: 0,
+        }
     }
 
     /// Finds the next `<spectrum>`.
@@ -50,7 +58,10 @@ impl<'a> MzMl<'a> {
                     let record = Record { index, title, position, ..Record::default() };
                     return Ok(Some(Scan { record, announces_peaks, ..Scan::default() }));
                 }
-                Step::Open(element) => self.groups.open_element(&element)?,
+                Step::Open(element) => {
+                    self.groups.open_element(&element)?;
+                    self.instruments.open_element(&element)?;
+                }
                 Step::Close(end) if end.name() == "referenceableParamGroup" => {
                     self.groups.open = None
                 }
@@ -80,7 +91,7 @@ impl Parser for MzMl<'_> {
         while let Some(mut scan) = self.seek_spectrum(index).map_err(between_entries)? {
             self.read_spectrum(&mut scan).map_err(|fault| scan.record.finding(fault))?;
             if scan.is_ms2() {
-                return Ok(Some(scan.finish()));
+                return Ok(Some(scan.finish(&self.instruments)));
             }
         }
         Ok(None)
@@ -114,7 +125,11 @@ impl Groups {
 struct Scan {
     record: Record,
     level: Option<f64>,
-    has_precursor: bool,
+    precursors: u64,
+    /// The first precursor's isolation window.
+    window_target: Option<f64>,
+    window_offsets: [Option<f64>; 2],
+    instrument_configuration: Option<String>,
     selected_ions: u64,
     in_selected_ion: bool,
     /// `defaultArrayLength` says that there are peaks.
@@ -124,13 +139,18 @@ struct Scan {
 
 impl Scan {
     fn is_ms2(&self) -> bool {
-        self.level.map_or(self.has_precursor, |level| level == 2.0)
+        self.level.map_or(self.precursors > 0, |level| level == 2.0)
     }
 
     fn open_element(&mut self, element: &Element<'_>, groups: &Groups) -> Result<(), Fault> {
         match element.name() {
             "cvParam" => {
                 let (accession, value) = element.parameter()?;
+                if accession == "MS:1000016" && self.record.acquisition.retention_time_s.is_none() {
+                    let seconds = measure(&value).zip(seconds_in_unit(element)?);
+                    self.record.acquisition.retention_time_s =
+                        seconds.map(|(time, unit)| time * unit);
+                }
                 self.add_parameter(&accession, &value);
             }
             "referenceableParamGroupRef" => {
@@ -139,7 +159,11 @@ impl Scan {
                     self.add_parameter(accession, value);
                 }
             }
-            "precursor" => self.has_precursor = true,
+            "precursor" => self.precursors += 1,
+            "scan" => {
+                self.instrument_configuration =
+                    element.attribute("instrumentConfigurationRef")?.map(String::from)
+            }
             "selectedIon" => {
                 self.selected_ions += 1;
                 self.in_selected_ion = true;
@@ -153,6 +177,7 @@ impl Scan {
     }
 
     fn add_parameter(&mut self, accession: &str, value: &str) {
+        self.add_acquisition(accession, value);
         let value = value.trim().as_bytes();
         let record = &mut self.record;
         let outcome = match (&mut self.array, accession) {
@@ -174,6 +199,22 @@ impl Scan {
         record.note(outcome, None);
     }
 
+    fn add_acquisition(&mut self, accession: &str, value: &str) {
+        let acquisition = &mut self.record.acquisition;
+        let set_once = |slot: &mut Option<f64>| *slot = slot.or(measure(value));
+        match accession {
+            "MS:1000127" => acquisition.profile = Some(false),
+            // Some converters keep this term when they add the one for centroids.
+            "MS:1000128" => acquisition.profile = acquisition.profile.or(Some(true)),
+            "MS:1000512" => acquisition.read_filter_line(value),
+            _ if self.precursors != 1 => {}
+            "MS:1000827" => set_once(&mut self.window_target),
+            "MS:1000828" => set_once(&mut self.window_offsets[0]),
+            "MS:1000829" => set_once(&mut self.window_offsets[1]),
+            _ => {}
+        }
+    }
+
     fn add_text(&mut self, text: &str) {
         if let Some(array) = &mut self.array {
             self.record.note(array.add_base64(text), None);
@@ -192,10 +233,27 @@ impl Scan {
         self.record.note(outcome, None);
     }
 
-    fn finish(mut self) -> Record {
+    fn finish(mut self, instruments: &Instruments) -> Record {
+        let Record { precursor_mz, acquisition, .. } = &mut self.record;
+        *precursor_mz = precursor_mz.or(self.window_target.filter(|&mz| mz > 0.0));
+        if let [Some(below), Some(above)] = self.window_offsets {
+            acquisition.isolation_width = Some(below + above).filter(|&width| width > 0.0);
+        }
+        let configured = instruments.is_ion_trap(self.instrument_configuration.as_deref());
+        acquisition.ion_trap = acquisition.ion_trap.or(configured);
         if self.announces_peaks && self.record.peaks.mz.is_empty() {
             self.record.note(Err(Fault::Array("the m/z array is missing or empty".into())), None);
         }
         self.record
     }
+}
+
+fn seconds_in_unit(parameter: &Element<'_>) -> Result<Option<f64>, Fault> {
+    let unit = parameter.attribute("unitName")?.or(parameter.attribute("unitAccession")?);
+    Ok(match unit.as_deref() {
+        Some("second" | "seconds" | "UO:0000010" | "MS:1000039") => Some(1.0),
+        Some("minute" | "minutes" | "UO:0000031" | "MS:1000038") => Some(60.0),
+        Some("millisecond" | "UO:0000028") => Some(0.001),
+        _ => None,
+    })
 }

@@ -1,5 +1,6 @@
 //! The readers, through their public interface.
 
+mod acquisition;
 mod damage;
 mod identifications;
 mod invariants;

@@ -16,14 +16,14 @@ const MAX_EVENT_BYTES: usize = 64 << 20;
 const MAX_DEPTH: usize = 64;
 const MAX_NAME_BYTES: usize = 256;
 
-pub(super) struct Elements<'a> {
+pub(crate) struct Elements<'a> {
     reader: Reader<BufReader<Rationed<'a>>>,
     buffer: Vec<u8>,
     depth: usize,
     has_root: bool,
 }
 
-pub(super) enum Step<'a> {
+pub(crate) enum Step<'a> {
     Open(Element<'a>),
     Text(Cow<'a, str>),
     Close(Closing<'a>),
@@ -32,8 +32,8 @@ pub(super) enum Step<'a> {
     End,
 }
 
-pub(super) struct Element<'a>(BytesStart<'a>);
-pub(super) struct Closing<'a>(BytesEnd<'a>);
+pub(crate) struct Element<'a>(BytesStart<'a>);
+pub(crate) struct Closing<'a>(BytesEnd<'a>);
 
 impl<'a> Elements<'a> {
     pub fn new(input: Input<'a>) -> Self {
