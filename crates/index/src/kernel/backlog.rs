@@ -6,7 +6,7 @@ use crate::prefetch::{self, LINE};
 
 /// Before a flight's turn, this many lines are asked for beyond its own. Its last lines arrive
 /// while they wait for room.
-const MARGIN: usize = 32;
+const MARGIN: usize = 16;
 /// What has been asked for is forgotten in batches of this many.
 const MAX_ASKED: usize = 1024;
 

@@ -11,11 +11,12 @@ use bytemuck::{Pod, Zeroable};
 use super::backlog::Backlog;
 use super::lookups::{Lookups, MAX_LOOKUPS};
 use super::pairs::{PairVectors, Pairs, Tag, WRITER_VECTORS};
-use super::plan::Plan;
+use super::plan::{Plan, Visit};
 use super::stretch::Stretch;
 use super::vectors::{VECTOR, Vectors};
 use crate::compact::posting::Posting;
 use crate::compact::{GROUPS, Head, LANES};
+use crate::prefetch::{self, LINE};
 
 /// Bounds count in this many millionths, so that they fit 16 bits.
 pub(super) const BOUND_UNIT: u32 = 16;
@@ -23,6 +24,9 @@ pub(super) const BOUND_UNIT: u32 = 16;
 pub(super) const SAFETY_FACTOR: f32 = 1.0001;
 /// The rows before it are the lanes'.
 const COLUMNS_ROW: usize = LANES;
+/// A line is asked for again this many visits before it is read. That draws it into the first-level
+/// cache, and makes up for a request that the processor dropped. The plan has this much to spare.
+const LOOKAHEAD: usize = VECTOR;
 
 /// Memory for one block at a time.
 #[derive(Zeroable)]
@@ -70,7 +74,7 @@ impl Sums {
             self.add_up(found.len(), backlog);
         }
         stretch.pairs = first_pair..pairs.len();
-        backlog.ask::<12>();
+        backlog.ask::<18>();
         self.collect(stretch, span, lookups.squared_norm);
     }
 
@@ -94,14 +98,23 @@ impl Sums {
         pairs: &mut Pairs,
         backlog: &mut Backlog,
     ) {
-        let (owners, visits) = (&plan.lookups[visits.clone()], &plan.visits[visits]);
         let lines = stretch.block.lines();
+        let ask_again =
+            |visit: &Visit| prefetch::line(lines.as_ptr().addr() + usize::from(visit.line) * LINE);
+        plan.visits[visits.start..][..LOOKAHEAD].iter().for_each(ask_again);
         pairs.write(
             #[inline(always)]
             |writer| {
-                for (visits, owners) in visits.chunks(24).zip(owners.chunks(24)) {
-                    backlog.ask::<8>();
-                    for (visit, &lookup) in visits.iter().zip(owners) {
+                for start in visits.clone().step_by(24) {
+                    backlog.ask::<12>();
+                    let some = start..visits.end.min(start + 24);
+                    let (owners, later) = (
+                        &plan.lookups[some.clone()],
+                        &plan.visits[start + LOOKAHEAD..][..some.len()],
+                    );
+                    for ((visit, &lookup), later) in plan.visits[some].iter().zip(owners).zip(later)
+                    {
+                        ask_again(later);
                         let (line, lookup) = (&lines[usize::from(visit.line)], usize::from(lookup));
                         let kept = vectors.within(
                             &line.0,
@@ -139,7 +152,7 @@ impl Sums {
         let terms = &mut self.terms;
         terms[count..][..AT_ONCE].fill(Term::zeroed());
         for terms in terms.as_chunks::<AT_ONCE>().0[..count.div_ceil(AT_ONCE)].chunks(16) {
-            backlog.ask::<6>();
+            backlog.ask::<9>();
             for some in terms {
                 for term in some {
                     let sum = &mut self.sums[usize::from(term.place)];

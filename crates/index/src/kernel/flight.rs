@@ -97,9 +97,9 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
         vectors.enable(
             #[inline(always)]
             || {
-                search.backlog.ask::<16>();
+                search.backlog.ask::<24>();
                 *query = probe.query.peaks();
-                search.backlog.ask::<16>();
+                search.backlog.ask::<24>();
                 lookups.load(query, search.options.fragment);
             },
         );

@@ -6,11 +6,13 @@ use bytemuck::Zeroable;
 
 use super::backlog::Backlog;
 use super::bounds::SAFETY_FACTOR;
+use super::pairs::Tag;
 use super::shortlist::{Part, Shortlist};
 use super::stretch::Stretch;
 use super::vectors::{Vectors, Words};
-use crate::Stopped;
+use crate::compact::posting::Posting;
 use crate::compact::{GROUPS, LANES, Label};
+use crate::{Stopped, prefetch};
 
 /// A group's bounds. Each is the bits of a positive float, which order as it does, with the lane's
 /// number in the lowest four. A lane outside the window has 0.
@@ -63,7 +65,7 @@ impl Contenders {
                 || self.sums.add_up(vectors, stretch, shortlist, part, backlog),
             );
             for group in shortlist.groups_of(part) {
-                backlog.ask::<3>();
+                backlog.ask::<4>();
                 let label =
                     stretch.block.label(group).map_err(|damaged| stretch.report(damaged))?;
                 let bounds =
@@ -96,10 +98,20 @@ impl LaneSums {
         backlog: &mut Backlog,
     ) {
         shortlist.groups_of(part).for_each(|group| self.0[usize::from(group)] = [0; LANES]);
+        const AT_ONCE: usize = 32;
         let columns = stretch.block.columns();
-        for start in part.columns.clone().step_by(32) {
-            backlog.ask::<7>();
-            for (posting, tag) in shortlist.pairs.iter(start..part.columns.end.min(start + 32)) {
+        let some_from = |start: usize| {
+            shortlist.pairs.iter(start.min(part.columns.end)..part.columns.end.min(start + AT_ONCE))
+        };
+        // The columns have arrived, but not in the first-level cache.
+        let ask_again = |(posting, tag): (Posting, Tag)| {
+            prefetch::line(prefetch::address_of(columns.0) + tag.column(posting) as usize + 8)
+        };
+        some_from(part.columns.start).for_each(ask_again);
+        for start in part.columns.clone().step_by(AT_ONCE) {
+            backlog.ask::<10>();
+            some_from(start + AT_ONCE).for_each(ask_again);
+            for (posting, tag) in some_from(start) {
                 let (column, sums) =
                     (columns.at(tag.column(posting)), &mut self.0[posting.group() as usize]);
                 vectors.add_column(column.lanes(), column.weights(), tag.weight(), sums);

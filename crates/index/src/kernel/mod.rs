@@ -33,7 +33,7 @@ use crate::ranking::Ranking;
 use crate::{Probe, Scope, Simd, Snapshot, Stopped};
 use backlog::Backlog;
 
-const MAX_FLIGHTS: usize = 8;
+const MAX_FLIGHTS: usize = 6;
 /// The steps that a probe usually takes. New probes start this many turns apart, so that long and
 /// short steps are mixed.
 const USUAL_STEPS: usize = 4;

@@ -57,13 +57,13 @@ impl Plan {
             if stretch.span().is_none() {
                 continue;
             }
-            backlog.ask::<12>();
+            backlog.ask::<18>();
             let count = slots.read(stretch, lookups);
             if lookups.are_too_many || count > MAX_BLOCK_VISITS.min(MAX_LEG_VISITS - start) {
                 (stretch.must_be_scanned, stretch.groups) = (true, [0; _]);
                 continue;
             }
-            backlog.ask::<12>();
+            backlog.ask::<18>();
             (stretch.visits, start) = (start..start + count, start + count);
             self.list(slots, lookups.count, stretch);
             let (head, visits) = (stretch.block.head(), &self.visits[stretch.visits.clone()]);

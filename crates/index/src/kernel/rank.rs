@@ -67,7 +67,7 @@ impl<'a> Best<'a> {
                 scratch.scorer.load(vectors, shortlist, contender);
             }
             scored += 1;
-            search.backlog.ask::<16>();
+            search.backlog.ask::<24>();
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
                 || scratch.scorer.score(block.columns(), lookups, lane),

@@ -70,7 +70,7 @@ impl Shortlist {
                 continue;
             }
             stretch.keep([!groups[0], !groups[1], !groups[2], !groups[3]]);
-            backlog.ask::<16>();
+            backlog.ask::<24>();
             scratch.clear();
             scratch.extend_selected(
                 vectors,
@@ -78,7 +78,7 @@ impl Shortlist {
                 #[inline(always)]
                 |postings| vectors.of_groups(postings, &groups),
             );
-            backlog.ask::<16>();
+            backlog.ask::<24>();
             let (start, chosen) = (self.pairs.len(), scratch.vectors(0..scratch.len()));
             self.pairs.extend_selected(
                 vectors,
@@ -145,7 +145,7 @@ impl Shortlist {
             (self.pairs.vectors(part.columns.clone()), stretch.block.columns().0);
         let mut left = part.columns.len();
         for (postings, tags) in pairs.postings.iter().zip(pairs.tags) {
-            backlog.ask::<2>();
+            backlog.ask::<3>();
             let (mut first_lines, mut last_lines) = ([0; VECTOR], [0; VECTOR]);
             for nth in 0..VECTOR {
                 let start = Tag(tags[nth]).column(Posting(postings[nth]));
