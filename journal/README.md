@@ -16,6 +16,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [directory.md](directory.md) | Raft with disks that may go back |
 | [deposit-log.md](deposit-log.md) | Every peak, checksummed and compressed |
 | [lab-replicas.md](lab-replicas.md) | A lab of several nodes |
+| [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
+| [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
 | [joining.md](joining.md) | Invitations, renewal and revocation |
 
 | A lab's speed | |
