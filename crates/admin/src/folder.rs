@@ -16,6 +16,7 @@ use directory::DirectoryClient;
 use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use spectra::LabId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -122,6 +123,15 @@ impl AdminFolder {
             serials.push(what.parse().ok().with_context(unknown)?);
         }
         Ok(serials)
+    }
+
+    /// Every lab that has been given a certificate here.
+    pub(crate) fn certified_labs(&self) -> anyhow::Result<Vec<(LabId, String)>> {
+        let mut labs = Vec::new();
+        for entry in fs::read_dir(self.path.join("issued")).into_iter().flatten() {
+            labs.extend(read_toml::<Issued>(&entry?.path())?.identity.lab);
+        }
+        Ok(labs)
     }
 
     pub(crate) fn note_issued(&self, identity: &Identity, hosts: &[String]) -> net::Result<()> {

@@ -84,7 +84,7 @@ impl Registrar {
         }
         ensure!(!stub.has_expired(), "the invitation has expired; ask for another");
 
-        let lab = seat_for(&stub.terms, &roster)?;
+        let lab = seat_for(&stub.terms, &roster, &self.folder.certified_labs()?)?;
         let identity = Identity::lab(&stub.terms.node, lab.id, &lab.name);
         let certificate = self.authority.sign(&request, &identity, &stub.terms.hosts)?;
         // Only now is it a member: every answer would list an invited lab as missing.
@@ -108,15 +108,37 @@ impl Registrar {
     }
 }
 
-/// A member keeps its id when another of its nodes joins; a new lab gets the next.
-fn seat_for(terms: &Terms, roster: &Roster) -> anyhow::Result<NewLab> {
+/// A member keeps its id when another of its nodes joins; a new lab gets the next. A directory from a
+/// backup may not know all labs that were `certified`, and two labs must never share an id.
+fn seat_for(
+    terms: &Terms,
+    roster: &Roster,
+    certified: &[(LabId, String)],
+) -> anyhow::Result<NewLab> {
     let member = roster.labs.iter().find(|lab| lab.name == terms.lab);
     ensure!(member.is_none_or(|lab| !lab.revoked), "{} has been revoked", terms.lab);
-    let next_id = LabId(roster.labs.iter().map(|lab| lab.id.0 + 1).max().unwrap_or(0));
+    let ids = roster.labs.iter().map(|lab| lab.id).chain(certified.iter().map(|(id, _)| *id));
+    let next_id = LabId(ids.map(|id| id.0 + 1).max().unwrap_or(0));
+    let earlier_id = certified.iter().find(|(_, name)| *name == terms.lab).map(|(id, _)| *id);
     let contact = terms.contact.clone().or(member.map(|lab| lab.contact.clone()));
     Ok(NewLab {
-        id: member.map_or(next_id, |lab| lab.id),
+        id: member.map(|lab| lab.id).or(earlier_id).unwrap_or(next_id),
         name: terms.lab.clone(),
         contact: contact.unwrap_or_default(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lab_that_the_directory_has_forgotten_keeps_its_id_to_itself() {
+        let id_of = |lab: &str| {
+            let (lab, node) = (lab.to_owned(), lab.to_owned());
+            let terms = Terms { lab, node, contact: None, hosts: Vec::new(), days: 1 };
+            seat_for(&terms, &Roster::default(), &[(LabId(0), "hill".into())]).unwrap().id
+        };
+        assert_eq!([id_of("hill"), id_of("dale")], [LabId(0), LabId(1)]);
+    }
 }

@@ -97,8 +97,8 @@ enum Task {
     /// After a majority has restarted, the directory waits for every slot, since any of them may
     /// hold the only good copy of a deposit's record; and it refuses if most disks are empty. First
     /// try to bring the slots back: one on an empty disk will do. This command goes on without
-    /// them. Afterwards, empty a lost slot's disk before it starts again, and restart the gateways
-    /// and the labs.
+    /// them. Afterwards, empty a lost slot's disk before it starts again, and repeat the latest
+    /// `admin` commands. The labs record their deposits again by themselves.
     Recover {
         /// A slot to go on without. Give each; give none to accept a majority of empty disks.
         #[arg(long, value_name = "SLOT")]
