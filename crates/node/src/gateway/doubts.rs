@@ -12,12 +12,22 @@ use search::{Member, View};
 use spectra::LabId;
 
 const TIME_TO_CONFIRM: Duration = Duration::from_secs(8);
+/// Waiting has a price, for labs that vouch are missing for a moment after each deposit. So it also
+/// ends when no lab has confirmed for this long: the rest are probably down.
+const LULL: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub struct Doubts {
     /// What the view will say of these labs, unless they confirm in time.
     held_back: HashMap<LabId, Member>,
-    since: Option<Instant>,
+    wait: Option<Wait>,
+}
+
+struct Wait {
+    began: Instant,
+    labs: usize,
+    /// When that count last changed.
+    changed: Instant,
 }
 
 impl Doubts {
@@ -45,10 +55,15 @@ impl Doubts {
 
     /// Called after each whole read of the directory. Says whether the view is now as fresh as that.
     pub fn resolve(&mut self, view: &mut View, now: Instant) -> bool {
-        if !self.held_back.is_empty() && now < *self.since.get_or_insert(now) + TIME_TO_CONFIRM {
+        let labs = self.held_back.len();
+        let wait = self.wait.get_or_insert(Wait { began: now, labs, changed: now });
+        if std::mem::replace(&mut wait.labs, labs) != labs {
+            wait.changed = now;
+        }
+        if labs > 0 && now < (wait.began + TIME_TO_CONFIRM).min(wait.changed + LULL) {
             return false;
         }
-        self.since = None;
+        self.wait = None;
         self.held_back.drain().for_each(|(_, member)| view.set_member(member));
         true
     }
@@ -71,12 +86,13 @@ mod tests {
 
         // The directory has lost three deposits of lab 1, and all of lab 2.
         doubts.doubt_all(&view);
-        doubts.set_member(&mut view, member(0, 5, true));
         doubts.set_member(&mut view, member(1, 2, false));
         assert!(!doubts.resolve(&mut view, now));
+        doubts.set_member(&mut view, member(0, 5, true));
+        assert!(!doubts.resolve(&mut view, now + LULL));
         assert_eq!(view.roster()[1], member(1, 5, true));
 
-        assert!(doubts.resolve(&mut view, now + TIME_TO_CONFIRM));
+        assert!(doubts.resolve(&mut view, now + 2 * LULL));
         let expected = [member(0, 5, true), member(1, 2, false), member(2, 5, false)];
         assert_eq!(view.roster()[..], expected);
     }

@@ -12,6 +12,7 @@ mod intake;
 mod learning;
 pub(crate) mod ledger;
 pub(crate) mod names;
+mod owner;
 pub(crate) mod peers;
 mod policy_endpoint;
 mod refusal;
@@ -213,7 +214,7 @@ impl Custody {
         let (folder, owner) = (data_dir.to_owned(), lab.clone());
         let is_in_memory = config.index_in_memory;
         let open = move || {
-            claim_folder(&folder, &owner)?;
+            owner::claim_folder(&folder, &owner)?;
             anyhow::Ok(match library {
                 Some(library) => library,
                 None if is_in_memory => Library::open_with_index_in_memory(&folder)?,
@@ -385,20 +386,4 @@ impl Custody {
             !is_same
         });
     }
-}
-
-/// Refuses another lab's disk, whose deposits would otherwise be recorded as this lab's own. The
-/// owner is a file's name and not its content, which corruption could turn into a false alarm.
-fn claim_folder(folder: &Path, lab: &str) -> anyhow::Result<()> {
-    const MARK: &str = "belongs-to-";
-    fs::create_dir_all(folder)?;
-    for file in fs::read_dir(folder)? {
-        if let Some(owner) = file?.file_name().to_string_lossy().strip_prefix(MARK) {
-            ensure!(owner == lab, "it belongs to {owner}, not {lab}; correct `data_dir`");
-        }
-    }
-    if let Err(error) = fs::write(folder.join(format!("{MARK}{lab}")), []) {
-        tracing::warn!(%error, "cannot mark the disk as this lab's");
-    }
-    Ok(())
 }

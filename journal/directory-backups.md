@@ -1,0 +1,63 @@
+# A directory that went back
+
+## The problem
+
+With every replica restored from a backup, release 0.1 gave wrong answers and called them complete. Its only check was
+that a gateway's revision must not be ahead of the directory's, and the gateway threw that error away. Once new records had
+made up the count, there was no error at all. The first test (`custody/backups.rs`) showed more: the lab gave the next
+deposit the number 2, which another file had already, and a gateway that had restarted covered the lab at the backup's count
+while the lab was down.
+
+## Who can know
+
+| Option | Trouble |
+|---|---|
+| Gateways compare revisions | Fails once the count has caught up, and for a gateway that has restarted |
+| A hash chain over all revisions | Fails for a gateway that has restarted. The directory must keep a hash for every revision |
+| The operator says "this is a backup" | Somebody will forget, and the mesh is then silently wrong |
+| **Doubt every restart of a majority, until each lab confirms** | A lab that is down, or cut off from the directory, is missing though nothing was lost |
+
+The last was built. Records can be lost only through the recovery that follows a majority's restart
+([directory.md](directory.md)), so that recovery writes one more entry, which begins an *era* with a random name. An era and a
+revision name one state, which is how running nodes notice a loss and say so. But safety does not rest on their noticing. It
+rests on the labs, the only nodes that are sure to know what was acknowledged.
+
+For that, a lab had to keep what it had been careful not to keep: its own copy of the numbers. The `ledger` file is never
+searched by, and is only compared with the directory. A deposit's line is not synced, so deposits wait for no further disk
+write. A withdrawal's line is. In a lab of several nodes, the node that confirms first hears from as many peers as it would need
+to vouch ([lab-replicas.md](lab-replicas.md)). Every change that a lab asks for names the era in which it last compared, so that
+no deposit slips in between the restore and the comparison and takes a number that is in use.
+
+## Keeping ordinary restarts cheap
+
+A gateway that took the new era at its word would list every lab as `unproven` for a moment after each restart. Instead it holds
+the doubts back and lets its old view age, as if the directory were still away. Labs then vouch for themselves, as in any outage.
+
+With 300 labs on `global`, on a machine of 8 cores, all replicas were killed and restarted three times. All 156 answers in the
+25 s after those were complete.
+
+## What failed
+
+`chaos` now restores the directory about every 30 s, during its other faults.
+
+**One call for each lost record.** On `lan`, seeds 1 to 6 passed with 95.5 to 99.9% good batches. On `global`, seed 7 had
+69.7% and failed the floor: a far lab needed up to 17 s to record a few dozen deposits again. They now go in one call with the
+confirmation, and the gateway waits for up to 8 s and not 3. The same seed then had 96.9%, and every lab had confirmed
+within 3.6 s of each restart.
+
+**Always waiting the whole 8 s.** One lab that could not confirm then kept all others vouching, and a lab that vouches is missing
+for a moment after each deposit. The wait now ends once no lab has confirmed for 2.5 s.
+
+**A wrong guess: that a replica can always be mended from the leader.** After a restore, a later backup of one replica holds a
+snapshot from a history that no longer exists, and Raft never questions a snapshot. Such a replica now stays out, and says why.
+
+**A second: that the directory knows which ids are taken.** It may have forgotten a lab that is down. The registrar now also
+looks at the certificates that it has issued.
+
+With the gateway's check taken out, and labs not erasing before they answer, seed 1 found 8 stale answers and 61 violations of withdrawals.
+
+## What is left
+
+Only labs record again. Revocations, groups and suspensions made since the backup are lost, and the administrator is told to
+repeat them. A lab that gateways can reach and the directory cannot is `unproven` after a restart, though it could vouch:
+vouching is asked of all labs in a batch or of none.
