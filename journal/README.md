@@ -36,6 +36,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [admission.md](admission.md) | Refusing early and fairly |
 | [hiccups.md](hiccups.md) | Why a short pause cost many seconds |
 | [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
+| [full-size-run.md](full-size-run.md) | One command for each of 256 machines, an oracle that runs afterwards, and the mass slice |
 | [reading-requests.md](reading-requests.md) | JSON at the gateway |
 
 | Checking | |

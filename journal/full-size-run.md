@@ -1,0 +1,102 @@
+# Running the benchmark on 256 machines
+
+[docs/bench-scale.md](../docs/bench-scale.md) says how to run it. This is why it is built that way.
+
+## The problem
+
+A minute on 2,048 cores is 34 core-hours, and we could afford about twenty minutes. The old way had a person in the loop three
+times: to see that every machine was up, to choose a start, and to start each run. It also needed every machine's share to make
+a report, and it checked the answers on the machines that had asked. Among 256 machines one is always slow, and one may be dead.
+
+## Where the oracle runs
+
+At 40 billion spectra a query has 4.3 million candidates. The oracle generates each before it scores it, which takes about
+10 µs, so 1,000 queries cost over 12 core-hours. Looking at all the precursors costs two more.
+
+| Option | Machine time | What is wrong with it |
+|---|---|---|
+| The machines with gateways check their own answers, as before | Minutes, on 16 of 256 machines | The other 240 are paid for and idle |
+| Each machine checks its own labs against the answers | About half a minute of all | The answers must reach every machine. A dead machine's labs go unchecked |
+| Each machine writes its labs' best hits for agreed queries | The same | It cannot know which labs an answer covered, so it must keep ten hits for each lab: 600 MB |
+| **The machines keep only the sampled answers, and the check runs afterwards** | None | It must be cheap enough for one machine |
+
+The figures in this table are estimates; only the last option was built. We had planned on the second, until we saw that the oracle
+needs nothing from a lab's machine: every spectrum is a function of the seed.
+
+To make it cheap, the sample is drawn from 32 narrow ranges of precursors, so that some 50 queries share each generated candidate.
+Ranges of equal *width* around random queries would have been simpler, but a uniform sample of their queries favours the dense ones
+twice over. So each range holds an equal share of the queries. What is lost is spread: the check sees half a percent of the spectra,
+where 1,000 independent queries would see a tenth.
+
+Over 1.24 billion spectra, 3,016 queries took 38 s on 32 cores that were also compiling, and 1,016 core-seconds. We then let the
+scorer pass over peaks that have no partner. After that, half the time for 504 queries went into generating the precursors.
+
+## Agreeing on the start, and on the size to hold
+
+A fixed start must allow for the slowest machine. In the first rehearsal, eight machines filled in 232 to 315 s, and the slowest
+of 256 will be worse. So the start follows the labs, and the fixed time is only a limit.
+
+- **A coordinator** is the one machine that must not die.
+- **The directory** is replicated, and we thought of using it. It has no place for a number, except in a made-up researcher's name.
+- **Each machine with a gateway publishes what it saw.** Readers keep the earliest time and every count, so they agree in
+  whatever order they read. This is what we built.
+
+**A trap:** a lab that is still filling has recorded no deposit, so no query concerns it, and an answer may rightly list it as covered
+at 0. The benchmark therefore counts a lab as missing until it is covered with every deposit that it starts with.
+
+## Dealing out the labs
+
+Labs used to go to the regions by turns. With sizes that differ tenfold, the regions' totals then differ by about 4%, and memory
+has little to spare. Now the largest lab goes to the emptiest machine, and exchanges close the gaps that this leaves. At full size no
+machine has over 159.5 million spectra, against a mean of 156.25, though those with gateways have under 148.
+
+A gateway gives a batch to the regional that owes it least, and on a tie to the first. With 32 gateways each has only a few batches
+under way, so we expected all to use the same few of a region's 16 regionals. We did not try that. Each gateway now dials three, and
+gateways take them in turns.
+
+## What the first rehearsal showed
+
+Eight machines of 8 cores, 62 labs, 1.24 billion spectra, 400 batches a second; one run, with the first version of the compact kernel.
+
+| Mean batch | Good | Covered | Refused | Cores of the labs |
+|---|---|---|---|---|
+| 25 | 100% | 100% | 0 | 29.4 |
+| 50 | 61.4% | 74.8% | 24.7% | 43.6 |
+| 100 | 11.6% | 40.8% | 57.0% | 45.8 |
+| 200 | 2.9% | 17.4% | 80.9% | 45.6 |
+| 25 for 60 s, with the kills | 99.9% | 99.9% | 0.1% | 30.5 |
+
+No answer was wrong. At least 4.5 GB of memory and 2.3 GB of each disk stayed free. All the tiers together took under 4 cores. But a lab took
+48 µs a query, where the plan allowed 20, chiefly because these processors ignored the kernel's prefetch hint ([kernel.md](kernel.md)).
+
+With that mended, one machine with eight labs of 19.5 million on average gave the following, in runs of 8 to 12 s. A score floor stands in
+for the first wave's threshold, which is typically 0.26 after 32 labs, 0.30 after 128, and 0.36 after all.
+
+| Floor | None | 0.26 | 0.30 | 0.36 |
+|---|---|---|---|---|
+| µs for a query at a lab | 31 | 20 to 23 | 20 | 18 |
+
+Nine tenths of that is in the kernel. Only 76% of the labs' memory was in huge pages, since the logs had filled the page cache. With 91%,
+a query took about 5% less.
+
+## The mass slice
+
+`--mass-slice` must not change a query's candidates. Two things did.
+
+- **The ends of a range.** A slice of 0.0025 is only some twenty windows wide in all, so most queries would lose candidates at an end.
+  Queries keep a window away from the ends.
+- **Chance.** Windows differ widely in their candidates, and a slice has few. So 256 sets of ranges are drawn, and the one nearest to the
+  usual mean is kept. We first cut a slice of 0.01 into 25 ranges, and six seeds gave 4% to 13% too few candidates; a slice of 0.0025, in six
+  ranges, was within 1.6% for five of them and 7% short for one. No slice now has more than six ranges.
+
+Drawing spectra until one falls in the slice would take 400 draws for each. So the peptides that can fall in it are listed once for each proteome.
+
+## Slowing a lab for real
+
+Control groups need privileges, and their least quota is a millisecond. `--slow-cpu` instead reads each lab's CPU clock every 4 ms, and stops
+the lab by a signal when it has used its share. The simulated link's limit sits behind the frames in flight, and not before them, so that a
+backlog drains at once when the limit is lifted.
+
+In `chaos`, slow faults are drawn from a stream of their own and put between the others, so each seed keeps its earlier faults in their order.
+Sixteen seeds of 90 s broke no promise, and 90.3% to 99.5% of their batches were good. A gateway's CPU is never slowed there: a stop between
+its last look at the clock and its write makes an answer late ([overload.md](overload.md#the-gap-before-the-write)).
