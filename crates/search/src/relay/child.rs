@@ -20,6 +20,9 @@ const PROBATION_PING: Duration = ms(1000);
 const PING: Duration = ms(2000);
 /// Assumed until the first pong; the longest round trip on Earth.
 const UNKNOWN_ROUND_TRIP: Duration = ms(300);
+/// An overloaded lab is often silent, and a hedge would only add to its load. So it is not quiet
+/// until it has been silent for this long.
+const OVERLOADED_QUIET: Duration = ms(1000);
 /// Ticks, round trips to labs and lost packets make a healthy child take this long over an ask.
 const USUAL_TURNAROUND: Duration = ms(150);
 /// A longer turnaround is that of a wide search, and says no more about the child.
@@ -202,6 +205,11 @@ impl Child {
     pub fn due(&self, tuning: &Tuning) -> Option<Instant> {
         if self.health != Health::Live {
             return Some(self.review_at);
+        }
+        if self.shedder.is_shedding()
+            && let Some(due) = self.shedder.oldest_due()
+        {
+            return Some(self.last_heard.max(due) + OVERLOADED_QUIET);
         }
         let expected = self.last_heard.max(self.debts.front()?.since + self.round_trip());
         Some(expected + ms(tuning.quiet_ms) + self.round_trip() / 4)

@@ -141,6 +141,7 @@ impl Dispatch<'_> {
                         shed.push(place);
                         continue;
                     }
+                    gathering.note_asked(place, may_shed && child.shedder.is_erratic());
                     child.post(ask(child, tick, smallvec![target], probes), tick);
                     (child_id, child, tick)
                 }

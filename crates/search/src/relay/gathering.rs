@@ -34,6 +34,7 @@ pub(super) struct Slot {
     /// This node has looked for the lab's ceilings.
     pub was_weighed: bool,
     has_ceilings: bool,
+    is_erratic: bool,
 }
 
 impl Slot {
@@ -66,7 +67,7 @@ pub(super) struct Gathering {
     /// When news goes up even though labs are still awaited. Each reply carries up to k hits for
     /// each probe, so an impatient relay would multiply its parent's work just when labs are slow.
     pub flush_at: Option<Instant>,
-    /// When the last labs are given up, with [`crate::SlowLabs::TimeOut`].
+    /// When erratic labs are given up.
     pub time_out: Option<Instant>,
     /// In order of rank.
     pub slots: Vec<Slot>,
@@ -74,6 +75,9 @@ pub(super) struct Gathering {
     ranks: Vec<u16>,
     pub awaited: usize,
     pub open: usize,
+    /// How many of the awaited labs are erratic, and whether any other was asked.
+    erratic: usize,
+    has_steady_labs: bool,
     news: Reply,
     /// The hits of the labs that `news` covers.
     hits: Pile,
@@ -89,6 +93,7 @@ impl Gathering {
             tries: SmallVec::new(),
             was_weighed: false,
             has_ceilings: false,
+            is_erratic: false,
         };
         Gathering {
             parent,
@@ -105,6 +110,8 @@ impl Gathering {
             ranks: ask.targets.iter().map(|target| target.rank).collect(),
             awaited: ask.targets.len(),
             open: ask.targets.len(),
+            erratic: 0,
+            has_steady_labs: false,
             news: Reply { id: ask.id, ..Reply::default() },
         }
     }
@@ -129,6 +136,7 @@ impl Gathering {
             _ => return,
         };
         self.awaited -= usize::from(slot.standing == Standing::Awaited);
+        self.erratic -= usize::from(std::mem::take(&mut slot.is_erratic));
         self.open -= usize::from(slot.is_open() && standing != Standing::Late);
         slot.standing = standing;
         // Its ceilings would tell the researcher something that the lab has declined to.
@@ -138,6 +146,32 @@ impl Gathering {
 
     pub fn give_up(&mut self, place: usize, reason: Reason) {
         self.record(place, Outcome::Missing(reason));
+    }
+
+    /// Notes that the lab at `place` has been sent the ask.
+    pub fn note_asked(&mut self, place: usize, is_erratic: bool) {
+        let slot = &mut self.slots[place];
+        self.erratic -= usize::from(slot.is_erratic);
+        slot.is_erratic = is_erratic && slot.standing == Standing::Awaited;
+        self.erratic += usize::from(slot.is_erratic);
+        self.has_steady_labs |= !is_erratic;
+    }
+
+    /// Once all other labs have answered, erratic ones get a fifth of the time that is left. Among
+    /// hundreds of them one is late for every batch, which would otherwise wait for its deadline.
+    pub fn time_out_erratic_labs(&mut self, now: Instant) {
+        if self.erratic == 0 || self.erratic < self.awaited || !self.has_steady_labs {
+            return self.time_out = None;
+        }
+        let left = self.expires.saturating_duration_since(now);
+        if *self.time_out.get_or_insert(now + left / 5) <= now {
+            self.time_out = None;
+            for place in 0..self.slots.len() {
+                if self.slots[place].is_erratic {
+                    self.give_up(place, Reason::Overloaded);
+                }
+            }
+        }
     }
 
     /// Once two thirds of the labs have answered, the others get a fifth of the time that is left.

@@ -318,6 +318,8 @@ impl Relay {
         let is_wanted = self.parents.contains_key(&gathering.parent) && now < gathering.expires;
         if self.tuning.slow_labs == crate::SlowLabs::TimeOut && !self.outlines.is_empty() {
             gathering.time_out_stragglers(now);
+        } else {
+            gathering.time_out_erratic_labs(now);
         }
         if gathering.awaited == 0 || gathering.flush_at.is_some_and(|due| due <= now) {
             add_ceilings(gathering, &mut self.outlines, &self.children);

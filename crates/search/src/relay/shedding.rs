@@ -20,9 +20,11 @@ const EPOCH: Duration = ms(200);
 const STANDING_QUEUE: Duration = ms(10);
 /// An epoch that ends with a longer queue is a strike, and any other takes half a strike back.
 const LONG_QUEUE: Duration = ms(150);
-/// Shedding starts after so many strikes, if the lab has also missed a deadline. A hiccup earns
+/// Shedding starts after so many strikes, if the lab has also missed a deadline, or nearly. A hiccup earns
 /// fewer, and a queue that makes no batch late does no harm.
 const STRIKES: f64 = 4.0;
+/// With this many strikes, a lab is late more often than shedding can explain.
+const ERRATIC_STRIKES: f64 = 3.0;
 /// A miss counts for this long, so a lab at the edge of its capacity need not miss again and again.
 const MISS_COUNTS_FOR: Duration = ms(20_000);
 /// Shedding ends when the lab's capacity has been enough for this long.
@@ -57,7 +59,8 @@ struct Pending {
     id: u64,
     work: f64,
     due: Instant,
-    expires: Instant,
+    /// A later reply counts as a miss: it leaves the batch under a third of its spare time.
+    late_from: Instant,
 }
 
 struct Epoch {
@@ -103,6 +106,17 @@ impl Shedder {
         self.last_overloaded.is_some()
     }
 
+    /// Whether its replies are often late, however little it is sent. A lab that shares its core
+    /// with many others is like that.
+    pub fn is_erratic(&self) -> bool {
+        self.is_shedding() && self.strikes >= ERRATIC_STRIKES
+    }
+
+    /// When the oldest reply that it owes could first have come.
+    pub fn oldest_due(&self) -> Option<Instant> {
+        self.pending.front().map(|pending| pending.due)
+    }
+
     /// Whether to send the ask. If so, the lab's reply is expected at `hear_reply`.
     pub fn admit(&mut self, offer: &Offer, now: Instant) -> bool {
         if now - self.epoch.started >= EPOCH {
@@ -114,11 +128,12 @@ impl Shedder {
             self.unreported.add(offer.spectra);
             return false;
         }
+        let late_from = due + expires.saturating_duration_since(due) * 2 / 3;
         let place = match self.pending.back() {
             Some(last) if id < last.id => self.pending.partition_point(|pending| pending.id < id),
             _ => self.pending.len(),
         };
-        self.pending.insert(place, Pending { id, work, due, expires });
+        self.pending.insert(place, Pending { id, work, due, late_from });
         self.pending_work += work;
         true
     }
@@ -127,6 +142,9 @@ impl Shedder {
         let place = self.pending.binary_search_by_key(&id, |pending| pending.id);
         let Some(pending) = place.ok().and_then(|place| self.pending.remove(place)) else { return };
         self.pending_work -= pending.work;
+        if now > pending.late_from {
+            self.last_miss = Some(now);
+        }
         match outcome {
             Outcome::Covered => self.epoch.served += pending.work,
             Outcome::Missing(Reason::Deadline | Reason::Overloaded) => self.last_miss = Some(now),
@@ -142,8 +160,7 @@ impl Shedder {
 
     /// How long the oldest ask has been at the lab.
     fn queue(&self, now: Instant) -> Duration {
-        let oldest = self.pending.front();
-        oldest.map_or(Duration::ZERO, |pending| now.saturating_duration_since(pending.due))
+        self.oldest_due().map_or(Duration::ZERO, |due| now.saturating_duration_since(due))
     }
 
     /// The share of the offered work that the lab should get now.
@@ -179,12 +196,12 @@ impl Shedder {
             self.capacity.clamp(LEAST_CAPACITY * self.offered, MOST_CAPACITY * self.offered);
 
         self.strikes = (self.strikes + if is_long { 1.0 } else { -0.5 }).clamp(0.0, STRIKES);
-        if self.pending.front().is_some_and(|pending| pending.expires < now) {
+        if self.pending.front().is_some_and(|pending| pending.late_from < now) {
             self.last_miss = Some(now);
         }
         let has_missed = self.last_miss.is_some_and(|miss| now - miss < MISS_COUNTS_FOR);
         if self.strikes == STRIKES && has_missed
-            || self.is_shedding() && self.capacity < self.offered
+            || self.is_shedding() && (self.capacity < self.offered || self.is_erratic())
         {
             self.last_overloaded = Some(now);
         }

@@ -80,10 +80,6 @@ impl Relay {
             if lateness > PULSE {
                 child.excuse(now, lateness);
             } else if child.review(now, &self.tuning) {
-                // An overloaded lab is often quiet, and a hedge would only add to its load.
-                if child.health == Health::Quiet && child.shedder.is_shedding() {
-                    continue;
-                }
                 worsened.push((id, child.health, child.is_lab()));
             }
         }

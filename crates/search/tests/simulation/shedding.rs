@@ -109,12 +109,17 @@ fn median_wait(seen: &[Seen]) -> Duration {
     *waits.select_nth_unstable(seen.len() / 2).1
 }
 
+/// Labs 0 to 2 are the slow ones.
+fn assert_others_are_unharmed(seen: &[Seen], undisturbed: &[Seen]) {
+    assert_eq!(share(seen, |missing| missing.iter().any(|&lab| lab >= 3)), 0.0);
+    let (wait, usual) = (median_wait(seen), median_wait(undisturbed));
+    assert!(wait < usual.mul_f64(1.15), "{wait:?} against {usual:?}");
+}
+
 /// Labs 0 to 2 can serve a third of the batches.
 fn assert_three_shed_well(federation: &mut Federation, undisturbed: &[Seen], settle_s: u64) {
     let seen = federation.observe(settle_s, 0.0);
-    assert_eq!(share(&seen, |missing| missing.iter().any(|&lab| lab >= 3)), 0.0);
-    let (wait, usual) = (median_wait(&seen), median_wait(undisturbed));
-    assert!(wait < usual.mul_f64(1.15), "{wait:?} against {usual:?}");
+    assert_others_are_unharmed(&seen, undisturbed);
     let each = [0, 1, 2].map(|lab| share(&seen, |missing| !missing.contains(&lab)));
     let all = share(&seen, <[usize]>::is_empty);
     assert!(each.iter().all(|&served| served > 0.75 / 3.0), "{each:?}");
@@ -164,6 +169,24 @@ fn busy_labs_that_pause_for_a_quarter_of_a_second_shed_nothing() {
     }
     federation.mesh.run_for(ms(1000));
     assert!(sent.iter().all(|(_, sent)| check(&federation.mesh, sent).is_empty()));
+}
+
+#[test]
+fn labs_that_run_only_now_and_then_do_not_hold_up_the_others() {
+    let mut federation = Federation::new();
+    let undisturbed = federation.observe(0, 0.0);
+    let mut sent = Vec::new();
+    for turn in 0..100 {
+        // Each of three labs runs for an instant in every 450 to 600 ms.
+        let node = federation.nodes[turn % 3];
+        let length = ms(federation.mesh.random.random_range(150..200));
+        federation.mesh.nodes[node].paused_until = federation.mesh.now + ms(445);
+        sent.push(federation.offer(length, 0.0));
+    }
+    federation.mesh.run_for(ms(1000));
+    let settled = sent.into_iter().skip(40).flatten();
+    let seen: Vec<Seen> = settled.map(|(name, sent)| federation.look(name, &sent)).collect();
+    assert_others_are_unharmed(&seen, &undisturbed);
 }
 
 #[test]
