@@ -6,7 +6,7 @@
 //! Deposits and indices take as few bytes as the group's highest needs. Precursors are left out
 //! if the keys give them exactly, and USIs if there are none.
 
-use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
+use bytemuck::{Pod, Zeroable, bytes_of, from_bytes};
 use spectra::Peaks;
 
 use super::{Damaged, LANES, Prepared};
@@ -19,7 +19,7 @@ const HAS_PRECURSORS: u8 = 1 << 6;
 const HAS_USIS: u8 = 1 << 7;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, packed)]
 struct Header {
     /// Of the rest of the label, starting from the group's number.
     checksum: u32,
@@ -47,7 +47,7 @@ pub(super) struct Member<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Label<'a> {
     group: u8,
-    header: Header,
+    header: &'a Header,
     bytes: &'a [u8],
     /// For each lane, the squared norm and below it the key's distance from the lowest. They run
     /// on past the group's last lane.
@@ -72,7 +72,7 @@ impl<'a> Label<'a> {
         onward: &'a [u8],
     ) -> Result<Label<'a>, Damaged> {
         let (header, rest) = bytes.split_at_checked(size_of::<Header>()).ok_or(Damaged)?;
-        let header: Header = pod_read_unaligned(header);
+        let header: &Header = from_bytes(header);
         let lanes = usize::from(header.lanes).min(LANES);
         let facts = onward.get(size_of::<Header>()..Label::READ_BYTES).ok_or(Damaged)?;
         let facts = facts.as_chunks().0.first_chunk().expect("a word for each lane");

@@ -42,19 +42,26 @@ impl Table {
     /// The places of all blocks that hold such keys, and seldom of one that holds none.
     #[inline]
     pub fn blocks_in(&self, charge: u8, keys: &RangeInclusive<u32>) -> Range<usize> {
-        let first = self.first_reaching(charge, *keys.start());
+        let first = self
+            .highest_so_far
+            .partition_point(|&highest| highest < place_of(charge, *keys.start()));
         first..self.end_from(first, charge, *keys.end())
     }
 
+    /// One step of a binary search for the first block that reaches `key`. The search is over when
+    /// the range is empty, and that block is then its start.
     #[inline]
-    pub fn first_reaching(&self, charge: u8, key: u32) -> usize {
-        self.highest_so_far.partition_point(|&highest| highest < place_of(charge, key))
+    pub fn half_with_first(&self, blocks: Range<usize>, charge: u8, key: u32) -> Range<usize> {
+        let middle = blocks.start.midpoint(blocks.end);
+        let is_below =
+            self.highest_so_far.get(middle).is_some_and(|&highest| highest < place_of(charge, key));
+        std::hint::select_unpredictable(is_below, middle + 1..blocks.end, blocks.start..middle)
     }
 
     /// Asks memory for what a usual window that starts at this block will read.
     #[inline]
     pub fn ask_for(&self, first: usize) {
-        let usual = first..self.entries.len().min(first + 4);
+        let usual = first..self.entries.len().min(first + 6);
         prefetch::whole(&self.lowest_to_come[usual.clone()]);
         prefetch::whole(&self.entries[usual]);
     }

@@ -17,7 +17,7 @@ use crate::{Stopped, prefetch};
 /// A group's bounds. Each is the bits of a positive float, which order as it does, with the lane's
 /// number in the lowest four. A lane outside the window has 0.
 #[derive(Clone, Copy)]
-pub(super) struct LaneBounds(Words);
+pub(super) struct LaneBounds(pub Words);
 
 /// A group of which some lane may be a hit.
 #[derive(Clone, Copy)]
@@ -70,18 +70,19 @@ impl Contenders {
                     stretch.block.label(group).map_err(|damaged| stretch.report(damaged))?;
                 let bounds =
                     LaneBounds::new(&self.sums.0[usize::from(group)], factor, &label, stretch);
-                let highest = bounds.highest_below(u32::MAX);
-                if reaches(highest, threshold) {
-                    self.all.push(Contender {
-                        highest,
-                        part: place as u8,
-                        group,
-                        bounds: self.bounds.len() as u16,
-                    });
-                    self.bounds.push(bounds);
-                }
+                let (highest, number) =
+                    (vectors.highest_below(&bounds.0, u32::MAX), self.bounds.len() as u16);
+                self.all.push(Contender { highest, part: place as u8, group, bounds: number });
+                self.bounds.push(bounds);
             }
         }
+        // Apart from the loop above, where a wrong guess would wait for a root and a quotient.
+        let mut count = 0;
+        for place in 0..self.all.len() {
+            self.all[count] = self.all[place];
+            count += usize::from(reaches(self.all[place].highest, threshold));
+        }
+        self.all.truncate(count);
         self.all.sort_unstable_by_key(|contender| Reverse(contender.highest));
         Ok(())
     }
@@ -136,15 +137,6 @@ impl LaneBounds {
             *bound = u32::from(is_candidate) * (millionths.to_bits() & !15 | lane as u32);
         }
         LaneBounds(bounds)
-    }
-
-    #[inline(always)]
-    pub fn highest_below(&self, limit: u32) -> u32 {
-        let mut highest = 0;
-        for bound in self.0 {
-            highest = highest.max(if bound < limit { bound } else { 0 });
-        }
-        highest
     }
 }
 

@@ -34,6 +34,7 @@ pub(super) fn locate<'a>(
 ) {
     covers.clear();
     for (probe, Probe { query, .. }) in probes.iter().enumerate() {
+        prefetch::whole(query.bytes());
         for (charge, keys) in windows.of(options, query.key(), query.charge(), snapshot.charges()) {
             for (segment, keys) in snapshot.compact_segments(charge, &keys) {
                 prefetch::whole(segment);
@@ -41,10 +42,19 @@ pub(super) fn locate<'a>(
             }
         }
     }
-    for Cover { segment, charge, keys, blocks, .. } in &mut *covers {
-        let Some((table, _)) = segment.compact() else { continue };
-        blocks.start = table.first_reaching(*charge, *keys.start());
-        table.ask_for(blocks.start);
+    for cover in &mut *covers {
+        cover.blocks = 0..cover.segment.compact().map_or(0, |(table, _)| table.entries().len());
+    }
+    // A binary search for each, all in step.
+    let longest = covers.iter().map(|cover| cover.blocks.len()).max().unwrap_or(0);
+    for _ in 0..usize::BITS - longest.leading_zeros() {
+        for Cover { segment, charge, keys, blocks, .. } in &mut *covers {
+            let Some((table, _)) = segment.compact() else { continue };
+            *blocks = table.half_with_first(blocks.clone(), *charge, *keys.start());
+        }
+    }
+    for Cover { segment, blocks, .. } in &*covers {
+        segment.compact().inspect(|(table, _)| table.ask_for(blocks.start));
     }
     for Cover { segment, charge, keys, blocks, .. } in &mut *covers {
         let Some((table, _)) = segment.compact() else { continue };

@@ -59,7 +59,8 @@ impl<'a> Best<'a> {
         let (mut bound, mut scored) = (contender.highest, 0);
         while reaches(bound, needed) {
             let lane = lane_of(bound);
-            bound = scratch.contenders.bounds[usize::from(contender.bounds)].highest_below(bound);
+            bound = vectors
+                .highest_below(&scratch.contenders.bounds[usize::from(contender.bounds)].0, bound);
             if !search.scope.holds(stretch.segment.deposit_of(label.identity(lane)?.0)) {
                 continue;
             }

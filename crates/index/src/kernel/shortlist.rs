@@ -39,7 +39,7 @@ pub(super) struct Shortlist {
 
 impl Shortlist {
     pub fn start(&mut self, options: &SearchOptions) {
-        self.quota = u32::from(options.k) * 3 / 2 + 1;
+        self.quota = 2 * u32::from(options.k);
     }
 
     #[inline(always)]

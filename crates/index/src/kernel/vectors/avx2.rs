@@ -144,6 +144,23 @@ impl Vectors for Avx2 {
     }
 
     #[inline(always)]
+    fn highest_below(self, words: &Words, limit: u32) -> u32 {
+        unsafe {
+            let [low, high]: [__m256i; 2] = cast(*words);
+            let low_beyond = _mm256_cmpeq_epi32(_mm256_max_epu32(low, self.all(limit)), low);
+            let high_beyond = _mm256_cmpeq_epi32(_mm256_max_epu32(high, self.all(limit)), high);
+            let eight = _mm256_max_epu32(
+                _mm256_andnot_si256(low_beyond, low),
+                _mm256_andnot_si256(high_beyond, high),
+            );
+            let four =
+                _mm_max_epu32(_mm256_castsi256_si128(eight), _mm256_extracti128_si256::<1>(eight));
+            let two = _mm_max_epu32(four, _mm_srli_si128::<8>(four));
+            _mm_cvtsi128_si32(_mm_max_epu32(two, _mm_srli_si128::<4>(two))) as u32
+        }
+    }
+
+    #[inline(always)]
     fn add_column(self, lanes: u16, weights: &[u8; LANES], factor: u32, sums: &mut Words) {
         let mut start = 0;
         for (sums, lanes) in sums.as_chunks_mut::<HALF>().0.iter_mut().zip(lanes.to_le_bytes()) {

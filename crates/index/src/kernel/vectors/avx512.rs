@@ -83,9 +83,21 @@ impl Vectors for Avx512 {
     }
 
     #[inline(always)]
+    fn highest_below(self, words: &Words, limit: u32) -> u32 {
+        unsafe {
+            _mm512_mask_reduce_max_epu32(
+                _mm512_cmplt_epu32_mask(cast(*words), self.all(limit)),
+                cast(*words),
+            )
+        }
+    }
+
+    #[inline(always)]
     fn add_column(self, lanes: u16, weights: &[u8; LANES], factor: u32, sums: &mut Words) {
         *sums = cast(unsafe {
-            let weights = _mm512_cvtepu8_epi32(_mm_maskz_expand_epi8(lanes, cast(*weights)));
+            // On some EPYCs, an expansion that zeroes the other lanes waits for the one before it.
+            let spread = _mm_mask_expand_epi8(cast(*weights), lanes, cast(*weights));
+            let weights = _mm512_maskz_cvtepu8_epi32(lanes, spread);
             _mm512_add_epi32(cast(*sums), _mm512_madd_epi16(weights, self.all(factor)))
         });
     }

@@ -34,6 +34,9 @@ pub(super) trait Vectors: Copy {
     /// Puts the `kept` words at the front of `out`, and anything in the rest of it.
     fn compress(self, words: &Words, kept: u16, out: &mut Words);
 
+    /// 0 if none is.
+    fn highest_below(self, words: &Words, limit: u32) -> u32;
+
     /// Adds a column's weights, times `factor`, to the sums of its lanes.
     fn add_column(self, lanes: u16, weights: &[u8; LANES], factor: u32, sums: &mut Words);
 }

@@ -54,6 +54,11 @@ impl Vectors for Portable {
     }
 
     #[inline(always)]
+    fn highest_below(self, words: &Words, limit: u32) -> u32 {
+        words.iter().map(|&word| if word < limit { word } else { 0 }).fold(0, u32::max)
+    }
+
+    #[inline(always)]
     fn add_column(self, lanes: u16, weights: &[u8; LANES], factor: u32, sums: &mut Words) {
         for (lane, &weight) in ones(lanes.into()).zip(weights) {
             sums[lane] = sums[lane].wrapping_add(u32::from(weight) * factor);
