@@ -56,5 +56,5 @@ pub use relay::{ChildId, ChildKind, Command, PULSE, ParentId, Relay};
 pub use reminder::Reminder;
 pub use selection::Selection;
 pub use send_limit::SendLimit;
-pub use tuning::{SlowLabs, Tuning};
+pub use tuning::Tuning;
 pub use view::{Batch, Member, Roster, View};

@@ -31,19 +31,6 @@ pub struct Tuning {
     /// A leaf checks a lab's ceiling before asking it only if the threshold, in millionths, is at
     /// least this: lower ones rarely rule anything out.
     pub ceilings_from: u32,
-    pub slow_labs: SlowLabs,
-}
-
-/// What a leaf does about a lab that cannot keep up.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SlowLabs {
-    /// It sheds the batches of lowest priority, which are the same at every lab.
-    ByPriority,
-    /// It sheds as much, but other batches at each lab.
-    AtRandom,
-    /// It sends everything, and stops waiting soon after most labs have answered.
-    TimeOut,
 }
 
 impl Default for Tuning {
@@ -60,7 +47,6 @@ impl Default for Tuning {
             quiet_ms: 130,
             stalled_ms: 380,
             ceilings_from: 500_000,
-            slow_labs: SlowLabs::ByPriority,
         }
     }
 }

@@ -12,7 +12,7 @@ use super::ticks::Ticks;
 use crate::allowance::Allowance;
 use crate::outlines::Outlines;
 use crate::priority::Demand;
-use crate::{Ask, Down, Outcome, Probes, Reason, SlowLabs, Target, is_costly, relative_cost};
+use crate::{Ask, Down, Outcome, Probes, Reason, Target, is_costly, relative_cost};
 
 /// A child that owes this many (probe, lab) pairs is seconds behind, and gets no more.
 const MAX_LAB_LOAD: usize = 200_000;
@@ -27,7 +27,6 @@ pub(super) struct Dispatch<'a> {
     pub ticks: &'a mut Ticks,
     pub hedges: &'a mut Allowance,
     pub demand: &'a mut Demand,
-    pub slow_labs: SlowLabs,
     pub ceilings_from: u32,
     pub now: Instant,
 }
@@ -89,8 +88,7 @@ impl Dispatch<'_> {
         let (cost, mut shed) = (relative_cost(&terms.options), Vec::new());
         let may_shed = !self.outlines.is_empty()
             && !is_costly(&terms.options)
-            && !pack.is_empty()
-            && self.slow_labs != SlowLabs::TimeOut;
+            && !pack.is_empty();
         let work = cost * (pack.len() * plan.len()) as f64;
         let percentile = may_shed.then(|| self.demand.add(terms.priority, work, self.now));
 
@@ -124,12 +122,7 @@ impl Dispatch<'_> {
                         id,
                         spectra: probes.len(),
                         work: cost * probes.len() as f64,
-                        percentile: match self.slow_labs {
-                            SlowLabs::AtRandom => {
-                                (percentile + 0.618 * f64::from(target.rank)).fract()
-                            }
-                            _ => percentile,
-                        },
+                        percentile,
                         due: tick + child.round_trip(),
                         expires,
                     });

@@ -174,16 +174,6 @@ impl Gathering {
         }
     }
 
-    /// Once two thirds of the labs have answered, the others get a fifth of the time that is left.
-    pub fn time_out_stragglers(&mut self, now: Instant) {
-        if self.open * 3 <= self.slots.len() {
-            let left = self.expires.saturating_duration_since(now);
-            if *self.time_out.get_or_insert(now + left / 5) <= now {
-                (0..self.slots.len()).for_each(|place| self.give_up(place, Reason::Deadline));
-            }
-        }
-    }
-
     pub fn add_ceilings(&mut self, place: usize, ceilings: Vec<u32>) {
         let slot = &mut self.slots[place];
         if !std::mem::replace(&mut slot.has_ceilings, true) {

@@ -316,11 +316,7 @@ impl Relay {
     fn advance(&mut self, id: u64, now: Instant) {
         let Some(gathering) = self.gatherings.get_mut(&id) else { return };
         let is_wanted = self.parents.contains_key(&gathering.parent) && now < gathering.expires;
-        if self.tuning.slow_labs == crate::SlowLabs::TimeOut && !self.outlines.is_empty() {
-            gathering.time_out_stragglers(now);
-        } else {
-            gathering.time_out_erratic_labs(now);
-        }
+        gathering.time_out_erratic_labs(now);
         if gathering.awaited == 0 || gathering.flush_at.is_some_and(|due| due <= now) {
             add_ceilings(gathering, &mut self.outlines, &self.children);
             send_news(gathering, &mut self.parents);
@@ -350,7 +346,6 @@ impl Relay {
                 ticks,
                 hedges,
                 demand,
-                slow_labs: tuning.slow_labs,
                 ceilings_from: tuning.ceilings_from,
                 now,
             },
