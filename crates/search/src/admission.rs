@@ -28,7 +28,7 @@ const OVERLOADED_AIM: f64 = 0.3;
 const OVERLOADED_BUSY: f64 = 0.45;
 /// The refused share is an average over about so many batches.
 const RECENT_BATCHES: f64 = 32.0;
-/// An engaged limit aims this far below the pace that engaged it.
+/// A limit engages at a pace this far beyond its aim.
 const HYSTERESIS: Duration = ms(55);
 /// While one researcher crowds the others, the aim is lower still. This gateway then holds the
 /// mesh's queues short enough that no other gateway has cause to refuse anybody.
@@ -64,7 +64,7 @@ pub struct Ticket {
 /// What one batch showed of the mesh's load.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Pace {
-    /// How long four fifths of the labs took.
+    /// How long half of the labs took.
     pub taken: Duration,
     /// The share of the labs that shed it, ran out of time, or read it late.
     pub overloaded_share: f64,
@@ -200,10 +200,10 @@ impl Admission {
         let heaviest = self.by_researcher.values().copied().max().unwrap_or(0);
         let (demand, is_crowded) = (self.demand(heaviest), self.is_crowding(heaviest));
         let busy_from = busy_from.saturating_sub(if is_crowded { SPARING } else { Duration::ZERO });
-        let aim = busy_from.saturating_sub(HYSTERESIS).max(ms(1));
+        let aim = busy_from.max(ms(1));
         let overloaded = overloaded + if is_crowded { SPARING_SHARE } else { 0.0 };
         let strain = (typical.div_duration_f64(aim) - 1.0).max((overloaded - OVERLOADED_AIM) / 2.0);
-        let is_slow = typical > busy_from || overloaded > OVERLOADED_BUSY;
+        let is_slow = typical > aim + HYSTERESIS || overloaded > OVERLOADED_BUSY;
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
 
         let must_engage =

@@ -11,7 +11,8 @@ use spectra::LabId;
 use crate::inquiry::Inquiry;
 use crate::priority::Priorities;
 use crate::relay::earlier;
-use crate::wave::FirstWaves;
+use crate::slow_labs::SlowLabs;
+use crate::wave::FirstWave;
 use crate::{Answer, Batch, Command, Down, Errand, ParentId, Relay, Reminder, Showing, Tuning, Up};
 
 const REMIND_EVERY: Duration = Duration::from_secs(1);
@@ -27,7 +28,9 @@ pub struct Coordinator {
     inquiries: FxHashMap<BatchId, Inquiry>,
     /// An alarm may outlive its inquiry.
     alarms: BTreeSet<(Instant, BatchId)>,
-    first_waves: FirstWaves,
+    /// The rank at which the next first wave starts.
+    turn: usize,
+    slow_labs: SlowLabs,
     priorities: Priorities,
     next_id: u64,
     answers: Vec<(BatchId, Answer)>,
@@ -44,7 +47,8 @@ impl Coordinator {
         Coordinator {
             relay,
             tuning,
-            first_waves: FirstWaves::default(),
+            turn: 0,
+            slow_labs: SlowLabs::default(),
             priorities: Priorities::new(now),
             seat,
             inquiries,
@@ -66,10 +70,18 @@ impl Coordinator {
         Arc::make_mut(&mut batch.terms).priority = self.priorities.assign(&batch, now);
         let terms = batch.terms.clone();
         batch.also_ask(|lab| self.relay.might_decline(lab, &terms));
+        self.slow_labs.mark(&mut batch.targets);
         self.next_id += 1;
         let id = BatchId(self.next_id);
         let budget = cut_off.saturating_duration_since(now);
-        let wave = self.first_waves.choose(&batch, budget, &self.relay, &self.tuning, now);
+        let wave = FirstWave::choose(
+            &batch,
+            budget,
+            &self.relay,
+            &self.tuning,
+            &self.slow_labs,
+            &mut self.turn,
+        );
         let (inquiry, ask) = Inquiry::start(id.0, batch, wave, cut_off, now);
         self.relay.hear_parent(self.seat, Down::Ask(ask), now);
         self.inquiries.insert(id, inquiry);
@@ -153,7 +165,7 @@ impl Coordinator {
         if inquiry.is_over(now) {
             self.alarms.remove(&(inquiry.alarm(now), id));
             let answer = entry.remove().into_answer();
-            self.first_waves.note_slow_labs(&answer, now);
+            self.slow_labs.note(&answer);
             return self.answers.push((id, answer));
         }
         if let Some(ask) = inquiry.second_wave(id.0, now) {

@@ -182,7 +182,7 @@ impl Inquiry {
 
     /// How many slow labs say nothing of the whole mesh's load.
     fn stragglers(&self) -> usize {
-        self.batch.roster.len() / 5
+        self.batch.roster.len() / 2
     }
 
     pub fn is_over(&self, now: Instant) -> bool {

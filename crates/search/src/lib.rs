@@ -32,6 +32,7 @@ mod relay;
 mod reminder;
 mod selection;
 mod send_limit;
+mod slow_labs;
 mod tuning;
 mod view;
 mod wave;

@@ -125,6 +125,14 @@ pub struct Target {
     /// The lab's place in the gateway's roster. Hits and outcomes name it by this.
     pub rank: u16,
     pub pin: Pin,
+    /// It is one of many that shed most batches, so its leaf waits for it only briefly.
+    pub is_slow: bool,
+}
+
+impl Target {
+    pub fn new(lab: LabId, rank: u16, pin: Pin) -> Target {
+        Target { lab, rank, pin, is_slow: false }
+    }
 }
 
 /// What all asks for one batch share.

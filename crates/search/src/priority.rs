@@ -14,7 +14,8 @@ use crate::{Batch, relative_cost};
 
 /// A researcher who sends up to this many default spectra a second loses no priority.
 const LIGHT_RATE: f64 = 500.0;
-/// A batch for only some labs counts for their share of the mesh, but for no less than this.
+/// A batch for only some labs is of no use without them, and costs the others nothing. It ranks
+/// higher by the inverse of their share of the mesh, which counts as no less than this.
 const LEAST_LAB_SHARE: f64 = 1.0 / 16.0;
 /// Rates are averages over about this long.
 const MEMORY: Duration = Duration::from_secs(1);
@@ -48,16 +49,15 @@ impl Priorities {
             self.next_pruning = now + 10 * MEMORY;
         }
         let lab_share = batch.targets.len() as f64 / batch.roster.len().max(1) as f64;
-        let work = batch.pack.len() as f64
-            * relative_cost(&batch.terms.options)
-            * lab_share.max(LEAST_LAB_SHARE);
+        let work = batch.pack.len() as f64 * relative_cost(&batch.terms.options);
         let (rate, updated) =
             self.rates.entry(batch.terms.researcher.clone()).or_insert((0.0, now));
         let earlier_rate = *rate * decay(now - *updated);
         (*rate, *updated) = (earlier_rate + work / MEMORY.as_secs_f64(), now);
 
         self.draw = (self.draw + GOLDEN_RATIO).fract();
-        let octaves = (self.draw * (earlier_rate / LIGHT_RATE).max(1.0)).log2();
+        let weight = (earlier_rate / LIGHT_RATE).max(1.0) * lab_share.max(LEAST_LAB_SHARE);
+        let octaves = (self.draw * weight).log2();
         Priority(((OCTAVES - octaves) / (2.0 * OCTAVES) * f64::from(u16::MAX)) as u16)
     }
 }

@@ -192,7 +192,7 @@ impl View {
             };
             let is_asked = terms.vouch || pin.after < pin.deposits && is_concerned(member.id);
             let list = if is_asked { &mut targets } else { &mut ruled_out };
-            list.push(Target { lab: member.id, rank, pin });
+            list.push(Target::new(member.id, rank, pin));
             if pin.deposits != member.deposits {
                 Arc::make_mut(&mut roster)[place].deposits = pin.deposits;
             }

@@ -3,11 +3,9 @@
 
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
-use spectra::LabId;
-
+use crate::slow_labs::SlowLabs;
 use crate::tuning::ms;
-use crate::{Answer, Batch, Reason, Relay, Target, Tuning};
+use crate::{Batch, Relay, Target, Tuning};
 
 /// A lab is near if the link toward it has no longer a round trip.
 const NEAR: Duration = ms(50);
@@ -21,17 +19,6 @@ const LIMIT: Duration = ms(250);
 /// twice as much and make the next waves late too, so it is held back this long.
 const BUSY_LIMIT: Duration = ms(500);
 const LARGE_WAVE: usize = 8;
-/// Without a threshold a search costs up to twice as much, so a lab that has shed a batch is kept
-/// out of first waves for this long.
-const SPARED_FOR: Duration = ms(3000);
-
-/// Whose turn it is to be in a first wave.
-#[derive(Default)]
-pub(crate) struct FirstWaves {
-    /// The rank at which the next one starts.
-    turn: usize,
-    spared_until: FxHashMap<LabId, Instant>,
-}
 
 pub(crate) struct FirstWave {
     /// In order.
@@ -39,15 +26,16 @@ pub(crate) struct FirstWave {
     started: Instant,
 }
 
-impl FirstWaves {
-    /// The ranks of a batch's first wave, in order.
+impl FirstWave {
+    /// The ranks of a batch's first wave, in order. `turn` moves on, to spread the extra work.
+    /// Without a threshold a search costs up to twice as much, so slow labs are spared.
     pub fn choose(
-        &mut self,
         batch: &Batch,
         budget: Duration,
         relay: &Relay,
         tuning: &Tuning,
-        now: Instant,
+        slow_labs: &SlowLabs,
+        turn: &mut usize,
     ) -> Vec<u16> {
         let labs = batch.targets.len();
         if labs < 2 || budget < LEAST_BUDGET {
@@ -56,27 +44,19 @@ impl FirstWaves {
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2)).min(tuning.first_wave);
         let (done, due) = batch
             .targets
-            .split_at(batch.targets.partition_point(|target| usize::from(target.rank) < self.turn));
+            .split_at(batch.targets.partition_point(|target| usize::from(target.rank) < *turn));
         let near = due.iter().chain(done).filter(|target| relay.is_within(target.lab, NEAR));
-        let is_spared = |target: &&Target| self.spared_until.get(&target.lab) > Some(&now);
+        let is_spared = |target: &&Target| slow_labs.contains(target.lab);
         let quick = near.clone().filter(|target| !is_spared(target));
         let mut ranks: Vec<u16> = quick.map(|target| target.rank).take(size).collect();
         // Weak thresholds would cost every lab more than the slow ones save.
         let lacking = (size / 2).saturating_sub(ranks.len());
         ranks.extend(near.filter(is_spared).map(|target| target.rank).take(lacking));
-        self.turn = ranks.last().map_or(self.turn, |&last| usize::from(last) + 1);
+        *turn = ranks.last().map_or(*turn, |&last| usize::from(last) + 1);
         ranks.sort_unstable();
         ranks
     }
 
-    pub fn note_slow_labs(&mut self, answer: &Answer, now: Instant) {
-        for (&rank, _) in answer.missing.iter().filter(|(_, why)| **why == Reason::Overloaded) {
-            self.spared_until.insert(answer.roster[usize::from(rank)].id, now + SPARED_FOR);
-        }
-    }
-}
-
-impl FirstWave {
     pub fn new(ranks: Vec<u16>, now: Instant) -> FirstWave {
         FirstWave { ranks, started: now }
     }

@@ -58,12 +58,7 @@ fn ask(id: u64, precursor_da: f64) -> Down {
         budget_ms: 60_000,
         is_first_wave: false,
         terms: Terms { options, researcher: "r".into(), ..Terms::default() }.into(),
-        targets: [Target {
-            lab: LabId(0),
-            rank: 0,
-            pin: Pin { deposits: 1, retired: 0, after: 0 },
-        }]
-        .into(),
+        targets: [Target::new(LabId(0), 0, Pin { deposits: 1, retired: 0, after: 0 })].into(),
         probes: Probes::all(Arc::new(Pack::new(&vec![query; 200]))),
     })
 }

@@ -42,7 +42,7 @@ impl Leaf {
             budget_ms: 900,
             is_first_wave: false,
             terms: terms.into(),
-            targets: (0..2).map(|rank| Target { lab: LabId(rank.into()), rank, pin }).collect(),
+            targets: (0..2).map(|rank| Target::new(LabId(rank.into()), rank, pin)).collect(),
             probes: Probes::all(Arc::new(Pack::new(&[query]))),
         };
         self.relay.hear_parent(self.parent, Down::Ask(ask), self.now);

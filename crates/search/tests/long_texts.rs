@@ -25,7 +25,7 @@ fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Ou
     let parent = leaf.add_parent(now);
     let pin = Pin { deposits: 1, retired: 0, after: 0 };
     let targets: Vec<_> =
-        (0..labs).map(|rank| Target { lab: LabId(rank.into()), rank, pin }).collect();
+        (0..labs).map(|rank| Target::new(LabId(rank.into()), rank, pin)).collect();
     for &Target { lab, .. } in &targets {
         let child = leaf.add_child(ChildKind::Lab(lab), now);
         leaf.hear_child(child, Up::Reach { version: 0, routes: vec![Route::new(lab, 0)] }, now);

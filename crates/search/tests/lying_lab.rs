@@ -20,7 +20,7 @@ fn is_taken(query_charge: u8, hits: &[Hit]) -> bool {
         budget_ms: 900,
         is_first_wave: false,
         terms: Terms { options, ..Terms::default() }.into(),
-        targets: [Target { lab, rank: 0, pin: Pin { deposits: 1, ..Pin::default() } }].into(),
+        targets: [Target::new(lab, 0, Pin { deposits: 1, ..Pin::default() })].into(),
         probes: Probes::all(Arc::new(Pack::new(&[query.clone(), query]))),
     };
     leaf.hear_parent(parent, Down::Ask(ask), now);

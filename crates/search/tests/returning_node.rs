@@ -23,7 +23,7 @@ fn regional(costs: [u8; 2], now: Instant) -> (Relay, [ChildId; 2]) {
         budget_ms: 900,
         is_first_wave: false,
         terms: Terms::default().into(),
-        targets: [Target { lab: LAB, rank: 0, pin: Pin::default() }].into(),
+        targets: [Target::new(LAB, 0, Pin::default())].into(),
         probes: Probes::all(Arc::new(Pack::new(&[query]))),
     };
     relay.hear_parent(parent, Down::Ask(ask), now);

@@ -70,7 +70,7 @@ fn ask(id: u64) -> Ask {
         budget_ms: 900,
         is_first_wave: false,
         terms: terms.into(),
-        targets: [Target { lab: LabId(0), rank: 0, pin }].into_iter().collect(),
+        targets: [Target::new(LabId(0), 0, pin)].into_iter().collect(),
         probes: Probes::all(Arc::new(Pack::new(&[query]))),
     }
 }

@@ -13,7 +13,7 @@ fn query(key: u32) -> Query {
 
 fn ask() -> Down {
     let terms = Terms { researcher: "r".into(), ..Terms::default() };
-    let target = Target { lab: LabId(7), rank: 3, pin: Pin { deposits: 1, retired: 0, after: 0 } };
+    let target = Target::new(LabId(7), 3, Pin { deposits: 1, retired: 0, after: 0 });
     let probes = Probes::all(Arc::new(Pack::new(&[query(50_000_000), query(60_000_000)])));
     Down::Ask(Ask {
         id: 1,

@@ -54,7 +54,7 @@ async fn a_lab_that_runs_out_of_time_never_claims_coverage() {
             ..Terms::default()
         }
         .into(),
-        targets: [Target { lab: LabId(0), rank: 0, pin }].into(),
+        targets: [Target::new(LabId(0), 0, pin)].into(),
         probes: Probes::all(pack.clone()),
     };
     let out_of_time = [(0, Outcome::Missing(Reason::Deadline))];

@@ -57,7 +57,7 @@ impl Desk {
             "The limit on spectra in flight; 0 if there is none.",
             limit,
         );
-        let help = "How long four fifths of the labs have lately taken over a batch.";
+        let help = "How long half of the labs have lately taken over a batch.";
         metrics.gauge("batch_seconds", help, pace.taken.as_secs_f64());
         let help = "The share of labs that have lately shed a batch, missed it or read it late.";
         metrics.gauge("overloaded_share", help, pace.overloaded_share);

@@ -86,9 +86,7 @@ impl Dispatch<'_> {
         let routing = self.outlines.route(&pack, &terms, self.ceilings_from);
         let mut by_aggregator: Vec<(ChildId, SmallVec<[Target; 1]>)> = Vec::new();
         let (cost, mut shed) = (relative_cost(&terms.options), Vec::new());
-        let may_shed = !self.outlines.is_empty()
-            && !is_costly(&terms.options)
-            && !pack.is_empty();
+        let may_shed = !self.outlines.is_empty() && !is_costly(&terms.options) && !pack.is_empty();
         let work = cost * (pack.len() * plan.len()) as f64;
         let percentile = may_shed.then(|| self.demand.add(terms.priority, work, self.now));
 
@@ -134,7 +132,10 @@ impl Dispatch<'_> {
                         shed.push(place);
                         continue;
                     }
-                    gathering.note_asked(place, may_shed && child.shedder.is_erratic());
+                    gathering.note_asked(
+                        place,
+                        may_shed && (target.is_slow || child.shedder.is_erratic()),
+                    );
                     child.post(ask(child, tick, smallvec![target], probes), tick);
                     (child_id, child, tick)
                 }

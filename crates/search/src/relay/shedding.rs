@@ -30,7 +30,7 @@ const MISS_COUNTS_FOR: Duration = ms(20_000);
 /// Shedding ends when the lab's capacity has been enough for this long.
 const RELEASE_AFTER: Duration = ms(1500);
 /// A lab gets less than its capacity while its queue is longer than this,
-const TARGET_QUEUE: Duration = ms(50);
+const TARGET_QUEUE: Duration = ms(70);
 /// and nothing when it is this much longer still.
 const DRAIN_WITHIN: Duration = ms(300);
 /// The capacity grows by this share in the first epoch without a queue, and then twice as much in

@@ -1,0 +1,50 @@
+//! What a gateway knows of which labs are slow, from the answers that lacked them.
+
+use rustc_hash::FxHashMap;
+use spectra::LabId;
+
+use crate::{Answer, Reason, Target};
+
+/// A lab's shed share is an average over about so many batches.
+const RECENT_BATCHES: f32 = 32.0;
+/// Below this share a lab is forgotten, some sixty batches after the one that it shed.
+const FORGOTTEN_BELOW: f32 = 0.005;
+/// A lab that sheds more than this has little coverage to lose by a short time-out.
+const VERY_SLOW_FROM: f32 = 0.4;
+/// Among this many very slow labs, one is late for nearly every batch. Fewer are waited for.
+const MANY: usize = 16;
+
+/// The share of recent batches that each lab has shed, if any.
+#[derive(Default)]
+pub(crate) struct SlowLabs(FxHashMap<LabId, f32>);
+
+impl SlowLabs {
+    pub fn contains(&self, lab: LabId) -> bool {
+        self.0.contains_key(&lab)
+    }
+
+    pub fn note(&mut self, answer: &Answer) {
+        for (&rank, &reason) in &answer.missing {
+            let lab = answer.roster[usize::from(rank)].id;
+            if reason == Reason::Overloaded {
+                *self.0.entry(lab).or_default() += 1.0 / RECENT_BATCHES;
+            } else if let Some(share) = self.0.get_mut(&lab) {
+                // A lab that was stalled or left out has shown nothing, so this undoes the decay.
+                *share /= 1.0 - 1.0 / RECENT_BATCHES;
+            }
+        }
+        self.0.retain(|_, share| {
+            *share *= 1.0 - 1.0 / RECENT_BATCHES;
+            *share >= FORGOTTEN_BELOW
+        });
+    }
+
+    /// Marks the labs that their leaves should wait for only briefly.
+    pub fn mark(&self, targets: &mut [Target]) {
+        if self.0.values().filter(|&&share| share >= VERY_SLOW_FROM).count() >= MANY {
+            for target in targets {
+                target.is_slow = self.0.get(&target.lab).is_some_and(|&s| s >= VERY_SLOW_FROM);
+            }
+        }
+    }
+}
