@@ -48,3 +48,47 @@ impl SlowLabs {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Member, Pin};
+
+    /// An answer from 40 labs, of which the first few are missing.
+    fn lacking(labs: u16, reason: Reason) -> Answer {
+        let member = |number| Member {
+            id: LabId(number),
+            name: "".into(),
+            contact: "".into(),
+            deposits: 0,
+            retired: [].into(),
+            latest: [].into(),
+            is_confirmed: true,
+        };
+        Answer {
+            roster: Arc::new((0..40).map(member).collect()),
+            missing: (0..labs).map(|rank| (rank, reason)).collect(),
+            hits: Default::default(),
+            pace: None,
+        }
+    }
+
+    #[test]
+    fn labs_are_marked_while_many_shed_much_and_a_stall_does_not_clear_them() {
+        let mut slow_labs = SlowLabs::default();
+        let mut marked_after = |labs, reason| {
+            (0..100).for_each(|_| slow_labs.note(&lacking(labs, reason)));
+            let target = |rank: u16| Target::new(LabId(rank.into()), rank, Pin::default());
+            let mut targets: Vec<Target> = (0..40).map(target).collect();
+            slow_labs.mark(&mut targets);
+            targets.iter().filter(|target| target.is_slow).count()
+        };
+        assert_eq!(marked_after(30, Reason::Stalled), 0);
+        assert_eq!(marked_after(3, Reason::Overloaded), 0);
+        assert_eq!(marked_after(20, Reason::Overloaded), 20);
+        assert_eq!(marked_after(20, Reason::Stalled), 20);
+        assert_eq!(marked_after(0, Reason::Overloaded), 0);
+    }
+}
