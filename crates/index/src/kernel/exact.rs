@@ -65,7 +65,7 @@ impl Scorer {
             let position = bin * BIN_POSITIONS + offset;
             let is_pair =
                 has_peak & (lookups.lowest[peak] <= position) & (position <= lookups.highest[peak]);
-            let product = weight * tag.weight();
+            let product = weight * u32::from(lookups.weights[peak]);
             rivals[count] = u64::from(!product) << PRODUCT_SHIFT
                 | (peak as u64) << LIBRARY_BITS
                 | u64::from(position) << COLUMN_BITS

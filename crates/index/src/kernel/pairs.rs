@@ -9,7 +9,7 @@ use crate::compact::posting::Posting;
 pub(super) const WRITER_VECTORS: usize = 256;
 const WRITER_PAIRS: usize = WRITER_VECTORS * VECTOR;
 
-/// `the base of the posting's line | lookup | the query peak's weight`
+/// `the base of the posting's line | lookup | the lookup's weight in a bound`
 #[derive(Clone, Copy)]
 pub(super) struct Tag(pub u32);
 
