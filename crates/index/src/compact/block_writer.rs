@@ -110,11 +110,13 @@ impl BlockWriter {
                 rest = &rest[1..];
             }
             // The bin whose positions hold them nearest their middle.
-            let bin = (first.midpoint(last) - MIN_SINGLE_OFFSET) / BIN_POSITIONS;
-            let bin = bin.clamp((last - MAX_OFFSET).div_ceil(BIN_POSITIONS), first / BIN_POSITIONS);
+            let bin = first.midpoint(last).saturating_sub(MIN_SINGLE_OFFSET) / BIN_POSITIONS;
+            let lowest_bin = last.saturating_sub(MAX_OFFSET).div_ceil(BIN_POSITIONS);
+            let bin = bin.clamp(lowest_bin, first / BIN_POSITIONS);
             let (start, column_start) = (bin * BIN_POSITIONS, self.columns.len());
             // A search tells singles apart by their positions, so a repeat becomes a column.
             let is_single = lanes.is_power_of_two()
+                && first >= MIN_SINGLE_OFFSET
                 && last_single.replace((first, first_lane)) != Some((first, first_lane));
             let (place, weight) = if is_single {
                 (Posting::place_of_single(first_lane, first - start), first_weight)

@@ -23,7 +23,8 @@ fn library(random: &mut StdRng, spectra: u32, peptides: u32, spread: u32) -> Vec
         let peptide = random.random_range(0..peptides);
         let mut peaks = vec![(4_000_000 - random.random_range(0..=spread), 255)];
         for nth in 0..*[0, 3, 49, 49].choose(random).unwrap() {
-            let position = 150_000 + nth * (peptide % 5) * 7919 + random.random_range(0..=spread);
+            let lowest = if peptide % 7 == 0 { 0 } else { 150_000 };
+            let position = lowest + nth * (peptide % 5) * 7919 + random.random_range(0..=spread);
             peaks.push((position, *[26, 27, 140, 255].choose(random).unwrap()));
         }
         peaks.sort_unstable();
