@@ -84,11 +84,15 @@ impl Registrar {
         }
         ensure!(!stub.has_expired(), "the invitation has expired; ask for another");
 
-        let lab = seat_for(&stub.terms, &roster, &self.folder.certified_labs()?)?;
+        let certified = self.folder.certified_labs()?;
+        let lab = seat_for(&stub.terms, &roster, &certified)?;
         let identity = Identity::lab(&stub.terms.node, lab.id, &lab.name);
         let certificate = self.authority.sign(&request, &identity, &stub.terms.hosts)?;
         // Only now is it a member: every answer would list an invited lab as missing.
-        self.directory.add_labs(vec![lab]).await?;
+        match certified.iter().any(|(id, _)| *id == lab.id) {
+            true => self.directory.add_labs(vec![lab]).await?,
+            false => self.directory.add_new_lab(lab).await?,
+        }
         self.folder.note_issued(&identity, &stub.terms.hosts)?;
         stub.redeemed = Some(Redemption { request, certificate: certificate.clone() });
         write_toml(&record, &stub)?;

@@ -173,6 +173,11 @@ impl DirectoryClient {
         Ok(())
     }
 
+    /// For a lab that is known never to have been a member, and so counts as confirmed at once.
+    pub async fn add_new_lab(&self, lab: NewLab) -> Result<(), DirectoryError> {
+        self.administer(Command::AddNewLab(lab)).await
+    }
+
     pub async fn add_researchers(&self, all: Vec<NewResearcher>) -> Result<(), DirectoryError> {
         for some in all.chunks(MAX_MEMBERS_AT_ONCE) {
             self.administer(Command::AddResearchers(some.to_vec())).await?;

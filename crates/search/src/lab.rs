@@ -148,17 +148,17 @@ impl LeafLink {
 
     /// Whether the node can answer for exactly the ask's pin.
     fn check(&self, ask: &Ask, state: &LabState) -> Result<(), Reason> {
-        let pin = match ask.targets.as_slice() {
-            [target] if target.lab == self.lab => target.pin,
+        let (pin, must_vouch) = match ask.targets.as_slice() {
+            [target] if target.lab == self.lab => (target.pin, target.must_vouch(&ask.terms)),
             _ => return Err(Reason::Unreachable),
         };
         // A gateway that asks the lab to vouch is told below what it has missed.
-        let at_least = if ask.terms.vouch { 0 } else { state.retired_at_least };
+        let at_least = if must_vouch { 0 } else { state.retired_at_least };
         let can_leave_out = at_least..=state.retired.len();
         if state.through < pin.deposits || !can_leave_out.contains(&(pin.retired as usize)) {
             return Err(if state.damaged { Reason::Damaged } else { Reason::Behind });
         }
-        if !ask.terms.vouch {
+        if !must_vouch {
             return Ok(());
         }
         match (state.leased_count)() {

@@ -127,11 +127,17 @@ pub struct Target {
     pub pin: Pin,
     /// It is one of many that shed most batches, so its leaf waits for it only briefly.
     pub is_slow: bool,
+    /// It has not confirmed its records since the directory restarted, so it must vouch for its pin.
+    pub is_in_doubt: bool,
 }
 
 impl Target {
+    pub fn must_vouch(&self, terms: &Terms) -> bool {
+        terms.vouch || self.is_in_doubt
+    }
+
     pub fn new(lab: LabId, rank: u16, pin: Pin) -> Target {
-        Target { lab, rank, pin, is_slow: false }
+        Target { lab, rank, pin, is_slow: false, is_in_doubt: false }
     }
 }
 

@@ -148,7 +148,7 @@ impl Outlines {
             // No threshold is above a perfect score, so the other probes would be wasted.
             ceiling.filter(|&ceiling| ceiling < score::PERFECT)
         });
-        (known.summary_through >= target.pin.deposits && !terms.vouch)
+        (known.summary_through >= target.pin.deposits && !target.must_vouch(terms))
             .then(|| ceilings.collect())?
     }
 }

@@ -19,10 +19,15 @@ pub struct Member {
     /// As in a [`Reminder`].
     pub latest: Arc<[(u32, [u8; 16])]>,
     /// The lab has agreed to these counts since the directory last restarted, perhaps from a backup.
+    /// Until it has, it is asked for every batch, and must vouch for its pin.
     pub is_confirmed: bool,
 }
 
 impl Member {
+    fn knows_all_of(&self, other: &Member) -> bool {
+        self.deposits >= other.deposits && self.retired.starts_with(&other.retired)
+    }
+
     pub fn reminder(&self) -> Reminder {
         Reminder { lab: self.id, latest: self.latest.clone(), retired: self.retired.clone() }
     }
@@ -54,7 +59,7 @@ impl Batch {
     }
 }
 
-/// Invariant: the atlases hold every bin of every deposit in the roster, and perhaps more.
+/// Invariant: the atlases hold every bin of every confirmed member's deposits, and perhaps more.
 #[derive(Default)]
 pub struct View {
     roster: Roster,
@@ -107,14 +112,18 @@ impl View {
             || self.former_members.contains(name)
     }
 
-    pub fn member(&self, name: &str) -> Option<&Member> {
-        self.roster.get(self.roster.binary_search_by(|member| (*member.name).cmp(name)).ok()?)
-    }
-
     pub fn set_member(&mut self, member: Member) {
         self.add_bins(member.id, &Bins::default());
         let roster = Arc::make_mut(&mut self.roster);
         match roster.binary_search_by(|held| held.name.cmp(&member.name)) {
+            // The directory may have lost what the gateway knows. The lab will say who is right.
+            Ok(rank)
+                if !member.is_confirmed
+                    && roster[rank].id == member.id
+                    && roster[rank].knows_all_of(&member) =>
+            {
+                roster[rank].is_confirmed = false;
+            }
             Ok(rank) => roster[rank] = member,
             Err(rank) => {
                 let (id, name) = (member.id, member.name.clone());
@@ -131,22 +140,34 @@ impl View {
         self.former_members.insert(former.name);
     }
 
+    /// The directory has gone back, and may no longer know that some of these labs exist.
+    pub fn doubt_all(&mut self) {
+        Arc::make_mut(&mut self.roster).iter_mut().for_each(|member| member.is_confirmed = false);
+    }
+
+    /// Where a lab's own word counts: when all labs must vouch, and always if it is unconfirmed.
+    fn entries_to_correct(&mut self, lab: LabId) -> impl Iterator<Item = &mut Member> {
+        let is_in_doubt = self.roster.iter().any(|member| member.id == lab && !member.is_confirmed);
+        let vouched = self.vouched.get_or_insert_with(|| self.roster.clone());
+        let rosters = is_in_doubt.then_some(&mut self.roster).into_iter().chain([vouched]);
+        rosters.filter_map(move |roster| Arc::make_mut(roster).iter_mut().find(|one| one.id == lab))
+    }
+
     pub fn note_vouched(&mut self, lab: LabId, deposits: u32) {
-        let roster = Arc::make_mut(self.vouched.get_or_insert_with(|| self.roster.clone()));
-        if let Some(member) = roster.iter_mut().find(|member| member.id == lab) {
+        for member in self.entries_to_correct(lab) {
             member.deposits = member.deposits.max(deposits);
         }
     }
 
     /// A lab that was `pinned` so says which of its deposits was retired next.
     pub fn note_retired(&mut self, pinned: &Member, number: u32) {
-        let roster = Arc::make_mut(self.vouched.get_or_insert_with(|| self.roster.clone()));
-        if let Some(member) = roster.iter_mut().find(|member| member.id == pinned.id)
-            && member.retired == pinned.retired
-            && (1..=member.deposits).contains(&number)
-            && !member.retired.contains(&number)
-        {
-            member.retired = member.retired.iter().copied().chain([number]).collect();
+        for member in self.entries_to_correct(pinned.id) {
+            if member.retired == pinned.retired
+                && (1..=member.deposits).contains(&number)
+                && !member.retired.contains(&number)
+            {
+                member.retired = member.retired.iter().copied().chain([number]).collect();
+            }
         }
     }
 
@@ -180,19 +201,18 @@ impl View {
         let (mut targets, mut ruled_out, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
         for place in 0..roster.len() {
             let (member, rank) = (&roster[place], place as u16);
-            // Only a lab that is asked to vouch needs no word of the directory's.
-            let is_proven =
-                |pin| (member.is_confirmed || terms.vouch).then_some(pin).ok_or(Reason::Unproven);
-            let pin = match self.pin(member, selection).and_then(is_proven) {
+            let pin = match self.pin(member, selection) {
                 Ok(pin) => pin,
                 Err(reason) => {
                     left_out.push((rank, reason));
                     continue;
                 }
             };
-            let is_asked = terms.vouch || pin.after < pin.deposits && is_concerned(member.id);
+            let is_in_doubt = !member.is_confirmed;
+            let is_asked =
+                terms.vouch || is_in_doubt || pin.after < pin.deposits && is_concerned(member.id);
             let list = if is_asked { &mut targets } else { &mut ruled_out };
-            list.push(Target::new(member.id, rank, pin));
+            list.push(Target { is_in_doubt, ..Target::new(member.id, rank, pin) });
             if pin.deposits != member.deposits {
                 Arc::make_mut(&mut roster)[place].deposits = pin.deposits;
             }

@@ -48,6 +48,8 @@ pub enum Command {
         lab: String,
         suspended: bool,
     },
+    /// A lab that has never had a certificate, and so has no records to confirm.
+    AddNewLab(NewLab),
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -78,6 +80,7 @@ impl Command {
             | Command::SetSuspended { lab: name, .. }
             | Command::RevokeLab(name)
             | Command::RevokeResearcher(name) => check_name(name),
+            Command::AddNewLab(lab) => Command::AddLabs(vec![lab.clone()]).validate(),
             Command::RevokeCertificate(_) => Ok(()),
             Command::SetGroup { group, researchers, .. } => {
                 require(researchers.len() <= MAX_MEMBERS_AT_ONCE, "too many researchers at once")?;
@@ -122,6 +125,7 @@ impl std::fmt::Display for Command {
             Command::AddLabs(labs) => write!(out, "add {} labs", labs.len()),
             Command::AddResearchers(all) => write!(out, "add {} researchers", all.len()),
             Command::RetireDeposit { lab, number } => write!(out, "retire {number} of {lab}"),
+            Command::AddNewLab(lab) => write!(out, "add the new lab {}", lab.name),
             Command::RevokeLab(name) => write!(out, "revoke lab {name}"),
             Command::SetSuspended { lab, suspended: true } => write!(out, "suspend lab {lab}"),
             Command::SetSuspended { lab, .. } => write!(out, "reinstate lab {lab}"),

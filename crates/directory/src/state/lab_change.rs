@@ -127,14 +127,20 @@ impl State {
         }
         retired.into_iter().try_for_each(|number| self.retire_deposit(id, number))?;
         withdrawn.into_iter().try_for_each(|number| self.withdraw(id, number))?;
-        if confirms && self.labs[&id].confirmed_at.is_none() {
+        if confirms {
+            self.confirm(id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn confirm(&mut self, id: LabId) {
+        if self.labs[&id].confirmed_at.is_none() {
             let next_revision = self.revision + 1;
             self.change_lab(id, |lab| {
                 lab.confirmed_at = Some(next_revision);
                 Bins::default()
             });
         }
-        Ok(())
     }
 
     /// The directory may have lost records, so every lab is in doubt until it says otherwise.

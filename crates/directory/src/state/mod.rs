@@ -77,6 +77,13 @@ impl State {
             Command::ForLab { lab, era, change } => return self.apply_for_lab(lab, era, change),
             Command::BeginEra(era) => self.begin_era(era),
             Command::NoteLoss(node) => drop(self.loss_reported_by.get_or_insert(node)),
+            Command::AddNewLab(lab) => {
+                let (id, is_new) = (lab.id, !self.labs.contains_key(&lab.id));
+                self.add_lab(lab)?;
+                if is_new {
+                    self.confirm(id);
+                }
+            }
             Command::RevokeLab(name) => self.revoke_lab(&name)?,
             Command::SetSuspended { lab, suspended } => self.set_suspended(&lab, suspended)?,
             Command::RevokeResearcher(name) => self.revoke_researcher(name)?,

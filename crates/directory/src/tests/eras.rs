@@ -96,3 +96,14 @@ async fn a_replica_whose_snapshot_is_from_a_history_that_was_given_up_stays_out(
     eventually("it asks for its operator", asks).await;
     assert_ledger(&lab, []).await;
 }
+
+#[tokio::test]
+async fn only_a_lab_that_is_known_to_be_new_starts_confirmed() {
+    let cluster = Cluster::start(1, 1000).await;
+    let admin = cluster.admin();
+    for id in [0, 1] {
+        persist(|| admin.add_new_lab(new_lab(id))).await;
+    }
+    let labs = persist(|| admin.roster()).await.labs;
+    assert_eq!([labs[0].is_confirmed, labs[1].is_confirmed], [false, true]);
+}

@@ -15,7 +15,6 @@ use search::{Member, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
-use super::doubts::Doubts;
 use crate::moment::Moment;
 
 const POLL: Duration = Duration::from_millis(500);
@@ -153,21 +152,20 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
 }
 
 async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
-    let mut doubts = Doubts::default();
     while let Some(Settling { due, members, as_of, starts_over }) = queue.recv().await {
         tokio::time::sleep_until(due.into()).await;
         let mut knowledge = gateway.knowledge.write();
         if starts_over {
-            doubts.doubt_all(&knowledge.view);
+            knowledge.view.doubt_all();
         }
         for (member, is_revoked) in members {
             if is_revoked {
-                doubts.remove_member(&mut knowledge.view, member);
+                knowledge.view.remove_member(member);
             } else {
-                doubts.set_member(&mut knowledge.view, member);
+                knowledge.view.set_member(member);
             }
         }
-        if as_of.is_some() && doubts.resolve(&mut knowledge.view, Instant::now()) {
+        if as_of.is_some() {
             knowledge.as_of = as_of;
             knowledge.view.forget_vouched();
         }

@@ -4,7 +4,6 @@ mod answer;
 mod costly;
 mod deadline;
 mod desk;
-mod doubts;
 mod fair_share;
 mod first_hits;
 mod follower;

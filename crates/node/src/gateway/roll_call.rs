@@ -52,10 +52,6 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
             Reason::Behind | Reason::Damaged => {
                 gateway.switchboard.tell(|desk, now| desk.remind(member.reminder(), now));
             }
-            // It may not have noticed that the directory has restarted.
-            Reason::Unproven if !member.is_confirmed => {
-                gateway.switchboard.tell(|desk, now| desk.remind(member.reminder(), now));
-            }
             _ => {}
         }
     }

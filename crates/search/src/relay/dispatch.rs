@@ -104,7 +104,7 @@ impl Dispatch<'_> {
                 }
                 lab_or_none => {
                     let probes = self.outlines.choose(&routing, &pack, &terms, target);
-                    if probes.is_empty() && !terms.vouch && !might_decline {
+                    if probes.is_empty() && !target.must_vouch(&terms) && !might_decline {
                         gathering.record(place, Outcome::Covered);
                         continue;
                     }
