@@ -15,7 +15,7 @@ while the lab was down.
 | Gateways compare revisions | Fails once the count has caught up, and for a gateway that has restarted |
 | A hash chain over all revisions | Fails for a gateway that has restarted. The directory must keep a hash for every revision |
 | The operator says "this is a backup" | Somebody will forget, and the mesh is then silently wrong |
-| **Doubt every restart of a majority, until each lab confirms** | A lab that is down, or cut off from the directory, is missing though nothing was lost |
+| **Doubt every restart of a majority, until each lab confirms** | A lab that is down is missing though nothing was lost, even where its bins would have ruled it out |
 
 The last was built. Records can be lost only through the recovery that follows a majority's restart
 ([directory.md](directory.md)), so that recovery writes one more entry, which begins an *era* with a random name. An era and a
@@ -59,5 +59,4 @@ With the gateway's check taken out, and labs not erasing before they answer, see
 ## What is left
 
 Only labs record again. Revocations, groups and suspensions made since the backup are lost, and the administrator is told to
-repeat them. A lab that gateways can reach and the directory cannot is `unproven` after a restart, though it could vouch:
-vouching is asked of all labs in a batch or of none.
+repeat them.
