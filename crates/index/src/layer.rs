@@ -83,11 +83,10 @@ pub(crate) struct Layer {
 
 impl Layer {
     pub fn new(header: Header, segments: Vec<Segment>) -> Layer {
-        let deposits =
-            header.deposits[0].number..=header.deposits[header.deposits.len() - 1].number;
+        let own_deposit = header.deposits[0].number;
         let start = segments.first().map_or(ALL_PLACES.start, |first| first.places().start);
         let segments = segments.into_iter().map(|mut segment| {
-            segment.deposits = deposits.clone();
+            segment.own_deposit = own_deposit;
             Arc::new(segment)
         });
         Layer { header: Arc::new(header), start, segments: segments.collect() }

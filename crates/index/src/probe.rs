@@ -1,7 +1,5 @@
 //! What a search looks for, and where.
 
-use std::ops::RangeInclusive;
-
 use spectra::PackedQuery;
 
 /// The deposits that a search may use.
@@ -21,11 +19,6 @@ impl Scope<'_> {
     #[inline]
     pub fn holds(&self, deposit: u32) -> bool {
         self.after < deposit && deposit <= self.through && !self.without.contains(&deposit)
-    }
-
-    #[inline]
-    pub(crate) fn may_hold_any(&self, deposits: &RangeInclusive<u32>) -> bool {
-        self.after < *deposits.end() && *deposits.start() <= self.through
     }
 }
 

@@ -9,7 +9,7 @@ use spectra::SearchOptions;
 
 use crate::segment::Segment;
 use crate::window::Windows;
-use crate::{Probe, Scope, Snapshot, prefetch};
+use crate::{Probe, Snapshot, prefetch};
 
 pub(super) const PROBES_AT_ONCE: usize = 32;
 
@@ -27,7 +27,6 @@ pub(super) struct Cover<'a> {
 /// Replaces `covers` with those of `probes`, in order. Within a window the largest layer is first.
 pub(super) fn locate<'a>(
     snapshot: &'a Snapshot,
-    scope: Scope<'_>,
     options: &SearchOptions,
     probes: &[Probe<'_>],
     windows: &mut Windows,
@@ -43,7 +42,6 @@ pub(super) fn locate<'a>(
             }
         }
     }
-    covers.retain(|cover| scope.may_hold_any(&cover.segment.deposits));
     for cover in &mut *covers {
         cover.blocks = 0..cover.segment.compact().map_or(0, |(table, _)| table.entries().len());
     }

@@ -27,9 +27,8 @@ pub(crate) struct Segment {
     places: Range<Place>,
     samples: Vec<Place>,
     charges: Vec<u8>,
-    /// From its layer's first deposit to its last. Spectra that were written before their deposit
-    /// had a number are of the first.
-    pub deposits: RangeInclusive<u32>,
+    /// The deposit of those spectra that were written before theirs had a number.
+    pub own_deposit: u32,
     is_damaged: AtomicBool,
     alarm: Alarm,
 }
@@ -68,7 +67,7 @@ impl Segment {
             layout,
             places,
             samples,
-            deposits: 0..=0,
+            own_deposit: 0,
             is_damaged: AtomicBool::new(false),
             alarm: alarm.clone(),
         })
@@ -127,7 +126,7 @@ impl Segment {
 
     #[inline]
     pub fn deposit_of(&self, stored: u32) -> u32 {
-        if stored == 0 { *self.deposits.start() } else { stored }
+        if stored == 0 { self.own_deposit } else { stored }
     }
 
     /// The charges that occur, rising.
