@@ -15,6 +15,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 |---|---|
 | [directory.md](directory.md) | Raft with disks that may go back |
 | [deposit-log.md](deposit-log.md) | Every peak, checksummed and compressed |
+| [index-damage.md](index-damage.md) | Searching a checked copy in memory, and what a scrub cannot promise |
 | [lab-replicas.md](lab-replicas.md) | A lab of several nodes |
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
@@ -25,6 +26,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [kernel.md](kernel.md) | The fragment index, for full-size labs |
 | [sweep.md](sweep.md) | Its rival, which wins below a million spectra |
 | [segments.md](segments.md) | When to merge |
+| [layers.md](layers.md) | Merging one range of precursors at a time, and filling a lab without a second copy |
 
 | The mesh's speed | |
 |---|---|

@@ -1,5 +1,8 @@
 # Segments, and when to merge them
 
+This is the design of version 0.1. Its policy still holds, and what it calls a segment is now a layer: see
+[layers.md](layers.md) and [index-damage.md](index-damage.md).
+
 ## The problem
 
 The [kernel](kernel.md) wants a lab sorted by precursor, in blocks whose indexes never change. Deposits arrive all day, with
