@@ -74,6 +74,10 @@ impl Folder {
         Ok((Folder { path: Some(path.to_owned()), next_id }, layers))
     }
 
+    pub fn is_absent(&self) -> bool {
+        self.path.is_none()
+    }
+
     pub fn new_layer_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
     }

@@ -73,10 +73,12 @@ impl Library {
             while let Some(nth) = next() {
                 let found =
                     read(nth, &mut sorter).inspect_err(|_| waiting.lock().unwrap().clear())?;
-                whole
-                    .lock()
-                    .unwrap()
-                    .extend(found.map(|(digest, count)| (numbers[nth], digest, count)));
+                let Some((digest, spectra)) = found else { continue };
+                whole.lock().unwrap().push((numbers[nth], digest, spectra));
+                // A cache that fills the memory leaves it in pieces too small for huge pages.
+                if self.index().is_in_memory() {
+                    self.log.evict(&digest);
+                }
             }
             Ok(sorter)
         };

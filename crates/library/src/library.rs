@@ -17,7 +17,7 @@ const INDEX_FOLDER: &str = "index";
 
 /// Methods that return a `Result` or change the index wait for the disk. The others do not.
 pub struct Library {
-    log: Log,
+    pub(crate) log: Log,
     index: Index,
     /// Segments of deposits that are durable and wait for their numbers.
     pub(crate) staged: Mutex<HashMap<Digest, Staged>>,

@@ -79,6 +79,10 @@ impl Index {
         Index { writer: Arc::new(writer), state: Mutex::new(state), bulk_ended, rewriting }
     }
 
+    pub fn is_in_memory(&self) -> bool {
+        self.writer.folder.is_absent()
+    }
+
     /// Has `listener` called when a search meets damage. [`Self::merge_step`] then reports it.
     pub fn on_damage(&self, listener: impl Fn() + Send + Sync + 'static) {
         self.writer.alarm.listen(listener);

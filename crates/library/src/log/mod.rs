@@ -153,6 +153,15 @@ impl Log {
         Ok(())
     }
 
+    /// Asks the system to drop a file from its page cache.
+    pub fn evict(&self, digest: &Digest) {
+        #[cfg(target_os = "linux")]
+        if let Ok(file) = File::open(self.path(digest)) {
+            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        let _ = digest;
+    }
+
     pub fn name_of(&self, digest: &Digest) -> Option<String> {
         self.names.lock().unwrap().get(digest).cloned()
     }
