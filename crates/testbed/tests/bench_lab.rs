@@ -22,12 +22,12 @@ fn an_unmerged_lab_keeps_its_latest_deposits_apart() {
     let options = Options {
         queries: Some(30),
         first_wave: 0,
-        deposit_size: 500,
+        deposit_size: 250,
         unmerged: true,
         ..Options::new(20_000)
     };
     let report = run(&options, |_| ()).unwrap();
-    assert_eq!((report.segments, report.wrong), (vec![19_000, 1_000], 0));
+    assert_eq!((report.segments, report.wrong), (vec![19_500, 500], 0));
     assert_eq!(report.growth.unwrap().deposits, 2);
     assert!(report.disk_bytes_per_spectrum > 350.0, "the log and the index both count");
 }

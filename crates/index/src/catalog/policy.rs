@@ -2,9 +2,9 @@
 
 /// A layer is rewritten once those smaller than it add up to this fraction of it.
 const GROWTH: u64 = 6;
-/// The same for a large one. A query pays for a block too many in each layer that has a fragment
-/// index, so a second such layer costs far more than a second small one.
-const LARGE_GROWTH: u64 = 16;
+/// The same for a large one. Few replicates meet in a small layer, so it costs a query far more
+/// than its share: with a sixteenth of a full lab in small layers, queries took 1.35 times as long.
+const LARGE_GROWTH: u64 = 40;
 const LARGE_ROWS: u64 = 2_000_000;
 /// A layer this small is rewritten for any newcomer: it takes a few milliseconds.
 const SMALL_ROWS: u64 = 4096;
@@ -51,6 +51,6 @@ mod tests {
     #[test]
     fn a_full_lab_keeps_few_layers_at_a_bounded_cost() {
         let (layers, writes) = simulate(20_000_000, 50_000, 1000);
-        assert!(layers <= 4 && writes <= 30, "{layers} layers, {writes} writes a row");
+        assert!(layers <= 4 && writes <= 45, "{layers} layers, {writes} writes a row");
     }
 }

@@ -14,9 +14,9 @@ use super::{Growth, Options};
 /// Present only in a lab that holds exactly what its folder's name says.
 const FILLED: &str = "filled";
 const NAME: &str = "generated";
-/// An unmerged lab takes the last twentieth of its deposits one by one. That is nearly the most
+/// An unmerged lab takes the last forty-fifth of its deposits one by one. That is nearly the most
 /// that a full lab ever holds outside its largest layer.
-const RECENT_ONE_IN: usize = 20;
+const RECENT_ONE_IN: usize = 45;
 
 /// Each lab's folder, and how it grew if it did so now.
 pub(super) fn labs(options: &Options, dir: &Path) -> Result<Vec<(PathBuf, Option<Growth>)>> {
