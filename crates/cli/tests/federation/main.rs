@@ -15,3 +15,4 @@ mod real_data;
 mod refusals;
 mod routing;
 mod selection;
+mod slow_lab;
