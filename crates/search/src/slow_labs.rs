@@ -39,12 +39,16 @@ impl SlowLabs {
         });
     }
 
-    /// Marks the labs that their leaves should wait for only briefly.
+    /// Marks the labs that their leaves should wait for only briefly, unless they are most of what
+    /// the batch asks for.
     pub fn mark(&self, targets: &mut [Target]) {
-        if self.0.values().filter(|&&share| share >= VERY_SLOW_FROM).count() >= MANY {
-            for target in targets {
-                target.is_slow = self.0.get(&target.lab).is_some_and(|&s| s >= VERY_SLOW_FROM);
-            }
+        if self.0.len() < MANY {
+            return;
+        }
+        let is_very_slow = |target: &Target| self.0.get(&target.lab) >= Some(&VERY_SLOW_FROM);
+        let count = targets.iter().filter(|target| is_very_slow(target)).count();
+        if (MANY..=targets.len() / 2).contains(&count) {
+            targets.iter_mut().for_each(|target| target.is_slow = is_very_slow(target));
         }
     }
 }
@@ -89,6 +93,7 @@ mod tests {
         assert_eq!(marked_after(3, Reason::Overloaded), 0);
         assert_eq!(marked_after(20, Reason::Overloaded), 20);
         assert_eq!(marked_after(20, Reason::Stalled), 20);
+        assert_eq!(marked_after(30, Reason::Overloaded), 0);
         assert_eq!(marked_after(0, Reason::Overloaded), 0);
     }
 }

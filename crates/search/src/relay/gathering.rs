@@ -75,8 +75,9 @@ pub(super) struct Gathering {
     ranks: Vec<u16>,
     pub awaited: usize,
     pub open: usize,
-    /// How many of the awaited labs are erratic, and whether any other was asked.
+    /// How many of the awaited labs are erratic.
     erratic: usize,
+    /// Whether the batch has other labs, and so is of use without those.
     has_steady_labs: bool,
     news: Reply,
     /// The hits of the labs that `news` covers.
@@ -154,7 +155,8 @@ impl Gathering {
         self.erratic -= usize::from(slot.is_erratic);
         slot.is_erratic = is_erratic && slot.standing == Standing::Awaited;
         self.erratic += usize::from(slot.is_erratic);
-        self.has_steady_labs |= !is_erratic;
+        // A standby leaf is asked for nothing but labs in trouble. The gateway marks only a minority.
+        self.has_steady_labs |= !is_erratic || slot.target.is_slow;
     }
 
     /// Once all other labs have answered, erratic ones get a fifth of the time that is left. Among
