@@ -91,6 +91,9 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
         probe: &Probe<'_>,
         covers: &[Cover<'a>],
     ) -> bool {
+        if covers.is_empty() {
+            return false;
+        }
         self.best.threshold = probe.threshold.max(search.options.floor).max(1);
         self.remaining.extend(covers.iter().rev().cloned());
         let Buffers { query, lookups, .. } = self.buffers;

@@ -2,7 +2,7 @@
 //!
 //! A query's window covers a few blocks. The postings that its peaks reach give a bound for each
 //! group. The groups that pass have their columns added up, which bounds each of their spectra,
-//! and the spectra that still pass are scored exactly. That is a chain of five trips to memory, so
+//! and the spectra that still pass are scored exactly. That is a chain of four trips to memory, so
 //! several probes are in flight at once and take turns: a step asks for what the next step will
 //! read, and yields.
 
@@ -33,7 +33,8 @@ use crate::ranking::Ranking;
 use crate::{Probe, Scope, Simd, Snapshot, Stopped};
 use backlog::Backlog;
 
-const MAX_FLIGHTS: usize = 6;
+/// With more, the lines that they have asked for crowd each other out of the cache.
+const MAX_FLIGHTS: usize = 5;
 /// The steps that a probe usually takes. New probes start this many turns apart, so that long and
 /// short steps are mixed.
 const USUAL_STEPS: usize = 4;
