@@ -4,6 +4,7 @@
 import { byId, counted, grouped, html } from "./dom.js";
 
 const MOST_NAMED = 48;
+const MOST_CONTACTS = 10;
 
 export function showCoverage(answer, hits) {
   const { covered, missing } = answer.coverage;
@@ -33,7 +34,7 @@ export function showCoverage(answer, hits) {
     const wanted = byId("lab-filter").value.trim().toLowerCase();
     const found = labs.filter((lab) => lab.name.toLowerCase().includes(wanted));
     showMap(labs, new Set(found));
-    byId("lab-notes").replaceChildren(...(wanted ? findings(found) : exceptions(answer.coverage)));
+    byId("lab-notes").replaceChildren(...(wanted ? findings(found) : exceptions(answer.coverage, answer.contacts)));
   };
   byId("lab-filter").oninput = show;
   show();
@@ -58,10 +59,14 @@ function findings(found) {
   return [note(`${counted(found.length, "lab")} found`, ...first, found.length > 20 ? "…" : "")];
 }
 
-function exceptions({ missing, retired = {}, stale_members }) {
+function exceptions({ missing, retired = {}, declined = [], stale_members }, contacts = {}) {
   const byReason = new Map();
   for (const [lab, why] of Object.entries(missing)) byReason.set(why, [...(byReason.get(why) ?? []), lab]);
   const notes = [...byReason].map(([why, labs]) => note(`${grouped(labs.length)} missing: ${why}`, ...labs));
+  for (const { detail, labs } of declined) {
+    const asked = labs.slice(0, MOST_CONTACTS).map((lab) => `For ${lab}, ask ${contacts[lab] ?? "the mesh's administrator"}.`);
+    notes.push(note(`Why ${counted(labs.length, "lab")} declined`, detail, ...asked));
+  }
   const withdrawn = Object.entries(retired).map(([lab, deposits]) => `${lab}: ${deposits.join(", ")}`);
   if (withdrawn.length > 0) notes.push(note("Retired deposits, not searched", ...withdrawn));
   if (stale_members) {

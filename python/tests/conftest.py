@@ -107,6 +107,14 @@ class Mesh:
             os.kill(pid, signal.SIGCONT)
             self.run("search", queries, "--require-complete")
 
+    @contextlib.contextmanager
+    def guarded(self, lab, verb="allow"):
+        self.run("policy", verb, "--everyone", "--lab", lab)
+        try:
+            yield
+        finally:
+            self.run("policy", "trust", "--everyone", "--lab", lab)
+
 
 @contextlib.contextmanager
 def running(folder, *flags):

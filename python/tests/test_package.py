@@ -52,6 +52,22 @@ def test_a_paused_lab_is_named_everywhere(mesh, client, queries):
     assert answer.to_pandas()["labs_missing"].str.contains("lab-0001").all()
 
 
+@pytest.mark.filterwarnings("error::spectramesh.PartialAnswerWarning")
+def test_labs_and_deposits_can_be_chosen_without_a_warning(client, queries):
+    earlier = client.search(queries, labs="lab-0000", deadline_ms=PATIENT)
+    assert list(earlier.coverage.covered) == ["lab-0000"] and earlier.coverage.missing["lab-0001"] == "excluded"
+    assert client.search(queries, as_of=earlier, deadline_ms=PATIENT)[0].hits == earlier[0].hits
+    since = client.search(queries, after=earlier, exclude_labs=["lab-0002"], deadline_ms=PATIENT)
+    assert {hit.lab for result in since for hit in result.hits} <= {"lab-0001", "lab-0003"} and since[1].hits
+
+
+def test_a_decline_says_what_would_be_accepted(mesh, client, queries):
+    with mesh.guarded("lab-0001"), pytest.warns(spectramesh.PartialAnswerWarning, match="standard searches"):
+        answer = client.search(queries, k=11, deadline_ms=PATIENT)
+    assert answer.coverage.missing == {"lab-0001": "declined"}
+    assert "Contact: " in answer.coverage.declined["lab-0001"]
+
+
 def test_a_dead_gateway_is_passed_over(mesh, queries):
     dead = "http://127.0.0.1:1"
     assert len(spectramesh.Client([dead, mesh.url], mesh.token).search(queries, deadline_ms=PATIENT)) == 3

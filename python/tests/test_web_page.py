@@ -64,6 +64,13 @@ def test_pasted_peaks_are_searched_and_a_paused_lab_is_named(page, mesh, queries
     expect(page.locator("#lab-notes")).to_contain_text("lab-0001")
 
 
+def test_a_lab_that_declines_says_why_and_whom_to_ask(page, mesh, queries):
+    with mesh.guarded("lab-0001", "block"):
+        page.set_input_files("#file", queries)
+        expect(page.locator("#lab-notes")).to_contain_text("not on the lab's access list")
+    expect(page.locator("#lab-notes")).to_contain_text("For lab-0001, ask")
+
+
 def test_a_wrong_token_and_a_truncated_file_are_explained(page, queries, tmp_path):
     cut = tmp_path / "cut.mgf"
     cut.write_text(queries.read_text()[:-10])

@@ -172,7 +172,11 @@ impl Inquiry {
         };
         let overloaded = self.backed_up + self.standings.iter().filter(is_overloaded).count();
         let labs = self.batch.roster.len();
-        (self.batch.targets.len() > self.stragglers()).then(|| Pace {
+        // A lab declines at once, however busy it is, so that says nothing either way.
+        let declines =
+            |standing: &&Standing| matches!(standing, Standing::Missing(Reason::Declined(_)));
+        let searching = self.batch.targets.len() - self.standings.iter().filter(declines).count();
+        (searching > self.stragglers()).then(|| Pace {
             taken: self.taken.unwrap_or(self.cut_off - self.started),
             // One lab among several is never a reason to refuse.
             overloaded_share: overloaded.saturating_sub((labs > 1).into()).min(labs) as f64

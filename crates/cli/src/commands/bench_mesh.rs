@@ -90,8 +90,8 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// What the mesh of every benchmark has, whatever its flags.
 pub(super) fn prepare_for(workload: &Workload, options: &mut MeshOptions) {
     options.network_faults |= workload.slowdown.slow_link.is_some();
-    // Every batch is checked and charged, but a few researchers stand for thousands here, and
-    // would use up the usual budget in seconds.
+    // Every batch is checked and charged. The budget is out of reach, since a greedy researcher
+    // would use up the usual one within a minute.
     options.guarded = true;
     options.set.insert(0, "lab.daily_budget=1000000000".to_owned());
 }

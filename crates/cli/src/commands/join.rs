@@ -56,6 +56,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match outcome {
         Joining::New(token) => println!(
             "{name} is a member. Its node's configuration is {path}.\n\
+             Every researcher of the mesh may make standard searches of it; `spectramesh policy` \
+             changes that.\n\
              Its curators deposit with this token, which is shown only now:\n{}",
             token.secret
         ),

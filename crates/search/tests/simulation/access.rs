@@ -152,7 +152,13 @@ fn a_lab_is_missing_only_for_its_policy_or_budget_and_nobody_waits_for_it() {
             let permissions = set_policies(&mut mesh, budget);
             let (started, sent) = (mesh.now, send_batch(&mut mesh, 2));
             mesh.run_for(ms(930));
-            assert!(mesh.answers[&sent.id].0 - started < ms(800));
+            let (answered, answer) = &mesh.answers[&sent.id];
+            assert!(*answered - started < ms(800));
+            // Declines must pass neither for a full mesh nor for an idle one.
+            let is_declined = |reason: &&Reason| matches!(reason, Reason::Declined(_));
+            let all_declined =
+                answer.missing.values().filter(is_declined).count() == mesh.labs.len();
+            assert!(answer.pace.is_none_or(|pace| pace.overloaded_share == 0.0 && !all_declined));
             for reason in check(&mesh, &sent, &permissions) {
                 assert_eq!((reason, budget), (Reason::Declined(Decline::Budget), 1));
             }
