@@ -1,0 +1,78 @@
+# Who may search a lab
+
+**The problem.** The project's premise is that no lab hands over its data, and any researcher could take it. With one ordinary token, an
+independent probe listed 99.8% of a mesh's real entries in 2 s, and rebuilt 98.5% of them to a cosine of 0.95 at 1.85 queries each. That is a lab
+of 20 million in under six hours. Wide windows and `k` = 100 did it: one query of one peak reads that m/z of a hundred entries.
+
+**What we built** (94d211b) is in [docs/access.md](../docs/access.md): an access list, standard searches, and a daily budget. Rounded scores,
+a minimum of peaks, and caps on one entry or window had been emulated at a client before. Each was useless or declined honest runs, so we did not build them.
+
+## Where the policy lives
+
+We weighed these on paper, and built only the last.
+
+| Option | For | Against |
+|---|---|---|
+| In the directory, pinned like a count | Gateways decline without asking, and the argument for 10 s exists already | A lab cannot shut anyone out while the directory is down. A restored or dishonest directory reopens it. The access list leaves the lab |
+| At the lab, with a copy at its leaves | Declines at the leaf cost the lab nothing | The lab's log must show declines, so the batch has to reach the lab anyway |
+| **At the lab alone** | The lab depends on nobody | Its nodes must agree among themselves, and the tiers above must not rule it out |
+
+The file is outside `data_dir`. Inside, a lost disk would bring back the default policy and let everybody in.
+
+The nodes keep the policy with the highest version, and a change is confirmed only once all have saved it. A majority would do only if a node
+that hears no peer stopped answering, and today one node of three keeps its lab covered. So a change with a node down is in force at the others,
+and is reported as not confirmed.
+
+**Being ruled out is an answer too.** A gateway covers a lab that has no bin in the window, and a leaf covers one whose ceiling is below
+`min_score`. A blocked researcher would see `covered` or `declined`, and so could read the lab's bins and summary one bit at a time, with no
+budget and no line in its log. So each route carries a guard with three values, and a lab that might decline is always asked. The main job
+against guarded labs is routed as before. The same bit remains for an allowed researcher whose budget is used up, since only the lab knows that.
+
+## The budget
+
+At 400 batches a second, a charge cannot wait for a disk or a peer. Each node counts what it has charged, in counters that only grow, and the
+nodes pass them to each other. A fixed interval for saving would be wrong both ways: once a second is 2,000 writes a second over the mesh, and
+[saving in step has stalled machines before](hiccups.md); once a minute lets a fast client double a small budget by one crash. So a node saves,
+and wakes its peers, whenever one researcher has spent another 1% of the budget, and otherwise within a minute.
+
+A hedge must be free. Marking it as such at the relay fails when the first try is lost, for then nothing is charged. So each batch has a random
+number, a node remembers the last 2,048, and of two nodes that both charged for one, the higher refunds it.
+
+A batch costs all its spectra, not only those that reach the lab. The latter depends on thresholds and on which leaf sent it, so no researcher could predict it.
+
+## What it costs
+
+`bench mesh --labs 200 --spectra-per-lab 100000 --batches-per-s 300 --mean-batch 100 --seconds 55`, on 32 cores, alternately at f08f13d (no
+guard) and 94d211b (guarded, with the default budget). Every run was at least 99.98% good.
+
+| | Without | With |
+|---|---|---|
+| Cores used | 16.48, 16.44, 15.83, 16.04 | 17.27, 16.89, 15.69, 15.64 |
+| The same, over the load generator's, whose code is unchanged | 70.1, 70.2, 70.4, 70.0 | 72.6, 71.2, 70.7, 70.8 |
+| Memory of a lab, MB | 41.2 | 42.3 |
+
+The medians differ by 0.3%, but the machine drifted by more than that. The second row takes the drift out, and says **1.1%**, or 3.4% in the worst
+pair. This is CPU at a fixed load, and not the highest rate that passes. The cost is for each batch and lab, so it weighs less in full-size labs
+and more with tiny batches; we measured neither.
+
+## What is left to an attacker
+
+On `up --guarded`, the first probe lists nothing and rebuilds nothing in bulk, and its attack with the default options takes 148 queries for
+one entry. None of its standard batches was declined. The goal was at least 100 queries an entry.
+
+**Our own probe misses that goal: 69.** We had guessed that the new options would be the danger, and that was half right. The gain comes from
+arithmetic. Weights are whole numbers up to 255, and six digits give their sum of products almost exactly, so one query reads a peak's place
+and weight together. That alone gave 117. Looking for unpredicted peaks at 0.5 Da gave 69. `as_of` and `after` make it no cheaper. But they make
+it work in a large lab, for 79% of entries in place of 12%, by removing the entries that would push the target out of the top ten.
+[docs/privacy.md](../docs/privacy.md#what-a-permitted-researcher-can-learn) has the table.
+
+We first tried expectation propagation over all likely peaks, on scores computed offline. It was unstable, and the best of 14 settings took
+90 queries in the median of nine entries. We did not try to read several entries of a window at once, which could divide the cost by up to ten.
+
+We have not defended against this. Rounded scores would break the exact decoding, which is new evidence for them, but they would change the
+score's definition, and we expect halving sets of peaks to work as before. The documents say instead that only the access list protects a spectrum.
+
+## Checks
+
+The seeded simulation runs the real decisions under 2,500 more schedules, with random policies and choices of labs. `chaos` changes
+policies and uses up budgets at a third of its labs. CHAOSRESULT
