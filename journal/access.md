@@ -49,9 +49,9 @@ guard) and 94d211b (guarded, with the default budget). Every run was at least 99
 |---|---|---|
 | Cores used | 16.48, 16.44, 15.83, 16.04 | 17.27, 16.89, 15.69, 15.64 |
 | The same, over the load generator's, whose code is unchanged | 70.1, 70.2, 70.4, 70.0 | 72.6, 71.2, 70.7, 70.8 |
-| Memory of a lab, MB | 41.2 | 42.3 |
+| Memory of a lab, MiB | 41.2 | 42.3 |
 
-The medians differ by 0.3%, but the machine drifted by more than that. The second row takes the drift out, and says **1.1%**, or 3.4% in the worst
+The medians differ by 0.3%, but the machine drifted by more than that. The second row takes the drift out, and says **1.2%**, or 3.5% in the worst
 pair. This is CPU at a fixed load, and not the highest rate that passes. The cost is for each batch and lab, so it weighs less in full-size labs
 and more with tiny batches; we measured neither.
 
@@ -75,4 +75,4 @@ score's definition, and we expect halving sets of peaks to work as before. The d
 ## Checks
 
 The seeded simulation runs the real decisions under 2,500 more schedules, with random policies and choices of labs. `chaos` changes
-policies and uses up budgets at a third of its labs. CHAOSRESULT
+policies and uses up budgets at a third of its labs.

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 pub use self::check::violations;
 use super::stage::{Lab, Stage, eventually};
 use crate::checker::Promise;
+use crate::oracle::Deposit;
 
 /// Places among the mesh's researchers.
 const CHANGING: usize = 1;
@@ -169,7 +170,7 @@ async fn send_change(
     }
 }
 
-/// One search at a time, of this lab alone, for a copy of an entry of its first deposit.
+/// One search at a time, of this lab alone, for a copy of an entry of its oldest deposit.
 async fn keep_searching(
     stage: &Stage,
     lab: &Lab,
@@ -177,13 +178,11 @@ async fn keep_searching(
     mut random: ChaCha8Rng,
 ) -> Vec<Search> {
     let (lab, token) = (&lab.listed.name, &stage.mesh.file.researchers[researcher].token);
-    let first =
-        stage.history().files.iter().find(|file| file.lab == *lab).map(|file| file.content.clone());
-    let first = first.expect("every lab starts with a deposit");
     let mut searches = Vec::new();
     while !stage.is_closed() {
         sleep(Duration::from_millis(random.random_range(300..1_000))).await;
-        let entry = first.entry(random.random_range(0..first.spectra()));
+        let Some(deposit) = oldest_deposit(stage, lab) else { continue };
+        let entry = deposit.entry(random.random_range(0..deposit.spectra()));
         let is_standard = researcher == BUDGETED || random.random_bool(0.5);
         let request = SearchRequest {
             spectra: vec![QuerySpectrum::new("", entry.spectrum)],
@@ -200,6 +199,14 @@ async fn keep_searching(
         searches.push(Search { is_standard, during: sent..stage.now(), outcome });
     }
     searches
+}
+
+/// A withdrawn deposit has no hits, whatever the policy, so searching for it would check nothing.
+fn oldest_deposit(stage: &Stage, lab: &str) -> Option<Deposit> {
+    let history = stage.history();
+    let mut files = history.files.iter().enumerate();
+    let (_, oldest) = files.find(|(file, sent)| sent.lab == lab && !history.is_withdrawn(*file))?;
+    Some(oldest.content.clone())
 }
 
 fn outcome_of(answer: SearchAnswer) -> SearchOutcome {
