@@ -70,7 +70,7 @@ MSP (3.0 µs for 23 peaks), mzSpecLib (20 µs for 212) and mzML (140 MB/s) have 
 - A seeded mutation test and a target in `fuzz/` share their invariants: no panic, every entry accounted for under its own index,
   and every accepted entry unchanged by being written and read again, which holds peptides to being canonical.
   libFuzzer ran 3.7 million inputs in 24 core-minutes, and found nothing.
-- The engines' tables in the tests are written by hand. We had no real ones, so those are the least proven part.
+- The engines' tables in the tests are written by hand. Only Comet's real files have been run, so the others are the least proven part.
 
 ## A peptide against its precursor
 
@@ -86,3 +86,47 @@ has lost its first methionine. It refuses none in the 19 files of the real feder
 
 A deposit of 0.1 may hold entries that are now faulty, and a recorded number never changes its content. So when a lab is sent
 known bytes and finds fewer entries than were recorded, it reads them again without the check.
+
+## What search engines really write
+
+A review fed 1,050 real files to version 0.1. It refused pepXML, mzIdentML, mzXML and blib, and `watch` passed over a run beside
+`results.sage.tsv` without a word.
+
+**Libraries.** blib is read with SQLite itself (`rusqlite`, compiled in, so the build still needs only a C compiler). The three XML
+formats are read on quick-xml, through the same bounded stream as mzML, which is what catches a cut. We know of no well-kept
+crate that streams them, and did not measure any.
+
+| Where blib is read | |
+|---|---|
+| In the client, which sends MGF | No SQLite in the lab's path, but HTTP and Python could not deposit a blib. |
+| **In the reader, so at the lab too** | One way for every client. The lab opens a curator's database, so views, triggers, virtual tables and computed columns are refused or switched off. It needs room for a temporary copy. |
+
+**Q-values.** Comet's table, its PIN and most pepXML have none, and the only way in was `--prefiltered`, which takes every first
+rank. On Comet's real search of `yeast_hcd`:
+
+| | Targets taken | Decoys that score as well |
+|---|---|---|
+| `--prefiltered` | 86 | 13, so about 15% are wrong |
+| Decoys / targets, at 0.01 | 48 | 0, which claims a rate of 0 from 48 spectra |
+| **(Decoys + 1) / targets**, at 0.01 | 0; the error gives the lowest q-value, 0.0208 | |
+| The same, at 0.03 | 48 | 0 |
+
+We add the one, as Percolator and Sage do. It costs a small search its default cut, and a large one almost nothing. The e-value
+goes before XCorr, because XCorr grows with length and charge. Here that loses good matches, since Comet writes 999 when it has too
+few candidates for an e-value. The table, the PIN and the pepXML give the same entries, value for value.
+
+**Traps**, from reading files of MSFragger, PeptideProphet, X!Tandem, MS-GF+, Mascot, OMSSA and Sage, and the code of blib's writers:
+
+- A PIN has a row for each rank, and Comet gives the rank only at the end of `SpecId`. Read without it, the ranks tie.
+- Percolator's results name the run only inside `PSMId`. Without it, another run's scan 17 could land on this one's.
+- For spectra without scan numbers, `start_scan` is a place in the file. A neighbour in a file sorted by mass is within 3.1 m/z, so
+  pairing by place now needs the same precursor.
+- blib adds the N-terminus's mass to the first residue's. Acetyl with Oxidation has exactly the atoms of Carboxymethyl.
+- Wrong guess: that only one way of counting would fit a misspelt `1/1,M,CAM` on `ACK`. Carbamidomethyl is also common on the
+  N-terminus, so side chains are tried first.
+
+**Old deposits.** Reading more must not change what a recorded deposit holds. An entry that 0.1 refused and that is now read
+keeps its old fault, and the second reading described above applies it.
+
+**Not proven.** No blib that Skyline wrote, and no mzXML or mzIdentML of a real converter, has been run through the readers. Their
+tests are made by hand from the schemas and from published examples.

@@ -2,6 +2,8 @@
 
 #[path = "../../crates/formats/tests/formats/invariants.rs"]
 mod invariants;
+#[path = "../../crates/formats/tests/formats/more_samples.rs"]
+mod samples;
 
 use std::fs;
 
@@ -66,5 +68,10 @@ pub fn spectrum_files(bytes: &[u8]) {
 /// The first 4 KB of real files make better ones: copy some into the corpus.
 pub fn spectrum_file_seeds() -> Vec<Vec<u8>> {
     let library = "Name: PEPK/2\nComment: Parent=235.63\nNum peaks: 1\n147.11\t20\n";
-    bytes_of(&[RUN, library, "scan\tpeptide\n8\tPEPK\n", "[Acetyl]-PEM[Oxidation]K"])
+    let pin = "SpecId\tLabel\tScanNr\tXcorr\tPeptide\nrun_8_2_1\t-1\t8\t2.5\tK.PEPK.A\n";
+    let mut seeds =
+        bytes_of(&[RUN, library, "scan\tpeptide\n8\tPEPK\n", "[Acetyl]-PEM[Oxidation]K"]);
+    seeds.extend(bytes_of(&[pin, samples::MZXML, samples::PEPXML, samples::MZIDENTML]));
+    seeds.push(samples::blib(""));
+    seeds
 }

@@ -68,7 +68,7 @@ fn peaks() {}
         ("skip_invalid" = Option<bool>, Query, description = "Leave faulty entries out instead of refusing the file."),
     ),
     request_body(content = String, content_type = "application/octet-stream",
-        description = "MGF with SEQ, MSP, sptxt or mzSpecLib text, gzipped or not."),
+        description = "MGF with SEQ, MSP, sptxt, mzSpecLib text or blib, gzipped or not."),
     responses(
         (status = 201, description = "Saved.", body = DepositReceipt),
         (status = 200, description = "These bytes were saved before.", body = DepositReceipt),

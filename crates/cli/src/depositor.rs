@@ -9,7 +9,9 @@ use anyhow::{Context, bail, ensure};
 use api::DepositReceipt;
 use client::report::printable;
 use client::{Lab, Upload};
-use formats::{FixedModification, Identifications, LibraryItem, PeptideRules, Problem};
+use formats::{
+    FixedModification, Format, Identifications, LibraryItem, PeptideRules, Problem, Summary, open,
+};
 use tokio::runtime::Runtime;
 
 use crate::connection::Connection;
@@ -52,7 +54,8 @@ pub struct Selection {
     /// Leave faulty entries out, and list them, instead of refusing the whole file.
     #[arg(long)]
     skip_invalid: bool,
-    /// Of a run with identifications, deposit only those with a q-value of at most this.
+    /// Of a run with identifications, deposit only those with a q-value of at most this. Where the
+    /// file has no q-values, they are estimated from its probabilities or its decoys.
     #[arg(long, value_name = "Q", default_value_t = 0.01)]
     max_q: f64,
     /// Make no q-value cut, because the identifications have been filtered already.
@@ -63,6 +66,12 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// `None` is for identifications that have been filtered already.
+    pub fn max_q(&self) -> anyhow::Result<Option<f64>> {
+        ensure!((0.0..=1.0).contains(&self.max_q), "--max-q must be from 0 to 1; 1% is 0.01");
+        Ok((!self.prefiltered).then_some(self.max_q))
+    }
+
     /// `path` is a library, or a run if there are `identifications`.
     pub async fn deposit(
         &self,
@@ -72,6 +81,15 @@ impl Selection {
     ) -> anyhow::Result<DepositReceipt> {
         let name = path.file_name().with_context(|| format!("{} is no file", path.display()))?;
         let name = &name.to_string_lossy();
+        // A vendor's file has gigabytes, and need not be sent to be refused. A pipe is read only once.
+        if path.is_file() || path.is_dir() {
+            let format = Format::of(open(path)?, name)?;
+            ensure!(
+                identifications.is_some() || !matches!(format, Format::MzMl | Format::MzXml),
+                "{name} is a run, which names no peptides; give its search engine's output with \
+                 --identifications"
+            );
+        }
         if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
             return Ok(lab.deposit(Upload { path, name, skip_invalid: self.skip_invalid }).await?);
         }
@@ -101,14 +119,18 @@ impl Selection {
         table: &Path,
         out: &mut Rewritten<'_>,
     ) -> anyhow::Result<()> {
-        ensure!((0.0..=1.0).contains(&self.max_q), "--max-q must be from 0 to 1; 1% is 0.01");
-        let max_q = (!self.prefiltered).then_some(self.max_q);
+        let max_q = self.max_q()?;
         let passing = Identifications::read(open(table)?, &table.to_string_lossy(), max_q)?;
+        let summary = passing.summary().clone();
         let mut items = passing.annotate(open(run)?, name)?.with_rules(self.fixed.rules());
         items.try_for_each(|item| out.add(item))?;
         let (identified, others) = (out.receipt.spectra, items.unidentified());
-        ensure!(identified > 0, "no spectrum of {name} has an identification that passes");
+        ensure!(identified > 0, nothing_passes(name, &summary, max_q));
         println!("{name}: {identified} spectra are identified and {others} are not");
+        if let Some(max_q) = max_q {
+            let (table, confidence) = (table.display(), summary.confidence);
+            println!("  by {table} at a q-value of {max_q}; q-values are {confidence}");
+        }
         Ok(())
     }
 
@@ -129,8 +151,16 @@ impl Selection {
     }
 }
 
-fn open(path: &Path) -> anyhow::Result<File> {
-    File::open(path).with_context(|| format!("cannot read {}", path.display()))
+fn nothing_passes(run: &str, table: &Summary, max_q: Option<f64>) -> String {
+    let refusal = format!("no spectrum of {run} has an identification that passes");
+    match table.lowest_q.zip(max_q).filter(|(lowest, max_q)| lowest > max_q) {
+        None => refusal,
+        Some((lowest, max_q)) => format!(
+            "{refusal} the q-value cut of {max_q}. The q-values are {}, and the lowest is \
+             {lowest:.4}. Raise --max-q, or pass --prefiltered if the file holds only accepted matches",
+            table.confidence
+        ),
+    }
 }
 
 /// The MGF that is deposited in place of a curator's file, and a receipt for what it leaves out.

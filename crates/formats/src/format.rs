@@ -1,7 +1,9 @@
 //! Telling the formats apart by content, since an upload's name proves nothing.
 
 use std::fmt;
+use std::io::Read;
 
+use crate::blib;
 use crate::fields::{is_comment, starts_with};
 use crate::lines::{BYTE_ORDER_MARK, Lines};
 use crate::problem::FileError;
@@ -10,10 +12,13 @@ use crate::problem::FileError;
 pub enum Format {
     Mgf,
     MzMl,
+    MzXml,
     Msp,
     /// SpectraST's dialect of MSP.
     Sptxt,
     MzSpecLib,
+    /// BiblioSpec's and Skyline's.
+    Blib,
 }
 
 impl fmt::Display for Format {
@@ -21,6 +26,8 @@ impl fmt::Display for Format {
         out.write_str(match self {
             Self::Mgf => "mgf",
             Self::MzMl => "mzml",
+            Self::MzXml => "mzxml",
+            Self::Blib => "blib",
             Self::Msp => "msp",
             Self::Sptxt => "sptxt",
             Self::MzSpecLib => "mzspeclib",
@@ -29,18 +36,26 @@ impl fmt::Display for Format {
 }
 
 impl Format {
+    /// Reads only the start of the file. Any SQLite database passes for a blib library.
+    pub fn of(source: impl Read + Send, file_name: &str) -> Result<Self, FileError> {
+        Self::detect(&mut Lines::open(source, file_name)?, file_name)
+    }
+
     pub(crate) fn precursor_field(self) -> &'static str {
         match self {
             Self::Mgf => "PEPMASS",
             Self::MzMl | Self::MzSpecLib => "a selected ion m/z",
+            Self::MzXml => "precursorMz",
+            Self::Blib => "precursorMZ",
             Self::Msp | Self::Sptxt => "PrecursorMZ or Parent",
         }
     }
 
     pub(crate) fn peptide_field(self) -> &'static str {
         match self {
-            Self::Mgf => "SEQ, or the run's identifications beside it",
-            Self::MzMl => "the run's identifications beside it",
+            Self::Mgf => "SEQ, or the run's identifications with --identifications",
+            Self::MzMl | Self::MzXml => "the run's identifications with --identifications",
+            Self::Blib => "peptideModSeq",
             Self::Msp | Self::Sptxt => "it in Name",
             Self::MzSpecLib => "an analyte in ProForma",
         }
@@ -65,27 +80,31 @@ impl Format {
         }
         match lines.failure() {
             Some(fault) => Err(FileError::Unreadable { file, reason: fault.to_string() }),
-            None => Err(FileError::UnknownFormat { file, advice: advice(lines.peek()) }),
+            None => Err(FileError::unknown_format(&file, first_text(lines.peek()))),
         }
     }
 }
 
-fn first_text(head: &[u8]) -> &[u8] {
+pub(crate) fn first_text(head: &[u8]) -> &[u8] {
     head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head).trim_ascii_start()
 }
 
-fn contains(head: &[u8], word: &str) -> bool {
+pub(crate) fn contains(head: &[u8], word: &str) -> bool {
     memchr::memmem::find(head, word.as_bytes()).is_some()
 }
 
-fn recognise(head: &[u8]) -> Option<Format> {
+pub(crate) fn recognise(head: &[u8]) -> Option<Format> {
+    if head.starts_with(blib::MAGIC) {
+        return Some(Format::Blib);
+    }
     let head = first_text(head);
     if starts_with(head, "<mzSpecLib") || starts_with(head, "<Spectrum=") {
         return Some(Format::MzSpecLib);
     }
     if head.starts_with(b"<") {
         let is_mzml = ["<mzML", "<indexedmzML", ":mzML "].iter().any(|tag| contains(head, tag));
-        return is_mzml.then_some(Format::MzMl);
+        let is_mzxml = contains(head, "<mzXML") || contains(head, "<msRun");
+        return is_mzml.then_some(Format::MzMl).or(is_mzxml.then_some(Format::MzXml));
     }
     // An archive holds these words too, among bytes that no text has.
     let mut text = head.split(|byte| b"\r\n".contains(byte)).take_while(|line| !line.contains(&0));
@@ -95,16 +114,4 @@ fn recognise(head: &[u8]) -> Option<Format> {
         line if starts_with(line, "Name:") => Some(Format::Msp),
         _ => None,
     })
-}
-
-fn advice(head: &[u8]) -> &'static str {
-    match first_text(head) {
-        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => "it is in UTF-16, so save it as UTF-8",
-        [b'P', b'K', 3, 4, ..] | [b'B', b'Z', b'h', ..] | [0xfd, b'7', b'z', ..] => {
-            "of compressed files only gzip is read, so unpack it first"
-        }
-        [0x1f, 0x8b, ..] => "it is gzipped twice, so unpack it once",
-        [b'{', ..] => "if it is mzSpecLib JSON, convert it to the text form",
-        _ => "convert it first, for example with msconvert",
-    }
 }

@@ -1,10 +1,9 @@
 //! What a file holds, and what is wrong with it.
 
-use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use crate::reader::Records;
+use crate::reader::{Records, open};
 use crate::{FileError, Format, PeptideRules, Problem};
 
 const MAX_LISTED_PROBLEMS: usize = 1000;
@@ -28,9 +27,7 @@ pub struct Inspection {
 
 /// Reads a whole file. An entry that names a peptide is held to a library's rules, any other to a query's.
 pub fn inspect(path: &Path, rules: PeptideRules) -> Result<Inspection, FileError> {
-    let name = path.display().to_string();
-    let file = File::open(path).map_err(|error| FileError::unreadable(&name, error))?;
-    Inspection::by_rules(file, &name, rules)
+    Inspection::by_rules(open(path)?, &path.display().to_string(), rules)
 }
 
 impl Inspection {
@@ -61,7 +58,9 @@ impl Inspection {
                 found.spectra += 1;
                 found.annotated += u64::from(record.peptide.is_some());
                 found.decoys += u64::from(record.decoy);
-                if record.peptide.is_none() && matches!(format, Format::Mgf | Format::MzMl) {
+                if record.peptide.is_none()
+                    && matches!(format, Format::Mgf | Format::MzMl | Format::MzXml)
+                {
                     record.into_query(format).map(drop)
                 } else {
                     records.library_item(record).map(drop)

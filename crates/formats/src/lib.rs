@@ -1,7 +1,8 @@
 //! Reads the files of real proteomics tools as streams of spectra.
 //!
-//! [`read_queries`] and [`read_library`] take MGF, mzML, MSP, sptxt and mzSpecLib text, gzipped or
-//! not, and tell them apart by content.
+//! [`read_queries`] and [`read_library`] take MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text and
+//! blib, gzipped or not, and tell them apart by content. [`Identifications`] puts the peptides of a
+//! search engine's output on a run's spectra.
 //!
 //! # Invariants
 //!
@@ -18,6 +19,8 @@
 //! ```
 
 mod acquisition;
+mod advice;
+mod blib;
 mod decimal;
 mod fields;
 mod format;
@@ -29,6 +32,7 @@ pub mod mgf;
 mod msp;
 mod mzml;
 mod mzspeclib;
+mod mzxml;
 mod peak_list;
 mod peptide;
 mod problem;
@@ -39,12 +43,12 @@ mod xml;
 
 pub use acquisition::Acquisition;
 pub use format::Format;
-pub use identifications::{AnnotatedRun, Identifications};
+pub use identifications::{AnnotatedRun, Confidence, Identifications, Summary, run_stem};
 pub use inspection::{Inspection, inspect};
 pub use peptide::{
     Composition, FixedModification, FixedModificationError, Peptide, PeptideError,
     PlacedModification,
 };
 pub use problem::{FileError, Problem};
-pub use reader::{LibraryReader, QueryReader, read_library, read_queries};
+pub use reader::{LibraryReader, QueryReader, open, read_library, read_queries};
 pub use record::{LibraryItem, NamedSpectrum, PeptideRules};

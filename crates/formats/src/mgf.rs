@@ -145,6 +145,21 @@ fn is_marker(line: &[u8], marker: &str) -> bool {
     starts_with(line, marker) && matches!(line[marker.len()..], [] | [b' ' | b'\t' | 0x1a, ..])
 }
 
+fn without_comment(value: &[u8]) -> &[u8] {
+    let starts_comment = |at: &usize| match value[*at] {
+        b'/' => value[..*at].last().is_none_or(u8::is_ascii_whitespace),
+        _ => is_comment(&value[*at..]),
+    };
+    &value[..(0..value.len()).find(starts_comment).unwrap_or(value.len())]
+}
+
+/// The m/z, and the charge that may follow its intensity.
+fn pepmass(value: &[u8]) -> Result<(Option<f64>, Result<Charge, Fault>), Fault> {
+    let mut words = value.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    let mz = fields::mass("PEPMASS", words.next().unwrap_or_default())?;
+    Ok((mz, Charge::parse(words.nth(1).unwrap_or_default())))
+}
+
 /// Summed scans have a range or a list of times: `61.2-63.0`, `61.2,63.0`.
 fn first_time(value: &[u8]) -> Option<f64> {
     let text = str::from_utf8(value).ok()?;
@@ -174,13 +189,13 @@ struct Header {
 impl Header {
     fn read(&mut self, record: &mut Record, key: &[u8], value: &[u8]) -> Result<(), Fault> {
         if is(key, "PEPMASS") {
-            let value = value.split(|byte| b"#;!".contains(byte)).next().unwrap_or_default();
-            let words = value.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-            let mut words = words.take_while(|word| !is_comment(word));
-            let mz = fields::mass("PEPMASS", words.next().unwrap_or_default())?;
+            let numbers = without_comment(value);
+            let (mz, charge) = pepmass(numbers)?;
             if record.precursor_mz.is_none() {
-                record.precursor_mz = mz;
-                self.charge_in_pepmass = Charge::parse(words.nth(1).unwrap_or_default())?;
+                (record.precursor_mz, self.charge_in_pepmass) = (mz, charge?);
+                if numbers.len() < value.len() {
+                    record.former_fault = pepmass(value).and_then(|(_, charge)| charge).err();
+                }
             }
         } else if is(key, "CHARGE") {
             self.has_charge_line = true;

@@ -145,8 +145,18 @@ impl Header {
             let notation = name.strip_prefix("DECOY_").unwrap_or(&name);
             record.decoy |= notation.len() < name.len();
             let listed = self.modifications.as_deref().or_else(|| list_in_name(notation));
-            let sites = SiteList::Nist(listed.unwrap_or_default());
-            record.add_peptide(notation, Peptide::with_sites(notation, sites));
+            let listed = listed.unwrap_or_default();
+            let mut peptide = Peptide::with_sites(notation, SiteList::Nist(listed));
+            if let Err(error) = &peptide
+                && let Ok(by_place) = Peptide::with_sites(notation, SiteList::MisspeltNist(listed))
+                && !by_place.has_hidden_mass()
+            {
+                let (text, error) = (excerpt(notation), error.clone());
+                record.former_fault = Some(Fault::Peptide { text, error });
+                record.warning = Some(Fault::MisspeltResidue(excerpt(listed)));
+                peptide = Ok(by_place);
+            }
+            record.add_peptide(notation, peptide);
         }
         record.charge = record.charge.or(record.peptide_charge());
         record.precursor_mz = record.precursor_mz.or(self.parent);
@@ -156,7 +166,7 @@ impl Header {
             });
             record.note(outcome, None);
         }
-        record.warning = record.peaks.miscount(self.announced_peaks);
+        record.warning = record.warning.take().or(record.peaks.miscount(self.announced_peaks));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{fmt, io};
 
+use crate::advice;
 use crate::peptide::{Mismatch, PeptideError};
 
 /// Room for a profile spectrum, in 16 MB.
@@ -14,13 +15,26 @@ pub enum FileError {
     Unreadable { file: String, reason: String },
     #[error("{file}: the file is empty")]
     Empty { file: String },
-    #[error("{file}: this is not MGF, mzML, MSP, sptxt or mzSpecLib text; {advice}")]
-    UnknownFormat { file: String, advice: &'static str },
+    #[error("{file}: this is not MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text or blib; {advice}")]
+    UnknownFormat {
+        file: String,
+        advice: &'static str,
+        /// It looks like a search engine's output.
+        identifications: bool,
+    },
+    #[error("{file}: this is a folder; {advice}")]
+    Folder { file: String, advice: &'static str },
     #[error("{file}: {reason}")]
     Identifications { file: String, reason: String },
 }
 
 impl FileError {
+    pub(crate) fn unknown_format(file: &str, head: &[u8]) -> Self {
+        let advice = advice::for_file(head, file);
+        let identifications = [advice::IDENTIFICATIONS, advice::TABLE].contains(&advice);
+        Self::UnknownFormat { file: file.to_owned(), advice, identifications }
+    }
+
     pub(crate) fn unreadable(file: &str, reason: impl fmt::Display) -> Self {
         Self::Unreadable { file: file.to_owned(), reason: reason.to_string() }
     }
@@ -98,6 +112,10 @@ pub(crate) enum Fault {
     TooManyPeaks,
     #[error("the entry announces {announced} peaks but has {found}, which are all that is used")]
     PeakCount { announced: usize, found: usize },
+    #[error(
+        "a residue in the modifications \"{0}\" is not the sequence's, so its position is used"
+    )]
+    MisspeltResidue(String),
     #[error("END IONS is missing before the next BEGIN IONS")]
     Unclosed,
     #[error("\"{0}\" belongs to no entry; the line that starts its entry is missing or damaged")]

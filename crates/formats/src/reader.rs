@@ -1,13 +1,25 @@
 //! Opening a file, and numbering its entries.
 
+use std::fs::File;
 use std::io::Read;
+use std::path::Path;
 
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
-use crate::{Format, mgf, msp, mzml, mzspeclib};
+use crate::{Format, advice, blib, mgf, msp, mzml, mzspeclib, mzxml};
 
 const MAX_WARNINGS: usize = 100;
+
+/// Opens a file for any of the readers. For a vendor's folder, the error says how to convert it.
+pub fn open(path: &Path) -> Result<File, FileError> {
+    let file = path.display().to_string();
+    if path.is_dir() {
+        return Err(FileError::Folder { file, advice: advice::for_folder(path) });
+    }
+    File::open(path)
+        .map_err(|error| FileError::unreadable(&file, format!("cannot read it: {error}")))
+}
 
 /// Streams a file's MS2 spectra. `file_name` serves only in messages.
 pub fn read_queries<'a>(
@@ -85,6 +97,8 @@ impl<'a> Records<'a> {
         let parser: Box<dyn Parser + 'a> = match format {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines.into_input())),
+            Format::MzXml => Box::new(mzxml::MzXml::new(lines.into_input())),
+            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file)?),
             Format::Msp | Format::Sptxt => Box::new(msp::Msp::new(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };

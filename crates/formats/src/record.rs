@@ -33,7 +33,8 @@ pub enum LibraryItem {
 pub struct PeptideRules {
     /// Added to every site of theirs on which the file has nothing.
     pub fixed: Vec<FixedModification>,
-    /// Takes a peptide whatever its precursor, as version 0.1 did. For restoring its deposits.
+    /// Takes a peptide whatever its precursor, as version 0.1 did, and refuses the few entries that
+    /// it could not read. For restoring its deposits.
     pub any_mass: bool,
 }
 
@@ -62,6 +63,8 @@ pub(crate) struct Record {
     pub decoy: bool,
     /// The first fault that spoils the entry for any use, and its line.
     pub fault: Option<(Fault, Option<u64>)>,
+    /// Why version 0.1 left out an entry that is now read.
+    pub former_fault: Option<Fault>,
     /// An oddity that leaves the entry usable.
     pub warning: Option<Fault>,
 }
@@ -127,6 +130,9 @@ impl Record {
         let index = self.index;
         if self.decoy {
             return Ok(LibraryItem::Decoy { index });
+        }
+        if let Some(fault) = self.former_fault.take().filter(|_| rules.any_mass) {
+            return Err(self.finding(fault));
         }
         let spectrum = self.take_spectrum(format)?;
         let peptide = self.peptide.take().unwrap_or(Err(Fault::NoPeptide(format.peptide_field())));

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::io::{self, BufReader, Read};
+use std::str::FromStr;
 
 use quick_xml::events::{BytesEnd, BytesStart, Event};
 use quick_xml::{Error, Reader, XmlVersion};
@@ -88,6 +89,29 @@ impl Element<'_> {
         let found = found.map_err(|error| Fault::Xml(format!("in <{}>: {error}", self.name())))?;
         Ok(found
             .map(|found| found.normalized_value(XmlVersion::Implicit1_0).unwrap_or(found.value)))
+    }
+
+    /// An attribute, which is empty if it is missing.
+    pub fn text(&self, name: &str) -> Result<Cow<'_, str>, Fault> {
+        Ok(self.attribute(name)?.unwrap_or_default())
+    }
+
+    /// An attribute that a format has renamed between its versions.
+    pub fn either(&self, name: &str, old_name: &str) -> Result<Cow<'_, str>, Fault> {
+        self.attribute(name)?.map_or_else(|| self.text(old_name), Ok)
+    }
+
+    /// `None` if the attribute is missing or malformed.
+    pub fn number<T: FromStr>(&self, name: &str) -> Result<Option<T>, Fault> {
+        Ok(self.text(name)?.trim().parse().ok())
+    }
+
+    pub fn flag(&self, name: &str) -> Result<Option<bool>, Fault> {
+        Ok(match &*self.text(name)? {
+            "1" | "true" | "True" | "Y" => Some(true),
+            "0" | "false" | "False" | "N" => Some(false),
+            _ => None,
+        })
     }
 
     /// A `cvParam`'s accession and value.

@@ -9,12 +9,12 @@ use crate::depositor::{LabChoice, Selection, announce, blames_the_file};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// MGF with SEQ, MSP, sptxt or mzSpecLib text, gzipped or not. Each is one deposit, saved whole
-    /// or not at all. Depositing a file again adds nothing.
+    /// MGF with SEQ, MSP, sptxt, mzSpecLib text or blib, gzipped or not. Each is one deposit, saved
+    /// whole or not at all. Depositing a file again adds nothing.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
-    /// The FILEs are runs (mzML or MGF), and this mzTab or TSV from a search engine names their
-    /// peptides.
+    /// The FILEs are runs (mzML, mzXML or MGF), and this pepXML, mzIdentML, mzTab, TSV or PIN
+    /// from a search engine names their peptides.
     #[arg(long, value_name = "TABLE")]
     identifications: Option<PathBuf>,
     #[command(flatten)]

@@ -1,16 +1,21 @@
 //! `spectramesh inspect`: what a file holds, without a mesh.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+
 use std::process::ExitCode;
 
-use formats::{Inspection, Problem};
+use client::report::printable;
+use formats::{FileError, Identifications, Inspection, Problem, Summary};
 use serde_json::json;
 
 use crate::depositor::FixedModifications;
 
+const USUAL_MAX_Q: f64 = 0.01;
+
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An MGF, mzML, MSP, sptxt or mzSpecLib text file, gzipped or not.
+    /// Spectra (MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text or blib) or identifications (pepXML,
+    /// mzIdentML, mzTab, TSV or PIN), gzipped or not.
     file: PathBuf,
     #[command(flatten)]
     fixed: FixedModifications,
@@ -21,7 +26,17 @@ pub struct Arguments {
 
 /// Fails when the file cannot be read to its end. Faulty entries alone are reported, but are no failure.
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let inspection = match formats::inspect(&arguments.file, arguments.fixed.rules()) {
+    let mut outcome = formats::inspect(&arguments.file, arguments.fixed.rules());
+    if let Err(FileError::UnknownFormat { identifications: true, .. }) = outcome {
+        match summarise(&arguments.file) {
+            Ok(summary) => {
+                print_identifications(&arguments, &summary);
+                return Ok(ExitCode::SUCCESS);
+            }
+            Err(error) => outcome = Err(error),
+        }
+    }
+    let inspection = match outcome {
         Ok(inspection) => inspection,
         Err(error) if arguments.json => {
             eprintln!("error: {error}");
@@ -40,6 +55,36 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_summary(&arguments, &inspection);
     }
     Ok(if inspection.whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// With the usual cut, if one can be made.
+fn summarise(file: &Path) -> Result<Summary, FileError> {
+    let read = |max_q| Identifications::read(formats::open(file)?, &file.to_string_lossy(), max_q);
+    Ok(read(Some(USUAL_MAX_Q)).or_else(|_| read(None))?.summary().clone())
+}
+
+fn print_identifications(arguments: &Arguments, summary: &Summary) {
+    let Summary { format, runs, confidence, matches, passing, lowest_q } = summary;
+    let passing = lowest_q.map_or(0, |_| *passing);
+    if arguments.json {
+        let described = json!({
+            "format": format, "spectra": 0, "annotated": 0, "problems": [], "whole": true,
+            "runs": runs, "matches": matches, "q_values": confidence.to_string(),
+            "lowest_q": lowest_q, "passing": passing,
+        });
+        return println!("{described}");
+    }
+    println!("file         {}", arguments.file.display());
+    println!("format       {format}");
+    println!("runs         {}", printable(&Vec::from_iter(runs.iter().cloned()).join(", ")));
+    println!("matches      {matches} of the first rank");
+    println!("q-values     {confidence}");
+    if let Some(lowest_q) = lowest_q {
+        println!(
+            "passing      {passing} at a q-value of {USUAL_MAX_Q}; the lowest is {lowest_q:.4}"
+        );
+    }
+    println!("It holds no spectra. Deposit its run, and give this file with --identifications.");
 }
 
 fn as_json(inspection: &Inspection) -> serde_json::Value {

@@ -24,7 +24,7 @@ const INCOMPLETE: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// MGF or mzML, gzipped or not.
+    /// MGF, mzML or mzXML, gzipped or not.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Write to a .tsv, .json, .mztab or .txt file instead of showing a table.
@@ -233,7 +233,7 @@ fn read_batches(
     let bytes_read = ProgressBar::hidden();
     let mut skipped = 0;
     for (file, path) in arguments.files.iter().enumerate() {
-        let source = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let source = formats::open(path)?;
         let mut entries =
             formats::read_queries(bytes_read.wrap_read(source), &path.to_string_lossy())?;
         loop {

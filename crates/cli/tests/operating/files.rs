@@ -51,3 +51,18 @@ async fn a_fixed_modification_is_asked_for_and_searched_and_no_report_does_harm(
     );
     assert_eq!(fs::read_to_string(operator.path("run.txt")).unwrap(), LIBRARY);
 }
+
+#[tokio::test]
+async fn watch_pairs_a_run_with_sages_table_and_names_what_it_leaves() {
+    let operator = Operator::of_labs(1).await;
+    let table = "peptide\tfilename\tscannr\tlabel\tspectrum_q\nPEPK\tX.mgf\tb\t1\t0.001\n";
+    fs::create_dir_all(operator.path("new/Y.d/AcqData")).unwrap();
+    fs::write(operator.path("new/X.mgf"), LIBRARY.replace("SEQ=", "NOTE=")).unwrap();
+    fs::write(operator.path("new/Z.mzML"), "<mzML></mzML>").unwrap();
+    fs::write(operator.path("new/results.sage.tsv"), table).unwrap();
+    let _watch = operator.start("watch", "watch new --settle 0 --mesh mesh --lab lab-0000");
+    let said = operator.await_text("watch.out", "Z.mzML is left: no identifications").await;
+    assert!(said.contains("X.mgf: saved at lab-0000") && said.contains("Agilent"), "{said}");
+    assert!(operator.fail("search new/Y.d --mesh mesh").contains("Agilent"));
+    assert!(operator.run("inspect new/results.sage.tsv --json").contains("\"passing\":1"));
+}

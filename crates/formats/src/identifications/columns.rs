@@ -1,5 +1,6 @@
 //! Finding the columns of mzTab and of each search engine's table, by name.
 
+use super::confidence::ScoreKind;
 use super::reference::Numbers;
 
 /// Names are folded, and come in order of preference.
@@ -59,7 +60,12 @@ pub(super) struct Columns {
     pub sites: Sites,
     pub charge: Option<usize>,
     pub precursor_mz: Option<usize>,
+    pub neutral_mass: Option<usize>,
     pub q_value: Option<usize>,
+    pub score: Option<(usize, ScoreKind)>,
+    pub percolator_id: Option<usize>,
+    /// Percolator's input, in which only the id may give the rank.
+    pub is_pin: bool,
     pub rank: Option<usize>,
     pub decoy: Option<usize>,
     /// Percolator's: 1 for a target, -1 for a decoy.
@@ -101,6 +107,12 @@ impl Columns {
             ),
         };
         let q_value = any(&Q_VALUE).or(q_value_score.and_then(one));
+        let scores = names.iter().enumerate().filter_map(|(column, name)| {
+            // FragPipe has dropped "PeptideProphet" from this column's name.
+            let is_prophets = name == "probability" && matches!(sites, Sites::FragPipe(_));
+            let name = if is_prophets { "peptideprophetprobability" } else { name };
+            Some((column, ScoreKind::named(name)?))
+        });
         Ok(Self {
             count: names.len(),
             spectrum: spectrum.ok_or("no column names the spectrum; call it scan or title")?,
@@ -110,7 +122,11 @@ impl Columns {
             charge: any(&CHARGE),
             precursor_mz: any(&PRECURSOR),
             q_value: q_value.or_else(|| names.iter().position(|name| is_match_q_value(name))),
-            rank: any(&["rank", "optglobalrank", "num"]),
+            neutral_mass: any(&["expneutralmass"]),
+            score: scores.min_by_key(|&(_, kind)| kind),
+            percolator_id: any(&["psmid", "specid"]),
+            is_pin: ["specid", "label", "scannr"].iter().all(|name| one(name).is_some()),
+            rank: any(&["rank", "optglobalrank", "num", "hitrank"]),
             decoy: any(&DECOY),
             label: one("label"),
             proteins: any(&PROTEINS),

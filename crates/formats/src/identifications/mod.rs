@@ -1,24 +1,52 @@
 //! A run as it leaves a search engine: spectra in one file, and their peptides in a table.
 
 mod columns;
+mod confidence;
+mod mzidentml;
+mod pepxml;
 mod reference;
 mod table;
+mod tsv;
 
 use std::collections::HashMap;
 use std::io::Read;
 
+pub use self::confidence::Confidence;
 use self::reference::{Reference, scan_in};
 use self::table::{Match, Table};
+pub use self::table::{Summary, run_stem};
+use crate::advice;
 use crate::fields::Charge;
+use crate::format::{contains, first_text, recognise};
+use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
 use crate::record::{LibraryItem, PeptideRules, Record};
 use crate::text::excerpt;
+use crate::xml::Elements;
 
 /// Leaves room for an engine's correction by three isotopes.
 const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
+/// A place in the file says little, so the precursors must then be the same but for isotopes.
+const SAME_PRECURSOR_MZ: f64 = 0.03;
+const ISOTOPE_STEP: f64 = 1.003_35;
 
-/// The rows of an mzTab or TSV file that pass the q-value cut.
+/// Why a file of identifications is refused. None is used in part, since q-values may depend on all of it.
+struct Stop(String);
+
+impl From<String> for Stop {
+    fn from(reason: String) -> Self {
+        Self(reason)
+    }
+}
+
+impl From<Fault> for Stop {
+    fn from(fault: Fault) -> Self {
+        Self(fault.to_string())
+    }
+}
+
+/// The matches of a pepXML, mzIdentML, mzTab, TSV or PIN file that pass the q-value cut.
 ///
 /// ```
 /// let table = "scan\tpeptide\tcharge\tq-value\n7\tPEPK\t2\t0.001\n8\tPEPR\t2\t0.2\n";
@@ -40,7 +68,15 @@ impl Identifications {
         file_name: &str,
         max_q: Option<f64>,
     ) -> Result<Self, FileError> {
-        Ok(Self { file: file_name.to_owned(), table: Table::read(source, file_name, max_q)? })
+        let file = file_name.to_owned();
+        match read_table(Lines::open(source, file_name)?, file_name, max_q) {
+            Ok(table) => Ok(Self { file, table }),
+            Err(Stop(reason)) => Err(FileError::Identifications { file, reason }),
+        }
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.table.summary
     }
 
     /// Streams the run's identified spectra. Where the table covers several runs, `run_name` picks one.
@@ -68,6 +104,26 @@ impl Identifications {
     }
 }
 
+fn read_table(mut lines: Lines<'_>, name: &str, max_q: Option<f64>) -> Result<Table, Stop> {
+    let head = first_text(lines.peek());
+    let has_root = |root| head.starts_with(b"<") && contains(head, root);
+    let mut table = Table::new("tsv", max_q);
+    if has_root("msms_pipeline_analysis") {
+        table.summary.format = "pepxml";
+        pepxml::read(Elements::new(lines.into_input()), &mut table)?;
+    } else if has_root("<MzIdentML") || has_root("<mzIdentML") || has_root(":MzIdentML ") {
+        table.summary.format = "mzidentml";
+        mzidentml::read(Elements::new(lines.into_input()), &mut table)?;
+    } else {
+        let other = advice::known(head, name).or(recognise(head).map(|_| "it holds spectra"));
+        tsv::read(lines, &mut table).map_err(|stop| match other {
+            Some(advice) => format!("this is not pepXML, mzIdentML, mzTab or TSV; {advice}").into(),
+            None => stop,
+        })?;
+    }
+    Ok(table.finish()?)
+}
+
 /// The identified spectra in the run's order, and then a problem for each row that found no spectrum.
 pub struct AnnotatedRun<'a> {
     records: Records<'a>,
@@ -92,10 +148,12 @@ impl AnnotatedRun<'_> {
     /// Takes the rows that speak of this spectrum, by the surest reference that any of them has.
     fn claim(&mut self, record: &Record) -> Vec<Match> {
         let title = record.title.as_deref();
+        let scan = record.scan.or(title.and_then(scan_in));
+        let position = record.position.unwrap_or(record.index.into());
         let references = [
             title.map(|title| Reference::Title(title.to_owned())),
-            record.scan.or(title.and_then(scan_in)).map(Reference::Scan),
-            Some(Reference::Position(record.position.unwrap_or(record.index.into()))),
+            Some(scan.map_or(Reference::Ordinal(position + 1), Reference::Scan)),
+            Some(Reference::Position(position)),
         ];
         for reference in references.into_iter().flatten() {
             let places = self.places.get(&reference).into_iter().flatten();
@@ -113,7 +171,7 @@ impl AnnotatedRun<'_> {
         let row = std::iter::from_fn(|| self.unclaimed.pop()).flatten().next()?;
         let fault =
             Fault::Orphan { spectrum: excerpt(&row.spectrum), run: self.records.file.clone() };
-        Some(Finding::between_entries(fault, Some(row.line)).in_file(&self.table_file))
+        Some(Finding::between_entries(fault, row.line).in_file(&self.table_file))
     }
 }
 
@@ -151,18 +209,29 @@ fn agrees(row: &Match, record: &Record, reference: &Reference) -> bool {
     let charges_differ = row.charge.known().is_some()
         && record.charge.known().is_some()
         && row.charge.and(record.charge) == Charge::Several;
-    precursors
-        .is_none_or(|(listed, measured)| (listed - measured).abs() <= MAX_PRECURSOR_DISAGREEMENT)
-        && (!charges_differ || matches!(reference, Reference::Title(_)))
+    let differs_by = |limit: &dyn Fn(f64) -> bool| precursors.map(|(a, b)| limit((a - b).abs()));
+    let is_near = differs_by(&|difference| difference <= MAX_PRECURSOR_DISAGREEMENT);
+    let step = ISOTOPE_STEP / f64::from(row.charge.or(record.charge).known().unwrap_or(1));
+    let is_same = differs_by(&|difference| {
+        (0..=3).any(|steps| (difference - f64::from(steps) * step).abs() <= SAME_PRECURSOR_MZ)
+    });
+    match reference {
+        Reference::Title(_) => is_near != Some(false),
+        Reference::Scan(_) => is_near != Some(false) && !charges_differ,
+        Reference::Position(_) => is_same != Some(false) && !charges_differ,
+        Reference::Ordinal(_) => is_same == Some(true) && !charges_differ,
+    }
 }
 
-/// The rows with the lowest q-value decide. mzTab repeats a match for each of its proteins.
+/// The lowest q-value decides, and then the score. mzTab repeats a match for each of its proteins.
 fn identify(record: &mut Record, rows: Vec<Match>) {
-    let best = rows.iter().map(|row| row.q_value).fold(f64::INFINITY, f64::min);
+    let merit =
+        |row: &Match| (row.q_value.unwrap_or(f64::INFINITY), row.score.is_none(), row.score);
+    let best = rows.iter().map(merit).reduce(|best, other| if other < best { other } else { best });
     let mut charge = Charge::Unstated;
     record.peptide = None;
     record.decoy = true;
-    for row in rows.into_iter().filter(|row| row.q_value == best) {
+    for row in rows.into_iter().filter(|row| Some(merit(row)) == best) {
         record.add_peptide(&row.notation, row.peptide);
         record.decoy &= row.decoy;
         charge = charge.and(row.charge);

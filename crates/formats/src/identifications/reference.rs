@@ -9,6 +9,8 @@ pub(super) enum Reference {
     Scan(u64),
     /// The place in the file, from 0.
     Position(u64),
+    /// The place from 1, which engines write as the scan number of a spectrum that has none.
+    Ordinal(u64),
 }
 
 /// What a bare number in a column stands for.
@@ -28,7 +30,10 @@ pub(super) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
         (Err(_), _) => {
             let position =
                 text.strip_prefix("index=").and_then(leading_integer).map(Reference::Position);
-            let scan = scan_in(text).map(Reference::Scan);
+            // Waters and Bruker count the scans anew in each function or frame.
+            let is_unique = !text.contains("function=") && !text.contains("frame=");
+            let scan = scan_in(text).or_else(|| Some(PercolatorId::parse(text)?.scan));
+            let scan = scan.filter(|_| is_unique).map(Reference::Scan);
             [title].into_iter().chain(scan).chain(position).collect()
         }
     }
@@ -50,5 +55,31 @@ pub(super) fn scan_in(title: &str) -> Option<u64> {
         (Some(pair), _) => pair[0],
         (None, &[.., scan, Some(1..=9), Some(1)]) => scan,
         _ => None,
+    }
+}
+
+/// What engines put into Percolator's ids: `run_17_2_1`, or MSFragger's `run.17.17.2_1`.
+pub(super) struct PercolatorId<'a> {
+    pub run: Option<&'a str>,
+    pub scan: u64,
+    pub charge: u8,
+    pub rank: u64,
+}
+
+impl<'a> PercolatorId<'a> {
+    pub fn parse(id: &'a str) -> Option<Self> {
+        let (rest, rank) = id.rsplit_once('_')?;
+        let (rest, charge) = rest.rsplit_once(['_', '.'])?;
+        let (run, scan) = rest.rsplit_once(['_', '.'])?;
+        let is_dotted = rest[run.len()..].starts_with('.');
+        let run = if is_dotted { run.rsplit_once('.')?.0 } else { run.split("_SII_").next()? };
+        // Crux has `target_0` or `decoy_0` in place of the run.
+        let is_crux = matches!(run.split_once('_'), Some(("target" | "decoy", file)) if file.parse::<u32>().is_ok());
+        Some(Self {
+            run: (!is_crux).then_some(run),
+            scan: scan.parse().ok()?,
+            charge: charge.parse().ok().filter(|charge| (1..=20).contains(charge))?,
+            rank: rank.parse().ok()?,
+        })
     }
 }

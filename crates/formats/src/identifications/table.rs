@@ -1,72 +1,165 @@
-//! Reading the rows of an mzTab or TSV file.
+//! The first-ranked matches of a search, whatever file they came from.
 
-use std::collections::{BTreeSet, HashMap};
-use std::io::Read;
+use std::collections::BTreeSet;
 
-use super::columns::{Columns, Sites, fold, is_match_q_value};
-use super::reference::{Reference, references};
+use super::columns::{fold, is_match_q_value};
+use super::confidence::{self, Confidence, Score, ScoreKind};
+use super::reference::Reference;
 use crate::fields::{self, Charge};
-use crate::lines::{Line, Lines};
-use crate::peptide::{Peptide, PeptideError, SiteList};
-use crate::problem::{Fault, FileError};
-use crate::text::{excerpt, leading_integer};
+use crate::peptide::{Peptide, PeptideError};
+use crate::text::excerpt;
 
-/// The passing rows stay in memory while the run streams by. This is room for about two million.
+/// The rows stay in memory while the run streams by. This is room for about two million.
 const MAX_KEPT_BYTES: usize = 1 << 30;
 const MAX_RUNS: usize = 100_000;
 
 /// One row: a spectrum, and the peptide that an engine matched to it.
 #[derive(Clone)]
 pub(super) struct Match {
-    pub line: u64,
-    run: String,
+    pub line: Option<u64>,
+    pub run: String,
     pub spectrum: String,
     pub references: Vec<Reference>,
     pub notation: String,
     pub peptide: Result<Peptide, PeptideError>,
     pub charge: Charge,
     pub precursor_mz: Option<f64>,
-    pub q_value: f64,
+    pub q_value: Option<f64>,
+    pub score: Option<Score>,
     pub decoy: bool,
+    /// The file itself says that this match is not to be believed.
+    pub rejected: bool,
 }
 
-#[derive(Clone, Default)]
+impl Default for Match {
+    fn default() -> Self {
+        Self {
+            line: None,
+            run: String::new(),
+            spectrum: String::new(),
+            references: Vec::new(),
+            notation: String::new(),
+            peptide: Err(PeptideError::Empty),
+            charge: Charge::Unstated,
+            precursor_mz: None,
+            q_value: None,
+            score: None,
+            decoy: false,
+            rejected: false,
+        }
+    }
+}
+
+impl Match {
+    /// Takes one of the named values that pepXML and mzIdentML list for a match.
+    pub fn add_score(&mut self, name: &str, value: &str) {
+        let name = fold(name);
+        if name == "targetdecoy" {
+            self.decoy |= value == "decoy";
+        } else if is_match_q_value(&name) {
+            // Of several, such as the engine's and Percolator's, the later is the one to go by.
+            let q_value = value.trim().parse().ok().filter(|q: &f64| (0.0..=1.0).contains(q));
+            self.q_value = q_value.or(self.q_value);
+        } else if let Some(score) = ScoreKind::named(&name).and_then(|kind| kind.read(value))
+            && self.score.is_none_or(|earlier| score < earlier)
+        {
+            self.score = Some(score);
+        }
+    }
+}
+
+/// What a file of identifications holds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Summary {
+    /// `mztab`, `tsv`, `pin`, `pepxml` or `mzidentml`.
+    pub format: &'static str,
+    /// As [`run_stem`] gives them. It is empty where the file names none.
+    pub runs: BTreeSet<String>,
+    pub confidence: Confidence,
+    /// First-ranked matches, decoys included.
+    pub matches: u64,
+    /// The targets among them that pass the cut.
+    pub passing: u64,
+    /// Of any target.
+    pub lowest_q: Option<f64>,
+}
+
+#[derive(Clone)]
 pub(super) struct Table {
+    pub summary: Summary,
+    max_q: Option<f64>,
     matches: Vec<Match>,
-    /// Of all rows, passing or not.
-    runs: BTreeSet<String>,
+    kept_bytes: usize,
 }
 
 impl Table {
-    pub fn read(
-        source: impl Read + Send,
-        file: &str,
-        max_q: Option<f64>,
-    ) -> Result<Self, FileError> {
-        let refuse = |reason| FileError::Identifications { file: file.to_owned(), reason };
-        let mut lines = Lines::open(source, file)?;
-        let mut reader = TableReader { max_q, ..TableReader::default() };
-        while let Some(line) =
-            lines.next().map_err(|stop| FileError::unreadable(file, stop.fault))?
-        {
-            reader
-                .read(&line)
-                .map_err(|reason| refuse(format!("line {}: {reason}", line.number)))?;
+    pub fn new(format: &'static str, max_q: Option<f64>) -> Self {
+        let (runs, confidence) = (BTreeSet::new(), Confidence::Unknown);
+        let summary = Summary { format, runs, confidence, matches: 0, passing: 0, lowest_q: None };
+        Self { summary, max_q, matches: Vec::new(), kept_bytes: 0 }
+    }
+
+    pub fn needs_q_values(&self) -> bool {
+        self.max_q.is_some()
+    }
+
+    /// Accounts for memory that a reader keeps until the end of the file.
+    pub fn reserve(&mut self, bytes: usize) -> Result<(), String> {
+        self.kept_bytes += bytes;
+        if self.kept_bytes > MAX_KEPT_BYTES || self.summary.runs.len() > MAX_RUNS {
+            return Err("the table is too large; split it by run".into());
         }
-        match reader.columns {
-            Some(_) => Ok(reader.table),
-            None => Err(refuse(
-                "there is no table of matches; give mzTab with a PSM section, or TSV".into(),
-            )),
+        Ok(())
+    }
+
+    pub fn add_run(&mut self, run: &str) -> Result<(), String> {
+        if run.is_empty() || self.summary.runs.contains(run) {
+            return Ok(());
         }
+        self.summary.runs.insert(run.to_owned());
+        self.reserve(run.len())
+    }
+
+    pub fn add(&mut self, row: Match) -> Result<(), String> {
+        self.summary.matches += 1;
+        if let Some(q_value) = row.q_value {
+            self.summary.confidence = Confidence::Stated;
+            self.summary.note_q_value(&row);
+            if self.max_q.is_some_and(|max_q| q_value > max_q) {
+                return Ok(());
+            }
+        }
+        let texts = row.run.len() + 3 * (row.spectrum.len() + row.notation.len());
+        self.matches.push(row);
+        self.reserve(size_of::<Match>() + 2 * size_of::<Reference>() + texts)
+    }
+
+    /// Makes the cut, once every row is known.
+    pub fn finish(mut self) -> Result<Self, String> {
+        if let Some(max_q) = self.max_q {
+            if self.summary.confidence == Confidence::Unknown && !self.matches.is_empty() {
+                self.summary.confidence = confidence::estimate(&mut self.matches);
+                if self.summary.confidence == Confidence::Unknown {
+                    return Err("there are no q-values, and no probabilities or scored decoys \
+                        to estimate them from; search again with decoys, or pass --prefiltered if \
+                        the file holds only accepted matches"
+                        .into());
+                }
+                self.matches.iter().for_each(|row| self.summary.note_q_value(row));
+            }
+            self.matches.retain(|row| row.q_value.is_some_and(|q_value| q_value <= max_q));
+        }
+        self.matches.retain(|row| !row.rejected);
+        self.summary.passing = self.matches.iter().filter(|row| !row.decoy).count() as u64;
+        Ok(self)
     }
 
     /// The passing rows of one run, last first. A table of a single run fits a file of any name.
     pub fn into_run(mut self, run_name: &str) -> Result<Vec<Match>, String> {
-        if self.runs.len() > 1 {
+        if self.summary.runs.len() > 1 {
             let run = run_stem(run_name);
-            if !self.runs.contains(&run) {
-                let runs = excerpt(Vec::from_iter(self.runs).join(", "));
+            if !self.summary.runs.contains(&run) {
+                let runs = excerpt(Vec::from_iter(self.summary.runs).join(", "));
                 return Err(format!(
                     "none of its runs ({runs}) is \"{run}\"; give the run the name it was searched under"
                 ));
@@ -78,161 +171,34 @@ impl Table {
     }
 }
 
-#[derive(Default)]
-struct TableReader {
-    max_q: Option<f64>,
-    table: Table,
-    kept_bytes: usize,
-    columns: Option<Columns>,
-    is_mztab: bool,
-    /// mzTab's `ms_run[1]`, and the file that it stands for.
-    run_locations: HashMap<String, String>,
-    q_value_score: Option<String>,
-}
-
-impl TableReader {
-    fn read(&mut self, line: &Line<'_>) -> Result<(), String> {
-        let text = String::from_utf8_lossy(line.untrimmed);
-        let cells: Vec<&str> = text.split('\t').map(|cell| cell.trim().trim_matches('"')).collect();
-        match (cells[0].trim_start_matches('\u{feff}'), self.columns.is_some()) {
-            ("MTD" | "COM", false) => self.read_metadata(&cells),
-            ("PSH", false) => self.read_header(&cells)?,
-            ("PSM", true) => self.read_row(&cells, line)?,
-            _ if self.is_mztab => {}
-            // A remark, or Comet's version, before the header.
-            (first, false) if cells.len() == 1 || first.starts_with("CometVersion") => {}
-            (_, false) => self.read_header(&cells)?,
-            (_, true) => self.read_row(&cells, line)?,
-        }
-        if self.kept_bytes > MAX_KEPT_BYTES || self.table.runs.len() > MAX_RUNS {
-            return Err("the table is too large; split it by run".into());
-        }
-        Ok(())
-    }
-
-    fn read_metadata(&mut self, cells: &[&str]) {
-        self.is_mztab = true;
-        let ["MTD", key, value, ..] = cells else { return };
-        if let Some(run) = key.strip_suffix("-location") {
-            self.kept_bytes += size_of::<(String, String)>() + key.len() + value.len();
-            self.run_locations.insert(run.to_owned(), run_stem(&value.replace("%20", " ")));
-        } else if key.starts_with("psm_search_engine_score") && is_match_q_value(&fold(value)) {
-            self.q_value_score.get_or_insert(fold(&key["psm_".len()..]));
-        }
-    }
-
-    fn read_header(&mut self, cells: &[&str]) -> Result<(), String> {
-        let columns = Columns::find(cells, self.q_value_score.as_deref())?;
-        if self.max_q.is_some() && columns.q_value.is_none() {
-            return Err("no column has q-values; call it q-value, or pass --prefiltered if the table holds only accepted matches".into());
-        }
-        self.columns = Some(columns);
-        Ok(())
-    }
-
-    fn read_row(&mut self, cells: &[&str], line: &Line<'_>) -> Result<(), String> {
-        let Some(columns) = &self.columns else { return Ok(()) };
-        if !line.terminated && cells.len() < columns.count {
-            return Err(Fault::CutOff.to_string());
-        }
-        let row = Row { cells, columns };
-        let (run, spectrum) = row.spectrum(&self.run_locations);
-        if !self.table.runs.contains(&run) {
-            self.kept_bytes += run.len();
-            self.table.runs.insert(run.clone());
-        }
-        let q_value = row.q_value().map_err(|fault| fault.to_string())?;
-        let passes = self.max_q.is_none_or(|max_q| q_value <= max_q);
-        let rank = row.cell(columns.rank).and_then(leading_integer);
-        let Some(notation) = row.cell(Some(columns.peptide)) else { return Ok(()) };
-        if !passes || rank.is_some_and(|rank| rank > 1) {
-            return Ok(());
-        }
-        let peptide = row.peptide(notation);
-        let charge = Charge::parse(row.cell(columns.charge).unwrap_or_default().as_bytes());
-        let in_notation = peptide.as_ref().ok().and_then(Peptide::charge).map(Charge::One);
-        self.kept_bytes +=
-            2 * size_of::<Match>() + run.len() + 3 * (spectrum.len() + notation.len());
-        self.table.matches.push(Match {
-            line: line.number,
-            run,
-            spectrum: spectrum.to_owned(),
-            references: references(spectrum, columns.spectrum.1),
-            notation: notation.to_owned(),
-            peptide,
-            charge: charge.map_err(|fault| fault.to_string())?.or(in_notation.unwrap_or_default()),
-            precursor_mz: row
-                .cell(columns.precursor_mz)
-                .and_then(|mz| fields::mass("m/z", mz.as_bytes()).ok()?),
-            q_value,
-            decoy: row.is_decoy(),
-        });
-        Ok(())
-    }
-}
-
-struct Row<'a> {
-    cells: &'a [&'a str],
-    columns: &'a Columns,
-}
-
-impl<'a> Row<'a> {
-    fn cell(&self, column: Option<usize>) -> Option<&'a str> {
-        self.cells
-            .get(column?)
-            .copied()
-            .filter(|cell| !["", "null", "NA", "nan", "NaN"].contains(cell))
-    }
-
-    /// The run's name, and the spectrum's within it.
-    fn spectrum(&self, run_locations: &HashMap<String, String>) -> (String, &'a str) {
-        let named = self.cell(Some(self.columns.spectrum.0)).filter(|&scan| scan != "-1");
-        let named = named.or(self.cell(self.columns.spare_spectrum)).unwrap_or_default();
-        match named.split_once(':') {
-            Some((run, spectra)) if run.starts_with("ms_run[") => {
-                let first = spectra.split("|ms_run[").next().unwrap_or(spectra);
-                (run_locations.get(run).map_or(run, String::as_str).to_owned(), first)
-            }
-            _ => (self.cell(self.columns.run).map(run_stem).unwrap_or_default(), named),
-        }
-    }
-
-    /// A row without a q-value passes no cut.
-    fn q_value(&self) -> Result<f64, Fault> {
-        let text = self.cell(self.columns.q_value);
-        text.map_or(Ok(f64::INFINITY), |text| fields::number("the q-value", text.as_bytes()))
-    }
-
-    fn peptide(&self, notation: &str) -> Result<Peptide, PeptideError> {
-        let list = |column| self.cell(Some(column)).unwrap_or_default();
-        match self.columns.sites {
-            Sites::Comet(column) if SiteList::is_comets(list(column)) => {
-                Peptide::with_sites(notation, SiteList::Comet(list(column)))
-            }
-            Sites::Inline | Sites::Comet(_) => Peptide::parse(notation),
-            Sites::MzTab(column) => Peptide::with_sites(notation, SiteList::Pride(list(column))),
-            Sites::FragPipe(column) => {
-                Peptide::with_sites(notation, SiteList::FragPipe(list(column)))
-            }
-        }
-    }
-
-    fn is_decoy(&self) -> bool {
-        let cell = |column| self.cell(column).map(str::as_bytes);
-        match (cell(self.columns.decoy), cell(self.columns.label)) {
-            (Some(mark), _) => fields::is_yes(mark) || mark == b"D",
-            (None, Some(label)) => label == b"-1" || fields::is(label, "false"),
-            (None, None) => cell(self.columns.proteins).is_some_and(fields::are_decoy_proteins),
+impl Summary {
+    fn note_q_value(&mut self, row: &Match) {
+        if let Some(q_value) = row.q_value.filter(|_| !row.decoy && !row.rejected) {
+            self.lowest_q = Some(self.lowest_q.map_or(q_value, |lowest| lowest.min(q_value)));
         }
     }
 }
 
 /// `C:\data\Run7.mzML.gz` and `Run7.raw` are the run `run7`.
-fn run_stem(path: &str) -> String {
-    let name = path.rsplit(['/', '\\']).next().unwrap_or(path).to_ascii_lowercase();
-    let endings = [".gz", ".mzml", ".mgf", ".raw", ".mzxml", ".d", ".wiff", ".pep.xml", ".pin"];
+pub fn run_stem(path: &str) -> String {
+    let name = path.trim_end_matches(['/', '\\']).rsplit(['/', '\\']).next().unwrap_or(path);
+    let name = name.to_ascii_lowercase();
+    let endings =
+        [".gz", ".mzml", ".mgf", ".raw", ".mzxml", ".d", ".wiff", ".pep.xml", ".pepxml", ".pin"];
     let stem = endings
         .iter()
         .fold(name.as_str(), |name, ending| name.strip_suffix(ending).unwrap_or(name));
     stem.strip_prefix("interact-").unwrap_or(stem).to_owned()
+}
+
+/// Databases mark their decoys in more ways than spectral libraries do.
+pub(super) fn is_decoy_protein(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    let accession = name.split(' ').next().unwrap_or_default();
+    fields::is_decoy_name(name.as_bytes())
+        || ["decoy", "random_", "reversed_", "shuffled_", "##"]
+            .iter()
+            .any(|it| name.starts_with(it))
+        || ["_reversed", ":reversed", "_decoy", "_rev"].iter().any(|it| accession.ends_with(it))
+        || accession.contains("_reversed|")
 }

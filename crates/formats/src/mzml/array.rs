@@ -34,15 +34,31 @@ enum Compression {
 }
 
 #[derive(Default)]
-pub(super) struct Array {
-    pub quantity: Option<Quantity>,
+pub(crate) struct Array {
+    pub(super) quantity: Option<Quantity>,
     number: Option<Number>,
     numpress: Option<Numpress>,
     compression: Option<Compression>,
+    big_endian: bool,
     base64: Vec<u8>,
 }
 
 impl Array {
+    /// From the attributes of mzXML's `<peaks>`, each of which may be missing.
+    pub fn of_mzxml(precision: &str, byte_order: &str, compression: &str) -> Self {
+        let number = match precision {
+            "" | "32" => Some(Number::F32),
+            "64" => Some(Number::F64),
+            _ => None,
+        };
+        let compression = match compression {
+            "" | "none" => None,
+            "zlib" => Some(Compression::Zlib),
+            _ => Some(Compression::Unsupported),
+        };
+        Self { number, compression, big_endian: byte_order != "little", ..Self::default() }
+    }
+
     pub fn add_parameter(&mut self, accession: &str) {
         let Some(term) = accession.strip_prefix("MS:") else { return };
         match term {
@@ -83,7 +99,11 @@ impl Array {
             self.base64.retain(|byte| !byte.is_ascii_whitespace());
             STANDARD_NO_PAD.decode(&self.base64)
         });
-        let bytes = self.decompress(bytes.map_err(|error| damaged(format!("base64: {error}")))?)?;
+        let mut bytes =
+            self.decompress(bytes.map_err(|error| damaged(format!("base64: {error}")))?)?;
+        if self.big_endian {
+            bytes.chunks_exact_mut(self.width()).for_each(<[u8]>::reverse);
+        }
         let values = match (self.numpress, self.number) {
             _ if bytes.is_empty() => Some(Vec::new()),
             (Some(numpress), _) => numpress.decode(&bytes),
@@ -97,17 +117,17 @@ impl Array {
         if values.len() > MAX_PEAKS { Err(Fault::TooManyPeaks) } else { Ok(values) }
     }
 
+    fn width(&self) -> usize {
+        if matches!(self.number, Some(Number::F32 | Number::I32)) { 4 } else { 8 }
+    }
+
     fn decompress(&self, bytes: Vec<u8>) -> Result<Vec<u8>, Fault> {
         match self.compression {
             _ if bytes.is_empty() => Ok(bytes),
             None => Ok(bytes),
             Some(Compression::Zlib) => expand(flate2::bufread::ZlibDecoder::new(&bytes[..])),
             Some(Compression::Zstd) => expand_zstd(&bytes),
-            Some(Compression::ShuffledZstd) => {
-                let width =
-                    if matches!(self.number, Some(Number::F32 | Number::I32)) { 4 } else { 8 };
-                Ok(unshuffle(&expand_zstd(&bytes)?, width))
-            }
+            Some(Compression::ShuffledZstd) => Ok(unshuffle(&expand_zstd(&bytes)?, self.width())),
             Some(Compression::Unsupported) => {
                 Err(damaged("its compression is not supported; convert the file with zlib"))
             }

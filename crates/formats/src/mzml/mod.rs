@@ -6,7 +6,8 @@ mod numpress;
 
 use std::collections::HashMap;
 
-use self::array::{Array, Quantity};
+pub(crate) use self::array::Array;
+use self::array::Quantity;
 use self::instruments::Instruments;
 use crate::acquisition::measure;
 use crate::fields::{self, Charge};

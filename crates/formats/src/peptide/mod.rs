@@ -18,6 +18,7 @@ use spectra::Entry;
 pub use self::composition::{Composition, PlacedModification};
 pub use self::fixed::{FixedModification, FixedModificationError};
 use self::modification::Modification;
+pub(crate) use self::modification::{mass_of, shift};
 pub(crate) use self::notation::alternatives;
 pub(crate) use self::precursor::Mismatch;
 pub(crate) use self::site_list::SiteList;
@@ -213,7 +214,7 @@ impl Draft {
 }
 
 /// The monoisotopic mass of a capital letter's residue. B and Z are means; X has none.
-fn residue_mass(residue: u8) -> f64 {
+pub(crate) fn residue_mass(residue: u8) -> f64 {
     #[rustfmt::skip]
     const MASSES: [f64; 26] = [
         71.037114, 114.534935, 103.009185, 115.026943, 129.042593, 147.068414, 57.021464, 137.058912, 113.084064,

@@ -73,6 +73,20 @@ pub(super) fn resolve(
     }
 }
 
+/// Spells a mass that a file gives as a number. Zeros at its end would claim a precision that it may lack.
+pub(crate) fn shift(mass: f64, decimals: usize) -> String {
+    let text = format!("{mass:+.*}", decimals.min(4));
+    match text.split_once('.') {
+        Some((whole, fraction)) => format!("{whole}.{:0<1}", fraction.trim_end_matches('0')),
+        None => text,
+    }
+}
+
+/// The mass of a modification that Unimod knows by this name or accession.
+pub(crate) fn mass_of(name: &str) -> Option<f64> {
+    from_name(name, Site::Unlocalised.within(b"X")).map(|known| known.mass)
+}
+
 fn identify(text: &str, place: Place) -> Option<Modification> {
     let bare =
         ["U:", "M:", "Obs:"].iter().find_map(|prefix| strip_prefix(text, prefix)).unwrap_or(text);

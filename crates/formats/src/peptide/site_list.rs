@@ -1,8 +1,9 @@
 //! Modifications that a file lists apart from the sequence, by position.
 
-use super::modification::{Termini, resolve};
+use super::modification::{Modification, Termini, resolve, shift};
 use super::notation::bracketed;
-use super::{PeptideError, Placed, Site};
+use super::unimod::Known;
+use super::{PeptideError, Place, Placed, Site};
 use crate::text::{excerpt, leading_integer};
 
 const MAX_LIST_BYTES: usize = 8 * spectra::Entry::MAX_PEPTIDE_BYTES;
@@ -11,22 +12,36 @@ const MAX_LIST_BYTES: usize = 8 * spectra::Entry::MAX_PEPTIDE_BYTES;
 pub(crate) enum SiteList<'a> {
     /// `Mods=2/3,T,Phospho/7,C,CAM` or `Mods=2(3,T,Phospho)(7,C,CAM)`, counting from 0.
     Nist(&'a str),
+    /// The same, where a wrong letter is forgiven if Unimod allows the modification at its position.
+    MisspeltNist(&'a str),
     /// `0-UNIMOD:1,13-MOD:00425` in mzTab and PRIDE's MGF. 0 is the N-terminus.
     Pride(&'a str),
     /// FragPipe's `N-term(42.0106), 5M(15.9949)`, counting from 1.
     FragPipe(&'a str),
     /// Comet's and Crux's `1_V_42.010565_n,5_S_57.021464`, counting from 1. S is for static.
     Comet(&'a str),
+    /// Positions from 1, with 0 for the N-terminus, and a name or a signed mass for each.
+    Placed(&'a [(i64, String)]),
 }
 
 impl SiteList<'_> {
+    /// The position of a modification whose site is unknown.
+    pub(crate) const UNLOCALISED: i64 = i64::MIN;
+
     pub(super) fn parse(self, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
-        let (Self::Nist(list) | Self::Pride(list) | Self::FragPipe(list) | Self::Comet(list)) =
-            self;
+        let list = match self {
+            Self::Placed(list) => return placed(list, residues),
+            Self::Nist(list)
+            | Self::MisspeltNist(list)
+            | Self::Pride(list)
+            | Self::FragPipe(list)
+            | Self::Comet(list) => list,
+        };
         match (self, list.trim()) {
             (_, "" | "0" | "null") => Ok(Vec::new()),
             _ if list.len() > MAX_LIST_BYTES => Err(PeptideError::TooLong),
-            (Self::Nist(_), list) => nist(list, residues),
+            (Self::Nist(_), list) => nist(list, residues, false),
+            (Self::MisspeltNist(_), list) => nist(list, residues, true),
             // `USER03` is free for any use.
             (Self::Pride(_), list) if !list.contains("MOD:") && !list.contains("Mod:") => {
                 Ok(Vec::new())
@@ -37,9 +52,7 @@ impl SiteList<'_> {
             (Self::FragPipe(_), list) => {
                 list.split(',').map(|item| fragpipe(item.trim(), residues)).collect()
             }
-            (Self::Comet(_), list) => {
-                list.split(',').map(|item| comet(item.trim(), residues)).collect()
-            }
+            (_, list) => list.split(',').map(|item| comet(item.trim(), residues)).collect(),
         }
     }
 
@@ -50,11 +63,13 @@ impl SiteList<'_> {
     }
 }
 
+type Allows = fn(&Known, Place) -> bool;
+
 fn misfit(item: &str) -> PeptideError {
     PeptideError::Site(excerpt(item))
 }
 
-fn nist(list: &str, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
+fn nist(list: &str, residues: &[u8], misspelt: bool) -> Result<Vec<Placed>, PeptideError> {
     let mut rest = list.trim_start_matches(|letter: char| letter.is_ascii_digit());
     let announced = &list[..list.len() - rest.len()];
     let mut items = Vec::new();
@@ -85,20 +100,41 @@ fn nist(list: &str, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
     let from_one = |position| {
         if position == -1 { Some(Site::CTerminus) } else { counted_from_one(position, residues) }
     };
-    let sites_by = |count: &dyn Fn(i64) -> Option<Site>| -> Option<Vec<Site>> {
-        let agrees = |site: &Site, letter: u8| {
-            site.within(residues).residue == letter
-                || !matches!(site, Site::Residue(_)) && !is_residue(letter)
+    let sites_by =
+        |count: &dyn Fn(i64) -> Option<Site>, forgiven: Option<Allows>| -> Option<Vec<Site>> {
+            let agrees = |site: &Site, letter: u8| {
+                site.within(residues).residue == letter
+                    || !matches!(site, Site::Residue(_)) && !is_residue(letter)
+            };
+            let is_allowed = |name: &str, site| match (
+                resolve(name, site, residues, Termini::Conflated),
+                forgiven,
+            ) {
+                (Ok((site, Modification::Known(known))), Some(allows)) => {
+                    allows(known, site.within(residues))
+                }
+                _ => false,
+            };
+            let site = |&(position, letter, name): &(i64, u8, &str)| match letter {
+                // PRIDE Cluster marks the termini by the letter alone.
+                b'[' | b'n' => Some(Site::NTerminus),
+                b']' | b'c' => Some(Site::CTerminus),
+                _ => count(position).filter(|site| agrees(site, letter) || is_allowed(name, *site)),
+            };
+            entries.iter().map(site).collect()
         };
-        let site = |&(position, letter, _): &(i64, u8, &str)| match letter {
-            // PRIDE Cluster marks the termini by the letter alone.
-            b'[' | b'n' => Some(Site::NTerminus),
-            b']' | b'c' => Some(Site::CTerminus),
-            _ => count(position).filter(|site| agrees(site, letter)),
-        };
-        entries.iter().map(site).collect()
+    // Without the letters, only one way of counting may fit.
+    let by_place = |allows| [sites_by(&from_zero, Some(allows)), sites_by(&from_one, Some(allows))];
+    let sites = if misspelt {
+        let on_side_chain: Allows = |known, place| known.is_side_chain_of(place.residue, false);
+        let mut readings =
+            [on_side_chain, Known::is_common_at, Known::fits].map(by_place).into_iter();
+        let readings = readings.find(|readings| readings != &[None, None]);
+        readings.and_then(|[zero, one]| if zero == one { zero } else { zero.xor(one) })
+    } else {
+        sites_by(&from_zero, None).or_else(|| sites_by(&from_one, None))
     };
-    let sites = sites_by(&from_zero).or_else(|| sites_by(&from_one)).ok_or_else(|| misfit(list))?;
+    let sites = sites.ok_or_else(|| misfit(list))?;
 
     let mut placed: Vec<Placed> = Vec::new();
     for (site, (_, _, name)) in sites.into_iter().zip(entries) {
@@ -187,4 +223,45 @@ fn comet(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
 fn shift_at(mass: &str, site: Site, residues: &[u8]) -> Result<Placed, PeptideError> {
     let shift = if mass.starts_with(['+', '-']) { mass.to_owned() } else { format!("+{mass}") };
     resolve(&shift, site, residues, Termini::Distinct)
+}
+
+fn placed(list: &[(i64, String)], residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
+    let terminus_is_free = list.iter().all(|(position, _)| *position != 0);
+    let mut placed = Vec::new();
+    for (position, name) in list {
+        let site = match *position {
+            SiteList::UNLOCALISED => Site::Unlocalised,
+            _ => counted_from_one(*position, residues).ok_or_else(|| misfit(name))?,
+        };
+        let mass = name.parse::<f64>().ok();
+        let summed = mass.filter(|_| site == Site::Residue(0) && terminus_is_free);
+        match summed.and_then(|mass| split_sum(mass, residues[0])) {
+            Some((terminal, side_chain)) => {
+                placed.push(shift_at(&shift(terminal, 4), Site::NTerminus, residues)?);
+                placed.push(shift_at(&shift(side_chain, 4), site, residues)?);
+            }
+            None if mass == Some(0.0) => {}
+            None => placed.push(resolve(name, site, residues, Termini::Distinct)?),
+        }
+    }
+    Ok(placed)
+}
+
+/// BiblioSpec and X!Tandem add the N-terminus's modification to the first residue's own. Acetyl
+/// with Oxidation would otherwise be read as Carboxymethyl, which has the same atoms.
+fn split_sum(mass: f64, residue: u8) -> Option<(f64, f64)> {
+    const ACETYL: f64 = 42.010_565;
+    // TMT6plex, TMTpro, iTRAQ4plex, iTRAQ8plex and Dimethyl.
+    const LABELS: [f64; 5] = [229.162_932, 304.207_146, 144.102_063, 304.205_36, 28.031_3];
+    let pairs = LABELS.into_iter().chain([ACETYL]).filter_map(|terminal| match residue {
+        b'M' => Some((terminal, 15.994_915)),
+        b'C' => Some((terminal, 57.021_464)),
+        b'S' | b'T' | b'Y' => Some((terminal, 79.966_331)),
+        b'K' => Some((terminal, terminal)),
+        _ => None,
+    });
+    let miss = |(terminal, side_chain): &(f64, f64)| (terminal + side_chain - mass).abs();
+    // A mass of one decimal may be off by half of that.
+    let tolerance = if (mass * 10.0 - (mass * 10.0).round()).abs() < 1e-6 { 0.06 } else { 0.006 };
+    pairs.filter(|pair| miss(pair) <= tolerance).min_by(|a, b| miss(a).total_cmp(&miss(b)))
 }

@@ -122,9 +122,13 @@ fn a_gzip_bomb_is_refused() {
 #[test]
 fn what_is_no_spectrum_file_is_refused() {
     assert!(matches!(read_queries(&b""[..], "file"), Err(FileError::Empty { .. })));
-    for file in
-        [&b"hello\n"[..], b"<mzXML>", b"\xff\xfeB\0E\0", b"PK\x03\x04\0\nBEGIN IONS\n", b"# remark"]
-    {
+    for file in [
+        &b"hello\n"[..],
+        b"<mzData>",
+        b"\xff\xfeB\0E\0",
+        b"PK\x03\x04\0\nBEGIN IONS\n",
+        b"# remark",
+    ] {
         assert!(matches!(read_queries(file, "file"), Err(FileError::UnknownFormat { .. })));
     }
 }

@@ -123,3 +123,22 @@ fn a_chimeric_mzspeclib_entry_is_refused() {
         "several peptides",
     );
 }
+
+#[test]
+fn a_misspelt_residue_is_forgiven_where_its_place_and_the_precursor_agree() {
+    let read = |name, fields: &str| {
+        let file = msp(name, &format!("Comment: {fields}"));
+        let mut reader = spectramesh_formats::read_library(file.as_bytes(), "file").unwrap();
+        (reader.next().unwrap(), reader.warnings().len())
+    };
+    let (item, warnings) = read("ACK/1", "Mods=1/1,M,CAM Parent=378.18");
+    assert_eq!((&*crate::as_entry(item).peptide, warnings), ("AC[Carbamidomethyl]K", 1));
+    assert_problem(&read("ACK/1", "Mods=1/1,M,CAM Parent=321.16").0, "does not fit its precursor");
+    // Counted from 1, it would be on the other serine.
+    assert_problem(
+        &read("ASSK/1", "Mods=1/2,C,Phospho Parent=472.18").0,
+        "does not fit its sequence",
+    );
+    // Version 0.1 left it out, and a deposit of that time must be restored as it was.
+    assert!(library(msp("ACK/1", "Comment: Mods=1/1,M,CAM Parent=378.18"))[0].is_err());
+}

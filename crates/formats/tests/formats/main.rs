@@ -1,13 +1,18 @@
 //! The readers, through their public interface.
 
 mod acquisition;
+mod advice;
+mod blib;
 mod damage;
+mod engines;
 mod identifications;
 mod invariants;
 mod libraries;
 mod mgf;
+mod more_samples;
 mod mutations;
 mod mzml;
+mod mzxml;
 mod peptides;
 mod precursors;
 mod real_files;

@@ -5,6 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::invariants::{check_file, check_identifications, check_peptide};
+use crate::more_samples::{MZIDENTML, MZXML, PEPXML, blib};
 use crate::samples::{self, MGF, MZTAB, TSV};
 
 const TOKENS: &str = "\n \r \t [ ] ( ) < > { } | / , ; : = - + . ? @ \" n c M K 0 -1 43 NaN 1e999 99999999999999999999 é \0";
@@ -41,9 +42,26 @@ fn damaged_files_keep_the_invariants() {
 }
 
 #[test]
+fn damaged_mzxml_and_blib_keep_the_invariants() {
+    let mut random = StdRng::seed_from_u64(4);
+    for _ in 0..3000 {
+        check_file(&mutate(MZXML.as_bytes(), &mut random));
+    }
+    // A database whose length has changed is refused unread.
+    let library = blib("");
+    for _ in 0..300 {
+        let mut damaged = library.clone();
+        for _ in 0..4 {
+            damaged[random.random_range(0..library.len())] = random.random();
+        }
+        check_file(&damaged);
+    }
+}
+
+#[test]
 fn damaged_tables_keep_the_invariants() {
     let mut random = StdRng::seed_from_u64(2);
-    for table in [TSV, MZTAB] {
+    for table in [TSV, MZTAB, PEPXML, MZIDENTML] {
         for _ in 0..3000 {
             check_identifications(&mutate(table.as_bytes(), &mut random), MGF.as_bytes());
         }

@@ -128,3 +128,23 @@ fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
     let entries: Vec<_> = targets.map(as_entry).collect();
     assert_eq!((entries.len(), entries[0].peptide.as_str()), (86, "RGNVC[Carbamidomethyl]GDAK"));
 }
+
+#[test]
+fn comets_three_outputs_give_the_same_library() {
+    let Some(run) = read("queries/yeast_hcd.mzML") else { return };
+    let library = |ending: &str, max_q| {
+        let table = read(&format!("identifications/yeast_hcd.comet.{ending}")).unwrap();
+        let passing = Identifications::read(&table[..], ending, max_q).unwrap();
+        let fixed = Vec::from_iter((ending == "pin").then(|| "+57.021464@C".parse().unwrap()));
+        let rules = spectramesh_formats::PeptideRules { fixed, any_mass: false };
+        Vec::from_iter(
+            passing.annotate(&run[..], "run").unwrap().with_rules(rules).map(Result::unwrap),
+        )
+    };
+    // By e-value, 48 targets come before the first decoy.
+    for (max_q, count) in [(None, 99), (Some(0.03), 48)] {
+        let expected = library("txt", max_q);
+        assert_eq!(expected.len(), count);
+        assert!(library("pep.xml", max_q) == expected && library("pin", max_q) == expected);
+    }
+}

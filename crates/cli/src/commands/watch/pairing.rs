@@ -1,0 +1,247 @@
+//! Which identifications belong to which run, and why the other files are left.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
+
+use formats::{Format, Summary};
+
+use super::folder::{Content, File, Stamp, is_named_like_a_table, plain_name};
+use super::run_of;
+
+/// In order of preference, where a run is there in several.
+const RUN_FORMATS: [Format; 3] = [Format::MzMl, Format::MzXml, Format::Mgf];
+/// What tools put between a run's name and their own ending.
+const AFTER_THE_RUN: [&str; 6] = [".", "_percolator", "_psm", "_msgfplus", "_edited.", "_target"];
+
+/// What would make one deposit. A file that has changed is another candidate.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Candidate {
+    pub spectra: PathBuf,
+    pub identifications: Option<PathBuf>,
+    stamps: Vec<Stamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Step {
+    Deposit(Candidate),
+    Leave { file: PathBuf, stamp: Stamp, reason: String },
+}
+
+/// Every settled file is in a step, unless its run waits for a file that is still being written.
+/// `sources` has the files from which runs were deposited, so that none is deposited in two ways.
+pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate>) -> Vec<Step> {
+    let mut runs: BTreeMap<String, Run<'_>> = BTreeMap::new();
+    for (path, file) in files {
+        if let Content::Spectra(format) = file.content
+            && RUN_FORMATS.contains(&format)
+        {
+            runs.entry(run_of(path)).or_default().spectra.push((path, format));
+        }
+    }
+    let mut plan = Plan { files, steps: Vec::new() };
+    for (path, file) in files {
+        match &file.content {
+            Content::Spectra(format) if RUN_FORMATS.contains(format) => {}
+            Content::Spectra(_) => plan.deposit(path, None),
+            Content::Other(reason) => plan.leave(path, reason.clone()),
+            Content::Unsettled => {
+                let name = run_in_name(path, &runs).filter(|_| is_named_like_a_table(path));
+                name.and_then(|name| runs.get_mut(&name))
+                    .into_iter()
+                    .for_each(|run| run.waits = true);
+            }
+            Content::Identifications(summary) => {
+                let names = runs_of_table(path, summary, &runs);
+                if names.is_empty() {
+                    plan.leave(path, missing_runs(summary));
+                }
+                for name in names {
+                    runs.entry(name).or_default().tables.push((path, summary));
+                }
+            }
+        }
+    }
+    let mut spare = BTreeMap::new();
+    for (name, run) in runs.into_iter().filter(|(_, run)| !run.waits) {
+        spare.extend(plan.add_run(run, sources.get(&name)));
+    }
+    for (table, reason) in spare {
+        if !plan.uses(table) {
+            plan.leave(table, reason);
+        }
+    }
+    plan.steps
+}
+
+#[derive(Default)]
+struct Run<'a> {
+    spectra: Vec<(&'a Path, Format)>,
+    tables: Vec<(&'a Path, &'a Summary)>,
+    waits: bool,
+}
+
+/// The runs that a table names. One that names a single run may have been renamed along with it.
+fn runs_of_table(path: &Path, summary: &Summary, runs: &BTreeMap<String, Run<'_>>) -> Vec<String> {
+    let mut names =
+        Vec::from_iter(summary.runs.iter().filter(|run| runs.contains_key(*run)).cloned());
+    if names.is_empty() && summary.runs.len() <= 1 {
+        names.extend(run_in_name(path, runs));
+    }
+    names
+}
+
+/// `run7` in `run7.comet.txt` or `interact-run7.pep.xml`, but not in `run7_b.tsv`.
+fn run_in_name(table: &Path, runs: &BTreeMap<String, Run<'_>>) -> Option<String> {
+    let name = plain_name(table);
+    let name = name.strip_prefix("interact-").unwrap_or(&name);
+    let splits = name.rmatch_indices(['.', '_']).map(|(at, _)| name.split_at(at));
+    let mut splits = splits.filter(|(_, rest)| AFTER_THE_RUN.iter().any(|it| rest.starts_with(it)));
+    splits.find(|(run, _)| runs.contains_key(*run)).map(|(run, _)| run.to_owned())
+}
+
+fn missing_runs(summary: &Summary) -> String {
+    match summary.runs.first() {
+        Some(run) => {
+            format!("none of its runs, such as \"{run}\", is here yet as mzML, mzXML or MGF")
+        }
+        None => "it names no run; name it after its run, as run7.tsv for run7.mzML".into(),
+    }
+}
+
+struct Plan<'a> {
+    files: &'a BTreeMap<PathBuf, File>,
+    steps: Vec<Step>,
+}
+
+impl Plan<'_> {
+    /// Gives the tables that this run does not use, each with the reason.
+    fn add_run<'a>(
+        &mut self,
+        mut run: Run<'a>,
+        source: Option<&Candidate>,
+    ) -> Vec<(&'a Path, String)> {
+        let used_spectra = source.map(|source| &*source.spectra);
+        let used_table = source.and_then(|source| source.identifications.as_deref());
+        run.spectra.sort_by_key(|&(path, format)| {
+            (Some(path) != used_spectra, RUN_FORMATS.iter().position(|&it| it == format))
+        });
+        // A PIN lacks the fixed modifications. Percolator's lists of decoys and peptides are shorter.
+        run.tables.sort_by_key(|&(path, table)| {
+            let worth = (table.passing == 0, table.confidence, table.format == "pin");
+            (Some(path) != used_table, worth, Reverse(table.passing))
+        });
+        let Some((&(spectra, _), copies)) = run.spectra.split_first() else { return Vec::new() };
+        let Some((&(table, _), spare)) = run.tables.split_first() else {
+            for &(path, format) in &run.spectra {
+                match format {
+                    Format::Mgf => self.deposit(path, None),
+                    _ => self.leave(path, "no identifications of this run are here yet".into()),
+                }
+            }
+            return Vec::new();
+        };
+        self.deposit(spectra, Some(table));
+        let reason =
+            format!("its run is taken from {} with {}", spectra.display(), table.display());
+        copies.iter().for_each(|&(copy, _)| self.leave(copy, reason.clone()));
+        spare.iter().map(|&(path, _)| (path, reason.clone())).collect()
+    }
+
+    fn deposit(&mut self, spectra: &Path, table: Option<&Path>) {
+        self.steps.push(Step::Deposit(Candidate {
+            spectra: spectra.to_owned(),
+            identifications: table.map(Path::to_owned),
+            stamps: [spectra].into_iter().chain(table).map(|file| self.files[file].stamp).collect(),
+        }));
+    }
+
+    fn leave(&mut self, file: &Path, reason: String) {
+        let stamp = self.files[file].stamp;
+        self.steps.push(Step::Leave { file: file.to_owned(), stamp, reason });
+    }
+
+    fn uses(&self, table: &Path) -> bool {
+        let has_table = |it: &Candidate| it.identifications.as_deref() == Some(table);
+        self.steps.iter().any(|step| matches!(step, Step::Deposit(it) if has_table(it)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::super::folder::Folder;
+    use super::*;
+
+    const MZML: &str = "<mzML></mzML>";
+    const PLAIN: &str = "scan\tpeptide\tq\n7\tPEPK\t0\n";
+    const SAGE: &str =
+        "filename\tscannr\tpeptide\tspectrum_q\nx.mzML\t7\tPEPK\t0\ny.mzML\t7\tPEPK\t0\n";
+
+    fn plan_of(files: &[(&str, &str)], sources: &HashMap<String, Candidate>) -> Vec<String> {
+        let place = tempfile::tempdir().unwrap();
+        files
+            .iter()
+            .for_each(|(name, text)| std::fs::write(place.path().join(name), text).unwrap());
+        let mut folder = Folder::new(Duration::ZERO, Some(0.01));
+        folder.look(place.path(), Instant::now()).unwrap();
+        let by_name =
+            folder.files.into_iter().map(|(path, file)| (path.file_name().unwrap().into(), file));
+        let describe = |step| match step {
+            Step::Deposit(Candidate { spectra, identifications, .. }) => {
+                format!("{} + {}", spectra.display(), identifications.unwrap_or_default().display())
+            }
+            Step::Leave { file, .. } => format!("leave {}", file.display()),
+        };
+        let mut steps = Vec::from_iter(plan(&by_name.collect(), sources).into_iter().map(describe));
+        steps.sort();
+        steps
+    }
+
+    #[test]
+    fn runs_find_their_tables_by_content_or_by_name_and_every_other_file_is_named() {
+        let files = [
+            ("X.mzML", MZML),
+            ("X.mgf", "BEGIN IONS\n"),
+            ("y.mzXML", "<mzXML></mzXML>"),
+            ("results.sage.tsv", SAGE),
+            ("lfq.tsv", "peptide\tintensity\n"),
+            ("a.MSP", "Name: PEPK/2\n"),
+            ("b.mzML", MZML),
+            ("b.percolator.target.psms.txt", PLAIN),
+            ("b.percolator.decoy.psms.txt", "scan\tpeptide\tq\tprotein\n7\tKPEP\t0\trev_P\n"),
+            ("c.mzML", MZML),
+            ("c_2.tsv", PLAIN),
+            (".d.mgf", "BEGIN IONS\n"),
+            ("e.mgf.part", "BEGIN IONS\n"),
+        ];
+        let expected = [
+            "X.mzML + results.sage.tsv",
+            "a.MSP + ",
+            "b.mzML + b.percolator.target.psms.txt",
+            "leave .d.mgf",
+            "leave X.mgf",
+            "leave b.percolator.decoy.psms.txt",
+            "leave c.mzML",
+            "leave c_2.tsv",
+            "leave e.mgf.part",
+            "leave lfq.tsv",
+            "y.mzXML + results.sage.tsv",
+        ];
+        assert_eq!(plan_of(&files, &HashMap::new()), expected);
+    }
+
+    #[test]
+    fn a_run_that_was_deposited_keeps_its_table_when_another_arrives() {
+        let files = [("x.mzML", MZML), ("x.tsv", PLAIN), ("results.sage.tsv", SAGE)];
+        assert_eq!(plan_of(&files, &HashMap::new()), ["leave x.tsv", "x.mzML + results.sage.tsv"]);
+        let source = Candidate {
+            spectra: "x.mzML".into(),
+            identifications: Some("x.tsv".into()),
+            stamps: Vec::new(),
+        };
+        let sources = HashMap::from([("x".to_owned(), source)]);
+        assert_eq!(plan_of(&files, &sources), ["leave results.sage.tsv", "x.mzML + x.tsv"]);
+    }
+}

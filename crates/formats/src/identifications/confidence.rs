@@ -1,0 +1,146 @@
+//! Q-values for a search whose output has none.
+
+use std::collections::HashMap;
+use std::fmt;
+
+use super::table::Match;
+
+/// Where the q-values come from, the most trusted first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Confidence {
+    /// The file has them.
+    Stated,
+    /// The expected share of wrong matches, by PeptideProphet's or iProphet's probabilities.
+    Probabilities,
+    /// Target-decoy competition on the search engine's score.
+    Decoys,
+    /// There are none, and every first-ranked match is taken.
+    Unknown,
+}
+
+impl fmt::Display for Confidence {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Stated => "as the file states them",
+            Self::Probabilities => "estimated from the file's probabilities",
+            Self::Decoys => "estimated from the file's decoys",
+            Self::Unknown => "none",
+        })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Scale {
+    Probability,
+    LowIsGood,
+    HighIsGood,
+}
+
+/// By folded name, in order of preference. Only scores whose direction is certain are here.
+const SCORES: [(&[&str], Scale); 7] = [
+    (&["interprophetprobability", "iprophetprobability"], Scale::Probability),
+    (&["peptideprophetprobability"], Scale::Probability),
+    (&["specevalue", "msgfspecevalue"], Scale::LowIsGood),
+    (
+        &[
+            "evalue",
+            "expect",
+            "expectation",
+            "lnexpect",
+            "log10evalue",
+            "cometexpectationvalue",
+            "mascotexpectationvalue",
+            "xtandemexpect",
+            "omssaevalue",
+        ],
+        Scale::LowIsGood,
+    ),
+    (&["hyperscore", "lnhyperscore", "xtandemhyperscore"], Scale::HighIsGood),
+    (&["xcorr", "xcorrscore", "cometxcorr", "sequestxcorr"], Scale::HighIsGood),
+    (&["ionscore", "mascotscore", "mvh", "myrimatchmvh", "amandaamandascore"], Scale::HighIsGood),
+];
+
+/// A place in [`SCORES`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ScoreKind(usize);
+
+/// Of two scores the lesser is of the preferred kind, or else the better one.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(super) struct Score {
+    kind: ScoreKind,
+    /// Lower is better. For a probability, it is the chance that the match is wrong.
+    loss: f64,
+}
+
+impl ScoreKind {
+    pub fn named(folded: &str) -> Option<Self> {
+        SCORES.iter().position(|(names, _)| names.contains(&folded)).map(Self)
+    }
+
+    pub fn read(self, text: &str) -> Option<Score> {
+        let value = text.trim().parse().ok().filter(|value: &f64| value.is_finite())?;
+        let loss = match SCORES[self.0].1 {
+            // PeptideProphet writes a negative number where its model failed.
+            Scale::Probability => 1.0 - if (0.0..=1.0).contains(&value) { value } else { 0.0 },
+            Scale::LowIsGood => value,
+            Scale::HighIsGood => -value,
+        };
+        Some(Score { kind: self, loss })
+    }
+}
+
+/// Gives q-values to first-ranked matches that have none, over all of the file's runs together.
+pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
+    let Some(kind) = matches.iter().filter_map(|row| Some(row.score?.kind)).min() else {
+        return Confidence::Unknown;
+    };
+    let ranked = winners(matches, kind);
+    let confidence = match SCORES[kind.0].1 {
+        Scale::Probability => Confidence::Probabilities,
+        _ if ranked.iter().any(|&(_, place)| matches[place].decoy) => Confidence::Decoys,
+        _ => return Confidence::Unknown,
+    };
+
+    // Equal scores pass or fail together.
+    let (mut targets, mut decoys, mut expected_wrong) = (0.0, 0.0, 0.0);
+    let mut rates = Vec::new();
+    for tie in ranked.chunk_by(|a, b| a.0 == b.0) {
+        // A spectrum counts once, and as a decoy if one of its best matches is.
+        let mut spectra = HashMap::new();
+        for row in tie.iter().map(|&(_, place)| &matches[place]) {
+            *spectra.entry((&row.run, &row.spectrum)).or_insert(false) |= row.decoy;
+        }
+        let tied_decoys = spectra.values().filter(|&&decoy| decoy).count() as f64;
+        let tied_targets = spectra.len() as f64 - tied_decoys;
+        (targets, decoys) = (targets + tied_targets, decoys + tied_decoys);
+        expected_wrong += tied_targets * tie[0].0;
+        // Without the added decoy, the rate of a short list would be too low.
+        let wrong = if confidence == Confidence::Decoys { decoys + 1.0 } else { expected_wrong };
+        rates.push((tie, if targets > 0.0 { wrong / targets } else { 1.0 }));
+    }
+    let mut q_value = 1.0;
+    for (tie, rate) in rates.into_iter().rev() {
+        q_value = f64::min(q_value, rate);
+        tie.iter().for_each(|&(_, place)| matches[place].q_value = Some(q_value));
+    }
+    confidence
+}
+
+/// The losses and places of each spectrum's best matches, the best first. A spectrum has several
+/// first-ranked matches when it was searched at several charges, or apart against the decoys.
+fn winners(matches: &[Match], kind: ScoreKind) -> Vec<(f64, usize)> {
+    let scored = || {
+        matches.iter().enumerate().filter_map(|(place, row)| {
+            let score = row.score.filter(|score| score.kind == kind)?;
+            Some(((&row.run, &row.spectrum), score.loss, place))
+        })
+    };
+    let mut best = HashMap::new();
+    for (spectrum, loss, _) in scored() {
+        best.entry(spectrum).and_modify(|best| *best = loss.min(*best)).or_insert(loss);
+    }
+    let winners = scored().filter(|(spectrum, loss, _)| best[spectrum] == *loss);
+    let mut ranked: Vec<_> = winners.map(|(_, loss, place)| (loss, place)).collect();
+    ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
+    ranked
+}

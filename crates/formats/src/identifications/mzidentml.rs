@@ -1,0 +1,272 @@
+//! mzIdentML 1.0 to 1.3: proteins, peptides and runs first, then the results that refer to them.
+
+use std::collections::{HashMap, HashSet};
+
+use super::Stop;
+use super::reference::{Numbers, Reference, references};
+use super::table::{Match, Table, is_decoy_protein, run_stem};
+use crate::fields::Charge;
+use crate::peptide::{self, Peptide, PeptideError, SiteList};
+use crate::problem::Fault;
+use crate::text::{excerpt, leading_integer};
+use crate::xml::{Element, Elements, Step};
+
+const MAX_MODIFICATIONS: usize = 1024;
+const SPECTRUM_TITLE: &str = "MS:1000796";
+const SCAN_NUMBERS: [&str; 3] = ["MS:1001115", "MS:1000797", "MS:1003057"];
+const CROSS_LINK_ENDS: [&str; 2] = ["MS:1002509", "MS:1002510"];
+
+pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), Stop> {
+    let mut file = File::default();
+    loop {
+        match elements.next()? {
+            Step::Open(element) => file.open_element(&element, table)?,
+            Step::Text(text) => file.add_text(&text),
+            Step::Close(end) => file.close_element(end.name(), table)?,
+            Step::Other => {}
+            Step::End => return Ok(()),
+        }
+    }
+}
+
+#[derive(Default)]
+struct File {
+    /// These four go by the elements' ids.
+    decoy_proteins: HashSet<String>,
+    decoy_evidence: HashSet<String>,
+    peptides: HashMap<String, (String, Result<Peptide, PeptideError>)>,
+    runs: HashMap<String, String>,
+    peptide: Option<OpenPeptide>,
+    result: Option<SpectrumResult>,
+    item: Option<Item>,
+}
+
+impl File {
+    fn open_element(&mut self, element: &Element<'_>, table: &mut Table) -> Result<(), Stop> {
+        if let Some(peptide) = &mut self.peptide {
+            return Ok(peptide.open_element(element)?);
+        }
+        match (element.name(), &mut self.item) {
+            ("DBSequence", _) if is_decoy_protein(&element.text("accession")?) => {
+                remember(&mut self.decoy_proteins, element, table)?;
+            }
+            ("Peptide", _) => {
+                let id = element.text("id")?.into();
+                self.peptide = Some(OpenPeptide { id, ..OpenPeptide::default() });
+            }
+            ("PeptideEvidence", item) => {
+                let protein = element.either("dBSequence_ref", "DBSequence_Ref")?;
+                let decoy = element.flag("isDecoy")? == Some(true)
+                    || self.decoy_proteins.contains(&*protein);
+                match item {
+                    // Version 1.0 has the evidence inside the match.
+                    Some(item) => item.add_evidence(decoy),
+                    None if decoy => remember(&mut self.decoy_evidence, element, table)?,
+                    None => {}
+                }
+            }
+            ("PeptideEvidenceRef", Some(item)) => item
+                .add_evidence(self.decoy_evidence.contains(&*element.text("peptideEvidence_ref")?)),
+            ("SpectraData", _) => {
+                let run = run_stem(&element.text("location")?.replace("%20", " "));
+                let id = element.text("id")?;
+                table.add_run(&run)?;
+                table.reserve(size_of::<(String, String)>() + id.len() + run.len())?;
+                self.runs.insert(id.into(), run);
+            }
+            ("SpectrumIdentificationResult", _) => {
+                let run = self.runs.get(&*element.either("spectraData_ref", "SpectraData_ref")?);
+                let id = element.text("spectrumID")?;
+                let id = id.strip_prefix("mzMLid=").unwrap_or(&id);
+                self.result = Some(SpectrumResult {
+                    run: run.cloned().unwrap_or_default(),
+                    spectrum: id.to_owned(),
+                    references: references(id, Numbers::Either),
+                    items: Vec::new(),
+                });
+            }
+            ("SpectrumIdentificationItem", _) => self.item = Some(self.begin_item(element)?),
+            ("cvParam" | "userParam", Some(item)) => {
+                item.row.add_score(&element.text("name")?, &element.text("value")?);
+            }
+            ("cvParam", None) if let Some(result) = &mut self.result => {
+                let (accession, value) = element.parameter()?;
+                result.add_parameter(&accession, &value);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn begin_item(&self, element: &Element<'_>) -> Result<Item, Fault> {
+        let id = element.either("peptide_ref", "Peptide_ref")?;
+        let undefined = || (excerpt(&*id), Err(PeptideError::Empty));
+        let (notation, peptide) = self.peptides.get(&*id).cloned().unwrap_or_else(undefined);
+        let row = Match {
+            notation,
+            peptide,
+            charge: Charge::parse(element.text("chargeState")?.as_bytes())?,
+            precursor_mz: element.number("experimentalMassToCharge")?.filter(|&mz: &f64| mz > 0.0),
+            rejected: element.flag("passThreshold")? == Some(false),
+            ..Match::default()
+        };
+        Ok(Item { row, rank: element.number("rank")?.unwrap_or(1), has_evidence: false })
+    }
+
+    fn add_text(&mut self, text: &str) {
+        if let Some(peptide) = self.peptide.as_mut().filter(|peptide| peptide.in_sequence) {
+            let room =
+                (spectra::Entry::MAX_PEPTIDE_BYTES + 1).saturating_sub(peptide.residues.len());
+            peptide.residues.extend(text.bytes().filter(|it| !it.is_ascii_whitespace()).take(room));
+        }
+    }
+
+    fn close_element(&mut self, name: &str, table: &mut Table) -> Result<(), Stop> {
+        match name {
+            "Peptide" if let Some(open) = self.peptide.take() => {
+                let (id, sequence, peptide) = open.finish();
+                let proforma = peptide.as_ref().map_or(0, |peptide| peptide.proforma().len());
+                table.reserve(128 + id.len() + sequence.len() + proforma)?;
+                self.peptides.insert(id, (sequence, peptide));
+            }
+            "SpectrumIdentificationItem" => {
+                if let (Some(item), Some(result)) = (self.item.take(), &mut self.result) {
+                    result.add_item(item);
+                }
+            }
+            "SpectrumIdentificationResult" if let Some(result) = self.result.take() => {
+                let SpectrumResult { run, spectrum, references, items } = result;
+                for Item { row, .. } in items {
+                    let (run, spectrum) = (run.clone(), spectrum.clone());
+                    table.add(Match { run, spectrum, references: references.clone(), ..row })?;
+                }
+            }
+            _ if let Some(peptide) = &mut self.peptide => peptide.close_element(name),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn remember(ids: &mut HashSet<String>, of: &Element<'_>, table: &mut Table) -> Result<(), Stop> {
+    let id = of.text("id")?;
+    table.reserve(2 * size_of::<String>() + id.len())?;
+    ids.insert(id.into());
+    Ok(())
+}
+
+/// One spectrum's matches. Its title and scan number come after them.
+struct SpectrumResult {
+    run: String,
+    spectrum: String,
+    references: Vec<Reference>,
+    /// Those of the best rank, which some writers call 0.
+    items: Vec<Item>,
+}
+
+impl SpectrumResult {
+    /// Far more than any real spectrum has tied matches, or ways to be named.
+    const MAX_LENGTH: usize = 1000;
+
+    fn add_item(&mut self, item: Item) {
+        self.items.retain(|other| other.rank <= item.rank);
+        let best = self.items.first().map_or(1, |other| other.rank);
+        if item.rank <= best && self.items.len() < Self::MAX_LENGTH {
+            self.items.push(item);
+        }
+    }
+
+    fn add_parameter(&mut self, accession: &str, value: &str) {
+        if self.references.len() > 16 || value.len() > Self::MAX_LENGTH {
+        } else if accession == SPECTRUM_TITLE {
+            self.references.extend(references(value.trim(), Numbers::Titles));
+        } else if SCAN_NUMBERS.contains(&accession) {
+            self.references.extend(leading_integer(value).map(Reference::Scan));
+        }
+    }
+}
+
+struct Item {
+    row: Match,
+    rank: u32,
+    has_evidence: bool,
+}
+
+impl Item {
+    /// A peptide that a target shares is a target.
+    fn add_evidence(&mut self, decoy: bool) {
+        self.row.decoy = decoy && (self.row.decoy || !self.has_evidence);
+        self.has_evidence = true;
+    }
+}
+
+/// A `<Peptide>`, while it is being read.
+#[derive(Default)]
+struct OpenPeptide {
+    id: String,
+    residues: Vec<u8>,
+    in_sequence: bool,
+    in_modification: bool,
+    /// Counted from 1, with 0 for the N-terminus.
+    modifications: Vec<(i64, String)>,
+    fault: Option<PeptideError>,
+}
+
+impl OpenPeptide {
+    fn open_element(&mut self, element: &Element<'_>) -> Result<(), Fault> {
+        match element.name() {
+            "PeptideSequence" | "peptideSequence" => self.in_sequence = true,
+            "Modification" if self.modifications.len() == MAX_MODIFICATIONS => {
+                self.fault = Some(PeptideError::TooLong);
+            }
+            "Modification" => {
+                let mass = element.number::<f64>("monoisotopicMassDelta")?;
+                let position = element.number("location")?.unwrap_or(SiteList::UNLOCALISED);
+                let spelling = mass.map(|mass| peptide::shift(mass, 4));
+                self.modifications.push((position, spelling.unwrap_or_default()));
+                self.in_modification = true;
+            }
+            "cvParam" if self.in_modification => self.name_modification(element)?,
+            "SubstitutionModification" => {
+                let index = element.number::<usize>("location")?.and_then(|at| at.checked_sub(1));
+                let residue = index.and_then(|index| self.residues.get_mut(index));
+                match (residue, element.text("replacementResidue")?.as_bytes()) {
+                    (Some(residue), &[replacement]) => *residue = replacement,
+                    _ => self.fault = Some(PeptideError::Site("SubstitutionModification".into())),
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// An accession tells modifications of one mass apart, but is believed only if it has that mass.
+    fn name_modification(&mut self, element: &Element<'_>) -> Result<(), Fault> {
+        let (accession, value) = element.parameter()?;
+        let Some((_, spelling)) = self.modifications.last_mut() else { return Ok(()) };
+        let stated = spelling.parse::<f64>().ok();
+        match peptide::mass_of(&accession) {
+            _ if CROSS_LINK_ENDS.contains(&&*accession) => self.fault = Some(PeptideError::Several),
+            Some(mass) if stated.map_or(spelling.is_empty(), |it| (it - mass).abs() < 0.05) => {
+                *spelling = accession.into();
+            }
+            None if spelling.is_empty() => {
+                *spelling = excerpt(&*if value.is_empty() { element.text("name")? } else { value });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn close_element(&mut self, name: &str) {
+        self.in_sequence = false;
+        self.in_modification &= name != "Modification";
+    }
+
+    fn finish(self) -> (String, String, Result<Peptide, PeptideError>) {
+        let sequence = String::from_utf8_lossy(&self.residues).into_owned();
+        let parse = || Peptide::with_sites(&sequence, SiteList::Placed(&self.modifications));
+        let peptide = self.fault.map_or_else(parse, Err);
+        (self.id, sequence, peptide)
+    }
+}

@@ -1,0 +1,218 @@
+//! Reading the rows of an mzTab, TSV or Percolator input (PIN) file.
+
+use std::collections::HashMap;
+
+use super::Stop;
+use super::columns::{Columns, Sites, fold, is_match_q_value};
+use super::reference::{PercolatorId, references};
+use super::table::{Match, Table, is_decoy_protein, run_stem};
+use crate::fields::{self, Charge};
+use crate::lines::{Line, Lines};
+use crate::peptide::{PROTON, Peptide, PeptideError, SiteList};
+use crate::problem::Fault;
+use crate::text::leading_integer;
+
+pub(super) fn read(mut lines: Lines<'_>, table: &mut Table) -> Result<(), Stop> {
+    let mut reader = TableReader {
+        table,
+        columns: None,
+        is_mztab: false,
+        only_run: String::new(),
+        run_locations: HashMap::new(),
+        q_value_score: None,
+    };
+    while let Some(line) = lines.next().map_err(|stop| stop.fault)? {
+        reader.read(&line).map_err(|reason| format!("line {}: {reason}", line.number))?;
+    }
+    let missing = "there is no table of matches; give pepXML, mzIdentML, mzTab with a PSM \
+                   section, or TSV";
+    reader.columns.map(drop).ok_or_else(|| missing.to_owned().into())
+}
+
+struct TableReader<'a> {
+    table: &'a mut Table,
+    /// Comet names it above the header.
+    only_run: String,
+    columns: Option<Columns>,
+    is_mztab: bool,
+    /// mzTab's `ms_run[1]`, and the file that it stands for.
+    run_locations: HashMap<String, String>,
+    q_value_score: Option<String>,
+}
+
+impl TableReader<'_> {
+    fn read(&mut self, line: &Line<'_>) -> Result<(), String> {
+        let text = String::from_utf8_lossy(line.untrimmed);
+        let cells: Vec<&str> = text.split('\t').map(|cell| cell.trim().trim_matches('"')).collect();
+        match (cells[0].trim_start_matches('\u{feff}'), self.columns.is_some()) {
+            ("MTD" | "COM", false) => self.read_metadata(&cells)?,
+            ("PSH", false) => self.read_header(&cells)?,
+            ("PSM", true) => self.read_row(&cells, line)?,
+            _ if self.is_mztab => {}
+            (first, false) if first.starts_with("CometVersion") => {
+                self.only_run = run_stem(cells.get(1).unwrap_or(&""));
+            }
+            // A remark before the header, or the features' weights after a PIN's.
+            (_, false) if cells.len() == 1 => {}
+            ("DefaultDirection", true) => {}
+            (_, false) => self.read_header(&cells)?,
+            (_, true) => self.read_row(&cells, line)?,
+        }
+        Ok(())
+    }
+
+    fn read_metadata(&mut self, cells: &[&str]) -> Result<(), String> {
+        self.is_mztab = true;
+        self.table.summary.format = "mztab";
+        let ["MTD", key, value, ..] = cells else { return Ok(()) };
+        if let Some(run) = key.strip_suffix("-location") {
+            self.table.reserve(size_of::<(String, String)>() + key.len() + value.len())?;
+            self.run_locations.insert(run.to_owned(), run_stem(&value.replace("%20", " ")));
+        } else if key.starts_with("psm_search_engine_score") && is_match_q_value(&fold(value)) {
+            self.q_value_score.get_or_insert(fold(&key["psm_".len()..]));
+        }
+        Ok(())
+    }
+
+    fn read_header(&mut self, cells: &[&str]) -> Result<(), String> {
+        let columns = Columns::find(cells, self.q_value_score.as_deref())?;
+        if self.table.needs_q_values() && columns.q_value.is_none() && columns.score.is_none() {
+            return Err("no column has q-values; call it q-value, or pass --prefiltered if the table holds only accepted matches".into());
+        }
+        if columns.is_pin {
+            self.table.summary.format = "pin";
+        }
+        self.columns = Some(columns);
+        Ok(())
+    }
+
+    fn read_row(&mut self, cells: &[&str], line: &Line<'_>) -> Result<(), String> {
+        let Some(columns) = &self.columns else { return Ok(()) };
+        if !line.terminated && cells.len() < columns.count {
+            return Err(Fault::CutOff.to_string());
+        }
+        let row = Row { cells, columns };
+        let (run, spectrum) = row.spectrum(&self.run_locations);
+        let run = run.unwrap_or_else(|| self.only_run.clone());
+        self.table.add_run(&run)?;
+        let q_value = row.q_value().map_err(|fault| fault.to_string())?;
+        let Some(notation) = row.cell(Some(columns.peptide)) else { return Ok(()) };
+        if row.rank().is_some_and(|rank| rank > 1) {
+            return Ok(());
+        }
+        let peptide = row.peptide(notation);
+        let in_notation = peptide.as_ref().ok().and_then(Peptide::charge).map(Charge::One);
+        let charge = row.charge().map_err(|fault| fault.to_string())?;
+        self.table.add(Match {
+            line: Some(line.number),
+            run,
+            spectrum: spectrum.to_owned(),
+            references: references(spectrum, columns.spectrum.1),
+            notation: notation.to_owned(),
+            peptide,
+            charge: charge.or(in_notation.unwrap_or_default()),
+            precursor_mz: row.precursor_mz(charge),
+            q_value,
+            score: columns.score.and_then(|(column, kind)| kind.read(row.cell(Some(column))?)),
+            decoy: row.is_decoy(),
+            rejected: false,
+        })
+    }
+}
+
+struct Row<'a> {
+    cells: &'a [&'a str],
+    columns: &'a Columns,
+}
+
+impl<'a> Row<'a> {
+    fn cell(&self, column: Option<usize>) -> Option<&'a str> {
+        self.cells
+            .get(column?)
+            .copied()
+            .filter(|cell| !["", "null", "NA", "nan", "NaN"].contains(cell))
+    }
+
+    /// The run's name, and the spectrum's within it.
+    fn spectrum(&self, run_locations: &HashMap<String, String>) -> (Option<String>, &'a str) {
+        let named = self.cell(Some(self.columns.spectrum.0)).filter(|&scan| scan != "-1");
+        let named = named.or(self.cell(self.columns.spare_spectrum)).unwrap_or_default();
+        match named.split_once(':') {
+            Some((run, spectra)) if run.starts_with("ms_run[") => {
+                let first = spectra.split("|ms_run[").next().unwrap_or(spectra);
+                (Some(run_locations.get(run).map_or(run, String::as_str).to_owned()), first)
+            }
+            _ => {
+                let run = self.cell(self.columns.run).or_else(|| self.percolator_id()?.run);
+                (run.map(run_stem), named)
+            }
+        }
+    }
+
+    fn percolator_id(&self) -> Option<PercolatorId<'a>> {
+        PercolatorId::parse(self.cell(self.columns.percolator_id)?)
+    }
+
+    /// Percolator's results have ranked the matches anew, but keep the engine's ids.
+    fn rank(&self) -> Option<u64> {
+        let in_id = || Some(self.percolator_id().filter(|_| self.columns.is_pin)?.rank);
+        self.cell(self.columns.rank).and_then(leading_integer).or_else(in_id)
+    }
+
+    fn charge(&self) -> Result<Charge, Fault> {
+        let stated = Charge::parse(self.cell(self.columns.charge).unwrap_or_default().as_bytes())?;
+        Ok(stated.or(self.percolator_id().map_or(Charge::Unstated, |id| Charge::One(id.charge))))
+    }
+
+    fn precursor_mz(&self, charge: Charge) -> Option<f64> {
+        let value = |column| fields::mass("m/z", self.cell(column)?.as_bytes()).ok()?;
+        let from_mass = || Some(value(self.columns.neutral_mass)? / f64::from(charge.known()?));
+        value(self.columns.precursor_mz).or_else(|| Some(from_mass()? + PROTON))
+    }
+
+    /// A row without a q-value passes no cut.
+    fn q_value(&self) -> Result<Option<f64>, Fault> {
+        let text = self.cell(self.columns.q_value);
+        text.map(|text| fields::number("the q-value", text.as_bytes())).transpose()
+    }
+
+    fn peptide(&self, notation: &str) -> Result<Peptide, PeptideError> {
+        let list = |column| self.cell(Some(column)).unwrap_or_default();
+        match self.columns.sites {
+            Sites::Comet(column) if SiteList::is_comets(list(column)) => {
+                Peptide::with_sites(notation, SiteList::Comet(list(column)))
+            }
+            // MSFragger puts the charge before the next residue: `K.PEPK2.A`.
+            Sites::Inline if self.columns.percolator_id.is_some() => match notation.as_bytes() {
+                [.., b'A'..=b'Z' | b']', b'1'..=b'9', b'.', b'A'..=b'Z' | b'-'] => {
+                    Peptide::parse(&notation[..notation.len() - 2])
+                }
+                _ => Peptide::parse(notation),
+            },
+            Sites::Inline | Sites::Comet(_) => Peptide::parse(notation),
+            Sites::MzTab(column) => Peptide::with_sites(notation, SiteList::Pride(list(column))),
+            Sites::FragPipe(column) => {
+                Peptide::with_sites(notation, SiteList::FragPipe(list(column)))
+            }
+        }
+    }
+
+    fn is_decoy(&self) -> bool {
+        let cell = |column| self.cell(column).map(str::as_bytes);
+        match (cell(self.columns.decoy), cell(self.columns.label)) {
+            (Some(mark), _) => fields::is_yes(mark) || mark == b"D",
+            (None, Some(label)) => label == b"-1" || fields::is(label, "false"),
+            (None, None) => self.has_only_decoy_proteins(),
+        }
+    }
+
+    /// Percolator's list runs on past the last column.
+    fn has_only_decoy_proteins(&self) -> bool {
+        let Some(first) = self.columns.proteins else { return false };
+        let count = if first + 1 == self.columns.count { usize::MAX } else { 1 };
+        let lists = self.cells.iter().skip(first).take(count);
+        let names = lists.flat_map(|list| list.split([',', ';'])).map(str::trim);
+        let mut names = names.filter(|name| !name.is_empty()).peekable();
+        names.peek().is_some() && names.all(is_decoy_protein)
+    }
+}
