@@ -76,3 +76,11 @@ score's definition, and we expect halving sets of peaks to work as before. The d
 
 The seeded simulation runs the real decisions under 2,500 more schedules, with random policies and choices of labs. `chaos` changes
 policies and uses up budgets at a third of its labs.
+
+Seeds 31 to 34 gave 349 changes of policy and 2,729 decisions under 357 faults, with no violation. Eleven later runs, beside withdrawals and
+slow links, found no breach of a policy or a budget either. One of those, seed 39 at bbae14f, missed the floor of good batches with 87.7%. Its
+missing labs came while aggregators had slow links, and none had declined.
+
+`scripts/plant-bugs` has three bugs of access, and **the check at first missed one**: a node that forgets its policy when it restarts. Its searches
+were for entries of a lab's first deposit, which `chaos` had begun to withdraw, and after that they had no hits whatever the policy. They now use the
+oldest deposit that is left, and the same seed catches the bug.
