@@ -73,7 +73,7 @@ impl Snapshot {
     }
 
     /// Whether the deposit is held, or is still on its way out.
-    pub(crate) fn has_rows_of(&self, number: u32) -> bool {
+    pub(crate) fn has_spectra_of(&self, number: u32) -> bool {
         self.layers.iter().any(|layer| layer.header.deposit(number).is_some())
     }
 

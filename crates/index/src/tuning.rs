@@ -18,7 +18,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { run_bytes: 32 << 20, fragment_index_rows: 500_000, segment_spectra: 32_000 }
+        Tuning { run_bytes: 32 << 20, fragment_index_rows: 800_000, segment_spectra: 32_000 }
     }
 }
 

@@ -18,7 +18,7 @@ impl Index {
     pub fn bulk(&self, numbers: &[u32]) -> Bulk<'_> {
         assert!(!numbers.contains(&0), "deposits are numbered from 1");
         let mut state = self.state_after_bulk(numbers);
-        let lacking = numbers.iter().filter(|&&number| !state.current.has_rows_of(number));
+        let lacking = numbers.iter().filter(|&&number| !state.current.has_spectra_of(number));
         let numbers: HashSet<u32> = lacking.copied().collect();
         state.in_bulk.extend(&numbers);
         Bulk { index: self, numbers }

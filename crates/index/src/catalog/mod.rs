@@ -123,7 +123,7 @@ impl Index {
         if let Some(held) = state.current.digest_of(number) {
             return if held == digest { Ok(()) } else { Err(Error::NumberTaken(number)) };
         }
-        if state.current.has_rows_of(number) {
+        if state.current.has_spectra_of(number) {
             return Err(Error::NumberTaken(number));
         }
         let deposit = HeldDeposit { number, spectra: staged.spectra() as u32, digest };
