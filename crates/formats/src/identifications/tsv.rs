@@ -142,6 +142,12 @@ impl<'a> Row<'a> {
                 let first = spectra.split("|ms_run[").next().unwrap_or(spectra);
                 (Some(run_locations.get(run).map_or(run, String::as_str).to_owned()), first)
             }
+            // FragPipe's file may be one `interact.pep.xml` for all runs: `run.17.17.2` is surer.
+            _ if matches!(self.columns.sites, Sites::FragPipe(_))
+                && let Some(run) = named.rsplitn(4, '.').nth(3) =>
+            {
+                (Some(run_stem(run)), named)
+            }
             _ => {
                 let run = self.cell(self.columns.run).or_else(|| self.percolator_id()?.run);
                 (run.map(run_stem), named)

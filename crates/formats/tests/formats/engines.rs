@@ -94,3 +94,13 @@ fn decoys_give_q_values_to_a_table_without_any() {
     let error = read(&table.replace("DECOY_", ""), 0.01).err().unwrap();
     assert!(error.to_string().contains("--prefiltered"));
 }
+
+#[test]
+fn fragpipes_table_names_its_runs_in_its_spectra_and_has_probabilities() {
+    let table = "Spectrum,Spectrum File,Peptide,Charge,Probability,Assigned Modifications
+run.00008.00008.3,interact.pep.xml,AAK,3,0.9990,
+run.00007.00007.2,interact.pep.xml,DDK,2,0.6000,
+other.00007.00007.2,interact.pep.xml,EEK,2,1.0000,
+";
+    assert_eq!(annotate(&table.replace(',', "\t"), MZXML, Some(0.01)), ["1 AAK"]);
+}

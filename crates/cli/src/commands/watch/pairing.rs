@@ -28,7 +28,7 @@ pub enum Step {
     Leave { file: PathBuf, stamp: Stamp, reason: String },
 }
 
-/// Every settled file is in a step, unless its run waits for a file that is still being written.
+/// Every settled file is in a step, unless its run is deposited or waits for a growing file.
 /// `sources` has the files from which runs were deposited, so that none is deposited in two ways.
 pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate>) -> Vec<Step> {
     let mut runs: BTreeMap<String, Run<'_>> = BTreeMap::new();
@@ -133,7 +133,9 @@ impl Plan<'_> {
         });
         let Some((&(spectra, _), copies)) = run.spectra.split_first() else { return Vec::new() };
         let Some((&(table, _), spare)) = run.tables.split_first() else {
-            for &(path, format) in &run.spectra {
+            // Sage writes each search's table over the last one.
+            let is_done = |path| used_table.is_some() && Some(path) == used_spectra;
+            for &(path, format) in run.spectra.iter().filter(|&&(path, _)| !is_done(path)) {
                 match format {
                     Format::Mgf => self.deposit(path, None),
                     _ => self.leave(path, "no identifications of this run are here yet".into()),
@@ -243,5 +245,6 @@ mod tests {
         };
         let sources = HashMap::from([("x".to_owned(), source)]);
         assert_eq!(plan_of(&files, &sources), ["leave results.sage.tsv", "x.mzML + x.tsv"]);
+        assert!(plan_of(&files[..1], &sources).is_empty());
     }
 }
