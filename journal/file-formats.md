@@ -128,5 +128,10 @@ few candidates for an e-value. The table, the PIN and the pepXML give the same e
 **Old deposits.** Reading more must not change what a recorded deposit holds. An entry that 0.1 refused and that is now read
 keeps its old fault, and the second reading described above applies it.
 
-**Not proven.** No blib that Skyline wrote, and no mzXML or mzIdentML of a real converter, has been run through the readers. Their
-tests are made by hand from the schemas and from published examples.
+**How it was checked.** ProteoWizard 3.0.18344 converted the yeast run to mzXML (32 bits, and 64 with zlib) and Comet's pepXML to
+mzIdentML. On a running mesh the mzXML files and the mzIdentML each gave the same deposit as mzML with pepXML, byte for byte. A longer
+run of the seeded mutations (300,000 each of mzXML, pepXML and mzIdentML, and 15,000 of blib) found nothing. The fuzz target has
+seeds of the new formats, but libFuzzer has not been run on them.
+
+**Not proven.** No blib that Skyline wrote has been read: ours were made with SQLite from the published schema. The other engines'
+files were read by eye, and their tests are written by hand.

@@ -154,6 +154,10 @@ impl Selection {
 fn nothing_passes(run: &str, table: &Summary, max_q: Option<f64>) -> String {
     let refusal = format!("no spectrum of {run} has an identification that passes");
     match table.lowest_q.zip(max_q).filter(|(lowest, max_q)| lowest > max_q) {
+        None if table.rejected > 0 => format!(
+            "{refusal}; the file itself rejects {} matches, by passThreshold or is_rejected",
+            table.rejected
+        ),
         None => refusal,
         Some((lowest, max_q)) => format!(
             "{refusal} the q-value cut of {max_q}. The q-values are {}, and the lowest is \

@@ -64,7 +64,7 @@ fn summarise(file: &Path) -> Result<Summary, FileError> {
 }
 
 fn print_identifications(arguments: &Arguments, summary: &Summary) {
-    let Summary { format, runs, confidence, matches, passing, lowest_q } = summary;
+    let Summary { format, runs, confidence, matches, passing, lowest_q, .. } = summary;
     let passing = lowest_q.map_or(0, |_| *passing);
     if arguments.json {
         let described = json!({

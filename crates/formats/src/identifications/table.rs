@@ -80,6 +80,8 @@ pub struct Summary {
     pub matches: u64,
     /// The targets among them that pass the cut.
     pub passing: u64,
+    /// Those that pass the cut, but that the file itself rejects.
+    pub rejected: u64,
     /// Of any target.
     pub lowest_q: Option<f64>,
 }
@@ -95,7 +97,15 @@ pub(super) struct Table {
 impl Table {
     pub fn new(format: &'static str, max_q: Option<f64>) -> Self {
         let (runs, confidence) = (BTreeSet::new(), Confidence::Unknown);
-        let summary = Summary { format, runs, confidence, matches: 0, passing: 0, lowest_q: None };
+        let summary = Summary {
+            format,
+            runs,
+            confidence,
+            matches: 0,
+            passing: 0,
+            rejected: 0,
+            lowest_q: None,
+        };
         Self { summary, max_q, matches: Vec::new(), kept_bytes: 0 }
     }
 
@@ -149,7 +159,7 @@ impl Table {
             }
             self.matches.retain(|row| row.q_value.is_some_and(|q_value| q_value <= max_q));
         }
-        self.matches.retain(|row| !row.rejected);
+        self.summary.rejected = self.matches.extract_if(.., |row| row.rejected).count() as u64;
         self.summary.passing = self.matches.iter().filter(|row| !row.decoy).count() as u64;
         Ok(self)
     }

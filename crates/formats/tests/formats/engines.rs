@@ -52,6 +52,8 @@ fn mzidentml_gives_its_first_ranks_that_pass_and_marks_its_decoys() {
     assert_eq!(annotate(&MZIDENTML.replace("'E1'", "'E2'"), MGF, None), [FIRST, "decoy"]);
     let rejected = MZIDENTML.replace("passThreshold=\"1\"", "passThreshold=\"false\"");
     assert_eq!(annotate(&rejected, MGF, None), [FIRST]);
+    let read = Identifications::read(rejected.as_bytes(), "table", None).unwrap();
+    assert_eq!(read.summary().rejected, 1);
     let linked = MZIDENTML.replace("MS:1001460", "MS:1002509");
     assert!(annotate(&linked, MGF, None)[0].contains("several peptides"));
 }
