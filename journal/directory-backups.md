@@ -30,11 +30,21 @@ no deposit slips in between the restore and the comparison and takes a number th
 
 ## Keeping ordinary restarts cheap
 
-A gateway that took the new era at its word would list every lab as `unproven` for a moment after each restart. Instead it holds
-the doubts back and lets its old view age, as if the directory were still away. Labs then vouch for themselves, as in any outage.
+A gateway that took the new era at its word would list every lab as `unproven` for a moment after each restart. Two designs
+avoid that, and both were built:
 
-With 300 labs on `global`, on a machine of 8 cores, all replicas were killed and restarted three times. All 156 answers in the
-25 s after those were complete.
+| Design | Good batches in `chaos --wan global`, 120 s |
+|---|---|
+| Hold the doubts back for up to 8 s, and let the old view age as if the directory were still away (c0a356a) | Seed 7: 95.3%. Seed 9: **84.0%**, under the floor |
+| **Take the new view at once, and ask only the unconfirmed labs to vouch** | Not yet measured |
+
+We had thought the first harmless, since labs vouch in any outage. But in an outage nobody deposits. Here one lab that was down kept
+the gateway waiting until its view expired, while all the others were depositing again, and a lab that vouches is missing for a round
+trip after each deposit. An unconfirmed lab takes no deposits, so in the second design its word stays good. That design also
+covers a lab that gateways can reach and the directory cannot.
+
+A lab that the registrar admits for the first time counts as confirmed, since it can have no records. One that is added in any other
+way does not: `up` also adds labs to a directory that was emptied.
 
 ## What failed
 
@@ -42,11 +52,8 @@ With 300 labs on `global`, on a machine of 8 cores, all replicas were killed and
 
 **One call for each lost record.** On `lan`, seeds 1 to 6 passed with 95.5 to 99.9% good batches. On `global`, seed 7 had
 69.7% and failed the floor: a far lab needed up to 17 s to record a few dozen deposits again. They now go in one call with the
-confirmation, and the gateway waits for up to 8 s and not 3. The same seed then had 96.9%, and every lab had confirmed
+confirmation. With that, and a longer wait at the gateway, the same seed had 96.9%, and every lab had confirmed
 within 3.6 s of each restart.
-
-**Always waiting the whole 8 s.** One lab that could not confirm then kept all others vouching, and a lab that vouches is missing
-for a moment after each deposit. The wait now ends once no lab has confirmed for 2.5 s.
 
 **A wrong guess: that a replica can always be mended from the leader.** After a restore, a later backup of one replica holds a
 snapshot from a history that no longer exists, and Raft never questions a snapshot. Such a replica now stays out, and says why.

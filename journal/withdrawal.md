@@ -21,7 +21,7 @@ On a machine of 8 cores, with a search every 50 ms, timed from the `DELETE`:
 | Lab | Last hit | Erased | Answers that were not complete |
 |---|---|---|---|
 | 100,000 spectra, and then two deposits of one | 1.0 to 1.4 s | 9.1 s | 0 of 501 |
-| 20 million, twice | 1.1 and 1.4 s | 57 and 59 s | 0 of 2,150 |
+| 20 million, three times | 1.1 to 1.4 s | 57 to 61 s | 0 of 3,257 |
 
 The large lab rewrites the layer that holds the deposit, on one core and a range of precursors at a time, so its peak memory was
 4% above its steady 3.1 GB. A larger or a busy lab was not timed.
