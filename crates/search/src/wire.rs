@@ -9,7 +9,7 @@ use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
 use crate::{Ask, Down, Errand, Pack, Probes, Reminder, ShedCounts, Target, Terms, Up};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.

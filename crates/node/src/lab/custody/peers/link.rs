@@ -17,7 +17,7 @@ use crate::lab::access::{AccessNews, Cursor, PolicyVersion, VersionedPolicy};
 use crate::lab::custody::names::NameKey;
 use crate::lab::custody::{Custody, upload};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Room for the numbers of a lab that has withdrawn every deposit that it may record.
 const MAX_FRAME_BYTES: usize = 8 << 20;
