@@ -10,7 +10,7 @@ const RECENT_BATCHES: f32 = 32.0;
 /// Below this share a lab is forgotten, some sixty batches after the one that it shed.
 const FORGOTTEN_BELOW: f32 = 0.005;
 /// A lab that sheds more than this has little coverage to lose by a short time-out.
-const VERY_SLOW_FROM: f32 = 0.4;
+const VERY_SLOW_FROM: f32 = 0.25;
 /// Among this many very slow labs, one is late for nearly every batch. Fewer are waited for.
 const MANY: usize = 16;
 

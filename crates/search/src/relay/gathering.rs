@@ -130,6 +130,9 @@ impl Gathering {
     /// forced: once its hits have displaced others from a list, the lab cannot be left out.
     pub fn record(&mut self, place: usize, outcome: Outcome) {
         let slot = &mut self.slots[place];
+        // Nobody should hedge an erratic lab, or wait for a verdict on it.
+        let is_given_up = slot.is_erratic && outcome == Outcome::Late;
+        let outcome = if is_given_up { Outcome::Missing(Reason::Overloaded) } else { outcome };
         let standing = match outcome {
             Outcome::Late if slot.standing == Standing::Awaited => Standing::Late,
             Outcome::Missing(_) if slot.is_open() => Standing::Missing,

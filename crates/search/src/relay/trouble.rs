@@ -20,6 +20,7 @@ impl Relay {
         now: Instant,
     ) {
         let (mut worth_retrying, mut shed) = (Vec::new(), Vec::new());
+        let late = troubled.iter().filter(|(_, outcome)| *outcome == Outcome::Late).count();
         for &(place, outcome) in troubled {
             let retry = match outcome {
                 // The gateway needs this count, which another node's refusal would replace.
@@ -33,7 +34,7 @@ impl Relay {
                 Outcome::Missing(Reason::Stalled) => !self.is_root,
                 // The lab's other nodes may have dialled other leaves.
                 Outcome::Missing(Reason::Behind) => !self.is_root,
-                Outcome::Late => !self.is_root && troubled.len() <= MAX_LATE_TOGETHER,
+                Outcome::Late => !self.is_root && late <= MAX_LATE_TOGETHER,
                 _ => false,
             };
             worth_retrying.extend(retry.then_some(place));
