@@ -218,6 +218,7 @@ impl Admission {
             strain,
             demand,
             refused_share: (self.last_refusal >= started).then_some(self.refused_share),
+            is_crowded,
             floor: LEAST_BATCHES as f64 * typical_batch,
         };
         limit.steer(&seen, now);

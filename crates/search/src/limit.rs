@@ -20,6 +20,8 @@ const FULL_SLACK: f64 = 0.1;
 /// The shares by which it rises in a second, far from where trouble last began, and near it.
 const FAST_RISE: f64 = 0.3;
 const SLOW_RISE: f64 = 0.01;
+/// While one researcher crowds the others, the limit must not overshoot at their expense.
+const CROWDED_RISE: f64 = 0.08;
 /// What counts as near.
 const NEAR: std::ops::Range<f64> = 0.8..1.1;
 /// A higher limit can add no more load than is being refused. So the less that is, the faster the
@@ -40,6 +42,7 @@ pub(crate) struct Observation {
     pub demand: f64,
     /// Absent if the limit refused nobody during the epoch.
     pub refused_share: Option<f64>,
+    pub is_crowded: bool,
     pub floor: f64,
 }
 
@@ -65,7 +68,8 @@ impl Limit {
             self.fall(seen, seconds, now);
         } else if let Some(refused_share) = seen.refused_share {
             // A limit that nobody meets must not grow, or it would be useless when needed.
-            let rise = self.rise(refused_share) * (-seen.strain / FULL_SLACK).min(1.0);
+            let rise =
+                self.rise(refused_share, seen.is_crowded) * (-seen.strain / FULL_SLACK).min(1.0);
             self.spectra *= (rise * seconds).exp();
             self.last_rise = Some(rise);
         }
@@ -88,11 +92,12 @@ impl Limit {
         }
     }
 
-    fn rise(&self, refused_share: f64) -> f64 {
+    fn rise(&self, refused_share: f64, is_crowded: bool) -> f64 {
+        let fast = if is_crowded { CROWDED_RISE } else { FAST_RISE };
         let by_place = match self.spectra / self.trouble_at {
-            place if place < NEAR.start => FAST_RISE,
+            place if place < NEAR.start => fast,
             // The capacity has grown, or the trouble was a passing one.
-            place => (SLOW_RISE + (place - NEAR.end).max(0.0)).min(FAST_RISE),
+            place => (SLOW_RISE + (place - NEAR.end).max(0.0)).min(fast),
         };
         (RISE_WHEN_HARMLESS / refused_share.powi(2)).clamp(by_place, FASTEST_RISE)
     }
