@@ -13,8 +13,10 @@ const FORGOTTEN_BELOW: f32 = 0.005;
 const VERY_SLOW_FROM: f32 = 0.25;
 /// Among this many very slow labs, one is late for nearly every batch. Fewer are waited for.
 const MANY: usize = 16;
+/// In a large mesh they must also be one lab in this many, since some are always stalled.
+const MANY_ONE_IN: usize = 40;
 
-/// The share of recent batches that each lab has shed, if any.
+/// The share of recent batches that each lab has shed or been stalled for, if any.
 #[derive(Default)]
 pub(crate) struct SlowLabs(FxHashMap<LabId, f32>);
 
@@ -26,10 +28,11 @@ impl SlowLabs {
     pub fn note(&mut self, answer: &Answer) {
         for (&rank, &reason) in &answer.missing {
             let lab = answer.roster[usize::from(rank)].id;
-            if reason == Reason::Overloaded {
+            // A lab with very little CPU stalls again and again, before its leaf can shed for it.
+            if matches!(reason, Reason::Overloaded | Reason::Stalled) {
                 *self.0.entry(lab).or_default() += 1.0 / RECENT_BATCHES;
             } else if let Some(share) = self.0.get_mut(&lab) {
-                // A lab that was stalled or left out has shown nothing, so this undoes the decay.
+                // A lab that is missing for another reason has shown nothing, so this undoes the decay.
                 *share /= 1.0 - 1.0 / RECENT_BATCHES;
             }
         }
@@ -47,7 +50,7 @@ impl SlowLabs {
         }
         let is_very_slow = |target: &Target| self.0.get(&target.lab) >= Some(&VERY_SLOW_FROM);
         let count = targets.iter().filter(|target| is_very_slow(target)).count();
-        if (MANY..=targets.len() / 2).contains(&count) {
+        if (MANY.max(targets.len() / MANY_ONE_IN)..=targets.len() / 2).contains(&count) {
             targets.iter_mut().for_each(|target| target.is_slow = is_very_slow(target));
         }
     }
@@ -80,7 +83,7 @@ mod tests {
     }
 
     #[test]
-    fn labs_are_marked_while_many_shed_much_and_a_stall_does_not_clear_them() {
+    fn labs_are_marked_while_many_shed_much_and_being_left_out_does_not_clear_them() {
         let mut slow_labs = SlowLabs::default();
         let mut marked_after = |labs, reason| {
             (0..100).for_each(|_| slow_labs.note(&lacking(labs, reason)));
@@ -89,11 +92,12 @@ mod tests {
             slow_labs.mark(&mut targets);
             targets.iter().filter(|target| target.is_slow).count()
         };
-        assert_eq!(marked_after(30, Reason::Stalled), 0);
+        assert_eq!(marked_after(20, Reason::Suspended), 0);
         assert_eq!(marked_after(3, Reason::Overloaded), 0);
         assert_eq!(marked_after(20, Reason::Overloaded), 20);
-        assert_eq!(marked_after(20, Reason::Stalled), 20);
+        assert_eq!(marked_after(20, Reason::Excluded), 20);
         assert_eq!(marked_after(30, Reason::Overloaded), 0);
         assert_eq!(marked_after(0, Reason::Overloaded), 0);
+        assert_eq!(marked_after(18, Reason::Stalled), 18);
     }
 }
