@@ -41,7 +41,7 @@ that is held up both ways misses its second.
 | Parity across the connections | as rarely, with fewer bytes and many more messages; not built |
 
 The second copy costs about 1% of the mesh's CPU, since a query crosses once for each region and is
-searched once for each lab. `lanes=1` and `two_copies_from_ms` bring back the first two, and
+searched once for each lab. `stripes=1` and `two_copies_from_ms` bring back the first two, and
 [docs/performance.md](../docs/performance.md) has what was measured.
 
 **A trap.** Frames on a trunk overtake each other. A relay used to drop the hits of a lab that it had

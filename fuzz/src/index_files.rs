@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::LazyLock;
 
 use index::{Index, Probe, Scope, Searcher, Simd, Snapshot, Tuning};
-use search::Pack;
+use search::PackedBatch;
 use spectra::{Entry, FragmentTolerance, PrecursorTolerance, Query, SearchOptions, Spectrum};
 
 pub const PRECURSOR_MZ: f64 = 500.25;
@@ -44,9 +44,11 @@ fn install(index: &Index, number: u32, spectra: u32) {
     index.install(number, [number as u8; 32], builder.finish().unwrap()).unwrap();
 }
 
-fn search(snapshot: &Snapshot, options: &SearchOptions, pack: &Pack) {
-    let probes: Vec<_> =
-        pack.iter().map(|probe| Probe { query: probe.query, threshold: probe.threshold }).collect();
+fn search(snapshot: &Snapshot, options: &SearchOptions, packed: &PackedBatch) {
+    let entries: Vec<_> = packed
+        .iter()
+        .map(|entry| Probe { query: entry.query, threshold: entry.threshold })
+        .collect();
     thread_local! {
         static SEARCHERS: std::cell::RefCell<[Searcher; 4]> = [
             Searcher::plain(),
@@ -59,13 +61,13 @@ fn search(snapshot: &Snapshot, options: &SearchOptions, pack: &Pack) {
     SEARCHERS.with_borrow_mut(|searchers| {
         for searcher in searchers {
             let scope = Scope::EVERYTHING;
-            let _ = searcher.search(snapshot, scope, options, &probes, &mut || true, |_, _| {});
+            let _ = searcher.search(snapshot, scope, options, &entries, &mut || true, |_, _| {});
         }
     });
 }
 
-/// For probes and options that came off the wire.
-pub fn search_sound_index(options: &SearchOptions, pack: &Pack) {
+/// For query entries and options that came off the wire.
+pub fn search_sound_index(options: &SearchOptions, packed: &PackedBatch) {
     static INDEXES: LazyLock<[Index; 2]> = LazyLock::new(|| {
         tunings().map(|tuning| {
             let folder = tempfile::tempdir().unwrap();
@@ -74,7 +76,7 @@ pub fn search_sound_index(options: &SearchOptions, pack: &Pack) {
             index
         })
     });
-    INDEXES.iter().for_each(|index| search(&index.snapshot(), options, pack));
+    INDEXES.iter().for_each(|index| search(&index.snapshot(), options, packed));
 }
 
 pub fn check(mut bytes: &[u8]) {
@@ -90,7 +92,7 @@ pub fn check(mut bytes: &[u8]) {
         let _ = fs::write(folder.path().join(name), [content, &checksum].concat());
     }
     let Ok(index) = Index::open_tuned(folder.path(), tuning) else { return };
-    let (snapshot, pack) = (index.snapshot(), Pack::new(&[query()]));
+    let (snapshot, packed) = (index.snapshot(), PackedBatch::new(&[query()]));
     let (precursor, fragment) = (PrecursorTolerance::Da(500.0), FragmentTolerance::Da(0.5));
     let default = SearchOptions::default;
     for options in [
@@ -98,7 +100,7 @@ pub fn check(mut bytes: &[u8]) {
         SearchOptions { precursor, ..default() },
         SearchOptions { fragment, ..default() },
     ] {
-        search(&snapshot, &options, &pack);
+        search(&snapshot, &options, &packed);
     }
     let _ = (snapshot.outline(0, true), snapshot.peaks_of(1, 1), index.merge_all());
 }

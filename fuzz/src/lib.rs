@@ -46,5 +46,5 @@ fn frames(bytes: &[u8]) {
     net::fuzzing::frames(bytes);
     net::fuzzing::call::<node::enrolment::Application>(bytes);
     net::fuzzing::call::<node::enrolment::Decision>(bytes);
-    node::fuzzing::trunk_headers(bytes);
+    node::fuzzing::stripe_headers(bytes);
 }

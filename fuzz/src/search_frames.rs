@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use search::{
-    Access, Ask, Budgets, ChildKind, Command, Coordinator, Down, Errand, Hits, LabState, LeafLink,
-    Member, Outcome, Pack, Permission, Policy, Reason, Relay, Reply, Route, Selection, Terms,
-    Tuning, Up, View, wire,
+    Access, BatchParams, Budgets, ChildKind, Command, Coordinator, Down, Hits, LabState, LeafLink,
+    Member, Outcome, PackedBatch, PeaksFetch, Permission, Policy, Reason, Relay, Reply, Request,
+    Route, Selection, Tuning, Up, View, wire,
 };
 use spectra::{Bins, HitRef, LabId, Outline, Query};
 
@@ -36,8 +36,8 @@ fn outline(Query { key, charge, peaks }: Query) -> Up {
     Up::Outline { after: 0, through: 1, retired: 0, outline }
 }
 
-fn reach() -> Up {
-    Up::Reach { version: 0, routes: vec![Route::new(LAB, 0)] }
+fn routes() -> Up {
+    Up::Routes { version: 0, routes: vec![Route::new(LAB, 0)] }
 }
 
 fn tuning() -> Tuning {
@@ -67,9 +67,9 @@ pub fn down(bytes: &[u8]) {
     let Ok(messages) = wire::decode_down(&bytes.to_vec().into()) else { return };
     let (now, mut leaf) = (Instant::now(), Relay::new(tuning()));
     let (parent, child) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(LAB), now));
-    leaf.hear_child(child, reach(), now);
-    leaf.hear_child(child, outline(index_files::query()), now);
-    messages.iter().for_each(|message| leaf.hear_parent(parent, message.clone(), now));
+    leaf.handle_child_message(child, routes(), now);
+    leaf.handle_child_message(child, outline(index_files::query()), now);
+    messages.iter().for_each(|message| leaf.handle_parent_message(parent, message.clone(), now));
     later(now).for_each(|now| check_readable(leaf.poll(now)));
 
     let state = LabState {
@@ -83,8 +83,8 @@ pub fn down(bytes: &[u8]) {
         let policy = Policy::for_everyone(everyone);
         let mut access = Access { policy, budgets: Budgets::new(3, 0, 0) };
         let actions = LeafLink::new(LAB).handle_frame(messages.clone(), &state, &mut access, now);
-        for Ask { terms, probes, .. } in actions.searches.iter().flatten() {
-            index_files::search_sound_index(&terms.options, probes.pack());
+        for Request { params, entries, .. } in actions.searches.iter().flatten() {
+            index_files::search_sound_index(&params.options, entries.pack());
         }
     }
 }
@@ -93,10 +93,10 @@ pub fn down(bytes: &[u8]) {
 fn gateway(kind: ChildKind, now: Instant) -> (Coordinator, search::ChildId, Vec<Down>) {
     let mut gateway = Coordinator::new(tuning(), now);
     let child = gateway.relay().add_child(kind, now);
-    gateway.relay().hear_child(child, reach(), now);
+    gateway.relay().handle_child_message(child, routes(), now);
     submit(&mut gateway, now);
     let (researcher, groups) = Default::default();
-    gateway.send_errand(Errand { researcher, groups, lab: LAB, deposit: 1, index: 0 }, now);
+    gateway.fetch_peaks(PeaksFetch { researcher, groups, lab: LAB, deposit: 1, index: 0 }, now);
     let sent = gateway.poll(now).into_iter().flat_map(|command| match command {
         Command::SendDown(_, messages) => messages,
         _ => Vec::new(),
@@ -106,8 +106,8 @@ fn gateway(kind: ChildKind, now: Instant) -> (Coordinator, search::ChildId, Vec<
 }
 
 fn submit(gateway: &mut Coordinator, now: Instant) {
-    let pack = Pack::new(&[index_files::query(), index_files::query()]);
-    let batch = view().route(Terms::default(), pack, &Selection::default());
+    let packed = PackedBatch::new(&[index_files::query(), index_files::query()]);
+    let batch = view().route(BatchParams::default(), packed, &Selection::default());
     gateway.submit(batch, now + Duration::from_secs(1), now);
 }
 
@@ -117,7 +117,7 @@ pub fn up(bytes: &[u8]) {
         let now = Instant::now();
         let (mut gateway, child, _) = gateway(kind, now);
         for message in wire::decode_up(bytes).map_while(Result::ok) {
-            gateway.relay().hear_child(child, message, now);
+            gateway.relay().handle_child_message(child, message, now);
         }
         // This one is routed by whatever the child has just said.
         submit(&mut gateway, now);
@@ -126,7 +126,7 @@ pub fn up(bytes: &[u8]) {
         assert_eq!(answers.len(), 2);
         for (_, answer) in answers {
             let is_sound =
-                |(probe, hit): (u8, HitRef)| probe < 2 && (hit.lab, hit.deposit) == (0, 1);
+                |(entry, hit): (u8, HitRef)| entry < 2 && (hit.lab, hit.deposit) == (0, 1);
             assert!(answer.hits.iter().all(is_sound));
             assert!(answer.hits.is_empty() || answer.missing.is_empty());
         }
@@ -135,13 +135,15 @@ pub fn up(bytes: &[u8]) {
 
 pub fn down_seeds() -> Vec<Vec<u8>> {
     let (_, _, mut sent) = gateway(ChildKind::Aggregator, Instant::now());
-    sent.extend([Down::Cancel(1), Down::Reminder(view().roster()[0].reminder())]);
+    sent.extend([Down::Cancel(1), Down::CatchUpHint(view().roster()[0].catch_up_hint())]);
     vec![wire::encode_down(&sent).concat()]
 }
 
 pub fn up_seeds() -> Vec<Vec<u8>> {
     let (_, _, sent) = gateway(ChildKind::Aggregator, Instant::now());
-    let Some(Down::Ask(ask)) = sent.iter().find(|message| matches!(message, Down::Ask(_))) else {
+    let Some(Down::Request(request)) =
+        sent.iter().find(|message| matches!(message, Down::Request(_)))
+    else {
         panic!("the gateway sent no ask");
     };
     let (mut hits, precursor_mz) = (Hits::default(), index_files::PRECURSOR_MZ);
@@ -163,13 +165,13 @@ pub fn up_seeds() -> Vec<Vec<u8>> {
             },
         );
     }
-    let refusal = Reply::refusing(ask, Reason::Stalled);
+    let refusal = Reply::refusing(request, Reason::Stalled);
     let covered = Reply { outcomes: [(0, Outcome::Covered)].into(), hits, ..refusal.clone() };
     let bounded = Reply { ceilings: vec![(0, vec![0, 5])], ..refusal };
     let frames = [
         vec![Up::Reply(covered), Up::Pong(1)],
-        vec![Up::Reply(bounded), Up::Pulse],
-        vec![outline(index_files::query()), reach()],
+        vec![Up::Reply(bounded), Up::Heartbeat],
+        vec![outline(index_files::query()), routes()],
     ];
     frames.iter().map(|frame| wire::encode_up(frame).to_vec()).collect()
 }

@@ -47,7 +47,7 @@ pub fn search_request(bytes: &[u8]) {
     if let Ok(request) = api::parse_search(bytes)
         && let (Ok(options), Ok(queries)) = (request.options(), request.queries())
     {
-        crate::index_files::search_sound_index(&options, &search::Pack::new(&queries));
+        crate::index_files::search_sound_index(&options, &search::PackedBatch::new(&queries));
     }
 }
 

@@ -125,7 +125,9 @@ impl NodeConfig {
     /// Refuses the settings with which a node would start, and then abort or never answer.
     pub fn check(&self) -> anyhow::Result<()> {
         ensure!(!self.directory.is_empty(), "`directory` must list the directory's replicas");
-        for (key, pause) in [("nap_ms", self.tuning.nap_ms), ("tick_ms", self.tuning.tick_ms)] {
+        for (key, pause) in
+            [("wake_interval_ms", self.tuning.wake_interval_ms), ("tick_ms", self.tuning.tick_ms)]
+        {
             ensure!(pause <= MAX_PAUSE_MS, "`{key}` must be at most {MAX_PAUSE_MS}, not {pause}");
         }
         if let RoleConfig::Gateway(gateway) = &self.role {
@@ -147,5 +149,21 @@ impl NodeConfig {
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         std::fs::write(path, toml::to_string_pretty(self)?)
             .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_load_under_the_names_of_the_first_release() {
+        let expected =
+            Tuning { wake_interval_ms: 7, stripes: 3, hedge_after_ms: 9, ..Tuning::default() };
+        let old = [("nap_ms", 7), ("lanes", 3), ("quiet_ms", 9)];
+        for keys in [old, old.map(|(key, value)| (Tuning::current_name(key), value))] {
+            let file = keys.map(|(key, value)| format!("{key} = {value}\n")).concat();
+            assert_eq!(toml::from_str::<Tuning>(&file).unwrap(), expected);
+        }
     }
 }

@@ -9,28 +9,28 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// Short, since a lab counts as healthy again five seconds after a fault.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// Dials `lanes` connections to `address`, serves them until they fail, and starts again.
+/// Dials `stripes` connections to `address`, serves them until they fail, and starts again.
 pub async fn keep_dialling<Served: Future<Output = anyhow::Result<()>>>(
     endpoint: Endpoint,
     address: String,
-    lanes: usize,
+    stripes: usize,
     serve: impl FnMut(Vec<Connection>) -> Served,
 ) {
-    keep_dialling_and_report(endpoint, address, lanes, serve, |_| {}).await;
+    keep_dialling_and_report(endpoint, address, stripes, serve, |_| {}).await;
 }
 
 /// Like [`keep_dialling`], and says why whenever no connection comes about.
 pub async fn keep_dialling_and_report<Served: Future<Output = anyhow::Result<()>>>(
     endpoint: Endpoint,
     address: String,
-    lanes: usize,
+    stripes: usize,
     mut serve: impl FnMut(Vec<Connection>) -> Served,
     report: impl Fn(&NetError),
 ) {
     let mut pause = FIRST_PAUSE;
     loop {
         let started = Instant::now();
-        let dials = (0..lanes).map(|_| endpoint.dial(&address, Service::Search));
+        let dials = (0..stripes).map(|_| endpoint.dial(&address, Service::Search));
         match futures::future::try_join_all(dials).await.inspect_err(&report) {
             Ok(connections) => {
                 tracing::info!(address, "connected to an aggregator");

@@ -10,7 +10,7 @@ use crate::lab::custody::ledger::file::LedgerFile;
 use crate::lab::custody::names::Names;
 use crate::lab::custody::peers::link::Message;
 use crate::lab::custody::search_log::SearchLog;
-use crate::trunk::Arrivals;
+use crate::striped::Arrivals;
 
 /// What the nodes of one lab say to each other.
 pub fn lab_messages(bytes: &[u8]) {
@@ -34,8 +34,8 @@ fn use_ledger(mut ledger: Ledger) {
     let _ = (ledger.erasable(ledger.retired().len()), ledger.take_unsaved(false));
 }
 
-/// The numbers at the start of a trunk's frames.
-pub fn trunk_headers(bytes: &[u8]) {
+/// The numbers at the start of a striped link's frames.
+pub fn stripe_headers(bytes: &[u8]) {
     let mut arrivals = Arrivals::default();
     for header in bytes.as_chunks().0 {
         let _ = arrivals.is_first(u64::from_le_bytes(*header) >> 1);

@@ -5,16 +5,16 @@ mod bearer;
 mod check_in;
 pub mod config;
 mod dialer;
+mod driver;
+mod dual_clock;
 pub mod enrolment;
 #[doc(hidden)]
 pub mod fuzzing;
 mod gateway;
 mod lab;
-mod moment;
 mod replica;
 mod status;
-mod switchboard;
-mod trunk;
+mod striped;
 
 use std::time::{Duration, Instant};
 
@@ -45,15 +45,18 @@ pub fn run(
         RoleConfig::Aggregator(_) => (Role::Aggregator, 0),
         RoleConfig::Lab(_) => (Role::Lab, 0),
     };
-    let nap =
-        Duration::from_millis(if role == Role::Aggregator { config.tuning.nap_ms } else { 0 });
+    let interval = Duration::from_millis(if role == Role::Aggregator {
+        config.tuning.wake_interval_ms
+    } else {
+        0
+    });
     let runtime = match threads {
         // A blocking thread stops once a start or a deposit is over. An idle node would otherwise
         // keep their garbage, since an allocator tidies up only when it is called.
         0 => Builder::new_current_thread()
             .thread_keep_alive(Duration::from_secs(2))
             .on_thread_stop(release_memory)
-            .on_thread_park(wake_at_most_every(nap))
+            .on_thread_park(wake_at_most_every(interval))
             .enable_all()
             .build(),
         _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
@@ -99,12 +102,12 @@ pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
 
 /// Lets events gather while a busy aggregator sleeps. Each of its wake-ups starts on cold caches,
 /// and costs more than the frame that caused it.
-fn wake_at_most_every(nap: Duration) -> impl Fn() + Send + Sync + 'static {
-    let last_nap = Mutex::new(Instant::now());
+fn wake_at_most_every(interval: Duration) -> impl Fn() + Send + Sync + 'static {
+    let last_wake = Mutex::new(Instant::now());
     move || {
-        let mut last_nap = last_nap.lock();
-        std::thread::sleep(nap.saturating_sub(last_nap.elapsed()));
-        *last_nap = Instant::now();
+        let mut last_wake = last_wake.lock();
+        std::thread::sleep(interval.saturating_sub(last_wake.elapsed()));
+        *last_wake = Instant::now();
     }
 }
 

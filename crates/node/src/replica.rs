@@ -27,7 +27,7 @@ pub async fn run(
 struct StatusReader<Read>(Read);
 
 impl<Read: Fn() -> ReplicaStatus + Send + Sync + 'static> Status for StatusReader<Read> {
-    fn trouble(&self) -> Option<String> {
+    fn problem(&self) -> Option<String> {
         let status = self.0();
         (!status.phase.is_serving()).then_some(status.waiting_for)
     }

@@ -10,7 +10,7 @@ use net::{Endpoint, Metrics};
 
 pub trait Status: Send + Sync + 'static {
     /// What keeps the node from doing its job, if anything.
-    fn trouble(&self) -> Option<String>;
+    fn problem(&self) -> Option<String>;
     /// What its operator should know although the node does its job. A restart would not help, so
     /// `/healthz` still answers 200.
     fn warning(&self) -> Option<String> {
@@ -21,7 +21,7 @@ pub trait Status: Send + Sync + 'static {
 
 pub fn router(endpoint: Endpoint, status: Arc<impl Status>) -> Router {
     let checked = status.clone();
-    let health = async move || match (checked.trouble(), checked.warning()) {
+    let health = async move || match (checked.problem(), checked.warning()) {
         (Some(trouble), _) => Err(Problem::unavailable(trouble)),
         (None, Some(warning)) => Ok(format!("ok, but {warning}\n")),
         (None, None) => Ok("ok\n".to_owned()),

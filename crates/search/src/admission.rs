@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use crate::limit::{HEADROOM, Limit, Observation};
 use crate::tuning::ms;
 
-/// A verdict on the pace needs this many batches, and this much time.
+/// A verdict on the latency needs this many batches, and this much time.
 const EPOCH_BATCHES: usize = 7;
 const EPOCH: Duration = ms(100);
 /// A burst passes by itself.
@@ -28,7 +28,7 @@ const OVERLOADED_AIM: f64 = 0.3;
 const OVERLOADED_BUSY: f64 = 0.45;
 /// The refused share is an average over about so many batches.
 const RECENT_BATCHES: f64 = 32.0;
-/// A limit engages at a pace this far beyond its aim.
+/// A limit engages at a latency this far beyond its aim.
 const HYSTERESIS: Duration = ms(55);
 /// While one researcher crowds the others, the aim is lower still. This gateway then holds the
 /// mesh's queues short enough that no other gateway has cause to refuse anybody.
@@ -41,14 +41,14 @@ const CROWDING_BATCHES: usize = 20;
 /// A researcher's own spectra count this many times more against the limit. The heaviest meet it
 /// first, and what they leave unused is room for everybody else.
 const OWN_WEIGHT: usize = 2;
-/// So many batches are always let in: their pace is how a limit learns to rise again.
+/// So many batches are always let in: their latency is how a limit learns to rise again.
 const LEAST_BATCHES: usize = 4;
 /// Bounds memory, however quick the answers.
 const MAX_SPECTRA: usize = 400_000;
 const MAX_BATCHES: usize = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
+pub enum AdmissionError {
     /// This researcher has more than a fair share in flight.
     Greedy,
     Busy,
@@ -56,14 +56,14 @@ pub enum Refusal {
 
 /// An admitted batch.
 #[derive(Debug)]
-pub struct Ticket {
+pub struct Permit {
     researcher: CompactString,
     spectra: usize,
 }
 
 /// What one batch showed of the mesh's load.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Pace {
+pub struct LatencySample {
     /// How long half of the labs took.
     pub taken: Duration,
     /// The share of the labs that shed it, ran out of time, or read it late.
@@ -83,7 +83,7 @@ pub struct Admission {
     times: Vec<Duration>,
     /// Their sum.
     overloaded_shares: f64,
-    latest_pace: Pace,
+    latest_latency: LatencySample,
 }
 
 impl Admission {
@@ -99,13 +99,13 @@ impl Admission {
             epoch_start: now,
             times: Vec::new(),
             overloaded_shares: 0.0,
-            latest_pace: Pace::default(),
+            latest_latency: LatencySample::default(),
         }
     }
 
     /// The batch's size plays no part, so that it need not be read to be refused, and so that large
     /// batches are not starved by small ones.
-    pub fn check(&mut self, researcher: &str, now: Instant) -> Result<(), Refusal> {
+    pub fn check(&mut self, researcher: &str, now: Instant) -> Result<(), AdmissionError> {
         let own = self.by_researcher.get(researcher).copied().unwrap_or(0);
         let limit = self
             .limit
@@ -117,7 +117,11 @@ impl Admission {
         }
         self.last_refusal = now;
         self.refused_share += (1.0 - self.refused_share) / RECENT_BATCHES;
-        Err(if own > 0 && self.spectra < limit { Refusal::Greedy } else { Refusal::Busy })
+        Err(if own > 0 && self.spectra < limit {
+            AdmissionError::Greedy
+        } else {
+            AdmissionError::Busy
+        })
     }
 
     pub fn admit(
@@ -125,7 +129,7 @@ impl Admission {
         researcher: &str,
         spectra: usize,
         now: Instant,
-    ) -> Result<Ticket, Refusal> {
+    ) -> Result<Permit, AdmissionError> {
         self.check(researcher, now)?;
         self.refused_share -= self.refused_share / RECENT_BATCHES;
         let spectra = spectra.max(1);
@@ -133,31 +137,37 @@ impl Admission {
         let own = self.by_researcher.entry(researcher.into()).or_default();
         *own += spectra;
         let own = *own;
-        // A flood would show in the pace only a second later, when it has spoilt everyone's batches.
-        // So whoever crowds the others is limited at once, and gets more while batches stay quick.
+        // A flood would show in the latency only a second later, when it has spoilt everyone's
+        // batches. So whoever crowds the others is limited at once, and gets more while batches
+        // stay quick.
         if self.limit.is_none() && self.is_crowding(own) {
             (self.limit, self.last_refusal) =
                 (Some(Limit::new(HEADROOM * self.demand(own), now)), now);
         }
-        Ok(Ticket { researcher: researcher.into(), spectra })
+        Ok(Permit { researcher: researcher.into(), spectra })
     }
 
-    /// `pace` is absent for a batch that says nothing about the mesh's queues. It comes with the
+    /// `latency` is absent for a batch that says nothing about the mesh's queues. It comes with the
     /// time that a batch may take before the mesh counts as busy.
-    pub fn finish(&mut self, ticket: Ticket, pace: Option<(Pace, Duration)>, now: Instant) {
-        (self.spectra, self.batches) = (self.spectra - ticket.spectra, self.batches - 1);
-        if let Some(own) = self.by_researcher.get_mut(&ticket.researcher) {
-            *own -= ticket.spectra;
+    pub fn finish(
+        &mut self,
+        permit: Permit,
+        latency: Option<(LatencySample, Duration)>,
+        now: Instant,
+    ) {
+        (self.spectra, self.batches) = (self.spectra - permit.spectra, self.batches - 1);
+        if let Some(own) = self.by_researcher.get_mut(&permit.researcher) {
+            *own -= permit.spectra;
             if *own == 0 {
-                self.by_researcher.remove(&ticket.researcher);
+                self.by_researcher.remove(&permit.researcher);
             }
         }
         if self.slow_since.is_none() && now - self.last_refusal > RELEASE_AFTER {
             self.limit = None;
         }
-        let Some((pace, busy_from)) = pace else { return };
-        self.times.push(pace.taken);
-        self.overloaded_shares += pace.overloaded_share;
+        let Some((latency, busy_from)) = latency else { return };
+        self.times.push(latency.taken);
+        self.overloaded_shares += latency.overloaded_share;
         if self.times.len() >= EPOCH_BATCHES && now - self.epoch_start >= EPOCH {
             self.end_epoch(busy_from, now);
         }
@@ -173,8 +183,8 @@ impl Admission {
     }
 
     /// How long the last epoch's batches typically took, and how many of their labs were overloaded.
-    pub fn latest_pace(&self) -> Pace {
-        self.latest_pace
+    pub fn latest_latency(&self) -> LatencySample {
+        self.latest_latency
     }
 
     /// The limit at which a researcher with `own` spectra in flight is refused.
@@ -194,7 +204,7 @@ impl Admission {
         let typical = *self.times.select_nth_unstable(middle).1;
         let overloaded = std::mem::take(&mut self.overloaded_shares) / self.times.len() as f64;
         self.times.clear();
-        self.latest_pace = Pace { taken: typical, overloaded_share: overloaded };
+        self.latest_latency = LatencySample { taken: typical, overloaded_share: overloaded };
         let started = std::mem::replace(&mut self.epoch_start, now);
 
         let heaviest = self.by_researcher.values().copied().max().unwrap_or(0);

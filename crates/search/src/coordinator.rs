@@ -8,14 +8,16 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use spectra::LabId;
 
-use crate::inquiry::Inquiry;
+use crate::pending_batch::PendingBatch;
 use crate::priority::Priorities;
 use crate::relay::earlier;
 use crate::slow_labs::SlowLabs;
 use crate::wave::FirstWave;
-use crate::{Answer, Batch, Command, Down, Errand, ParentId, Relay, Reminder, Showing, Tuning, Up};
+use crate::{
+    Answer, Batch, CatchUpHint, Command, Down, ParentId, PeaksFetch, PeaksReply, Relay, Tuning, Up,
+};
 
-const REMIND_EVERY: Duration = Duration::from_secs(1);
+const HINT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BatchId(u64);
@@ -24,39 +26,39 @@ pub struct Coordinator {
     relay: Relay,
     tuning: Tuning,
     /// The relay's name for this coordinator.
-    seat: ParentId,
-    inquiries: FxHashMap<BatchId, Inquiry>,
-    /// An alarm may outlive its inquiry.
+    parent_id: ParentId,
+    pending_batches: FxHashMap<BatchId, PendingBatch>,
+    /// An alarm may outlive its pending batch.
     alarms: BTreeSet<(Instant, BatchId)>,
-    /// The rank at which the next first wave starts.
+    /// The ordinal at which the next first wave starts.
     turn: usize,
     slow_labs: SlowLabs,
     priorities: Priorities,
     next_id: u64,
     answers: Vec<(BatchId, Answer)>,
-    showings: Vec<(u64, Showing)>,
-    /// When each lab may be reminded again.
-    next_reminders: FxHashMap<LabId, Instant>,
+    peaks_replies: Vec<(u64, PeaksReply)>,
+    /// When each lab may be sent a hint again.
+    next_hints: FxHashMap<LabId, Instant>,
 }
 
 impl Coordinator {
     pub fn new(tuning: Tuning, now: Instant) -> Coordinator {
         let mut relay = Relay::root(tuning.clone());
-        let seat = relay.add_parent(now);
-        let (inquiries, alarms, answers) = Default::default();
+        let parent_id = relay.add_parent(now);
+        let (pending_batches, alarms, answers) = Default::default();
         Coordinator {
             relay,
             tuning,
             turn: 0,
             slow_labs: SlowLabs::default(),
             priorities: Priorities::new(now),
-            seat,
-            inquiries,
+            parent_id,
+            pending_batches,
             alarms,
             next_id: 0,
             answers,
-            showings: Vec::new(),
-            next_reminders: FxHashMap::default(),
+            peaks_replies: Vec::new(),
+            next_hints: FxHashMap::default(),
         }
     }
 
@@ -67,9 +69,9 @@ impl Coordinator {
 
     /// Its answer is ready by the first `poll` at or after `cut_off`.
     pub fn submit(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
-        Arc::make_mut(&mut batch.terms).priority = self.priorities.assign(&batch, now);
-        let terms = batch.terms.clone();
-        batch.also_ask(|lab| self.relay.might_decline(lab, &terms));
+        Arc::make_mut(&mut batch.params).priority = self.priorities.assign(&batch, now);
+        let params = batch.params.clone();
+        batch.also_ask(|lab| self.relay.might_decline(lab, &params));
         self.slow_labs.mark(&mut batch.targets);
         self.next_id += 1;
         let id = BatchId(self.next_id);
@@ -82,17 +84,17 @@ impl Coordinator {
             &self.slow_labs,
             &mut self.turn,
         );
-        let (inquiry, ask) = Inquiry::start(id.0, batch, wave, cut_off, now);
-        self.relay.hear_parent(self.seat, Down::Ask(ask), now);
-        self.inquiries.insert(id, inquiry);
+        let (pending_batch, request) = PendingBatch::start(id.0, batch, wave, cut_off, now);
+        self.relay.handle_parent_message(self.parent_id, Down::Request(request), now);
+        self.pending_batches.insert(id, pending_batch);
         self.advance(id, now);
         id
     }
 
     /// Gives up a batch, which will have no answer. If it is costly, its labs stop their work.
     pub fn cancel(&mut self, id: BatchId, now: Instant) {
-        if self.inquiries.remove(&id).is_some() {
-            self.relay.hear_parent(self.seat, Down::Cancel(id.0), now);
+        if self.pending_batches.remove(&id).is_some() {
+            self.relay.handle_parent_message(self.parent_id, Down::Cancel(id.0), now);
         }
     }
 
@@ -112,7 +114,7 @@ impl Coordinator {
                     commands.push(command);
                     continue;
                 };
-                messages.into_iter().for_each(|message| self.hear(message, now));
+                messages.into_iter().for_each(|message| self.handle_reply(message, now));
                 has_heard = true;
             }
         }
@@ -127,50 +129,54 @@ impl Coordinator {
         std::mem::take(&mut self.answers)
     }
 
-    /// Returns the number that its showing will have, if one comes.
-    pub fn send_errand(&mut self, errand: Errand, now: Instant) -> u64 {
+    /// Returns the number that its reply will have, if one comes.
+    pub fn fetch_peaks(&mut self, fetch: PeaksFetch, now: Instant) -> u64 {
         self.next_id += 1;
-        self.relay.hear_parent(self.seat, Down::Errand(self.next_id, errand), now);
+        self.relay.handle_parent_message(
+            self.parent_id,
+            Down::PeaksFetch(self.next_id, fetch),
+            now,
+        );
         self.next_id
     }
 
-    /// Does nothing if the lab has just been reminded. One that gets lost is not sent again.
-    pub fn remind(&mut self, reminder: Reminder, now: Instant) {
-        let next = self.next_reminders.entry(reminder.lab).or_insert(now);
+    /// Does nothing if the lab has just been sent a hint. One that gets lost is not sent again.
+    pub fn hint_catch_up(&mut self, catch_up_hint: CatchUpHint, now: Instant) {
+        let next = self.next_hints.entry(catch_up_hint.lab).or_insert(now);
         if *next <= now {
-            *next = now + REMIND_EVERY;
-            self.relay.hear_parent(self.seat, Down::Reminder(reminder), now);
+            *next = now + HINT_EVERY;
+            self.relay.handle_parent_message(self.parent_id, Down::CatchUpHint(catch_up_hint), now);
         }
     }
 
-    pub fn take_showings(&mut self) -> Vec<(u64, Showing)> {
-        std::mem::take(&mut self.showings)
+    pub fn take_peaks_replies(&mut self) -> Vec<(u64, PeaksReply)> {
+        std::mem::take(&mut self.peaks_replies)
     }
 
-    fn hear(&mut self, message: Up, now: Instant) {
-        if let Up::Shown(id, showing) = message {
-            return self.showings.push((id, showing));
+    fn handle_reply(&mut self, message: Up, now: Instant) {
+        if let Up::Peaks(id, peaks_reply) = message {
+            return self.peaks_replies.push((id, peaks_reply));
         }
         let Up::Reply(reply) = message else { return };
         let id = BatchId(reply.id);
-        if let Some(inquiry) = self.inquiries.get_mut(&id) {
-            inquiry.merge(reply, now);
+        if let Some(pending_batch) = self.pending_batches.get_mut(&id) {
+            pending_batch.merge(reply, now);
             self.advance(id, now);
         }
     }
 
     fn advance(&mut self, id: BatchId, now: Instant) {
-        let Entry::Occupied(mut entry) = self.inquiries.entry(id) else { return };
-        let inquiry = entry.get_mut();
-        if inquiry.is_over(now) {
-            self.alarms.remove(&(inquiry.alarm(now), id));
+        let Entry::Occupied(mut entry) = self.pending_batches.entry(id) else { return };
+        let pending_batch = entry.get_mut();
+        if pending_batch.is_over(now) {
+            self.alarms.remove(&(pending_batch.alarm(now), id));
             let answer = entry.remove().into_answer();
             self.slow_labs.note(&answer);
             return self.answers.push((id, answer));
         }
-        if let Some(ask) = inquiry.second_wave(id.0, now) {
-            self.relay.hear_parent(self.seat, Down::Ask(ask), now);
+        if let Some(request) = pending_batch.second_wave(id.0, now) {
+            self.relay.handle_parent_message(self.parent_id, Down::Request(request), now);
         }
-        self.alarms.insert((inquiry.alarm(now), id));
+        self.alarms.insert((pending_batch.alarm(now), id));
     }
 }

@@ -8,17 +8,17 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use spectra::{Distinct, HitRef, SearchOptions, score};
 
-use crate::MAX_PROBES;
+use crate::MAX_QUERY_ENTRIES;
 
 /// A record is these little-endian fields, and then the peptide and the USI.
 ///
 /// ```text
-/// 0 probe | 1 matched peaks | 2 lab | 4 score | 8 deposit | 12 index | 16 precursor m/z |
+/// 0 query entry | 1 matched peaks | 2 lab | 4 score | 8 deposit | 12 index | 16 precursor m/z |
 /// 24 charge | 25 peptide's length | 27 USI's length
 /// ```
 const HEAD_BYTES: usize = 29;
 
-/// The hits of one ask, each with its probe's number, in any order.
+/// The hits of one request, each with its query entry's number, in any order.
 ///
 /// Invariant: `bytes` is exactly `count` records.
 #[derive(Clone, Default, PartialEq)]
@@ -48,7 +48,7 @@ impl<'a> Record<'a> {
     }
 
     #[inline]
-    fn probe(self) -> u8 {
+    fn entry(self) -> u8 {
         self.head[0]
     }
 
@@ -78,10 +78,10 @@ impl Hits {
     /// # Panics
     /// If the peptide or the USI is over 65,535 bytes long, which no deposit's may be.
     #[inline]
-    pub fn push(&mut self, probe: u8, hit: HitRef) {
+    pub fn push(&mut self, entry: u8, hit: HitRef) {
         let length = |text: &[u8]| u16::try_from(text.len()).expect("a short text").to_le_bytes();
         let mut head = [0; HEAD_BYTES];
-        (head[0], head[1], head[24]) = (probe, hit.matched_peaks, hit.charge);
+        (head[0], head[1], head[24]) = (entry, hit.matched_peaks, hit.charge);
         head[2..4].copy_from_slice(&hit.lab.to_le_bytes());
         head[4..8].copy_from_slice(&hit.score.to_le_bytes());
         head[8..12].copy_from_slice(&hit.deposit.to_le_bytes());
@@ -123,9 +123,9 @@ impl Hits {
         self.bytes.len()
     }
 
-    /// Each hit, with its probe's number.
+    /// Each hit, with its query entry's number.
     pub fn iter(&self) -> impl Iterator<Item = (u8, HitRef<'_>)> + Clone {
-        self.records().map(|record| (record.probe(), record.hit()))
+        self.records().map(|record| (record.entry(), record.hit()))
     }
 
     fn records(&self) -> impl Iterator<Item = Record<'_>> + Clone {
@@ -136,16 +136,16 @@ impl Hits {
 
 /// Lists of hits that are waiting to be merged.
 #[derive(Default)]
-pub(crate) struct Pile {
+pub(crate) struct TopKMerger {
     lists: Vec<Hits>,
     count: usize,
     byte_count: usize,
 }
 
-/// Below a hit's rank, a sort key has this many bits for the hit's place in its pile.
+/// Below a hit's rank, a sort key has this many bits for the hit's place in its merger.
 const PLACE_BITS: u32 = 28;
 
-impl Pile {
+impl TopKMerger {
     /// Scores must not be above [`score::PERFECT`].
     pub fn add(&mut self, hits: Hits, options: &SearchOptions) {
         const MAX_UNMERGED: usize = 1 << 17;
@@ -161,7 +161,8 @@ impl Pile {
         self.byte_count
     }
 
-    /// Empties the pile into a list of at most k hits for each probe. A lone list is that already.
+    /// Empties the merger into a list of at most k hits for each query entry. A lone list is that
+    /// already.
     pub fn take(&mut self, options: &SearchOptions) -> Hits {
         if self.lists.len() > 1 {
             self.merge(options);
@@ -170,13 +171,14 @@ impl Pile {
         self.lists.pop().unwrap_or_default()
     }
 
-    /// Leaves the top k of each probe: by probe, and then best first. The result depends neither on
-    /// the order of the lists nor on repeats, so a hedged reply may be among them twice.
+    /// Leaves the top k of each query entry: by query entry, and then best first. The result
+    /// depends neither on the order of the lists nor on repeats, so a hedged reply may be among
+    /// them twice.
     pub fn merge(&mut self, options: &SearchOptions) -> &Hits {
         let mut records = Vec::with_capacity(self.count);
-        let mut ends = [0; MAX_PROBES];
+        let mut ends = [0; MAX_QUERY_ENTRIES];
         for record in self.lists.iter().flat_map(Hits::records) {
-            ends[usize::from(record.probe())] += 1;
+            ends[usize::from(record.entry())] += 1;
             records.push(record);
         }
         let (k, mut kept_at_most, mut total) = (usize::from(options.k), 0, 0);
@@ -186,7 +188,7 @@ impl Pile {
         }
         let mut keys = vec![0u128; total];
         for (place, record) in records.iter().enumerate() {
-            let end = &mut ends[usize::from(record.probe())];
+            let end = &mut ends[usize::from(record.entry())];
             keys[*end] = rank(record.hit()) << PLACE_BITS | place as u128;
             *end += 1;
         }
@@ -220,13 +222,14 @@ impl Pile {
         &self.lists[0]
     }
 
-    /// For each of so many probes, the score below which no hit can enter its top k, now or later.
-    pub fn thresholds(&mut self, probes: usize, options: &SearchOptions) -> Vec<u32> {
-        let (mut thresholds, mut counts) = (vec![options.floor; probes], vec![0; probes]);
-        for (probe, hit) in self.merge(options).iter() {
-            counts[usize::from(probe)] += 1;
-            if counts[usize::from(probe)] == options.k {
-                thresholds[usize::from(probe)] = hit.score;
+    /// For each of so many query entries, the score below which no hit can enter its top k, now or
+    /// later.
+    pub fn thresholds(&mut self, entries: usize, options: &SearchOptions) -> Vec<u32> {
+        let (mut thresholds, mut counts) = (vec![options.floor; entries], vec![0; entries]);
+        for (entry, hit) in self.merge(options).iter() {
+            counts[usize::from(entry)] += 1;
+            if counts[usize::from(entry)] == options.k {
+                thresholds[usize::from(entry)] = hit.score;
             }
         }
         thresholds

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use crate::tuning::ms;
 
-/// Batches end at their cut-off however long the queues are, so beyond this strain the pace no
+/// Batches end at their cut-off however long the queues are, so beyond this strain the latency no
 /// longer says how far out the limit is. It is halved, and left until that has had time to tell.
 const FAR_TOO_HIGH: f64 = 0.3;
 const TELLS_AFTER: Duration = ms(1300);
@@ -28,8 +28,8 @@ const NEAR: std::ops::Range<f64> = 0.8..1.1;
 /// limit rises: by this over the square of the refused share.
 const RISE_WHEN_HARMLESS: f64 = 0.002;
 const FASTEST_RISE: f64 = 1.0;
-/// The pace shows a change of the limit about this many seconds later.
-const LAG_SECONDS: f64 = 0.8;
+/// The latency shows a change of the limit about this many seconds later.
+const QUEUE_DELAY_SECONDS: f64 = 0.8;
 /// A limit stays within this multiple of what is asked of it.
 pub(crate) const HEADROOM: f64 = 1.5;
 
@@ -63,7 +63,7 @@ impl Limit {
     }
 
     pub fn steer(&mut self, seen: &Observation, now: Instant) {
-        let seconds = seen.length.as_secs_f64().min(LAG_SECONDS);
+        let seconds = seen.length.as_secs_f64().min(QUEUE_DELAY_SECONDS);
         if seen.strain > 0.0 {
             self.fall(seen, seconds, now);
         } else if let Some(refused_share) = seen.refused_share {
@@ -79,7 +79,7 @@ impl Limit {
     fn fall(&mut self, seen: &Observation, seconds: f64, now: Instant) {
         self.spectra = self.spectra.min(HEADROOM * seen.demand);
         if let Some(rise) = self.last_rise.take() {
-            self.trouble_at = self.spectra / (rise * LAG_SECONDS).exp();
+            self.trouble_at = self.spectra / (rise * QUEUE_DELAY_SECONDS).exp();
         }
         if now < self.settles {
             return;

@@ -8,21 +8,21 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{LabId, Outline, SearchOptions};
 
-use crate::{Errand, Hits, Priority, Probes, Reminder, Showing};
+use crate::{CatchUpHint, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset};
 
 /// From a parent to a child.
 #[derive(Clone, Debug)]
 pub enum Down {
-    Ask(Ask),
+    Request(Request),
     /// The parent's stopwatch, first in every frame. A ping asks for it back in an [`Up::Pong`].
-    Stamp {
+    Timestamp {
         micros: u64,
         is_ping: bool,
     },
-    /// With a number that [`Up::Shown`] repeats.
-    Errand(u64, Errand),
-    Reminder(Reminder),
-    /// Nobody waits for the costly ask with this id any more.
+    /// With a number that [`Up::Peaks`] repeats.
+    PeaksFetch(u64, PeaksFetch),
+    CatchUpHint(CatchUpHint),
+    /// Nobody waits for the costly request with this id any more.
     Cancel(u64),
     /// From a leaf to a lab, for its metrics: what the leaf has shed since it last said so.
     Shed(ShedCounts),
@@ -46,10 +46,10 @@ impl ShedCounts {
 pub enum Up {
     Reply(Reply),
     /// Alive, and still at work.
-    Pulse,
+    Heartbeat,
     Pong(u64),
     /// Every lab that the child can be asked for. It replaces any list of a lower version.
-    Reach {
+    Routes {
         version: u64,
         routes: Vec<Route>,
     },
@@ -61,7 +61,7 @@ pub enum Up {
         retired: u32,
         outline: Box<Outline>,
     },
-    Shown(u64, Showing),
+    Peaks(u64, PeaksReply),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ impl Route {
     pub const DOWN: u8 = 8;
 
     /// What a lab's node offers on its `choice` of leaf. One that `is_catching_up` would refuse
-    /// most asks, so every tier prefers any path to another of the lab's nodes.
+    /// most requests, so every tier prefers any path to another of the lab's nodes.
     pub fn cost_of(choice: u8, is_catching_up: bool) -> u8 {
         if is_catching_up { Self::DOWN / 2 + choice.min(1) } else { choice }
     }
@@ -123,7 +123,7 @@ impl Pin {
 pub struct Target {
     pub lab: LabId,
     /// The lab's place in the gateway's roster. Hits and outcomes name it by this.
-    pub rank: u16,
+    pub ordinal: u16,
     pub pin: Pin,
     /// It is one of many that shed most batches, so its leaf waits for it only briefly.
     pub is_slow: bool,
@@ -132,18 +132,18 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn must_vouch(&self, terms: &Terms) -> bool {
-        terms.vouch || self.is_in_doubt
+    pub fn requires_lease(&self, params: &BatchParams) -> bool {
+        params.require_lease || self.is_in_doubt
     }
 
-    pub fn new(lab: LabId, rank: u16, pin: Pin) -> Target {
-        Target { lab, rank, pin, is_slow: false, is_in_doubt: false }
+    pub fn new(lab: LabId, ordinal: u16, pin: Pin) -> Target {
+        Target { lab, ordinal, pin, is_slow: false, is_in_doubt: false }
     }
 }
 
-/// What all asks for one batch share.
+/// What all requests for one batch share.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Terms {
+pub struct BatchParams {
     pub options: SearchOptions,
     pub researcher: CompactString,
     /// The groups that the administrator has put the researcher in.
@@ -156,50 +156,52 @@ pub struct Terms {
     pub as_of: bool,
     /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
     /// its pin is still current.
-    pub vouch: bool,
+    pub require_lease: bool,
     /// Given by the coordinator.
     pub priority: Priority,
 }
 
 #[derive(Clone, Debug)]
-pub struct Ask {
+pub struct Request {
     /// Chosen by the parent, and repeated in each reply.
     pub id: u64,
     /// After this long the parent has no more use for replies.
     pub budget_ms: u32,
-    /// The rest of the batch waits for this ask's hits, so no tier may hold it back for long.
+    /// The rest of the batch waits for this request's hits, so no tier may hold it back for long.
     pub is_first_wave: bool,
-    pub terms: Arc<Terms>,
-    /// In order of rank.
+    pub params: Arc<BatchParams>,
+    /// In order of ordinal.
     pub targets: SmallVec<[Target; 1]>,
-    pub probes: Probes,
+    pub entries: QuerySubset,
 }
 
-/// News about some of an ask's targets. An ask may get several replies.
+/// Results for some of a request's targets. A request may get several replies.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
     pub id: u64,
     pub outcomes: SmallVec<[(u16, Outcome); 1]>,
-    /// At most k for each probe, among which is the top k over the labs that this reply covers.
+    /// At most k for each query entry, among which is the top k over the labs that this reply
+    /// covers.
     pub hits: Hits,
-    /// For labs that have not been heard: the highest score that each could give each probe.
+    /// For labs that have not been heard: the highest score that each could give each query entry.
     pub ceilings: Vec<(u16, Vec<u32>)>,
-    /// How many of the covered labs read the ask late. See [`crate::LeafLink::is_backed_up`].
+    /// How many of the covered labs read the request late. See [`crate::LeafLink::is_backed_up`].
     pub backed_up: u16,
 }
 
 impl Reply {
-    /// Says that all of an ask's labs are missing.
-    pub fn refusing(ask: &Ask, reason: Reason) -> Reply {
-        let outcomes = ask.targets.iter().map(|target| (target.rank, Outcome::Missing(reason)));
-        Reply { id: ask.id, outcomes: outcomes.collect(), ..Reply::default() }
+    /// Says that all of a request's labs are missing.
+    pub fn refusing(request: &Request, reason: Reason) -> Reply {
+        let outcomes =
+            request.targets.iter().map(|target| (target.ordinal, Outcome::Missing(reason)));
+        Reply { id: request.id, outcomes: outcomes.collect(), ..Reply::default() }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Covered,
-    /// The lab has gone quiet; another outcome will follow.
+    /// The lab has become suspect; another outcome will follow.
     Late,
     Missing(Reason),
 }

@@ -1,15 +1,15 @@
-//! What a leaf knows of its labs' spectra: enough to send each only the probes that concern it,
-//! and to give its ceilings when it cannot speak for itself.
+//! What a leaf knows of its labs' spectra: enough to send each only the query entries that concern
+//! it, and to give its ceilings when it cannot speak for itself.
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use spectra::{Bins, LabId, Outline, Query, Summary, score};
 
-use crate::allowance::Allowance;
-use crate::atlas::Atlas;
-use crate::pack::Choice;
-use crate::{Pack, Probes, Target, Terms};
+use crate::bin_index::BinIndex;
+use crate::extra_work::ExtraWorkBudget;
+use crate::packed_batch::Selected;
+use crate::{BatchParams, PackedBatch, QuerySubset, Target};
 
 /// What became of the (spectrum, lab) pairs that reached a leaf.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,7 +27,7 @@ pub struct PairCounts {
 struct Known {
     seat: usize,
     retired: u32,
-    /// Those in the atlas, so that a lab which repeats itself costs little.
+    /// Those in the bin index, so that a lab which repeats itself costs little.
     bins: Bins,
     bins_through: u32,
     summary: Summary,
@@ -36,24 +36,24 @@ struct Known {
 
 pub(crate) struct Outlines {
     /// In ceilings of unheard labs, each of which costs about as much as searching a thin lab.
-    allowance: Allowance,
+    allowance: ExtraWorkBudget,
     labs: FxHashMap<LabId, Known>,
-    atlases: Vec<Atlas>,
+    bin_indexes: Vec<BinIndex>,
     pub pairs: PairCounts,
 }
 
-/// One pack, routed to all of a leaf's labs at once.
+/// One packed batch, routed to all of a leaf's labs at once.
 #[derive(Default)]
 pub(crate) struct Routing {
-    by_seat: Vec<Choice>,
-    /// The probes whose ceilings are worth a look: place, threshold and query.
+    by_seat: Vec<Selected>,
+    /// The query entries whose ceilings are worth a look: place, threshold and query.
     demanding: Vec<(usize, u32, Query)>,
 }
 
 impl Default for Outlines {
     fn default() -> Self {
-        let (labs, atlases, pairs) = Default::default();
-        Outlines { allowance: Allowance::new(0.002, 20_000), labs, atlases, pairs }
+        let (labs, bin_indexes, pairs) = Default::default();
+        Outlines { allowance: ExtraWorkBudget::new(0.002, 20_000), labs, bin_indexes, pairs }
     }
 }
 
@@ -64,7 +64,7 @@ impl Outlines {
         known.retired = known.retired.max(retired);
         let new_bins = outline.bins.without(&known.bins);
         known.bins.union_with(&new_bins);
-        Atlas::add(&mut self.atlases, known.seat, &new_bins);
+        BinIndex::add(&mut self.bin_indexes, known.seat, &new_bins);
         if after <= known.bins_through {
             known.bins_through = known.bins_through.max(through);
         }
@@ -83,72 +83,79 @@ impl Outlines {
         self.labs.is_empty()
     }
 
-    pub fn route(&self, pack: &Pack, terms: &Terms, ceilings_from: u32) -> Routing {
+    pub fn route(&self, packed: &PackedBatch, params: &BatchParams, ceilings_from: u32) -> Routing {
         let mut routing = Routing::default();
         if self.is_empty() {
             return routing;
         }
-        routing.by_seat.resize(self.labs.len(), Choice::default());
-        for (place, probe) in pack.iter().enumerate() {
-            if probe.query.peak_count() == 0 {
+        routing.by_seat.resize(self.labs.len(), Selected::default());
+        for (place, entry) in packed.iter().enumerate() {
+            if entry.query.peak_count() == 0 {
                 continue;
             }
-            for (atlas, choices) in self.atlases.iter().zip(routing.by_seat.chunks_mut(Atlas::LABS))
+            for (bin_index, choices) in
+                self.bin_indexes.iter().zip(routing.by_seat.chunks_mut(BinIndex::LABS))
             {
-                let holders = atlas.holders(probe.query, &terms.options);
+                let holders = bin_index.holders(entry.query, &params.options);
                 for (bit, choice) in choices.iter_mut().enumerate() {
                     choice[place / 64] |= (holders >> bit & 1) << (place % 64);
                 }
             }
-            let threshold = probe.threshold.max(terms.options.floor);
+            let threshold = entry.threshold.max(params.options.floor);
             if threshold >= ceilings_from {
-                routing.demanding.push((place, threshold, probe.query.unpack()));
+                routing.demanding.push((place, threshold, entry.query.unpack()));
             }
         }
         routing
     }
 
-    /// The probes for which `target` may have a hit that matters.
+    /// The query entries for which `target` may have a hit that matters.
     pub fn choose(
         &mut self,
         routing: &Routing,
-        pack: &Arc<Pack>,
-        terms: &Terms,
+        packed: &Arc<PackedBatch>,
+        params: &BatchParams,
         target: Target,
-    ) -> Probes {
-        self.pairs.offered += pack.len() as u64;
-        self.allowance.earn(pack.len(), 0);
+    ) -> QuerySubset {
+        self.pairs.offered += packed.len() as u64;
+        self.allowance.earn(packed.len(), 0);
         let known = self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired);
         let Some(known) = known.filter(|known| known.bins_through >= target.pin.deposits) else {
-            self.pairs.routed += pack.len() as u64;
-            return Probes::all(pack.clone());
+            self.pairs.routed += packed.len() as u64;
+            return QuerySubset::all(packed.clone());
         };
         let mut chosen = routing.by_seat[known.seat];
         self.pairs.routed += chosen.iter().map(|word| u64::from(word.count_ones())).sum::<u64>();
         if known.summary_through >= target.pin.deposits {
             for (place, threshold, query) in &routing.demanding {
                 let (word, bit) = (&mut chosen[place / 64], 1 << (place % 64));
-                if *word & bit != 0 && known.summary.ceiling(query, &terms.options) < *threshold {
+                if *word & bit != 0 && known.summary.ceiling(query, &params.options) < *threshold {
                     *word &= !bit;
                     self.pairs.settled += 1;
                 }
             }
         }
-        Probes::some(pack.clone(), chosen)
+        QuerySubset::some(packed.clone(), chosen)
     }
 
-    /// The lab's ceiling for each probe, if it has published a summary that speaks for the pin.
-    pub fn ceilings(&mut self, pack: &Pack, terms: &Terms, target: Target) -> Option<Vec<u32>> {
+    /// The lab's ceiling for each query entry, if it has published a summary that speaks for the
+    /// pin.
+    pub fn ceilings(
+        &mut self,
+        packed: &PackedBatch,
+        params: &BatchParams,
+        target: Target,
+    ) -> Option<Vec<u32>> {
         let known =
             self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired)?;
-        let ceilings = pack.iter().map(|probe| {
-            let query = probe.query.unpack();
+        let ceilings = packed.iter().map(|entry| {
+            let query = entry.query.unpack();
             let ceiling =
-                self.allowance.spend(1).then(|| known.summary.ceiling(&query, &terms.options));
-            // No threshold is above a perfect score, so the other probes would be wasted.
+                self.allowance.spend(1).then(|| known.summary.ceiling(&query, &params.options));
+            // No threshold is above a perfect score, so the other query entries would be wasted.
             ceiling.filter(|&ceiling| ceiling < score::PERFECT)
         });
-        (known.summary_through >= target.pin.deposits && !target.must_vouch(terms))
+        (known.summary_through >= target.pin.deposits && !target.requires_lease(params))
             .then(|| ceilings.collect())?
     }
 }

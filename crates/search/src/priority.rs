@@ -49,9 +49,9 @@ impl Priorities {
             self.next_pruning = now + 10 * MEMORY;
         }
         let lab_share = batch.targets.len() as f64 / batch.roster.len().max(1) as f64;
-        let work = batch.pack.len() as f64 * relative_cost(&batch.terms.options);
+        let work = batch.packed.len() as f64 * relative_cost(&batch.params.options);
         let (rate, updated) =
-            self.rates.entry(batch.terms.researcher.clone()).or_insert((0.0, now));
+            self.rates.entry(batch.params.researcher.clone()).or_insert((0.0, now));
         let earlier_rate = *rate * decay(now - *updated);
         (*rate, *updated) = (earlier_rate + work / MEMORY.as_secs_f64(), now);
 
@@ -75,7 +75,7 @@ impl Default for Demand {
 }
 
 impl Demand {
-    /// Counts an ask, and returns its percentile: the share of recent work that outranks it.
+    /// Counts a request, and returns its percentile: the share of recent work that outranks it.
     pub fn add(&mut self, priority: Priority, work: f64, now: Instant) -> f64 {
         let elapsed = now - *self.decayed.get_or_insert(now);
         if elapsed >= MEMORY / 8 {

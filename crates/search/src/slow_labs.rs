@@ -26,8 +26,8 @@ impl SlowLabs {
     }
 
     pub fn note(&mut self, answer: &Answer) {
-        for (&rank, &reason) in &answer.missing {
-            let lab = answer.roster[usize::from(rank)].id;
+        for (&ordinal, &reason) in &answer.missing {
+            let lab = answer.roster[usize::from(ordinal)].id;
             // A lab with very little CPU stalls again and again, before its leaf can shed for it.
             if matches!(reason, Reason::Overloaded | Reason::Stalled) {
                 *self.0.entry(lab).or_default() += 1.0 / RECENT_BATCHES;
@@ -76,9 +76,9 @@ mod tests {
         };
         Answer {
             roster: Arc::new((0..40).map(member).collect()),
-            missing: (0..labs).map(|rank| (rank, reason)).collect(),
+            missing: (0..labs).map(|ordinal| (ordinal, reason)).collect(),
             hits: Default::default(),
-            pace: None,
+            latency: None,
         }
     }
 
@@ -87,7 +87,7 @@ mod tests {
         let mut slow_labs = SlowLabs::default();
         let mut marked_after = |labs, reason| {
             (0..100).for_each(|_| slow_labs.note(&lacking(labs, reason)));
-            let target = |rank: u16| Target::new(LabId(rank.into()), rank, Pin::default());
+            let target = |ordinal: u16| Target::new(LabId(ordinal.into()), ordinal, Pin::default());
             let mut targets: Vec<Target> = (0..40).map(target).collect();
             slow_labs.mark(&mut targets);
             targets.iter().filter(|target| target.is_slow).count()

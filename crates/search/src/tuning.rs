@@ -10,14 +10,16 @@ pub struct Tuning {
     /// The shortest time between two frames to a lab, first waves aside.
     pub tick_ms: u64,
     /// The shortest time between two wake-ups of an aggregator.
-    pub nap_ms: u64,
+    #[serde(alias = "nap_ms")]
+    pub wake_interval_ms: u64,
     /// The most labs in a batch's first wave. With 0, all labs are asked at once.
     pub first_wave: usize,
     /// A first wave has one lab for every so many that the batch concerns.
     pub labs_per_first_wave_lab: usize,
     /// Connections from a gateway to each aggregator.
-    pub lanes: u8,
-    /// Over a round trip of at least this, each frame is sent on two lanes.
+    #[serde(alias = "lanes")]
+    pub stripes: u8,
+    /// Over a round trip of at least this, each frame is sent on two stripes.
     pub two_copies_from_ms: u64,
     /// A gateway starts to refuse when its batches typically take this much longer than the round
     /// trip to its farthest aggregator. With 0, never.
@@ -25,7 +27,8 @@ pub struct Tuning {
     /// How long an aggregator holds results back for the labs that it has not heard from.
     pub hold_ms: u64,
     /// A child that is this much overdue is hedged.
-    pub quiet_ms: u64,
+    #[serde(alias = "quiet_ms")]
+    pub hedge_after_ms: u64,
     /// A child that is this much overdue is put on probation, and no batch waits for it.
     pub stalled_ms: u64,
     /// A leaf checks a lab's ceiling before asking it only if the threshold, in millionths, is at
@@ -33,18 +36,30 @@ pub struct Tuning {
     pub ceilings_from: u32,
 }
 
+impl Tuning {
+    /// What the setting is called now, if `key` is its name in release 0.1. Otherwise `key` itself.
+    pub fn current_name(key: &str) -> &str {
+        match key {
+            "nap_ms" => "wake_interval_ms",
+            "lanes" => "stripes",
+            "quiet_ms" => "hedge_after_ms",
+            _ => key,
+        }
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Tuning {
             tick_ms: 40,
-            nap_ms: 2,
+            wake_interval_ms: 2,
             first_wave: 32,
             labs_per_first_wave_lab: 8,
-            lanes: 8,
+            stripes: 8,
             two_copies_from_ms: 120,
             busy_ms: 470,
             hold_ms: 300,
-            quiet_ms: 130,
+            hedge_after_ms: 130,
             stalled_ms: 380,
             ceilings_from: 500_000,
         }

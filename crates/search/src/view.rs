@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 use spectra::{Bins, LabId};
 
-use crate::atlas::Atlas;
-use crate::{Pack, Pin, Reason, Reminder, Selection, Target, Terms};
+use crate::bin_index::BinIndex;
+use crate::{BatchParams, CatchUpHint, PackedBatch, Pin, Reason, Selection, Target};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -16,7 +16,7 @@ pub struct Member {
     pub deposits: u32,
     /// In order of retirement.
     pub retired: Arc<[u32]>,
-    /// As in a [`Reminder`].
+    /// As in a [`CatchUpHint`].
     pub latest: Arc<[(u32, [u8; 16])]>,
     /// The lab has agreed to these counts since the directory last restarted, perhaps from a backup.
     /// Until it has, it is asked for every batch, and must vouch for its pin.
@@ -28,18 +28,19 @@ impl Member {
         self.deposits >= other.deposits && self.retired.starts_with(&other.retired)
     }
 
-    pub fn reminder(&self) -> Reminder {
-        Reminder { lab: self.id, latest: self.latest.clone(), retired: self.retired.clone() }
+    pub fn catch_up_hint(&self) -> CatchUpHint {
+        CatchUpHint { lab: self.id, latest: self.latest.clone(), retired: self.retired.clone() }
     }
 }
 
-/// The member labs in bytewise order of name. A lab's place here is its rank.
+/// The member labs in bytewise order of name. A lab's place here is its ordinal.
 pub type Roster = Arc<Vec<Member>>;
 
-/// A batch, pinned to a view. Each member is in one of its three lists, which are in order of rank.
+/// A batch, pinned to a view. Each member is in one of its three lists, which are in order of
+/// ordinal.
 pub struct Batch {
-    pub terms: Arc<Terms>,
-    pub pack: Arc<Pack>,
+    pub params: Arc<BatchParams>,
+    pub packed: Arc<PackedBatch>,
     pub roster: Roster,
     pub targets: Vec<Target>,
     /// They have nothing in the batch's windows, and are covered without being asked.
@@ -54,28 +55,29 @@ impl Batch {
         let before = self.targets.len();
         self.targets.extend(self.ruled_out.extract_if(.., |target| must_ask(target.lab)));
         if self.targets.len() > before {
-            self.targets.sort_by_key(|target| target.rank);
+            self.targets.sort_by_key(|target| target.ordinal);
         }
     }
 }
 
-/// Invariant: the atlases hold every bin of every confirmed member's deposits, and perhaps more.
+/// Invariant: the bin indexes hold every bin of every confirmed member's deposits, and perhaps
+/// more.
 #[derive(Default)]
 pub struct View {
     roster: Roster,
     /// The roster, with counts that labs have vouched for since the directory fell silent. The
-    /// atlases may lack those deposits' bins, so this serves only batches that ask every lab.
-    vouched: Option<Roster>,
-    seats: FxHashMap<LabId, usize>,
-    atlases: Vec<Atlas>,
-    /// Each lab's latest count whose bins are in the atlases. It may be ahead of the roster's.
+    /// bin indexes may lack those deposits' bins, so this serves only batches that ask every lab.
+    leased: Option<Roster>,
+    lab_bits: FxHashMap<LabId, usize>,
+    bin_indexes: Vec<BinIndex>,
+    /// Each lab's latest count whose bins are in the bin indexes. It may be ahead of the roster's.
     recorded: FxHashMap<LabId, u32>,
     former_members: FxHashSet<Arc<str>>,
     suspended: FxHashSet<LabId>,
 }
 
 impl View {
-    /// Ranks are 16 bits wide.
+    /// Ordinals are 16 bits wide.
     pub const MAX_MEMBERS: usize = 1 << 16;
 
     pub fn roster(&self) -> &Roster {
@@ -84,8 +86,8 @@ impl View {
 
     /// Bins may arrive before the deposits that they belong to, never after.
     pub fn add_bins(&mut self, lab: LabId, bins: &Bins) {
-        let next_seat = self.seats.len();
-        Atlas::add(&mut self.atlases, *self.seats.entry(lab).or_insert(next_seat), bins);
+        let next_bit = self.lab_bits.len();
+        BinIndex::add(&mut self.bin_indexes, *self.lab_bits.entry(lab).or_insert(next_bit), bins);
     }
 
     /// Another gateway may pin batches to this count a moment before this one does, and its
@@ -117,17 +119,17 @@ impl View {
         let roster = Arc::make_mut(&mut self.roster);
         match roster.binary_search_by(|held| held.name.cmp(&member.name)) {
             // The directory may have lost what the gateway knows. The lab will say who is right.
-            Ok(rank)
+            Ok(ordinal)
                 if !member.is_confirmed
-                    && roster[rank].id == member.id
-                    && roster[rank].knows_all_of(&member) =>
+                    && roster[ordinal].id == member.id
+                    && roster[ordinal].knows_all_of(&member) =>
             {
-                roster[rank].is_confirmed = false;
+                roster[ordinal].is_confirmed = false;
             }
-            Ok(rank) => roster[rank] = member,
-            Err(rank) => {
+            Ok(ordinal) => roster[ordinal] = member,
+            Err(ordinal) => {
                 let (id, name) = (member.id, member.name.clone());
-                roster.insert(rank, member);
+                roster.insert(ordinal, member);
                 // A directory that has forgotten a lab may give its id to another.
                 roster.retain(|other| other.id != id || other.name == name);
             }
@@ -148,12 +150,12 @@ impl View {
     /// Where a lab's own word counts: when all labs must vouch, and always if it is unconfirmed.
     fn entries_to_correct(&mut self, lab: LabId) -> impl Iterator<Item = &mut Member> {
         let is_in_doubt = self.roster.iter().any(|member| member.id == lab && !member.is_confirmed);
-        let vouched = self.vouched.get_or_insert_with(|| self.roster.clone());
-        let rosters = is_in_doubt.then_some(&mut self.roster).into_iter().chain([vouched]);
+        let leased = self.leased.get_or_insert_with(|| self.roster.clone());
+        let rosters = is_in_doubt.then_some(&mut self.roster).into_iter().chain([leased]);
         rosters.filter_map(move |roster| Arc::make_mut(roster).iter_mut().find(|one| one.id == lab))
     }
 
-    pub fn note_vouched(&mut self, lab: LabId, deposits: u32) {
+    pub fn note_leased(&mut self, lab: LabId, deposits: u32) {
         for member in self.entries_to_correct(lab) {
             member.deposits = member.deposits.max(deposits);
         }
@@ -172,52 +174,64 @@ impl View {
     }
 
     /// The directory has spoken again.
-    pub fn forget_vouched(&mut self) {
-        self.vouched = None;
+    pub fn forget_leased(&mut self) {
+        self.leased = None;
     }
 
     /// Pins a batch to this view, and finds the labs that it concerns.
-    pub fn route(&self, terms: Terms, pack: Pack, selection: &Selection) -> Batch {
-        let terms = Terms { spectra: pack.len() as u16, as_of: selection.as_of.is_some(), ..terms };
-        let concerned: Vec<u64> = (self.atlases.iter().enumerate())
-            .map(|(number, atlas)| {
-                let seats = (self.seats.len() - number * Atlas::LABS).min(Atlas::LABS);
-                let (everyone, mut holders) = (u64::MAX >> (Atlas::LABS - seats), 0);
-                let mut probes = pack.iter().filter(|probe| probe.query.peak_count() > 0);
+    pub fn route(&self, params: BatchParams, packed: PackedBatch, selection: &Selection) -> Batch {
+        let params = BatchParams {
+            spectra: packed.len() as u16,
+            as_of: selection.as_of.is_some(),
+            ..params
+        };
+        let concerned: Vec<u64> = (self.bin_indexes.iter().enumerate())
+            .map(|(number, bin_index)| {
+                let lab_bits = (self.lab_bits.len() - number * BinIndex::LABS).min(BinIndex::LABS);
+                let (everyone, mut holders) = (u64::MAX >> (BinIndex::LABS - lab_bits), 0);
+                let mut entries = packed.iter().filter(|entry| entry.query.peak_count() > 0);
                 while holders != everyone
-                    && let Some(probe) = probes.next()
+                    && let Some(entry) = entries.next()
                 {
-                    holders |= atlas.holders(probe.query, &terms.options);
+                    holders |= bin_index.holders(entry.query, &params.options);
                 }
                 holders
             })
             .collect();
         let is_concerned = |lab: LabId| {
-            let seat = self.seats[&lab];
-            concerned[seat / Atlas::LABS] >> (seat % Atlas::LABS) & 1 == 1
+            let lab_bit = self.lab_bits[&lab];
+            concerned[lab_bit / BinIndex::LABS] >> (lab_bit % BinIndex::LABS) & 1 == 1
         };
         let mut roster =
-            self.vouched.as_ref().filter(|_| terms.vouch).unwrap_or(&self.roster).clone();
+            self.leased.as_ref().filter(|_| params.require_lease).unwrap_or(&self.roster).clone();
         let (mut targets, mut ruled_out, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
         for place in 0..roster.len() {
-            let (member, rank) = (&roster[place], place as u16);
+            let (member, ordinal) = (&roster[place], place as u16);
             let pin = match self.pin(member, selection) {
                 Ok(pin) => pin,
                 Err(reason) => {
-                    left_out.push((rank, reason));
+                    left_out.push((ordinal, reason));
                     continue;
                 }
             };
             let is_in_doubt = !member.is_confirmed;
-            let is_asked =
-                terms.vouch || is_in_doubt || pin.after < pin.deposits && is_concerned(member.id);
+            let is_asked = params.require_lease
+                || is_in_doubt
+                || pin.after < pin.deposits && is_concerned(member.id);
             let list = if is_asked { &mut targets } else { &mut ruled_out };
-            list.push(Target { is_in_doubt, ..Target::new(member.id, rank, pin) });
+            list.push(Target { is_in_doubt, ..Target::new(member.id, ordinal, pin) });
             if pin.deposits != member.deposits {
                 Arc::make_mut(&mut roster)[place].deposits = pin.deposits;
             }
         }
-        Batch { terms: Arc::new(terms), pack: Arc::new(pack), roster, targets, ruled_out, left_out }
+        Batch {
+            params: Arc::new(params),
+            packed: Arc::new(packed),
+            roster,
+            targets,
+            ruled_out,
+            left_out,
+        }
     }
 
     /// What to search of one member, or why it is not searched.

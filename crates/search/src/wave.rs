@@ -22,12 +22,12 @@ const LARGE_WAVE: usize = 8;
 
 pub(crate) struct FirstWave {
     /// In order.
-    ranks: Vec<u16>,
+    ordinals: Vec<u16>,
     started: Instant,
 }
 
 impl FirstWave {
-    /// The ranks of a batch's first wave, in order. `turn` moves on, to spread the extra work.
+    /// The ordinals of a batch's first wave, in order. `turn` moves on, to spread the extra work.
     /// Without a threshold a search costs up to twice as much, so slow labs are spared.
     pub fn choose(
         batch: &Batch,
@@ -44,30 +44,30 @@ impl FirstWave {
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2)).min(tuning.first_wave);
         let (done, due) = batch
             .targets
-            .split_at(batch.targets.partition_point(|target| usize::from(target.rank) < *turn));
+            .split_at(batch.targets.partition_point(|target| usize::from(target.ordinal) < *turn));
         let near = due.iter().chain(done).filter(|target| relay.is_within(target.lab, NEAR));
         let is_spared = |target: &&Target| slow_labs.contains(target.lab);
         let quick = near.clone().filter(|target| !is_spared(target));
-        let mut ranks: Vec<u16> = quick.map(|target| target.rank).take(size).collect();
+        let mut ordinals: Vec<u16> = quick.map(|target| target.ordinal).take(size).collect();
         // Weak thresholds would cost every lab more than the slow ones save.
-        let lacking = (size / 2).saturating_sub(ranks.len());
-        ranks.extend(near.filter(is_spared).map(|target| target.rank).take(lacking));
-        *turn = ranks.last().map_or(*turn, |&last| usize::from(last) + 1);
-        ranks.sort_unstable();
-        ranks
+        let lacking = (size / 2).saturating_sub(ordinals.len());
+        ordinals.extend(near.filter(is_spared).map(|target| target.ordinal).take(lacking));
+        *turn = ordinals.last().map_or(*turn, |&last| usize::from(last) + 1);
+        ordinals.sort_unstable();
+        ordinals
     }
 
-    pub fn new(ranks: Vec<u16>, now: Instant) -> FirstWave {
-        FirstWave { ranks, started: now }
+    pub fn new(ordinals: Vec<u16>, now: Instant) -> FirstWave {
+        FirstWave { ordinals, started: now }
     }
 
-    pub fn holds(&self, rank: u16) -> bool {
-        self.ranks.binary_search(&rank).is_ok()
+    pub fn holds(&self, ordinal: u16) -> bool {
+        self.ordinals.binary_search(&ordinal).is_ok()
     }
 
     pub fn is_over(&self, is_awaited: impl Fn(u16) -> bool, now: Instant) -> bool {
-        let awaited = self.ranks.iter().filter(|&&rank| is_awaited(rank)).count();
-        let size = self.ranks.len();
+        let awaited = self.ordinals.iter().filter(|&&ordinal| is_awaited(ordinal)).count();
+        let size = self.ordinals.len();
         let needed = match now - self.started {
             waited if waited < PATIENCE => size,
             waited if waited < LIMIT => size.div_ceil(2),
@@ -92,7 +92,7 @@ mod tests {
     fn over_after(size: u16, answered: u16) -> Duration {
         let start = Instant::now();
         let (wave, mut now) = (FirstWave::new((0..size).collect(), start), start);
-        while !wave.is_over(|rank| rank >= answered, now) {
+        while !wave.is_over(|ordinal| ordinal >= answered, now) {
             now = wave.alarm(now);
         }
         now - start

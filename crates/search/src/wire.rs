@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
-use crate::{Ask, Down, Errand, Pack, Probes, Reminder, ShedCounts, Target, Terms, Up};
+use crate::{
+    BatchParams, CatchUpHint, Down, PackedBatch, PeaksFetch, QuerySubset, Request, ShedCounts,
+    Target, Up,
+};
 
 const VERSION: u8 = 5;
 /// The fullest outline takes 27 MB.
@@ -35,20 +38,20 @@ impl From<postcard::Error> for WireError {
 
 /// A [`Down`] as it is written.
 #[derive(Serialize, Deserialize)]
-enum Head<Terms, Targets, Errand> {
-    /// Followed by `probe_bytes` of probes.
-    Ask {
+enum Head<BatchParams, Targets, PeaksFetch> {
+    /// Followed by `entry_bytes` of query entries.
+    Request {
         id: u64,
         budget_ms: u32,
         is_first_wave: bool,
-        /// Absent when they are those of the frame's previous ask.
-        terms: Option<Terms>,
+        /// Absent when they are those of the frame's previous request.
+        params: Option<BatchParams>,
         targets: Targets,
-        probe_bytes: usize,
+        entry_bytes: usize,
     },
-    Stamp(u64, bool),
-    Errand(u64, Errand),
-    Reminder(Reminder),
+    Timestamp(u64, bool),
+    PeaksFetch(u64, PeaksFetch),
+    CatchUpHint(CatchUpHint),
     Cancel(u64),
     Shed(ShedCounts),
 }
@@ -57,30 +60,30 @@ fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, frame).expect("messages have known lengths")
 }
 
-/// The parts of one frame. Probes are shared with their pack, and not copied.
+/// The parts of one frame. Query entries are shared with their packed batch, and not copied.
 pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
     let (mut heads, mut parts) = (vec![VERSION], Vec::with_capacity(8 * messages.len()));
     // For each message, where its head ends in `heads` and where it goes in `parts`.
     let mut places = Vec::with_capacity(messages.len());
-    let mut previous_terms = None;
+    let mut previous_params = None;
     for message in messages {
         let place = parts.len();
         parts.push(Bytes::new());
         let head = match message {
-            Down::Ask(Ask { id, budget_ms, is_first_wave, terms, targets, probes }) => {
-                parts.extend(probes.runs());
-                Head::Ask {
+            Down::Request(Request { id, budget_ms, is_first_wave, params, targets, entries }) => {
+                parts.extend(entries.runs());
+                Head::Request {
                     id: *id,
                     budget_ms: *budget_ms,
                     is_first_wave: *is_first_wave,
-                    terms: (previous_terms.replace(terms) != Some(terms)).then_some(terms),
+                    params: (previous_params.replace(params) != Some(params)).then_some(params),
                     targets,
-                    probe_bytes: parts[place..].iter().map(Bytes::len).sum(),
+                    entry_bytes: parts[place..].iter().map(Bytes::len).sum(),
                 }
             }
-            Down::Stamp { micros, is_ping } => Head::Stamp(*micros, *is_ping),
-            Down::Errand(id, errand) => Head::Errand(*id, errand),
-            Down::Reminder(reminder) => Head::Reminder(reminder.clone()),
+            Down::Timestamp { micros, is_ping } => Head::Timestamp(*micros, *is_ping),
+            Down::PeaksFetch(id, fetch) => Head::PeaksFetch(*id, fetch),
+            Down::CatchUpHint(catch_up_hint) => Head::CatchUpHint(catch_up_hint.clone()),
             Down::Cancel(id) => Head::Cancel(*id),
             Down::Shed(counts) => Head::Shed(*counts),
         };
@@ -95,29 +98,29 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
 }
 
 pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
-    let (mut rest, mut messages, mut previous_terms) = (body(frame)?, Vec::new(), None);
+    let (mut rest, mut messages, mut previous_params) = (body(frame)?, Vec::new(), None);
     while !rest.is_empty() {
-        let head: Head<Arc<Terms>, SmallVec<[Target; 1]>, Errand>;
+        let head: Head<Arc<BatchParams>, SmallVec<[Target; 1]>, PeaksFetch>;
         (head, rest) = postcard::take_from_bytes(rest)?;
         messages.push(match head {
-            Head::Ask { id, budget_ms, is_first_wave, terms, targets, probe_bytes } => {
-                let terms = terms.or(previous_terms).ok_or(WireError::Malformed)?;
-                previous_terms = Some(terms.clone());
-                let probes = rest.split_off(..probe_bytes).ok_or(WireError::Malformed)?;
-                let pack =
-                    Pack::parse(frame.slice_ref(probes)).map_err(|_| WireError::Malformed)?;
+            Head::Request { id, budget_ms, is_first_wave, params, targets, entry_bytes } => {
+                let params = params.or(previous_params).ok_or(WireError::Malformed)?;
+                previous_params = Some(params.clone());
+                let entries = rest.split_off(..entry_bytes).ok_or(WireError::Malformed)?;
+                let packed = PackedBatch::parse(frame.slice_ref(entries))
+                    .map_err(|_| WireError::Malformed)?;
                 let is_sane = budget_ms <= MAX_BUDGET_MS
-                    && are_sane(&terms.options)
-                    && targets.is_sorted_by(|a, b| a.rank < b.rank);
+                    && are_sane(&params.options)
+                    && targets.is_sorted_by(|a, b| a.ordinal < b.ordinal);
                 if !is_sane {
                     return Err(WireError::Malformed);
                 }
-                let probes = Probes::all(Arc::new(pack));
-                Down::Ask(Ask { id, budget_ms, is_first_wave, terms, targets, probes })
+                let entries = QuerySubset::all(Arc::new(packed));
+                Down::Request(Request { id, budget_ms, is_first_wave, params, targets, entries })
             }
-            Head::Stamp(micros, is_ping) => Down::Stamp { micros, is_ping },
-            Head::Errand(id, errand) => Down::Errand(id, errand),
-            Head::Reminder(reminder) => Down::Reminder(reminder),
+            Head::Timestamp(micros, is_ping) => Down::Timestamp { micros, is_ping },
+            Head::PeaksFetch(id, fetch) => Down::PeaksFetch(id, fetch),
+            Head::CatchUpHint(catch_up_hint) => Down::CatchUpHint(catch_up_hint),
             Head::Cancel(id) => Down::Cancel(id),
             Head::Shed(counts) => Down::Shed(counts),
         });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
-use spectramesh_search::{Admission, Pace};
+use spectramesh_search::{Admission, LatencySample};
 
 const GATEWAYS: usize = 8;
 const SPECTRA_PER_SECOND: f64 = 50_000.0;
@@ -25,15 +25,16 @@ fn good_shares(crowd_load: f64, greedy_load: f64) -> [f64; 2] {
         let gap = -random.random::<f64>().ln() / (capacity * (crowd_load + greedy_load));
         now += Duration::from_secs_f64(gap);
         while let Some(entry) = in_flight.first_entry().filter(|entry| *entry.key() <= now) {
-            let (finished, (gateway, ticket, taken)): (_, (usize, _, _)) = entry.remove_entry();
-            let pace = (Pace { taken, overloaded_share: 0.0 }, Duration::from_millis(720));
-            gateways[gateway].finish(ticket, Some(pace), finished);
+            let (finished, (gateway, permit, taken)): (_, (usize, _, _)) = entry.remove_entry();
+            let latency =
+                (LatencySample { taken, overloaded_share: 0.0 }, Duration::from_millis(720));
+            gateways[gateway].finish(permit, Some(latency), finished);
         }
 
         let is_greedy = random.random_bool(greedy_load / (crowd_load + greedy_load));
         let researcher = if is_greedy { 0 } else { random.random_range(1..3000) };
         let (gateway, spectra) = (researcher % GATEWAYS, random.random_range(1..200));
-        let Ok(ticket) = gateways[gateway].admit(&researcher.to_string(), spectra, now) else {
+        let Ok(permit) = gateways[gateway].admit(&researcher.to_string(), spectra, now) else {
             continue;
         };
         let work = Duration::from_secs_f64(spectra as f64 / SPECTRA_PER_SECOND);
@@ -41,7 +42,7 @@ fn good_shares(crowd_load: f64, greedy_load: f64) -> [f64; 2] {
         let taken =
             UNLOADED + (queue_ends - now) + Duration::from_millis(random.random_range(0..60));
         good[usize::from(is_greedy)] += f64::from(taken < CUT_OFF) / (capacity * SECONDS as f64);
-        in_flight.insert(now + taken.min(CUT_OFF), (gateway, ticket, taken.min(CUT_OFF)));
+        in_flight.insert(now + taken.min(CUT_OFF), (gateway, permit, taken.min(CUT_OFF)));
     }
     good
 }

@@ -25,30 +25,32 @@ impl Leaf {
         let [lab, _] = [0, 1].map(LabId).map(|lab| {
             let child = relay.add_child(ChildKind::Lab(lab), now);
             let routes = vec![Route::new(lab, 0)];
-            relay.hear_child(child, Up::Reach { version: 0, routes }, now);
+            relay.handle_child_message(child, Up::Routes { version: 0, routes }, now);
             child
         });
-        relay.hear_child(lab, outline(retired), now);
+        relay.handle_child_message(lab, outline(retired), now);
         Leaf { relay, parent, lab, now }
     }
 
-    /// Returns the number of the ask that the first lab gets, if it gets one.
-    fn ask(&mut self, pin: Pin) -> Option<u64> {
+    /// Returns the number of the request that the first lab gets, if it gets one.
+    fn request(&mut self, pin: Pin) -> Option<u64> {
         let query =
             Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-        let terms = Terms { researcher: "r".into(), ..Terms::default() };
-        let ask = Ask {
+        let params = BatchParams { researcher: "r".into(), ..BatchParams::default() };
+        let request = Request {
             id: 1,
             budget_ms: 900,
             is_first_wave: false,
-            terms: terms.into(),
-            targets: (0..2).map(|rank| Target::new(LabId(rank.into()), rank, pin)).collect(),
-            probes: Probes::all(Arc::new(Pack::new(&[query]))),
+            params: params.into(),
+            targets: (0..2)
+                .map(|ordinal| Target::new(LabId(ordinal.into()), ordinal, pin))
+                .collect(),
+            entries: QuerySubset::all(Arc::new(PackedBatch::new(&[query]))),
         };
-        self.relay.hear_parent(self.parent, Down::Ask(ask), self.now);
+        self.relay.handle_parent_message(self.parent, Down::Request(request), self.now);
         self.relay.poll(self.now).into_iter().find_map(|command| match command {
             Command::SendDown(child, frame) if child == self.lab => match frame.last() {
-                Some(Down::Ask(ask)) => Some(ask.id),
+                Some(Down::Request(request)) => Some(request.id),
                 _ => None,
             },
             _ => None,
@@ -57,21 +59,22 @@ impl Leaf {
 
     /// What goes up about the first lab, after it has sent these outcomes in so many replies.
     fn passes_up(&mut self, outcomes: usize, replies: usize) -> Vec<Outcome> {
-        let id = self.ask(Pin { deposits: 3, retired: 0, after: 0 }).unwrap();
+        let id = self.request(Pin { deposits: 3, retired: 0, after: 0 }).unwrap();
         let reply = Reply {
             id,
             outcomes: vec![(0, Outcome::Covered); outcomes].into(),
             ..Reply::default()
         };
-        (0..replies)
-            .for_each(|_| self.relay.hear_child(self.lab, Up::Reply(reply.clone()), self.now));
+        (0..replies).for_each(|_| {
+            self.relay.handle_child_message(self.lab, Up::Reply(reply.clone()), self.now)
+        });
         let mut passed = Vec::new();
         for command in self.relay.poll(self.now + Duration::from_millis(500)) {
             let Command::SendUp(_, messages) = command else { continue };
             for message in messages {
                 let Up::Reply(reply) = message else { continue };
                 passed.extend(
-                    reply.outcomes.iter().filter(|(rank, _)| *rank == 0).map(|pair| pair.1),
+                    reply.outcomes.iter().filter(|(ordinal, _)| *ordinal == 0).map(|pair| pair.1),
                 );
             }
         }
@@ -81,9 +84,9 @@ impl Leaf {
 
 #[test]
 fn an_outline_without_a_retired_deposit_rules_nothing_out_for_a_pin_that_has_it() {
-    assert!(Leaf::new(1).ask(Pin { deposits: 2, retired: 0, after: 0 }).is_some());
-    assert!(Leaf::new(1).ask(Pin { deposits: 2, retired: 1, after: 0 }).is_none());
-    assert!(Leaf::new(0).ask(Pin { deposits: 2, retired: 1, after: 0 }).is_none());
+    assert!(Leaf::new(1).request(Pin { deposits: 2, retired: 0, after: 0 }).is_some());
+    assert!(Leaf::new(1).request(Pin { deposits: 2, retired: 1, after: 0 }).is_none());
+    assert!(Leaf::new(0).request(Pin { deposits: 2, retired: 1, after: 0 }).is_none());
 }
 
 /// A frame that outgrew the limit would break the link that all the leaf's labs share.
@@ -97,7 +100,7 @@ fn a_lab_cannot_swell_what_goes_up() {
 fn one_frame_cannot_keep_a_leaf_busy() {
     let is_read =
         |messages: &[Up]| wire::decode_up(&wire::encode_up(messages)).all(|up| up.is_ok());
-    assert!(is_read(&[outline(0), Up::Pulse]));
+    assert!(is_read(&[outline(0), Up::Heartbeat]));
     assert!(!is_read(&[outline(0), outline(0)]));
-    assert!(!is_read(&vec![Up::Pulse; 1 << 20]));
+    assert!(!is_read(&vec![Up::Heartbeat; 1 << 20]));
 }

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use spectra::{Distinct, Entry, HitRef, LabId, Query, SearchOptions};
 use spectramesh_search::*;
 
-const PROBES: u8 = 200;
+const ENTRIES: u8 = 200;
 const LONGEST: [u8; Entry::MAX_PEPTIDE_BYTES] = [b'A'; Entry::MAX_PEPTIDE_BYTES];
 
-/// For a lab's rank and a probe: how many hits it sends, their score, and the length of each text.
+/// For a lab's rank and a query entry: how many hits it sends, their score, and the length of each
+/// text.
 type Behaviour = fn(u16, u8) -> (u32, u32, usize);
 
 const HONEST: (u32, u32, usize) = (100, 500_000, 60);
@@ -25,29 +26,36 @@ fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Ou
     let parent = leaf.add_parent(now);
     let pin = Pin { deposits: 1, retired: 0, after: 0 };
     let targets: Vec<_> =
-        (0..labs).map(|rank| Target::new(LabId(rank.into()), rank, pin)).collect();
+        (0..labs).map(|ordinal| Target::new(LabId(ordinal.into()), ordinal, pin)).collect();
     for &Target { lab, .. } in &targets {
         let child = leaf.add_child(ChildKind::Lab(lab), now);
-        leaf.hear_child(child, Up::Reach { version: 0, routes: vec![Route::new(lab, 0)] }, now);
+        leaf.handle_child_message(
+            child,
+            Up::Routes { version: 0, routes: vec![Route::new(lab, 0)] },
+            now,
+        );
     }
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
     let options = SearchOptions { k: 100, distinct: Distinct::Spectrum, ..Default::default() };
-    let terms = Arc::new(Terms { options, researcher: "r".into(), ..Terms::default() });
-    let probes = Probes::all(Arc::new(Pack::new(&vec![query; PROBES.into()])));
+    let params =
+        Arc::new(BatchParams { options, researcher: "r".into(), ..BatchParams::default() });
+    let entries = QuerySubset::all(Arc::new(PackedBatch::new(&vec![query; ENTRIES.into()])));
     for id in 0..batches {
-        let (terms, targets, probes) = (terms.clone(), targets[..].into(), probes.clone());
-        let ask = Ask { id, budget_ms: 900, is_first_wave: false, terms, targets, probes };
-        leaf.hear_parent(parent, Down::Ask(ask), now);
+        let (params, targets, entries) = (params.clone(), targets[..].into(), entries.clone());
+        let request =
+            Request { id, budget_ms: 900, is_first_wave: false, params, targets, entries };
+        leaf.handle_parent_message(parent, Down::Request(request), now);
     }
 
     let now = now + Duration::from_millis(50);
     for command in leaf.poll(now) {
         let Command::SendDown(child, messages) = command else { continue };
         for message in messages {
-            let Down::Ask(ask) = message else { continue };
-            let frame = wire::encode_up(&[Up::Reply(reply(&ask, behaviour))]);
+            let Down::Request(request) = message else { continue };
+            let frame = wire::encode_up(&[Up::Reply(reply(&request, behaviour))]);
             assert!(frame.len() <= wire::MAX_FRAME_BYTES, "the lab could not have sent this");
-            wire::decode_up(&frame).for_each(|up| leaf.hear_child(child, up.unwrap(), now));
+            wire::decode_up(&frame)
+                .for_each(|up| leaf.handle_child_message(child, up.unwrap(), now));
         }
     }
 
@@ -58,19 +66,19 @@ fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Ou
         assert!(frame.len() <= wire::MAX_FRAME_BYTES, "a frame of {} bytes", frame.len());
         for message in wire::decode_up(&frame) {
             let Up::Reply(reply) = message.unwrap() else { continue };
-            for (rank, outcome) in reply.outcomes {
-                let hits = reply.hits.iter().filter(|(_, hit)| hit.lab == rank).count();
-                read[reply.id as usize].insert(rank, (outcome, hits));
+            for (ordinal, outcome) in reply.outcomes {
+                let hits = reply.hits.iter().filter(|(_, hit)| hit.lab == ordinal).count();
+                read[reply.id as usize].insert(ordinal, (outcome, hits));
             }
         }
     }
     read
 }
 
-fn reply(ask: &Ask, behaviour: Behaviour) -> Reply {
-    let (lab, mut hits) = (ask.targets[0].rank, Hits::default());
-    for probe in 0..PROBES {
-        let (count, score, length) = behaviour(lab, probe);
+fn reply(request: &Request, behaviour: Behaviour) -> Reply {
+    let (lab, mut hits) = (request.targets[0].ordinal, Hits::default());
+    for entry in 0..ENTRIES {
+        let (count, score, length) = behaviour(lab, entry);
         let text = &LONGEST[..length];
         for index in 0..count {
             let hit = HitRef {
@@ -84,15 +92,15 @@ fn reply(ask: &Ask, behaviour: Behaviour) -> Reply {
                 matched_peaks: 1,
                 usi: text,
             };
-            hits.push(probe, hit);
+            hits.push(entry, hit);
         }
     }
-    Reply { id: ask.id, outcomes: [(lab, Outcome::Covered)].into(), hits, ..Reply::default() }
+    Reply { id: request.id, outcomes: [(lab, Outcome::Covered)].into(), hits, ..Reply::default() }
 }
 
 #[test]
 fn a_lab_that_fills_a_frame_is_missing_and_costs_the_others_nothing() {
-    let read = relay(2, 1, |lab, probe| match (lab, probe) {
+    let read = relay(2, 1, |lab, entry| match (lab, entry) {
         (0, ..160) => LONG_WINDED,
         (0, _) => NOTHING,
         _ => HONEST,
@@ -103,7 +111,7 @@ fn a_lab_that_fills_a_frame_is_missing_and_costs_the_others_nothing() {
 
 #[test]
 fn a_lab_cannot_spread_the_same_bulk_over_many_batches() {
-    let read = relay(2, 8, |lab, probe| match (lab, probe) {
+    let read = relay(2, 8, |lab, entry| match (lab, entry) {
         (0, ..30) => LONG_WINDED,
         (0, _) => NOTHING,
         _ => HONEST,
@@ -115,7 +123,7 @@ fn a_lab_cannot_spread_the_same_bulk_over_many_batches() {
 #[test]
 fn long_texts_of_many_labs_go_up_in_several_frames() {
     let read =
-        relay(5, 1, |lab, probe| if u16::from(probe % 5) == lab { LONG_WINDED } else { NOTHING });
+        relay(5, 1, |lab, entry| if u16::from(entry % 5) == lab { LONG_WINDED } else { NOTHING });
     assert_eq!(read[0].values().collect::<Vec<_>>(), [&(Outcome::Covered, 4000); 5]);
 }
 

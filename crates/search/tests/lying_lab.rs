@@ -11,28 +11,34 @@ use spectramesh_search::*;
 fn is_taken(query_charge: u8, hits: &[Hit]) -> bool {
     let (now, mut leaf, lab) = (Instant::now(), Relay::new(Tuning::default()), LabId(0));
     let (parent, child) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(lab), now));
-    leaf.hear_child(child, Up::Reach { version: 0, routes: vec![Route::new(lab, 0)] }, now);
+    leaf.handle_child_message(
+        child,
+        Up::Routes { version: 0, routes: vec![Route::new(lab, 0)] },
+        now,
+    );
     let peaks = [(200_000, 100), (300_000, 200), (400_000, 100)].into_iter().collect();
     let query = Query { key: 50_000_000, charge: query_charge, peaks };
     let options = SearchOptions { k: 2, isotope_errors: vec![0, 1], ..SearchOptions::default() };
-    let ask = Ask {
+    let request = Request {
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
-        terms: Terms { options, ..Terms::default() }.into(),
+        params: BatchParams { options, ..BatchParams::default() }.into(),
         targets: [Target::new(lab, 0, Pin { deposits: 1, ..Pin::default() })].into(),
-        probes: Probes::all(Arc::new(Pack::new(&[query.clone(), query]))),
+        entries: QuerySubset::all(Arc::new(PackedBatch::new(&[query.clone(), query]))),
     };
-    leaf.hear_parent(parent, Down::Ask(ask), now);
+    leaf.handle_parent_message(parent, Down::Request(request), now);
     let now = now + Duration::from_millis(50);
     let id = leaf.poll(now).into_iter().find_map(|command| match command {
-        Command::SendDown(_, ref frame) if let [.., Down::Ask(ask)] = &frame[..] => Some(ask.id),
+        Command::SendDown(_, ref frame) if let [.., Down::Request(request)] = &frame[..] => {
+            Some(request.id)
+        }
         _ => None,
     });
     let outcomes = [(0, Outcome::Covered)].into();
     let mut reply = Reply { id: id.unwrap(), outcomes, ..Reply::default() };
     hits.iter().for_each(|hit| reply.hits.push(0, hit.into()));
-    leaf.hear_child(child, Up::Reply(reply), now);
+    leaf.handle_child_message(child, Up::Reply(reply), now);
     !leaf.poll(now).iter().any(|command| matches!(command, Command::Disconnect(_)))
 }
 

@@ -14,26 +14,30 @@ fn regional(costs: [u8; 2], now: Instant) -> (Relay, [ChildId; 2]) {
     let parent = relay.add_parent(now);
     let leaves = costs.map(|cost| {
         let leaf = relay.add_child(ChildKind::Aggregator, now);
-        relay.hear_child(leaf, Up::Reach { version: 0, routes: vec![Route::new(LAB, cost)] }, now);
+        relay.handle_child_message(
+            leaf,
+            Up::Routes { version: 0, routes: vec![Route::new(LAB, cost)] },
+            now,
+        );
         leaf
     });
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-    let ask = Ask {
+    let request = Request {
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
-        terms: Terms::default().into(),
+        params: BatchParams::default().into(),
         targets: [Target::new(LAB, 0, Pin::default())].into(),
-        probes: Probes::all(Arc::new(Pack::new(&[query]))),
+        entries: QuerySubset::all(Arc::new(PackedBatch::new(&[query]))),
     };
-    relay.hear_parent(parent, Down::Ask(ask), now);
+    relay.handle_parent_message(parent, Down::Request(request), now);
     (relay, leaves)
 }
 
-fn next_ask(relay: &mut Relay, now: Instant) -> Option<(ChildId, Ask)> {
+fn next_request(relay: &mut Relay, now: Instant) -> Option<(ChildId, Request)> {
     relay.poll(now).into_iter().find_map(|command| match command {
-        Command::SendDown(leaf, ref frame) if let [.., Down::Ask(ask)] = &frame[..] => {
-            Some((leaf, ask.clone()))
+        Command::SendDown(leaf, ref frame) if let [.., Down::Request(request)] = &frame[..] => {
+            Some((leaf, request.clone()))
         }
         _ => None,
     })
@@ -43,14 +47,14 @@ fn next_ask(relay: &mut Relay, now: Instant) -> Option<(ChildId, Ask)> {
 fn a_peers_second_leaf_comes_before_the_first_leaf_of_a_node_that_is_catching_up() {
     let now = Instant::now();
     let (mut relay, leaves) = regional([Route::cost_of(0, true), Route::cost_of(1, false)], now);
-    assert_eq!(next_ask(&mut relay, now).unwrap().0, leaves[1]);
+    assert_eq!(next_request(&mut relay, now).unwrap().0, leaves[1]);
 }
 
 #[test]
 fn a_lab_that_is_behind_at_one_leaf_is_asked_at_another() {
     let now = Instant::now();
     let (mut relay, leaves) = regional([0, 1], now);
-    let (first, ask) = next_ask(&mut relay, now).unwrap();
-    relay.hear_child(first, Up::Reply(Reply::refusing(&ask, Reason::Behind)), now);
-    assert_eq!(next_ask(&mut relay, now).map(|(leaf, _)| leaf), Some(leaves[1]));
+    let (first, request) = next_request(&mut relay, now).unwrap();
+    relay.handle_child_message(first, Up::Reply(Reply::refusing(&request, Reason::Behind)), now);
+    assert_eq!(next_request(&mut relay, now).map(|(leaf, _)| leaf), Some(leaves[1]));
 }

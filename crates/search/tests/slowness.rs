@@ -23,25 +23,25 @@ impl Regional {
         let leaves = [(); 2].map(|()| {
             let leaf = relay.add_child(ChildKind::Aggregator, now);
             let routes = vec![Route::new(LabId(0), 0)];
-            relay.hear_child(leaf, Up::Reach { version: 0, routes }, now);
-            relay.hear_child(leaf, Up::Pong(0), now);
+            relay.handle_child_message(leaf, Up::Routes { version: 0, routes }, now);
+            relay.handle_child_message(leaf, Up::Pong(0), now);
             leaf
         });
         Regional { relay, parent, leaves, replies: BTreeSet::new(), now }
     }
 
     /// Sends 1,000 asks in 5 s, and returns how many of them the first leaf got.
-    fn asks_to_the_first(&mut self, turnaround_ms: [u64; 2]) -> usize {
+    fn requests_to_the_first(&mut self, turnaround_ms: [u64; 2]) -> usize {
         let mut count = 0;
         for id in 0..1000 {
             self.now += Duration::from_millis(5);
             self.hear_leaves();
-            self.relay.hear_parent(self.parent, Down::Ask(ask(id)), self.now);
+            self.relay.handle_parent_message(self.parent, Down::Request(request(id)), self.now);
             for command in self.relay.poll(self.now) {
                 let Command::SendDown(leaf, frame) = command else { continue };
-                let Some(Down::Ask(ask)) = frame.last() else { continue };
+                let Some(Down::Request(request)) = frame.last() else { continue };
                 let taken = turnaround_ms[usize::from(leaf == self.leaves[1])];
-                self.replies.insert((self.now + Duration::from_millis(taken), leaf, ask.id));
+                self.replies.insert((self.now + Duration::from_millis(taken), leaf, request.id));
                 count += usize::from(leaf == self.leaves[0]);
             }
         }
@@ -49,37 +49,39 @@ impl Regional {
     }
 
     fn hear_leaves(&mut self) {
-        self.leaves.iter().for_each(|&leaf| self.relay.hear_child(leaf, Up::Pulse, self.now));
+        self.leaves
+            .iter()
+            .for_each(|&leaf| self.relay.handle_child_message(leaf, Up::Heartbeat, self.now));
         while let Some(&(due, leaf, id)) = self.replies.first()
             && due <= self.now
         {
             self.replies.pop_first();
             let reply =
                 Reply { id, outcomes: vec![(0, Outcome::Covered)].into(), ..Reply::default() };
-            self.relay.hear_child(leaf, Up::Reply(reply), self.now);
+            self.relay.handle_child_message(leaf, Up::Reply(reply), self.now);
         }
     }
 }
 
-fn ask(id: u64) -> Ask {
+fn request(id: u64) -> Request {
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-    let terms = Terms { researcher: "r".into(), ..Terms::default() };
+    let params = BatchParams { researcher: "r".into(), ..BatchParams::default() };
     let pin = Pin { deposits: 1, retired: 0, after: 0 };
-    Ask {
+    Request {
         id,
         budget_ms: 900,
         is_first_wave: false,
-        terms: terms.into(),
+        params: params.into(),
         targets: [Target::new(LabId(0), 0, pin)].into_iter().collect(),
-        probes: Probes::all(Arc::new(Pack::new(&[query]))),
+        entries: QuerySubset::all(Arc::new(PackedBatch::new(&[query]))),
     }
 }
 
 #[test]
 fn a_slow_leaf_is_spared_until_it_recovers() {
     let mut regional = Regional::new();
-    regional.asks_to_the_first([600, 120]);
-    assert!((1..=10).contains(&regional.asks_to_the_first([600, 120])));
-    regional.asks_to_the_first([120, 120]);
-    assert!((450..=550).contains(&regional.asks_to_the_first([120, 120])));
+    regional.requests_to_the_first([600, 120]);
+    assert!((1..=10).contains(&regional.requests_to_the_first([600, 120])));
+    regional.requests_to_the_first([120, 120]);
+    assert!((450..=550).contains(&regional.requests_to_the_first([120, 120])));
 }

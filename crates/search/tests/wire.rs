@@ -11,17 +11,18 @@ fn query(key: u32) -> Query {
     Query { key, charge: 2, peaks: [(200_000, 255), (900_000, 40)].into_iter().collect() }
 }
 
-fn ask() -> Down {
-    let terms = Terms { researcher: "r".into(), ..Terms::default() };
+fn request() -> Down {
+    let params = BatchParams { researcher: "r".into(), ..BatchParams::default() };
     let target = Target::new(LabId(7), 3, Pin { deposits: 1, retired: 0, after: 0 });
-    let probes = Probes::all(Arc::new(Pack::new(&[query(50_000_000), query(60_000_000)])));
-    Down::Ask(Ask {
+    let entries =
+        QuerySubset::all(Arc::new(PackedBatch::new(&[query(50_000_000), query(60_000_000)])));
+    Down::Request(Request {
         id: 1,
         budget_ms: 900,
         is_first_wave: false,
-        terms: terms.into(),
+        params: params.into(),
         targets: [target].into(),
-        probes,
+        entries,
     })
 }
 
@@ -31,7 +32,7 @@ fn greeting() -> Vec<Up> {
     let routes = vec![Route::new(LabId(7), 0)];
     vec![
         Up::Outline { after: 0, through: 1, retired: 0, outline },
-        Up::Reach { version: 0, routes },
+        Up::Routes { version: 0, routes },
     ]
 }
 
@@ -58,25 +59,31 @@ fn damaged(frame: &[u8], changes: &[(usize, u8)]) -> bytes::Bytes {
     bytes.into()
 }
 
-/// Runs one ask through a leaf, with damage to the lab's greeting, the ask and the reply.
+/// Runs one request through a leaf, with damage to the lab's greeting, the request and the reply.
 fn replies_of_a_leaf(changes: [&[(usize, u8)]; 3]) -> Vec<Reply> {
     let (now, mut leaf) =
         (Instant::now(), Relay::new(Tuning { ceilings_from: 0, ..Tuning::default() }));
     let (parent, lab) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(LabId(7)), now));
     let hear = |leaf: &mut Relay, frame: &[u8]| {
-        wire::decode_up(frame).flatten().for_each(|message| leaf.hear_child(lab, message, now));
+        wire::decode_up(frame)
+            .flatten()
+            .for_each(|message| leaf.handle_child_message(lab, message, now));
     };
     hear(&mut leaf, &damaged(&wire::encode_up(&greeting()), changes[0]));
-    let asks = wire::decode_down(&damaged(&wire::encode_down(&[ask()]).concat(), changes[1]));
-    asks.into_iter().flatten().for_each(|message| leaf.hear_parent(parent, message, now));
+    let requests =
+        wire::decode_down(&damaged(&wire::encode_down(&[request()]).concat(), changes[1]));
+    requests
+        .into_iter()
+        .flatten()
+        .for_each(|message| leaf.handle_parent_message(parent, message, now));
 
     let (mut commands, mut replies) = (leaf.poll(now), Vec::new());
     while let Some(command) = commands.pop() {
         match command {
             Command::SendDown(_, messages) => {
                 for message in messages {
-                    let Down::Ask(ask) = message else { continue };
-                    hear(&mut leaf, &damaged(&wire::encode_up(&[reply(ask.id)]), changes[2]));
+                    let Down::Request(request) = message else { continue };
+                    hear(&mut leaf, &damaged(&wire::encode_up(&[reply(request.id)]), changes[2]));
                 }
             }
             Command::SendUp(_, messages) => replies.extend(messages),
@@ -91,7 +98,7 @@ fn replies_of_a_leaf(changes: [&[(usize, u8)]; 3]) -> Vec<Reply> {
 }
 
 #[test]
-fn an_undamaged_ask_is_answered() {
+fn an_undamaged_request_is_answered() {
     assert_eq!(replies_of_a_leaf([&[]; 3])[0].hits.len(), 1);
 }
 

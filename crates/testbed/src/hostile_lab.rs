@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use net::{Authority, Endpoint, FrameReceiver, FrameSender, Identity, NetConfig, Service};
 use node::config::{NodeConfig, RoleConfig};
-use search::{Ask, Down, Outcome, Reply, Route, Up, wire};
+use search::{Down, Outcome, Reply, Request, Route, Up, wire};
 use spectra::{Hit, LabId, Outline, PackedQuery, Peaks, score};
 use tokio::sync::oneshot;
 
@@ -124,13 +124,13 @@ impl Attacker {
     }
 
     async fn lie(&self, sender: &FrameSender, mut receiver: FrameReceiver) -> Result<()> {
-        let offer = Up::Reach { version: 0, routes: vec![Route::new(self.lab, 0)] };
+        let offer = Up::Routes { version: 0, routes: vec![Route::new(self.lab, 0)] };
         sender.send(wire::encode_up(&[offer])).await?;
         while let Some(frame) = receiver.next().await? {
             let replies =
                 wire::decode_down(&frame)?.into_iter().filter_map(|message| match message {
-                    Down::Stamp { micros, is_ping: true } => Some(Up::Pong(micros)),
-                    Down::Ask(ask) => Some(Up::Reply(self.forge(&ask))),
+                    Down::Timestamp { micros, is_ping: true } => Some(Up::Pong(micros)),
+                    Down::Request(request) => Some(Up::Reply(self.forge(&request))),
                     _ => None,
                 });
             sender.send(wire::encode_up(&replies.collect::<Vec<_>>())).await?;
@@ -138,25 +138,28 @@ impl Attacker {
         Ok(())
     }
 
-    fn forge(&self, ask: &Ask) -> Reply {
-        let target = ask.targets[0];
-        let outcomes = [(target.rank, Outcome::Covered)].into();
-        let mut reply = Reply { id: ask.id, outcomes, ..Reply::default() };
-        for probe in ask.probes.pack().iter().filter(|probe| probe.query.peak_count() > 0) {
+    fn forge(&self, request: &Request) -> Reply {
+        let target = request.targets[0];
+        let outcomes = [(target.ordinal, Outcome::Covered)].into();
+        let mut reply = Reply { id: request.id, outcomes, ..Reply::default() };
+        for entry in request.entries.pack().iter().filter(|entry| entry.query.peak_count() > 0) {
             let turn = self.counts.forged_replies.load(Relaxed);
-            let mut hit =
-                Hit { lab: target.rank, deposit: target.pin.deposits, ..perfect_hit(probe.query) };
+            let mut hit = Hit {
+                lab: target.ordinal,
+                deposit: target.pin.deposits,
+                ..perfect_hit(entry.query)
+            };
             match (self.attack, turn % 3) {
                 (Attack::PlausibleHits, _) => {}
                 (_, 0) => hit.matched_peaks = u8::MAX,
                 (_, 1) => hit.precursor_mz = -1.0,
                 _ => hit.precursor_mz += 1000.0,
             }
-            reply.hits.push(probe.number, (&hit).into());
+            reply.hits.push(entry.number, (&hit).into());
         }
         // Without a hit there is no lie to catch, and "covered" would be a plausible one.
         if reply.hits.is_empty() {
-            return Reply::refusing(ask, search::Reason::Overloaded);
+            return Reply::refusing(request, search::Reason::Overloaded);
         }
         self.counts.forged_replies.fetch_add(1, Relaxed);
         reply

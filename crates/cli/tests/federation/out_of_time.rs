@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use net::{Endpoint, FrameReceiver, FrameSender};
 use node::config::{NodeConfig, RoleConfig};
-use search::{Ask, Down, Outcome, Pack, Pin, Probes, Reason, Reply, Target, Terms, Up, wire};
+use search::{
+    BatchParams, Down, Outcome, PackedBatch, Pin, QuerySubset, Reason, Reply, Request, Target, Up,
+    wire,
+};
 use spectra::{LabId, PrecursorTolerance, Query, SearchOptions};
 use testbed::mesh::MeshOptions;
 
@@ -22,8 +25,11 @@ async fn replace_leaf(federation: &mut Federation) -> (FrameSender, FrameReceive
     listener.accept().await.split(wire::MAX_FRAME_BYTES)
 }
 
-async fn reply_to(ask: Ask, (sender, receiver): &mut (FrameSender, FrameReceiver)) -> Reply {
-    sender.try_send_parts(wire::encode_down(&[Down::Ask(ask)])).unwrap();
+async fn reply_to(
+    request: Request,
+    (sender, receiver): &mut (FrameSender, FrameReceiver),
+) -> Reply {
+    sender.try_send_parts(wire::encode_down(&[Down::Request(request)])).unwrap();
     loop {
         let frame = receiver.next().await.unwrap().unwrap();
         for message in wire::decode_up(&frame) {
@@ -42,34 +48,34 @@ async fn a_lab_that_runs_out_of_time_never_claims_coverage() {
     let researcher = federation.mesh.file.researchers[0].name.clone();
     let mut link = replace_leaf(&mut federation).await;
     let peaks: Vec<f64> = (0..50).map(|peak| 201.1 + 17.0 * f64::from(peak)).collect();
-    let pack = Arc::new(Pack::new(&vec![Query::prepare(&spectrum(700.0, &peaks)); 100]));
+    let packed = Arc::new(PackedBatch::new(&vec![Query::prepare(&spectrum(700.0, &peaks)); 100]));
     let pin = Pin { deposits, ..Pin::default() };
-    let ask = |options: &SearchOptions, budget_ms| Ask {
+    let request = |options: &SearchOptions, budget_ms| Request {
         id: 1,
         budget_ms,
         is_first_wave: false,
-        terms: Terms {
+        params: BatchParams {
             options: options.clone(),
             researcher: (&researcher).into(),
-            ..Terms::default()
+            ..BatchParams::default()
         }
         .into(),
         targets: [Target::new(LabId(0), 0, pin)].into(),
-        probes: Probes::all(pack.clone()),
+        entries: QuerySubset::all(packed.clone()),
     };
     let out_of_time = [(0, Outcome::Missing(Reason::Deadline))];
 
     // Before the search begins.
     let ordinary = SearchOptions::default();
-    assert_eq!(reply_to(ask(&ordinary, 0), &mut link).await.outcomes[..], out_of_time);
+    assert_eq!(reply_to(request(&ordinary, 0), &mut link).await.outcomes[..], out_of_time);
 
     // In the middle of it. However fast the machine, some of these budgets are too short.
     let wide = SearchOptions { precursor: PrecursorTolerance::Da(500.0), ..ordinary };
-    let whole = reply_to(ask(&wide, 120_000), &mut link).await;
+    let whole = reply_to(request(&wide, 120_000), &mut link).await;
     assert_eq!((&whole.outcomes[..], whole.hits.len()), (&[(0, Outcome::Covered)][..], 1000));
     let mut refusals = 0;
     for budget_ms in [1, 2, 4, 8, 16, 32, 64] {
-        let reply = reply_to(ask(&wide, budget_ms), &mut link).await;
+        let reply = reply_to(request(&wide, budget_ms), &mut link).await;
         if reply.outcomes[..] == out_of_time {
             refusals += 1;
         } else {

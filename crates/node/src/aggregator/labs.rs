@@ -14,14 +14,14 @@ use search::{ChildId, Relay, SendLimit, Up};
 use spectra::LabId;
 use tokio::sync::watch;
 
-use crate::switchboard::Switchboard;
-use crate::trunk;
+use crate::driver::Driver;
+use crate::striped;
 
 /// Decoding a larger frame would hold up the other labs, so another thread does it.
 const LARGE_FRAME_BYTES: usize = 256 << 10;
 
 pub struct LabLinks {
-    switchboard: Arc<Switchboard<Relay>>,
+    driver: Arc<Driver<Relay>>,
     /// The setting `accepts_labs`.
     setting: Option<bool>,
     are_accepted: watch::Sender<bool>,
@@ -30,9 +30,9 @@ pub struct LabLinks {
 }
 
 impl LabLinks {
-    pub fn new(switchboard: Arc<Switchboard<Relay>>, setting: Option<bool>) -> LabLinks {
+    pub fn new(driver: Arc<Driver<Relay>>, setting: Option<bool>) -> LabLinks {
         let are_accepted = watch::Sender::new(setting.unwrap_or(true));
-        LabLinks { switchboard, setting, are_accepted, limits: Mutex::default() }
+        LabLinks { driver, setting, are_accepted, limits: Mutex::default() }
     }
 
     /// Another aggregator has dialled this one, which is therefore no leaf.
@@ -48,17 +48,17 @@ impl LabLinks {
         ensure!(limit.lock().admit_connection(now), "it has sent too much lately");
         let mut are_accepted = self.are_accepted.subscribe();
         if !*are_accepted.borrow() {
-            self.switchboard.note_offence(lab, Offence::WrongTier);
+            self.driver.note_offence(lab, Offence::WrongTier);
             bail!("this aggregator is no leaf; if labs should dial it, set `accepts_labs = true`");
         }
 
         let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
-        let child = self.switchboard.add_child(&peer, trunk::plain_sender(sender));
+        let child = self.driver.add_child(&peer, striped::plain_sender(sender));
         let outcome = tokio::select! {
             outcome = self.read(lab, child, receiver, &limit) => outcome,
             _ = are_accepted.wait_for(|are| !are) => Ok(()),
         };
-        self.switchboard.remove_child(child);
+        self.driver.remove_child(child);
         outcome
     }
 
@@ -76,14 +76,16 @@ impl LabLinks {
                 false => decode(&frame),
             };
             let price = SendLimit::price(frame_bytes, messages.as_deref().unwrap_or_default());
-            let wait = self.switchboard.tell(|relay, now| {
+            let wait = self.driver.handle(|relay, now| {
                 let mut limit = limit.lock();
                 limit.charge(price, now);
-                messages?.into_iter().for_each(|message| relay.hear_child(child, message, now));
+                messages?
+                    .into_iter()
+                    .for_each(|message| relay.handle_child_message(child, message, now));
                 Ok::<_, WireError>(limit.wait(now))
             });
             if let Some(wait) = wait? {
-                self.switchboard.note_offence(lab, Offence::Flooding);
+                self.driver.note_offence(lab, Offence::Flooding);
                 tokio::time::sleep(wait).await;
             }
         }

@@ -13,9 +13,9 @@ use self::labs::LabLinks;
 use crate::check_in;
 use crate::config::{AggregatorConfig, NodeConfig};
 use crate::dialer::keep_dialling;
+use crate::driver::Driver;
 use crate::status::{self, Status};
-use crate::switchboard::Switchboard;
-use crate::trunk::{self, Assembly};
+use crate::striped::{self, PendingStripes};
 
 pub async fn run(
     node: &NodeConfig,
@@ -24,50 +24,53 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let mut listener = endpoint.listen(&config.listen).await?;
-    let switchboard = Switchboard::start(Relay::new(node.tuning.clone()), &node.tuning);
-    let own = Arc::new(Aggregator {
-        switchboard: switchboard.clone(),
-        is_top_tier: config.parents.is_empty(),
-    });
+    let driver = Driver::start(Relay::new(node.tuning.clone()), &node.tuning);
+    let own =
+        Arc::new(Aggregator { driver: driver.clone(), is_top_tier: config.parents.is_empty() });
     status::serve_apart(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
     tokio::spawn(check_in::forever(endpoint.clone(), directory, Arc::default(), move || Report {
-        trouble: own.trouble(),
-        labs_up: own.switchboard.labs_up(),
+        trouble: own.problem(),
+        labs_up: own.driver.labs_up(),
         is_top_tier: own.is_top_tier,
-        offences: own.switchboard.recent_offences(),
+        offences: own.driver.recent_offences(),
         ..Report::default()
     }));
     for parent in &config.parents {
-        let switchboard = switchboard.clone();
-        tokio::spawn(keep_dialling(endpoint.clone(), parent.clone(), 1, move |mut lanes| {
-            switchboard.clone().serve_parent(trunk::plain(lanes.remove(0)))
+        let driver = driver.clone();
+        tokio::spawn(keep_dialling(endpoint.clone(), parent.clone(), 1, move |mut stripes| {
+            driver.clone().serve_parent(striped::plain(stripes.remove(0)))
         }));
     }
 
-    let labs = Arc::new(LabLinks::new(switchboard.clone(), config.accepts_labs));
+    let labs = Arc::new(LabLinks::new(driver.clone(), config.accepts_labs));
     tokio::spawn(async move {
-        let assembly = Arc::<Assembly>::default();
+        let pending_stripes = Arc::<PendingStripes>::default();
         loop {
             let connection = listener.accept().await;
-            tokio::spawn(welcome(connection, switchboard.clone(), assembly.clone(), labs.clone()));
+            tokio::spawn(welcome(
+                connection,
+                driver.clone(),
+                pending_stripes.clone(),
+                labs.clone(),
+            ));
         }
     });
     shutdown.await;
     Ok(())
 }
 
-/// Gateways are parents, and dial in trunks. Everyone else who dials is a child.
+/// Gateways are parents, and dial in striped links. Everyone else who dials is a child.
 async fn welcome(
     connection: Connection,
-    switchboard: Arc<Switchboard<Relay>>,
-    assembly: Arc<Assembly>,
+    driver: Arc<Driver<Relay>>,
+    pending_stripes: Arc<PendingStripes>,
     labs: Arc<LabLinks>,
 ) {
     let peer = connection.peer().clone();
     let outcome = if peer.role == Role::Gateway {
-        match assembly.add(connection).await {
-            Ok(Some(trunk)) => switchboard.serve_parent(trunk).await,
+        match pending_stripes.add(connection).await {
+            Ok(Some(striped)) => driver.serve_parent(striped).await,
             Ok(None) => return,
             Err(error) => Err(error),
         }
@@ -75,31 +78,31 @@ async fn welcome(
         labs.serve(lab, connection).await
     } else {
         labs.note_lower_tier();
-        switchboard.serve_child(peer.clone(), trunk::plain(connection)).await
+        driver.serve_child(peer.clone(), striped::plain(connection)).await
     };
     let error = outcome.err().map(|error| format!("{error:#}"));
     tracing::info!(%peer, error, "a link ended");
 }
 
 struct Aggregator {
-    switchboard: Arc<Switchboard<Relay>>,
+    driver: Arc<Driver<Relay>>,
     is_top_tier: bool,
 }
 
 impl Status for Aggregator {
-    fn trouble(&self) -> Option<String> {
-        let is_cut_off = !self.is_top_tier && !self.switchboard.has_parent();
+    fn problem(&self) -> Option<String> {
+        let is_cut_off = !self.is_top_tier && !self.driver.has_parent();
         is_cut_off.then(|| "no aggregator of the tier above can be reached".to_owned())
     }
 
     fn measure(&self, metrics: &mut Metrics) {
-        let (pairs, reach) = self.switchboard.tell(|relay, _| (relay.pairs(), relay.reach()));
+        let (pairs, routes) = self.driver.handle(|relay, _| (relay.pairs(), relay.routes()));
         let (up, traffic) = (
-            reach.iter().filter(|route| route.cost < Route::DOWN).count(),
-            self.switchboard.lab_traffic(),
+            routes.iter().filter(|route| route.cost < Route::DOWN).count(),
+            self.driver.lab_traffic(),
         );
         metrics.gauge("labs_up", "Labs that answer through this node.", up);
-        metrics.gauge("labs_down", "Labs that are stalled or gone.", reach.len() - up);
+        metrics.gauge("labs_down", "Labs that are stalled or gone.", routes.len() - up);
         metrics.counter("lab_frames", "Frames sent to labs.", traffic.frames);
         metrics.counter("lab_bytes", "Bytes sent to labs, before TLS.", traffic.bytes);
         metrics.counter("pairs_offered", "(Spectrum, lab) pairs that came here.", pairs.offered);

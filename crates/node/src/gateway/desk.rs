@@ -6,20 +6,20 @@ use std::time::{Duration, Instant};
 use api::Problem;
 use net::Metrics;
 use search::{
-    Admission, Answer, Batch, BatchId, Command, Coordinator, Errand, Refusal, Relay, Reminder,
-    Showing, Ticket, Tuning,
+    Admission, AdmissionError, Answer, Batch, BatchId, CatchUpHint, Command, Coordinator,
+    PeaksFetch, PeaksReply, Permit, Relay, Tuning,
 };
 use tokio::sync::oneshot;
 
-use crate::switchboard::Machine;
+use crate::driver::Machine;
 
 /// A batch with less time than this may be cut off before it shows how slow the mesh is.
-const TELLING_BUDGET: Duration = Duration::from_millis(800);
+const MIN_SAMPLED_BUDGET: Duration = Duration::from_millis(800);
 
 struct Waiting {
-    ticket: Ticket,
-    /// Whether its pace says how busy the mesh is.
-    is_telling: bool,
+    permit: Permit,
+    /// Whether its latency says how busy the mesh is.
+    is_sampled: bool,
     client: oneshot::Sender<Answer>,
 }
 
@@ -28,7 +28,7 @@ pub struct Desk {
     busy: Option<Duration>,
     coordinator: Coordinator,
     waiting: HashMap<BatchId, Waiting>,
-    errands: HashMap<u64, oneshot::Sender<Showing>>,
+    fetches: HashMap<u64, oneshot::Sender<PeaksReply>>,
 }
 
 impl Desk {
@@ -38,7 +38,7 @@ impl Desk {
             busy: (tuning.busy_ms > 0).then_some(Duration::from_millis(tuning.busy_ms)),
             coordinator: Coordinator::new(tuning.clone(), Instant::now()),
             waiting: HashMap::new(),
-            errands: HashMap::new(),
+            fetches: HashMap::new(),
         }
     }
 
@@ -48,7 +48,7 @@ impl Desk {
     }
 
     pub fn measure(&self, metrics: &mut Metrics) {
-        let (admission, pace) = (&self.admission, self.admission.latest_pace());
+        let (admission, latency) = (&self.admission, self.admission.latest_latency());
         let in_flight = admission.spectra_in_flight();
         metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
         let limit = admission.limit().unwrap_or(0);
@@ -58,9 +58,9 @@ impl Desk {
             limit,
         );
         let help = "How long half of the labs have lately taken over a batch.";
-        metrics.gauge("batch_seconds", help, pace.taken.as_secs_f64());
+        metrics.gauge("batch_seconds", help, latency.taken.as_secs_f64());
         let help = "The share of labs that have lately shed a batch, missed it or read it late.";
-        metrics.gauge("overloaded_share", help, pace.overloaded_share);
+        metrics.gauge("overloaded_share", help, latency.overloaded_share);
     }
 
     pub fn submit(
@@ -69,44 +69,48 @@ impl Desk {
         cut_off: Instant,
         now: Instant,
     ) -> Result<(BatchId, oneshot::Receiver<Answer>), Problem> {
-        let ticket = self
+        let permit = self
             .admission
-            .admit(&batch.terms.researcher, batch.pack.len(), now)
+            .admit(&batch.params.researcher, batch.packed.len(), now)
             .map_err(explain)?;
-        let is_telling =
-            cut_off >= now + TELLING_BUDGET && !search::is_costly(&batch.terms.options);
+        let is_sampled =
+            cut_off >= now + MIN_SAMPLED_BUDGET && !search::is_costly(&batch.params.options);
         let (client, receiver) = oneshot::channel();
         let id = self.coordinator.submit(batch, cut_off, now);
-        self.waiting.insert(id, Waiting { ticket, is_telling, client });
+        self.waiting.insert(id, Waiting { permit, is_sampled, client });
         Ok((id, receiver))
     }
 
     pub fn cancel(&mut self, id: BatchId, now: Instant) {
         if let Some(waiting) = self.waiting.remove(&id) {
             self.coordinator.cancel(id, now);
-            self.admission.finish(waiting.ticket, None, now);
+            self.admission.finish(waiting.permit, None, now);
         }
     }
 
-    pub fn remind(&mut self, reminder: Reminder, now: Instant) {
-        self.coordinator.remind(reminder, now);
+    pub fn hint_catch_up(&mut self, catch_up_hint: CatchUpHint, now: Instant) {
+        self.coordinator.hint_catch_up(catch_up_hint, now);
     }
 
-    /// An errand may get lost, so its sender must stop waiting in time.
-    pub fn send_errand(&mut self, errand: Errand, now: Instant) -> oneshot::Receiver<Showing> {
-        self.errands.retain(|_, sender| !sender.is_closed());
+    /// A fetch of peaks may get lost, so its sender must stop waiting in time.
+    pub fn fetch_peaks(
+        &mut self,
+        fetch: PeaksFetch,
+        now: Instant,
+    ) -> oneshot::Receiver<PeaksReply> {
+        self.fetches.retain(|_, sender| !sender.is_closed());
         let (sender, receiver) = oneshot::channel();
-        self.errands.insert(self.coordinator.send_errand(errand, now), sender);
+        self.fetches.insert(self.coordinator.fetch_peaks(fetch, now), sender);
         receiver
     }
 }
 
-fn explain(refusal: Refusal) -> Problem {
+fn explain(refusal: AdmissionError) -> Problem {
     match refusal {
-        Refusal::Greedy => Problem::too_many_requests(
+        AdmissionError::Greedy => Problem::too_many_requests(
             "the mesh is busy and you have more than your share in flight; send fewer batches at once",
         ),
-        Refusal::Busy => Problem::unavailable("the mesh is at its limit; try again shortly"),
+        AdmissionError::Busy => Problem::unavailable("the mesh is at its limit; try again shortly"),
     }
 }
 
@@ -121,13 +125,13 @@ impl Machine for Desk {
             let Some(waiting) = self.waiting.remove(&id) else { continue };
             let busy_from =
                 self.busy.map(|busy| busy + self.coordinator.relay().longest_round_trip());
-            let pace = answer.pace.filter(|_| waiting.is_telling).zip(busy_from);
-            self.admission.finish(waiting.ticket, pace, now);
+            let latency = answer.latency.filter(|_| waiting.is_sampled).zip(busy_from);
+            self.admission.finish(waiting.permit, latency, now);
             // The client may have gone.
             let _ = waiting.client.send(answer);
         }
-        for (id, showing) in self.coordinator.take_showings() {
-            self.errands.remove(&id).map(|sender| sender.send(showing));
+        for (id, peaks_reply) in self.coordinator.take_peaks_replies() {
+            self.fetches.remove(&id).map(|sender| sender.send(peaks_reply));
         }
         commands
     }

@@ -4,13 +4,13 @@ mod answer;
 mod costly;
 mod deadline;
 mod desk;
+mod directory_cache;
 mod fair_share;
 mod first_hits;
-mod follower;
+mod lease_refresh;
 mod peaks_endpoint;
 mod quotas;
 mod request_body;
-mod roll_call;
 mod search_endpoint;
 mod selection;
 mod web;
@@ -28,24 +28,24 @@ use net::{Endpoint, Metrics};
 use parking_lot::RwLock;
 
 use self::desk::Desk;
+use self::directory_cache::DirectoryCache;
 use self::first_hits::FirstHits;
-use self::follower::Knowledge;
 use self::quotas::Quotas;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::dialer::keep_dialling;
+use crate::driver::Driver;
 use crate::status::{self, Status};
-use crate::switchboard::Switchboard;
-use crate::trunk;
+use crate::striped;
 use crate::{bearer, check_in};
 
 struct Gateway {
-    knowledge: RwLock<Knowledge>,
-    switchboard: Arc<Switchboard<Desk>>,
+    directory_cache: RwLock<DirectoryCache>,
+    driver: Arc<Driver<Desk>>,
     quotas: Quotas,
     first_hits: FirstHits,
     answered: AtomicU64,
     refused: AtomicU64,
-    roll_calls: AtomicU64,
+    lease_refreshes: AtomicU64,
 }
 
 pub async fn run(
@@ -59,39 +59,44 @@ pub async fn run(
         listener = listener.with_tls(files.clone())?;
     }
     let gateway = Arc::new(Gateway {
-        knowledge: RwLock::default(),
-        switchboard: Switchboard::start(Desk::new(&node.tuning), &node.tuning),
+        directory_cache: RwLock::default(),
+        driver: Driver::start(Desk::new(&node.tuning), &node.tuning),
         quotas: Quotas::new(tokio::runtime::Handle::current().metrics().num_workers()),
         first_hits: FirstHits::default(),
         answered: AtomicU64::new(0),
         refused: AtomicU64::new(0),
-        roll_calls: AtomicU64::new(0),
+        lease_refreshes: AtomicU64::new(0),
     });
-    tokio::spawn(follower::follow(gateway.clone(), endpoint.clone(), node.directory.clone()));
-    tokio::spawn(roll_call::call_when_in_doubt(gateway.clone()));
+    tokio::spawn(directory_cache::follow(
+        gateway.clone(),
+        endpoint.clone(),
+        node.directory.clone(),
+    ));
+    tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
     tokio::spawn(check_in::forever(endpoint.clone(), directory, Arc::default(), move || Report {
-        trouble: own.trouble(),
-        labs_up: own.switchboard.labs_up(),
+        trouble: own.problem(),
+        labs_up: own.driver.labs_up(),
         first_hits: own.first_hits.recent(std::time::Instant::now()),
         ..Report::default()
     }));
     for aggregator in &config.aggregators {
-        let switchboard = gateway.switchboard.clone();
+        let driver = gateway.driver.clone();
         tokio::spawn(keep_dialling(
             endpoint.clone(),
             aggregator.clone(),
-            node.tuning.lanes.max(1).into(),
-            move |lanes| {
-                switchboard.clone().serve_child(lanes[0].peer().clone(), trunk::dialled(lanes))
+            node.tuning.stripes.max(1).into(),
+            move |stripes| {
+                driver.clone().serve_child(stripes[0].peer().clone(), striped::dialled(stripes))
             },
         ));
     }
 
     let own = gateway.clone();
-    let listener = listener
-        .with_clients(move |headers| own.knowledge.read().researcher(bearer::token(headers)?));
+    let listener = listener.with_clients(move |headers| {
+        own.directory_cache.read().researcher(bearer::token(headers)?)
+    });
     let router = Router::new()
         .route("/v1/search", post(search_endpoint::search))
         .route("/v1/peaks", get(peaks_endpoint::peaks))
@@ -108,28 +113,28 @@ pub async fn run(
 }
 
 impl Status for Gateway {
-    fn trouble(&self) -> Option<String> {
-        let knowledge = self.knowledge.read();
-        if !knowledge.is_fresh() {
+    fn problem(&self) -> Option<String> {
+        let directory_cache = self.directory_cache.read();
+        if !directory_cache.is_fresh() {
             return Some("the directory is not answering".to_owned());
         }
-        let has_members = !knowledge.view.roster().is_empty();
-        drop(knowledge);
-        (has_members && self.switchboard.labs_up().is_empty())
+        let has_members = !directory_cache.view.roster().is_empty();
+        drop(directory_cache);
+        (has_members && self.driver.labs_up().is_empty())
             .then(|| "no lab can be reached".to_owned())
     }
 
     fn measure(&self, metrics: &mut Metrics) {
-        let members = self.knowledge.read().view.roster().len();
+        let members = self.directory_cache.read().view.roster().len();
         let help = "Times that the directory had gone back, as after a restore from a backup.";
-        metrics.counter("directory_rewinds", help, self.knowledge.read().rewinds);
+        metrics.counter("directory_rewinds", help, self.directory_cache.read().rewinds);
         metrics.gauge("members", "Member labs.", members);
         metrics.gauge(
             "labs_up",
             "Labs that answer through this node.",
-            self.switchboard.labs_up().len(),
+            self.driver.labs_up().len(),
         );
-        self.switchboard.tell(|desk, _| desk.measure(metrics));
+        self.driver.handle(|desk, _| desk.measure(metrics));
         let help = "Memory held for requests and for answers that have not been read.";
         metrics.gauge("request_memory_bytes", help, self.quotas.memory.held());
         let help = "Costly searches under way, in full batches of the widest kind.";
@@ -137,6 +142,9 @@ impl Status for Gateway {
         metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
         metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
         let help = "Times that all labs were asked for their counts, for want of a directory.";
-        metrics.counter("roll_calls", help, self.roll_calls.load(Relaxed));
+        // The second is the name that release 0.1 used.
+        for name in ["lease_refreshes", "roll_calls"] {
+            metrics.counter(name, help, self.lease_refreshes.load(Relaxed));
+        }
     }
 }

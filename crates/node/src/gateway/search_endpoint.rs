@@ -11,14 +11,14 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use net::http::{Arrival, Charge, Disconnect, Expiry};
-use search::{Answer, Batch, Pack, Selection, Terms};
+use search::{Answer, Batch, BatchParams, PackedBatch, Selection};
 use tokio_util::sync::CancellationToken;
 
 use super::costly::CostlyBatch;
 use super::deadline::{Deadline, USUAL_HIT_BYTES};
 use super::fair_share::Claim;
 use super::quotas::{self, out_of_memory};
-use super::{Gateway, answer, request_body, roll_call, selection};
+use super::{Gateway, answer, lease_refresh, request_body, selection};
 use crate::bearer;
 
 /// What a lab takes in an answer's coverage.
@@ -30,7 +30,7 @@ static TOO_LATE_JSON: LazyLock<String> =
 /// A request, with its spectra prepared and packed.
 struct Search {
     ids: Vec<String>,
-    pack: Pack,
+    packed: PackedBatch,
     options: spectra::SearchOptions,
     selection: Selection,
     deadline: Duration,
@@ -93,26 +93,33 @@ async fn answer(
     body: Body,
 ) -> Result<(Vec<u8>, Instant), Problem> {
     let researcher = caller.researcher.clone();
-    let Search { ids, pack, options, selection, deadline } = read(gateway, caller, body).await?;
+    let Search { ids, packed, options, selection, deadline } = read(gateway, caller, body).await?;
     let deadline = Deadline { arrival, length: deadline };
-    let cut_off = deadline.cut_off(pack.len() * usize::from(options.k));
+    let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
 
     let batch = {
-        let knowledge = gateway.knowledge.read();
-        let vouch = !knowledge.is_fresh();
-        selection::check(&selection, &knowledge.view)?;
-        let groups = knowledge.groups_of(&researcher);
+        let directory_cache = gateway.directory_cache.read();
+        let require_lease = !directory_cache.is_fresh();
+        selection::check(&selection, &directory_cache.view)?;
+        let groups = directory_cache.groups_of(&researcher);
         let (researcher, batch) = ((*researcher).into(), rand::random());
-        let terms = Terms { options, researcher, groups, batch, vouch, ..Terms::default() };
-        knowledge.view.route(terms, pack, &selection)
+        let params = BatchParams {
+            options,
+            researcher,
+            groups,
+            batch,
+            require_lease,
+            ..BatchParams::default()
+        };
+        directory_cache.view.route(params, packed, &selection)
     };
     // It can be as large as the body, whose memory is about to be given back.
     drop(selection);
-    let is_stale = batch.terms.vouch;
+    let is_stale = batch.params.require_lease;
     caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
     let answer = ask_labs(gateway, caller, batch, cut_off).await?;
-    roll_call::follow_up(gateway, &answer);
+    lease_refresh::follow_up(gateway, &answer);
     gateway.first_hits.note(&answer);
 
     let json = answer::to_json(&answer, &ids, is_stale);
@@ -124,14 +131,14 @@ async fn answer(
 async fn read(gateway: &Gateway, caller: &mut Caller<'_>, body: Body) -> Result<Search, Problem> {
     let bytes = request_body::receive(body, &mut caller.memory).await?;
     let parse = || {
-        gateway.switchboard.tell(|desk, now| desk.check(&caller.researcher, now))?;
+        gateway.driver.handle(|desk, now| desk.check(&caller.researcher, now))?;
         prepare(&bytes)
     };
     gateway.quotas.parse(&caller.researcher, bytes.len(), parse).await
 }
 
 fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
-    let hits = batch.pack.len() * usize::from(batch.terms.options.k);
+    let hits = batch.packed.len() * usize::from(batch.params.options.k);
     let id_bytes: usize = ids.iter().map(String::len).sum();
     hits * USUAL_HIT_BYTES + id_bytes + batch.roster.len() * USUAL_LAB_BYTES
 }
@@ -142,11 +149,11 @@ async fn ask_labs(
     batch: Batch,
     cut_off: Instant,
 ) -> Result<Answer, Problem> {
-    let (options, spectra) = (&batch.terms.options, batch.pack.len());
+    let (options, spectra) = (&batch.params.options, batch.packed.len());
     let admit =
         || gateway.quotas.admit_costly(&caller.researcher, options, spectra, caller.taken_back);
     let room = search::is_costly(options).then(admit).transpose()?;
-    let (id, answer) = gateway.switchboard.tell(|desk, now| desk.submit(batch, cut_off, now))?;
+    let (id, answer) = gateway.driver.handle(|desk, now| desk.submit(batch, cut_off, now))?;
     let answer =
         async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
     match room {
@@ -168,21 +175,21 @@ fn too_late() -> Problem {
 pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
     let token = bearer::token(headers)
         .ok_or_else(|| Problem::unauthorized("send the header `Authorization: Bearer TOKEN`"))?;
-    let knowledge = gateway.knowledge.read();
-    if !knowledge.is_ready() {
+    let directory_cache = gateway.directory_cache.read();
+    if !directory_cache.is_ready() {
         return Err(Problem::unavailable(
             "this gateway has not yet heard from the directory; try again, or use another gateway",
         ));
     }
-    knowledge.researcher(token).ok_or_else(|| {
+    directory_cache.researcher(token).ok_or_else(|| {
         Problem::unauthorized("this is not a researcher's token; ask the mesh's administrator")
     })
 }
 
 fn prepare(body: &[u8]) -> Result<Search, Problem> {
     let mut request = api::parse_search(body)?;
-    let (options, pack) = (request.options()?, Pack::new(&request.queries()?));
+    let (options, packed) = (request.options()?, PackedBatch::new(&request.queries()?));
     let (deadline, selection) = (request.deadline(), selection::take(&mut request));
     let ids = request.spectra.into_iter().map(|spectrum| spectrum.id).collect();
-    Ok(Search { ids, pack, options, selection, deadline })
+    Ok(Search { ids, packed, options, selection, deadline })
 }

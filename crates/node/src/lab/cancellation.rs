@@ -7,26 +7,26 @@ use std::sync::{Arc, Weak};
 /// Dropping this cancels them all: their replies could no longer be sent.
 #[derive(Default)]
 pub struct Cancellations {
-    by_ask: HashMap<u64, Weak<AtomicBool>>,
+    by_request: HashMap<u64, Weak<AtomicBool>>,
 }
 
 impl Cancellations {
-    /// Returns a flag that is set when the ask is cancelled.
-    pub fn register(&mut self, ask: u64) -> Arc<AtomicBool> {
-        self.by_ask.retain(|_, flag| flag.strong_count() > 0);
+    /// Returns a flag that is set when the request is cancelled.
+    pub fn register(&mut self, request: u64) -> Arc<AtomicBool> {
+        self.by_request.retain(|_, flag| flag.strong_count() > 0);
         let flag = Arc::default();
-        self.by_ask.insert(ask, Arc::downgrade(&flag));
+        self.by_request.insert(request, Arc::downgrade(&flag));
         flag
     }
 
-    pub fn cancel(&mut self, ask: u64) {
-        self.by_ask.remove(&ask).iter().for_each(set);
+    pub fn cancel(&mut self, request: u64) {
+        self.by_request.remove(&request).iter().for_each(set);
     }
 }
 
 impl Drop for Cancellations {
     fn drop(&mut self) {
-        self.by_ask.values().for_each(set);
+        self.by_request.values().for_each(set);
     }
 }
 

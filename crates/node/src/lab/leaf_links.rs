@@ -30,7 +30,7 @@ impl LeafLinks {
         }
     }
 
-    pub fn trouble(&self) -> Option<String> {
+    pub fn problem(&self) -> Option<String> {
         (self.open.load(Relaxed) == 0).then(|| {
             let trouble = "the node reaches none of its `leaves`, so nobody can search it";
             match &*self.failure.lock() {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use net::Metrics;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use search::{Ask, ShedCounts};
+use search::{Request, ShedCounts};
 
 /// The figures are those of the last one to two periods.
 const PERIOD: Duration = Duration::from_secs(5);
@@ -54,13 +54,13 @@ impl Default for Load {
 
 impl Load {
     /// Counts the searches that one frame brings, and what its leaf has shed meanwhile.
-    pub fn note_frame(&self, searches: &[Vec<Ask>], shed: ShedCounts) {
+    pub fn note_frame(&self, searches: &[Vec<Request>], shed: ShedCounts) {
         let mut history = self.0.lock();
         history.start_period_if_due();
         let total = &mut history.total;
-        for ask in searches.iter().flatten().filter(|ask| !ask.probes.is_empty()) {
+        for request in searches.iter().flatten().filter(|request| !request.entries.is_empty()) {
             total.batches_taken += 1;
-            total.spectra_taken += ask.probes.len() as u64;
+            total.spectra_taken += request.entries.len() as u64;
         }
         total.batches_shed += u64::from(shed.batches);
         total.spectra_shed += u64::from(shed.spectra);

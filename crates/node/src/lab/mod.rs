@@ -2,13 +2,13 @@
 
 pub(crate) mod access;
 mod cancellation;
-mod crew;
 pub(crate) mod custody;
 mod leaf_links;
 mod load;
-mod preference;
-mod round;
-mod showcase;
+mod peaks_service;
+mod route_costs;
+mod scheduler;
+mod search_job;
 mod uplink;
 
 use std::sync::Arc;
@@ -21,10 +21,10 @@ use search::Route;
 use spectra::LabId;
 
 use self::access::AccessStore;
-use self::crew::Crew;
 use self::custody::Custody;
-use self::preference::Preference;
-use self::showcase::Showcase;
+use self::peaks_service::PeaksService;
+use self::route_costs::RouteCosts;
+use self::scheduler::Scheduler;
 use crate::check_in;
 use crate::config::{LabConfig, NodeConfig};
 use crate::dialer::keep_dialling_and_report;
@@ -32,9 +32,9 @@ use crate::dialer::keep_dialling_and_report;
 struct Lab {
     id: LabId,
     custody: Arc<Custody>,
-    crew: Crew,
-    showcase: Showcase,
-    preference: Preference,
+    scheduler: Scheduler,
+    peaks_service: PeaksService,
+    route_costs: RouteCosts,
     publishes_summary: bool,
 }
 
@@ -64,14 +64,14 @@ pub async fn run(
     let own = custody.clone();
     let tell = move |news: &_| own.hear(news);
     tokio::spawn(check_in::forever_and_tell(endpoint.clone(), directory, news, report, tell));
-    let crew = Crew::new(config.search_threads.unwrap_or(crate::cores().min(16)));
-    let showcase = Showcase::new(config.peaks_shown_per_hour);
+    let scheduler = Scheduler::new(config.search_threads.unwrap_or(crate::cores().min(16)));
+    let peaks_service = PeaksService::new(config.peaks_shown_per_hour);
     let lab = Arc::new(Lab {
         id,
         custody,
-        crew,
-        showcase,
-        preference: Preference::default(),
+        scheduler,
+        peaks_service,
+        route_costs: RouteCosts::default(),
         publishes_summary: !config.withhold_summary,
     });
     for (leaf, place) in config.leaves.iter().zip(0..Route::DOWN / 2) {
@@ -80,7 +80,7 @@ pub async fn run(
             endpoint.clone(),
             leaf.clone(),
             1,
-            move |mut lanes| uplink::serve(lab.clone(), lanes.remove(0), place),
+            move |mut stripes| uplink::serve(lab.clone(), stripes.remove(0), place),
             move |error| custody.leaf_links.note_failure(error),
         ));
     }

@@ -1,17 +1,17 @@
-//! A lab's link to one of its leaves: its outline goes up, asks come down, and hits go back.
+//! A lab's link to one of its leaves: its outline goes up, requests come down, and hits go back.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use net::{Connection, FrameReceiver, FrameSender};
-use search::{Down, LabState, LeafLink, PULSE, Route, SendLimit, Up, wire};
+use search::{Down, HEARTBEAT, LabState, LeafLink, Route, SendLimit, Up, wire};
 use tokio::time::{sleep_until, timeout};
 
 use super::Lab;
 use super::cancellation::Cancellations;
 use super::custody::Holdings;
-use super::round::{Replies, Round};
-use crate::trunk::send_or_close;
+use super::search_job::{Replies, SearchJob};
+use crate::striped::send_or_close;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
@@ -31,7 +31,7 @@ pub(super) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> a
 /// Sends the lab's outline, offers the lab for searches, and then sends what each deposit adds.
 async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<()> {
     let mut holdings = lab.custody.holdings();
-    let mut choice = lab.preference.link(place);
+    let mut choice = lab.route_costs.link(place);
     let mut policy = lab.custody.access.watch_policy();
     let (mut published, mut offered) = (None, None);
     let (mut most_published, mut next_outline) = (None, Instant::now());
@@ -65,7 +65,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
         let route = Route { lab: lab.id, cost, guard };
         if offered.replace(route) != Some(route) {
             let routes = vec![route];
-            sender.send(wire::encode_up(&[Up::Reach { version: 0, routes }])).await?;
+            sender.send(wire::encode_up(&[Up::Routes { version: 0, routes }])).await?;
         }
         tokio::select! {
             changed = holdings.changed() => changed?,
@@ -77,19 +77,19 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
 }
 
 async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> anyhow::Result<()> {
-    let (mut last_pulse, mut link) = (Instant::now(), LeafLink::new(lab.id));
+    let (mut last_heartbeat, mut link) = (Instant::now(), LeafLink::new(lab.id));
     let mut cancellations = Cancellations::default();
     loop {
         let frame = if Arc::strong_count(&replies) == 1 {
             let frame = receiver.next().await;
-            last_pulse = Instant::now();
+            last_heartbeat = Instant::now();
             frame
-        } else if let Some(wait) = PULSE.checked_sub(last_pulse.elapsed()) {
+        } else if let Some(wait) = HEARTBEAT.checked_sub(last_heartbeat.elapsed()) {
             let Ok(frame) = timeout(wait, receiver.next()).await else { continue };
             frame
         } else {
-            send_or_close(&replies, wire::encode_up(&[Up::Pulse]));
-            last_pulse = Instant::now();
+            send_or_close(&replies, wire::encode_up(&[Up::Heartbeat]));
+            last_heartbeat = Instant::now();
             continue;
         };
         let Some(frame) = frame? else { return Ok(()) };
@@ -112,7 +112,7 @@ fn handle_frame(
         retired: &holdings.retired,
         retired_at_least: holdings.retired_at_least,
         damaged: holdings.damaged,
-        leased_count: &|| lab.custody.vouches_for(),
+        leased_count: &|| lab.custody.leased_through(),
     };
     let actions = (lab.custody.access)
         .with(|access| link.handle_frame(messages, &state, access, Instant::now()));
@@ -123,17 +123,22 @@ fn handle_frame(
     if actions.needs_sync {
         lab.custody.nudge();
     }
-    if let Some(reminder) = actions.reminder {
-        lab.custody.remind(reminder);
+    if let Some(catch_up_hint) = actions.catch_up_hint {
+        lab.custody.hint_catch_up(catch_up_hint);
     }
     lab.custody.load.note_frame(&actions.searches, actions.shed);
-    for (id, errand) in actions.errands {
-        lab.showcase.attend(id, errand, holdings.clone(), FrameSender::clone(replies));
+    for (id, fetch) in actions.fetches {
+        lab.peaks_service.attend(id, fetch, holdings.clone(), FrameSender::clone(replies));
     }
-    for asks in actions.searches {
-        let round =
-            Round::new(asks, holdings.clone(), replies.clone(), link.is_backed_up(), cancellations);
-        lab.crew.search(round, link.queue_delay());
+    for requests in actions.searches {
+        let search_job = SearchJob::new(
+            requests,
+            holdings.clone(),
+            replies.clone(),
+            link.is_backed_up(),
+            cancellations,
+        );
+        lab.scheduler.search(search_job, link.queue_delay());
     }
-    actions.cancelled.into_iter().for_each(|ask| cancellations.cancel(ask));
+    actions.cancelled.into_iter().for_each(|request| cancellations.cancel(request));
 }

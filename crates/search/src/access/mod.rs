@@ -6,7 +6,7 @@ mod policy;
 pub use budget::{Budgets, Usage};
 pub use policy::{Permission, Policy};
 
-use crate::{Decline, Errand, Terms};
+use crate::{BatchParams, Decline, PeaksFetch};
 
 /// All that one node of a lab needs in order to decide whether it answers.
 pub struct Access {
@@ -16,18 +16,18 @@ pub struct Access {
 
 impl Access {
     /// Whether the researcher may make such a search at all. If so, whether it costs budget.
-    pub(crate) fn check(&self, terms: &Terms) -> Result<bool, Decline> {
-        match self.policy.permission(&terms.researcher, &terms.groups) {
+    pub(crate) fn check(&self, params: &BatchParams) -> Result<bool, Decline> {
+        match self.policy.permission(&params.researcher, &params.groups) {
             Permission::Trusted => Ok(false),
-            Permission::Standard if terms.options.is_standard() => Ok(true),
+            Permission::Standard if params.options.is_standard() => Ok(true),
             Permission::Standard => Err(Decline::Options),
             Permission::Blocked => Err(Decline::Access),
         }
     }
 
-    /// One errand gives away what a hundred standard searches would, so it takes trust.
-    pub(crate) fn check_errand(&self, errand: &Errand) -> Result<(), Decline> {
-        match self.policy.permission(&errand.researcher, &errand.groups) {
+    /// One fetch of peaks gives away what a hundred standard searches would, so it takes trust.
+    pub(crate) fn check_fetch(&self, fetch: &PeaksFetch) -> Result<(), Decline> {
+        match self.policy.permission(&fetch.researcher, &fetch.groups) {
             Permission::Trusted => Ok(()),
             Permission::Standard => Err(Decline::Options),
             Permission::Blocked => Err(Decline::Access),

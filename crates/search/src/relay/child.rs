@@ -1,6 +1,6 @@
 //! One link downward: what its far end owes, and whether it is keeping up.
 //!
-//! A child at work sends a pulse every few tens of milliseconds, so silence means that it is
+//! A child at work sends a heartbeat every few tens of milliseconds, so silence means that it is
 //! stalled or cut off, however big or far it is.
 
 use std::collections::VecDeque;
@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use spectra::LabId;
 
+use super::byte_rate_limit::ByteRateLimit;
 use super::earlier;
-use super::ration::Ration;
 use super::shedding::Shedder;
 use crate::tuning::ms;
 use crate::{Down, Route, Tuning};
@@ -20,10 +20,10 @@ const PROBATION_PING: Duration = ms(1000);
 const PING: Duration = ms(2000);
 /// Assumed until the first pong; the longest round trip on Earth.
 const UNKNOWN_ROUND_TRIP: Duration = ms(300);
-/// An overloaded lab is often silent, and a hedge would only add to its load. So it is not quiet
+/// An overloaded lab is often silent, and a hedge would only add to its load. So it is not suspect
 /// until it has been silent for this long.
 const OVERLOADED_QUIET: Duration = ms(1000);
-/// Ticks, round trips to labs and lost packets make a healthy child take this long over an ask.
+/// Ticks, round trips to labs and lost packets make a healthy child take this long over a request.
 const USUAL_TURNAROUND: Duration = ms(150);
 /// A longer turnaround is that of a wide search, and says no more about the child.
 const LONGEST_TURNAROUND: Duration = ms(1000);
@@ -42,35 +42,35 @@ pub enum ChildKind {
 pub(super) enum Health {
     Live,
     /// Overdue: its work is hedged.
-    Quiet,
+    Suspect,
     /// On probation: it gets no work until it speaks.
     Stalled,
 }
 
-/// Outcomes that the child owes for one gathering.
-struct Debt {
-    gathering: u64,
+/// Outcomes that the child owes for one fan-out.
+struct Outstanding {
+    fanout: u64,
     since: Instant,
     labs: usize,
     settled: usize,
-    probes: usize,
+    entries: usize,
 }
 
 pub(super) struct Child {
     pub kind: ChildKind,
     pub health: Health,
     pub routes: Vec<Route>,
-    pub reach_version: u64,
-    pub ration: Ration,
+    pub routes_version: u64,
+    pub byte_rate_limit: ByteRateLimit,
     /// Used only if the child is a lab.
     pub shedder: Shedder,
     outbox: Vec<Down>,
     /// When the outbox leaves.
     pub send_at: Option<Instant>,
-    /// The (probe, lab) pairs that it owes.
+    /// The (query entry, lab) pairs that it owes.
     pub load: usize,
-    debts: VecDeque<Debt>,
-    /// How long it has lately taken over nine in ten of an ask's labs, round trip aside.
+    outstanding: VecDeque<Outstanding>,
+    /// How long it has lately taken over nine in ten of a request's labs, round trip aside.
     turnaround: Duration,
     round_trip: Option<Duration>,
     last_heard: Instant,
@@ -87,13 +87,13 @@ impl Child {
             kind,
             health: Health::Live,
             routes: Vec::new(),
-            reach_version: 0,
-            ration: Ration::new(now),
+            routes_version: 0,
+            byte_rate_limit: ByteRateLimit::new(now),
             shedder: Shedder::new(now),
             outbox: Vec::new(),
             send_at: Some(now),
             load: 0,
-            debts: VecDeque::new(),
+            outstanding: VecDeque::new(),
             turnaround: Duration::ZERO,
             round_trip: None,
             last_heard: now,
@@ -111,7 +111,7 @@ impl Child {
         self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP)
     }
 
-    /// How long the child has for an ask that is sent at `sent`, if its reply is to be of use.
+    /// How long the child has for a request that is sent at `sent`, if its reply is to be of use.
     pub fn budget(&self, sent: Instant, expires: Instant) -> Duration {
         // Less than the whole trip, which is only an estimate.
         expires.saturating_duration_since(sent + self.round_trip.unwrap_or_default() * 3 / 4)
@@ -123,8 +123,8 @@ impl Child {
     }
 
     /// Queues and losses only ever add to a sample, so the estimate falls at once and rises slowly.
-    pub fn hear_pong(&mut self, stamp: u64, now: Instant) {
-        let sample = (now - self.connected).saturating_sub(Duration::from_micros(stamp));
+    pub fn handle_pong(&mut self, timestamp: u64, now: Instant) {
+        let sample = (now - self.connected).saturating_sub(Duration::from_micros(timestamp));
         let highest = self.round_trip.map_or(UNKNOWN_ROUND_TRIP, |known| known + ms(2));
         self.round_trip = Some(sample.min(highest).min(UNKNOWN_ROUND_TRIP));
         // Links come up when nodes are busy starting, so the first samples run high.
@@ -150,7 +150,7 @@ impl Child {
         if let Some(counts) = self.shedder.take_counts() {
             self.outbox.insert(0, Down::Shed(counts));
         }
-        self.outbox.insert(0, Down::Stamp { micros, is_ping });
+        self.outbox.insert(0, Down::Timestamp { micros, is_ping });
         Some(std::mem::take(&mut self.outbox))
     }
 
@@ -160,43 +160,51 @@ impl Child {
     }
 
     /// Restarts the count of its silence, which this node itself was too late to notice.
-    pub fn excuse(&mut self, now: Instant, lateness: Duration) {
+    pub fn discount_own_pause(&mut self, now: Instant, lateness: Duration) {
         self.last_heard = (self.last_heard + lateness).min(now);
         self.review_at += lateness;
     }
 
     /// Notes that one more lab's outcome is owed from `since` on.
-    pub fn owe(&mut self, gathering: u64, probes: usize, since: Instant) {
-        self.load += probes;
-        match self.debts.back_mut() {
-            Some(debt) if debt.gathering == gathering => debt.labs += 1,
-            _ => self.debts.push_back(Debt { gathering, since, labs: 1, settled: 0, probes }),
+    pub fn add_outstanding(&mut self, fanout: u64, entries: usize, since: Instant) {
+        self.load += entries;
+        match self.outstanding.back_mut() {
+            Some(owed_reply) if owed_reply.fanout == fanout => owed_reply.labs += 1,
+            _ => self.outstanding.push_back(Outstanding {
+                fanout,
+                since,
+                labs: 1,
+                settled: 0,
+                entries,
+            }),
         }
     }
 
-    pub fn settle(&mut self, gathering: u64, now: Instant) {
-        let Some(place) = self.debts.iter().position(|debt| debt.gathering == gathering) else {
+    pub fn complete(&mut self, fanout: u64, now: Instant) {
+        let Some(place) =
+            self.outstanding.iter().position(|owed_reply| owed_reply.fanout == fanout)
+        else {
             return;
         };
         let round_trip = self.round_trip();
-        let debt = &mut self.debts[place];
-        self.load -= debt.probes;
-        debt.settled += 1;
-        if debt.settled == debt.labs - debt.labs / 10 {
-            let taken = now.saturating_duration_since(debt.since + round_trip);
+        let owed_reply = &mut self.outstanding[place];
+        self.load -= owed_reply.entries;
+        owed_reply.settled += 1;
+        if owed_reply.settled == owed_reply.labs - owed_reply.labs / 10 {
+            let taken = now.saturating_duration_since(owed_reply.since + round_trip);
             self.turnaround = (self.turnaround * 7 + taken.min(LONGEST_TURNAROUND)) / 8;
         }
-        if debt.settled == debt.labs {
-            self.debts.remove(place);
+        if owed_reply.settled == owed_reply.labs {
+            self.outstanding.remove(place);
         }
     }
 
-    /// Of two children that reach a lab, the less burdened is asked.
+    /// Of two children that reach a lab, the less loaded is asked.
     ///
-    /// By load alone, a child that is five times slower would get a sixth of the asks, and make
+    /// By load alone, a child that is five times slower would get a sixth of the requests, and make
     /// them all late. So slowness weighs steeply. A child that owes nothing is still asked, which
     /// shows when it has recovered.
-    pub fn burden(&self) -> u64 {
+    pub fn weighted_load(&self) -> u64 {
         let slowness = self.turnaround.div_duration_f64(USUAL_TURNAROUND).max(1.0);
         (self.load as f64 * slowness.powi(4)) as u64
     }
@@ -211,8 +219,8 @@ impl Child {
         {
             return Some(self.last_heard.max(due) + OVERLOADED_QUIET);
         }
-        let expected = self.last_heard.max(self.debts.front()?.since + self.round_trip());
-        Some(expected + ms(tuning.quiet_ms) + self.round_trip() / 4)
+        let expected = self.last_heard.max(self.outstanding.front()?.since + self.round_trip());
+        Some(expected + ms(tuning.hedge_after_ms) + self.round_trip() / 4)
     }
 
     /// Returns whether its health got worse.
@@ -222,10 +230,10 @@ impl Child {
         }
         (self.next_ping, self.send_at) = (now, Some(now));
         let before = self.health;
-        let grace = ms(tuning.stalled_ms.saturating_sub(tuning.quiet_ms)) + self.round_trip();
+        let grace = ms(tuning.stalled_ms.saturating_sub(tuning.hedge_after_ms)) + self.round_trip();
         (self.health, self.review_at) = match before {
-            Health::Live => (Health::Quiet, now + grace),
-            Health::Quiet | Health::Stalled => (Health::Stalled, now + PROBATION_PING),
+            Health::Live => (Health::Suspect, now + grace),
+            Health::Suspect | Health::Stalled => (Health::Stalled, now + PROBATION_PING),
         };
         self.health != before
     }

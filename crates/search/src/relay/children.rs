@@ -7,10 +7,10 @@ use smallvec::SmallVec;
 use spectra::LabId;
 
 use super::child::{Child, ChildId, Health};
-use crate::{Down, Guard, Reminder, Route, Terms};
+use crate::{BatchParams, CatchUpHint, Down, Guard, Route};
 
-/// A quiet child is worse than any path that is up, and better than none.
-const QUIET_COST: u8 = Route::DOWN - 1;
+/// A suspect child is worse than any path that is up, and better than none.
+const SUSPECT_COST: u8 = Route::DOWN - 1;
 
 #[derive(Default)]
 pub(super) struct Children {
@@ -43,19 +43,19 @@ impl Children {
         let rated = paths.filter_map(|&(id, cost)| {
             let child = &self.by_id[&id];
             match child.health {
-                Health::Live => Some((cost, child.burden(), id)),
-                Health::Quiet => Some((cost.max(QUIET_COST), child.burden(), id)),
+                Health::Live => Some((cost, child.weighted_load(), id)),
+                Health::Suspect => Some((cost.max(SUSPECT_COST), child.weighted_load(), id)),
                 Health::Stalled => None,
             }
         });
-        rated.min().map(|(cost, _, id)| (id, cost < QUIET_COST))
+        rated.min().map(|(cost, _, id)| (id, cost < SUSPECT_COST))
     }
 
     /// Whether only the lab itself can say if it allows the search.
-    pub fn might_decline(&self, lab: LabId, terms: &Terms) -> bool {
+    pub fn might_decline(&self, lab: LabId, params: &BatchParams) -> bool {
         match self.guards.get(&lab) {
             None | Some(Guard::None) => false,
-            Some(Guard::NonStandard) => !terms.options.is_standard(),
+            Some(Guard::NonStandard) => !params.options.is_standard(),
             Some(Guard::Any) => true,
         }
     }
@@ -67,14 +67,16 @@ impl Children {
         let first_choices = paths.filter(|&&(id, cost)| {
             cost == 0 && allowed(id) && self.by_id[&id].health == Health::Live
         });
-        first_choices.map(|&(id, _)| id).min_by_key(|id| self.by_id[id].burden())
+        first_choices.map(|&(id, _)| id).min_by_key(|id| self.by_id[id].weighted_load())
     }
 
     /// Goes down every path, since each of the lab's nodes may be behind.
-    pub fn remind(&mut self, reminder: &Reminder, now: Instant) {
-        for (id, _) in self.paths.get(&reminder.lab).into_iter().flatten() {
+    pub fn hint_catch_up(&mut self, catch_up_hint: &CatchUpHint, now: Instant) {
+        for (id, _) in self.paths.get(&catch_up_hint.lab).into_iter().flatten() {
             let child = self.by_id.get_mut(id).filter(|child| child.health != Health::Stalled);
-            child.into_iter().for_each(|child| child.post(Down::Reminder(reminder.clone()), now));
+            child
+                .into_iter()
+                .for_each(|child| child.post(Down::CatchUpHint(catch_up_hint.clone()), now));
         }
     }
 
@@ -85,10 +87,10 @@ impl Children {
     }
 
     /// What this node offers its own parents.
-    pub fn reach(&self) -> Vec<Route> {
+    pub fn routes(&self) -> Vec<Route> {
         let cost = |&(id, cost): &(ChildId, u8)| match self.by_id[&id].health {
             Health::Stalled => Route::DOWN,
-            Health::Live | Health::Quiet => cost,
+            Health::Live | Health::Suspect => cost,
         };
         let routes = self.paths.iter().map(|(&lab, paths)| Route {
             lab,

@@ -7,9 +7,9 @@ use std::ops::RangeInclusive;
 
 use spectra::{HitRef, PackedQuery, SearchOptions, score};
 
-use crate::{Hits, MAX_PROBES, Pack};
+use crate::{Hits, MAX_QUERY_ENTRIES, PackedBatch};
 
-/// What has been worked out about one ask's probes, once for all the leaf's labs.
+/// What has been worked out about one request's query entries, once for all the leaf's labs.
 #[derive(Default)]
 pub(super) struct HitChecks(Vec<Option<Limits>>);
 
@@ -24,13 +24,19 @@ struct Limits {
 }
 
 impl HitChecks {
-    /// Whether a search of `pack` could have found `hits`. Their probes must be in the pack.
-    pub fn could_be_found(&mut self, hits: &Hits, pack: &Pack, options: &SearchOptions) -> bool {
-        self.0.resize_with(pack.len(), || None);
-        let mut counts = [0u16; MAX_PROBES];
+    /// Whether a search of `pack` could have found `hits`. Their query entries must be in the
+    /// packed batch.
+    pub fn could_be_found(
+        &mut self,
+        hits: &Hits,
+        packed: &PackedBatch,
+        options: &SearchOptions,
+    ) -> bool {
+        self.0.resize_with(packed.len(), || None);
+        let mut counts = [0u16; MAX_QUERY_ENTRIES];
         hits.iter().all(|(number, hit)| {
             let place = usize::from(number);
-            let query = || pack.probe(place).query;
+            let query = || packed.entry(place).query;
             let limits = self.0[place].get_or_insert_with(|| Limits::of(query(), options));
             counts[place] += 1;
             counts[place] <= options.k

@@ -1,17 +1,17 @@
-//! One tier of the tree: asks come from parents, are split among children, and their replies are
-//! merged on the way back. Gateways and aggregators of every tier run the same relay.
+//! One tier of the tree: requests come from parents, are split among children, and their replies
+//! are merged on the way back. Gateways and aggregators of every tier run the same relay.
 
+mod byte_rate_limit;
 mod cancel;
 mod child;
 mod children;
 mod dispatch;
-mod errands;
-mod gathering;
+mod fanout;
+mod fetches;
+mod hedging;
 mod hit_checks;
-mod ration;
 mod shedding;
 mod ticks;
-mod trouble;
 
 use std::time::{Duration, Instant};
 
@@ -23,24 +23,25 @@ use self::child::{Child, Health};
 pub use self::child::{ChildId, ChildKind};
 use self::children::Children;
 use self::dispatch::Dispatch;
-use self::errands::Errands;
-use self::gathering::{Gathering, Standing};
+use self::fanout::{Fanout, LabProgress};
+use self::fetches::PendingFetches;
 use self::ticks::Ticks;
-use crate::allowance::Allowance;
+use crate::extra_work::ExtraWorkBudget;
 use crate::outlines::{Outlines, PairCounts};
 use crate::priority::Demand;
 use crate::tuning::ms;
 use crate::{
-    Ask, Down, Hits, Lag, Outcome, Reason, Reply, Route, Terms, Tuning, Up, View, is_costly, wire,
+    BatchParams, Down, Hits, Outcome, QueueDelay, Reason, Reply, Request, Route, Tuning, Up, View,
+    is_costly, wire,
 };
 
 /// How often a node at work tells its parents that it is alive.
-pub const PULSE: Duration = ms(50);
-const MAX_GATHERINGS: usize = 50_000;
-/// Timers fire no closer together than this, since each looks at every gathering.
+pub const HEARTBEAT: Duration = ms(50);
+const MAX_FANOUTS: usize = 50_000;
+/// Timers fire no closer together than this, since each looks at every fan-out.
 const TIMER_GRAIN: Duration = ms(5);
-/// Changes of reach are announced no more often than this.
-const REACH_DELAY: Duration = ms(20);
+/// Changes of routes are announced no more often than this.
+const ROUTES_DELAY: Duration = ms(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ParentId(u64);
@@ -55,8 +56,8 @@ pub enum Command {
 
 struct Parent {
     outbox: Vec<Up>,
-    gatherings: usize,
-    lag: Lag,
+    fanouts: usize,
+    queue_delay: QueueDelay,
     last_sent: Instant,
     cancelled: Cancelled,
 }
@@ -70,13 +71,13 @@ pub struct Relay {
     outlines: Outlines,
     ticks: Ticks,
     demand: Demand,
-    gatherings: FxHashMap<u64, Gathering>,
-    errands: Errands,
+    fanouts: FxHashMap<u64, Fanout>,
+    fetches: PendingFetches,
     next_id: u64,
     /// In labs asked a second time.
-    hedges: Allowance,
+    hedges: ExtraWorkBudget,
     announce_at: Option<Instant>,
-    /// When gatherings and children next need looking over.
+    /// When fan-outs and children next need looking over.
     wake_at: Option<Instant>,
     next_frame: Option<Instant>,
     commands: Vec<Command>,
@@ -92,10 +93,10 @@ impl Relay {
             parents: FxHashMap::default(),
             children: Children::default(),
             outlines: Outlines::default(),
-            gatherings: FxHashMap::default(),
-            errands: Errands::default(),
+            fanouts: FxHashMap::default(),
+            fetches: PendingFetches::default(),
             next_id: 0,
-            hedges: Allowance::new(0.05, 500),
+            hedges: ExtraWorkBudget::new(0.05, 500),
             announce_at: None,
             wake_at: None,
             next_frame: None,
@@ -112,15 +113,16 @@ impl Relay {
     }
 
     /// Each lab that this node has a way to, and at what cost.
-    pub fn reach(&self) -> Vec<Route> {
-        self.children.reach()
+    pub fn routes(&self) -> Vec<Route> {
+        self.children.routes()
     }
 
     pub fn add_parent(&mut self, now: Instant) -> ParentId {
         let id = ParentId(self.fresh_id());
-        let outbox = if self.is_root { Vec::new() } else { vec![self.reach_message()] };
-        let (lag, cancelled) = Default::default();
-        self.parents.insert(id, Parent { outbox, gatherings: 0, lag, last_sent: now, cancelled });
+        let outbox = if self.is_root { Vec::new() } else { vec![self.routes_message()] };
+        let (queue_delay, cancelled) = Default::default();
+        self.parents
+            .insert(id, Parent { outbox, fanouts: 0, queue_delay, last_sent: now, cancelled });
         id
     }
 
@@ -139,55 +141,57 @@ impl Relay {
         self.forget_child(id, Reason::Unreachable, now);
     }
 
-    pub fn hear_parent(&mut self, id: ParentId, message: Down, now: Instant) {
+    pub fn handle_parent_message(&mut self, id: ParentId, message: Down, now: Instant) {
         let Some(parent) = self.parents.get_mut(&id) else { return };
         match message {
-            Down::Stamp { micros, is_ping } => {
-                parent.lag.note_stamp(micros, now);
+            Down::Timestamp { micros, is_ping } => {
+                parent.queue_delay.note_timestamp(micros, now);
                 parent.outbox.extend(is_ping.then_some(Up::Pong(micros)));
             }
-            Down::Errand(number, errand) => self.pass_on((id, number), errand, now),
-            Down::Reminder(reminder) => self.children.remind(&reminder, now),
+            Down::PeaksFetch(number, fetch) => self.pass_on((id, number), fetch, now),
+            Down::CatchUpHint(catch_up_hint) => self.children.hint_catch_up(&catch_up_hint, now),
             Down::Shed(_) => {}
-            Down::Cancel(ask) => self.cancel(id, ask, now),
-            Down::Ask(ask)
-                if is_costly(&ask.terms.options) && parent.cancelled.contains(ask.id) => {}
-            Down::Ask(ask) if self.gatherings.len() >= MAX_GATHERINGS => {
-                parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Overloaded)));
+            Down::Cancel(request) => self.cancel(id, request, now),
+            Down::Request(request)
+                if is_costly(&request.params.options) && parent.cancelled.contains(request.id) => {}
+            Down::Request(request) if self.fanouts.len() >= MAX_FANOUTS => {
+                parent.outbox.push(Up::Reply(Reply::refusing(&request, Reason::Overloaded)));
             }
-            Down::Ask(mut ask) => {
-                parent.lag.discount(&mut ask);
-                if ask.budget_ms == 0 {
-                    return parent.outbox.push(Up::Reply(Reply::refusing(&ask, Reason::Deadline)));
+            Down::Request(mut request) => {
+                parent.queue_delay.discount(&mut request);
+                if request.budget_ms == 0 {
+                    return parent
+                        .outbox
+                        .push(Up::Reply(Reply::refusing(&request, Reason::Deadline)));
                 }
-                parent.gatherings += 1;
-                self.start(id, ask, now);
+                parent.fanouts += 1;
+                self.start(id, request, now);
             }
         }
     }
 
-    pub fn hear_child(&mut self, id: ChildId, message: Up, now: Instant) {
+    pub fn handle_child_message(&mut self, id: ChildId, message: Up, now: Instant) {
         let Some(child) = self.children.by_id.get_mut(&id) else { return };
         if child.health == Health::Stalled {
-            self.announce_at.get_or_insert(now + REACH_DELAY);
+            self.announce_at.get_or_insert(now + ROUTES_DELAY);
         }
         child.hear(now);
         match (message, child.kind) {
-            (Up::Pulse, _) => {}
-            (Up::Pong(stamp), _) => child.hear_pong(stamp, now),
-            (Up::Shown(number, showing), _) => self.pass_back(id, number, showing),
-            (Up::Reply(reply), _) => self.hear_reply(id, reply, now),
-            (Up::Reach { version, routes }, kind) if is_plausible_reach(kind, &routes) => {
-                if version >= child.reach_version {
-                    child.reach_version = version;
+            (Up::Heartbeat, _) => {}
+            (Up::Pong(timestamp), _) => child.handle_pong(timestamp, now),
+            (Up::Peaks(number, peaks_reply), _) => self.pass_back(id, number, peaks_reply),
+            (Up::Reply(reply), _) => self.handle_reply(id, reply, now),
+            (Up::Routes { version, routes }, kind) if are_plausible_routes(kind, &routes) => {
+                if version >= child.routes_version {
+                    child.routes_version = version;
                     self.children.set_routes(id, routes);
-                    self.announce_at.get_or_insert(now + REACH_DELAY);
+                    self.announce_at.get_or_insert(now + ROUTES_DELAY);
                 }
             }
             (Up::Outline { after, through, retired, outline }, ChildKind::Lab(lab)) => {
                 self.outlines.learn(lab, after, through, retired, &outline);
             }
-            (Up::Reach { .. } | Up::Outline { .. }, _) => self.expel(id, now),
+            (Up::Routes { .. } | Up::Outline { .. }, _) => self.disconnect(id, now),
         }
     }
 
@@ -195,12 +199,12 @@ impl Relay {
     pub fn poll(&mut self, now: Instant) -> Vec<Command> {
         if let Some(due) = self.wake_at.take_if(|due| *due <= now) {
             self.review_children(now, now - due);
-            let ids: Vec<u64> = self.gatherings.keys().copied().collect();
+            let ids: Vec<u64> = self.fanouts.keys().copied().collect();
             ids.into_iter().for_each(|id| self.advance(id, now));
         }
         if self.announce_at.take_if(|due| *due <= now).is_some() && !self.is_root {
-            let reach = self.reach_message();
-            self.parents.values_mut().for_each(|parent| parent.outbox.push(reach.clone()));
+            let routes = self.routes_message();
+            self.parents.values_mut().for_each(|parent| parent.outbox.push(routes.clone()));
         }
 
         let (mut next, mut next_frame) = (self.announce_at, None);
@@ -210,16 +214,16 @@ impl Relay {
             next = earlier(next, child.due(&self.tuning));
         }
         for (&id, parent) in &mut self.parents {
-            let is_at_work = parent.gatherings > 0 && !self.is_root;
-            if is_at_work && parent.outbox.is_empty() && parent.last_sent + PULSE <= now {
-                parent.outbox.push(Up::Pulse);
+            let is_at_work = parent.fanouts > 0 && !self.is_root;
+            if is_at_work && parent.outbox.is_empty() && parent.last_sent + HEARTBEAT <= now {
+                parent.outbox.push(Up::Heartbeat);
             }
             if !parent.outbox.is_empty() {
                 parent.last_sent = now;
                 let frames = wire::into_frames(std::mem::take(&mut parent.outbox));
                 self.commands.extend(frames.map(|frame| Command::SendUp(id, frame)));
             }
-            next = earlier(next, is_at_work.then_some(parent.last_sent + PULSE));
+            next = earlier(next, is_at_work.then_some(parent.last_sent + HEARTBEAT));
         }
         self.wake_by(next, now);
         self.next_frame = next_frame;
@@ -245,100 +249,100 @@ impl Relay {
         best.is_some_and(|(child, is_up)| is_up && self.round_trip(child) <= Some(round_trip))
     }
 
-    pub(crate) fn might_decline(&self, lab: LabId, terms: &Terms) -> bool {
-        self.children.might_decline(lab, terms)
+    pub(crate) fn might_decline(&self, lab: LabId, params: &BatchParams) -> bool {
+        self.children.might_decline(lab, params)
     }
 
-    fn start(&mut self, parent: ParentId, ask: Ask, now: Instant) {
+    fn start(&mut self, parent: ParentId, request: Request, now: Instant) {
         let id = self.fresh_id();
         // Enough may be saved up to hedge all that is in flight.
-        self.hedges.earn(ask.targets.len(), ask.targets.len() * self.gatherings.len());
-        let mut gathering = Gathering::new(parent, ask, ms(self.tuning.hold_ms), now);
-        let (mut dispatch, gatherings) = self.dispatch(now);
-        dispatch.start(id, &mut gathering);
-        gatherings.insert(id, gathering);
+        self.hedges.earn(request.targets.len(), request.targets.len() * self.fanouts.len());
+        let mut fanout = Fanout::new(parent, request, ms(self.tuning.hold_ms), now);
+        let (mut dispatch, fanouts) = self.dispatch(now);
+        dispatch.start(id, &mut fanout);
+        fanouts.insert(id, fanout);
         self.advance(id, now);
     }
 
-    fn hear_reply(&mut self, child_id: ChildId, mut reply: Reply, now: Instant) {
+    fn handle_reply(&mut self, child_id: ChildId, mut reply: Reply, now: Instant) {
         let Some(child) = self.children.by_id.get_mut(&child_id) else { return };
         if let [(_, outcome)] = reply.outcomes[..] {
-            child.shedder.hear_reply(reply.id, outcome, now);
+            child.shedder.handle_reply(reply.id, outcome, now);
         }
-        // A reply may outlive its gathering.
-        let Some(gathering) = self.gatherings.get_mut(&reply.id) else { return };
+        // A reply may outlive its fan-out.
+        let Some(fanout) = self.fanouts.get_mut(&reply.id) else { return };
         // A lab has one outcome, and its word on its own ceilings would pass for the leaf's.
         let says_too_much =
             child.is_lab() && (reply.outcomes.len() > 1 || !reply.ceilings.is_empty());
-        if says_too_much || !gathering.is_plausible(child_id, &reply) {
-            return self.expel(child_id, now);
+        if says_too_much || !fanout.is_plausible(child_id, &reply) {
+            return self.disconnect(child_id, now);
         }
         // Only at a leaf: aggregators are trusted to have done this.
-        let Gathering { hit_checks, pack, terms, .. } = gathering;
-        if child.is_lab() && !hit_checks.could_be_found(&reply.hits, pack, &terms.options) {
-            return self.expel(child_id, now);
+        let Fanout { hit_checks, packed, params, .. } = fanout;
+        if child.is_lab() && !hit_checks.could_be_found(&reply.hits, packed, &params.options) {
+            return self.disconnect(child_id, now);
         }
-        if child.is_lab() && !child.ration.spend(&reply.hits, now) {
+        if child.is_lab() && !child.byte_rate_limit.spend(&reply.hits, now) {
             reply.hits = Hits::default();
             reply.outcomes[0].1 = Outcome::Missing(Reason::Overloaded);
         }
-        if !gathering.has_room_for(&reply.hits) {
-            send_news(gathering, &mut self.parents);
+        if !fanout.has_room_for(&reply.hits) {
+            send_unsent(fanout, &mut self.parents);
         }
-        gathering.merge(&mut reply);
+        fanout.merge(&mut reply);
         let mut troubled = Vec::new();
-        for (rank, outcome) in reply.outcomes {
-            let Some(place) = gathering.place_of(rank) else { continue };
-            let mut tries = gathering.slots[place].tries.iter_mut();
+        for (ordinal, outcome) in reply.outcomes {
+            let Some(place) = fanout.place_of(ordinal) else { continue };
+            let mut tries = fanout.slots[place].tries.iter_mut();
             if outcome != Outcome::Late
                 && let Some((_, awaited)) = tries.find(|try_| **try_ == (child_id, true))
             {
                 *awaited = false;
-                child.settle(reply.id, now);
+                child.complete(reply.id, now);
             }
             if outcome != Outcome::Covered {
                 troubled.push((place, outcome));
             }
         }
         let is_lab = child.is_lab();
-        self.hear_trouble(reply.id, is_lab, &troubled, now);
+        self.handle_failure(reply.id, is_lab, &troubled, now);
     }
 
-    /// Sees to it that the gathering's news goes up.
-    fn note_news(&mut self, id: u64, now: Instant) {
-        if let Some(gathering) = self.gatherings.get_mut(&id) {
-            gathering.flush_at.get_or_insert(now + gathering.straggler_hold);
+    /// Sees to it that the fan-out's results go up.
+    fn note_unsent(&mut self, id: u64, now: Instant) {
+        if let Some(fanout) = self.fanouts.get_mut(&id) {
+            fanout.flush_at.get_or_insert(now + fanout.straggler_hold);
         }
         self.advance(id, now);
     }
 
-    /// Passes a gathering's news up if it is due, and ends the gathering if it is over.
+    /// Passes a fan-out's results up if they are due, and ends the fan-out if it is over.
     fn advance(&mut self, id: u64, now: Instant) {
-        let Some(gathering) = self.gatherings.get_mut(&id) else { return };
-        let is_wanted = self.parents.contains_key(&gathering.parent) && now < gathering.expires;
-        gathering.time_out_erratic_labs(now);
-        if gathering.awaited == 0 || gathering.flush_at.is_some_and(|due| due <= now) {
-            add_ceilings(gathering, &mut self.outlines, &self.children);
-            send_news(gathering, &mut self.parents);
+        let Some(fanout) = self.fanouts.get_mut(&id) else { return };
+        let is_wanted = self.parents.contains_key(&fanout.parent) && now < fanout.expires;
+        fanout.time_out_erratic_labs(now);
+        if fanout.awaited == 0 || fanout.flush_at.is_some_and(|due| due <= now) {
+            add_ceilings(fanout, &mut self.outlines, &self.children);
+            send_unsent(fanout, &mut self.parents);
         }
-        if is_wanted && gathering.open > 0 {
-            let next = earlier(gathering.flush_at, Some(gathering.expires));
-            let next = earlier(next, gathering.time_out);
+        if is_wanted && fanout.open > 0 {
+            let next = earlier(fanout.flush_at, Some(fanout.expires));
+            let next = earlier(next, fanout.time_out);
             return self.wake_by(next, now);
         }
 
-        let tries = gathering.slots.iter().flat_map(|slot| &slot.tries);
+        let tries = fanout.slots.iter().flat_map(|slot| &slot.tries);
         for (child, _) in tries.filter(|(_, awaited)| *awaited) {
-            self.children.by_id.entry(*child).and_modify(|child| child.settle(id, now));
+            self.children.by_id.entry(*child).and_modify(|child| child.complete(id, now));
         }
-        self.parents.entry(gathering.parent).and_modify(|parent| parent.gatherings -= 1);
-        if let Some(ended) = self.gatherings.remove(&id) {
+        self.parents.entry(fanout.parent).and_modify(|parent| parent.fanouts -= 1);
+        if let Some(ended) = self.fanouts.remove(&id) {
             self.cancel_below(id, &ended, now);
         }
     }
 
-    fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Gathering>) {
-        let Relay { children, outlines, ticks, hedges, demand, gatherings, tuning, .. } = self;
+    fn dispatch(&mut self, now: Instant) -> (Dispatch<'_>, &mut FxHashMap<u64, Fanout>) {
+        let Relay { children, outlines, ticks, hedges, demand, fanouts, tuning, .. } = self;
         (
             Dispatch {
                 children,
@@ -349,7 +353,7 @@ impl Relay {
                 ceilings_from: tuning.ceilings_from,
                 now,
             },
-            gatherings,
+            fanouts,
         )
     }
 
@@ -357,8 +361,8 @@ impl Relay {
         self.wake_at = earlier(self.wake_at, due.map(|due| due.max(now + TIMER_GRAIN)));
     }
 
-    fn reach_message(&mut self) -> Up {
-        Up::Reach { version: self.fresh_id(), routes: self.children.reach() }
+    fn routes_message(&mut self) -> Up {
+        Up::Routes { version: self.fresh_id(), routes: self.children.routes() }
     }
 
     fn fresh_id(&mut self) -> u64 {
@@ -367,35 +371,33 @@ impl Relay {
     }
 }
 
-fn send_news(gathering: &mut Gathering, parents: &mut FxHashMap<ParentId, Parent>) {
-    if let (Some(news), Some(parent)) = (gathering.take_news(), parents.get_mut(&gathering.parent))
-    {
-        parent.outbox.push(Up::Reply(news));
+fn send_unsent(fanout: &mut Fanout, parents: &mut FxHashMap<ParentId, Parent>) {
+    if let (Some(unsent), Some(parent)) = (fanout.take_unsent(), parents.get_mut(&fanout.parent)) {
+        parent.outbox.push(Up::Reply(unsent));
     }
 }
 
 /// Lets the gateway rule out the labs that have not been heard.
-fn add_ceilings(gathering: &mut Gathering, outlines: &mut Outlines, children: &Children) {
+fn add_ceilings(fanout: &mut Fanout, outlines: &mut Outlines, children: &Children) {
     if outlines.is_empty() {
         return;
     }
-    for place in 0..gathering.slots.len() {
-        let slot = &mut gathering.slots[place];
-        // A first wave's news goes up before most of its labs could have answered.
-        let is_early = gathering.is_first_wave && slot.standing == Standing::Awaited;
-        if slot.standing != Standing::Covered
+    for place in 0..fanout.slots.len() {
+        let slot = &mut fanout.slots[place];
+        // A first wave's results go up before most of its labs could have answered.
+        let is_early = fanout.is_first_wave && slot.progress == LabProgress::Awaited;
+        if slot.progress != LabProgress::Covered
             && !is_early
             && !std::mem::replace(&mut slot.was_weighed, true)
-            && !children.might_decline(slot.target.lab, &gathering.terms)
-            && let Some(ceilings) =
-                outlines.ceilings(&gathering.pack, &gathering.terms, slot.target)
+            && !children.might_decline(slot.target.lab, &fanout.params)
+            && let Some(ceilings) = outlines.ceilings(&fanout.packed, &fanout.params, slot.target)
         {
-            gathering.add_ceilings(place, ceilings);
+            fanout.add_ceilings(place, ceilings);
         }
     }
 }
 
-fn is_plausible_reach(kind: ChildKind, routes: &[Route]) -> bool {
+fn are_plausible_routes(kind: ChildKind, routes: &[Route]) -> bool {
     match kind {
         ChildKind::Lab(lab) => matches!(routes, [route] if route.lab == lab),
         ChildKind::Aggregator => routes.len() <= View::MAX_MEMBERS,

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use crate::tuning::ms;
 use crate::{Outcome, Reason, ShedCounts};
 
-/// The estimates are revised this often, if asks keep coming.
+/// The estimates are revised this often, if requests keep coming.
 const EPOCH: Duration = ms(200);
 /// A queue that never got shorter than this during an epoch is a standing one.
 const STANDING_QUEUE: Duration = ms(10);
@@ -40,10 +40,10 @@ const LAST_GROWTH: f64 = 0.6;
 /// The bounds of the capacity, as multiples of the work that is offered.
 const LEAST_CAPACITY: f64 = 1.0 / 128.0;
 const MOST_CAPACITY: f64 = 3.0;
-/// An ask that is this old is taken for lost.
+/// A request that is this old is taken for lost.
 const LOST_AFTER: Duration = ms(5000);
 
-/// One ask, as a lab's shedder sees it.
+/// One request, as a lab's shedder sees it.
 pub(super) struct Offer {
     pub id: u64,
     pub spectra: usize,
@@ -71,7 +71,8 @@ struct Epoch {
 }
 
 pub(super) struct Shedder {
-    /// In order of id. Unlike a child's debts, these outlive their batches, as the frames do.
+    /// In order of id. Unlike a child's outstanding requests, these outlive their batches, as the
+    /// frames do.
     pending: VecDeque<Pending>,
     pending_work: f64,
     epoch: Epoch,
@@ -117,7 +118,7 @@ impl Shedder {
         self.pending.front().map(|pending| pending.due)
     }
 
-    /// Whether to send the ask. If so, the lab's reply is expected at `hear_reply`.
+    /// Whether to send the request. If so, the lab's reply is expected at `handle_reply`.
     pub fn admit(&mut self, offer: &Offer, now: Instant) -> bool {
         if now - self.epoch.started >= EPOCH {
             self.end_epoch(now);
@@ -138,7 +139,7 @@ impl Shedder {
         true
     }
 
-    pub fn hear_reply(&mut self, id: u64, outcome: Outcome, now: Instant) {
+    pub fn handle_reply(&mut self, id: u64, outcome: Outcome, now: Instant) {
         let place = self.pending.binary_search_by_key(&id, |pending| pending.id);
         let Some(pending) = place.ok().and_then(|place| self.pending.remove(place)) else { return };
         self.pending_work -= pending.work;
@@ -158,7 +159,7 @@ impl Shedder {
         (self.unreported.batches > 0).then(|| std::mem::take(&mut self.unreported))
     }
 
-    /// How long the oldest ask has been at the lab.
+    /// How long the oldest request has been at the lab.
     fn queue(&self, now: Instant) -> Duration {
         self.oldest_due().map_or(Duration::ZERO, |due| now.saturating_duration_since(due))
     }

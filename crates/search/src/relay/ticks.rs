@@ -1,12 +1,12 @@
 //! When a leaf sends to its labs.
 //!
-//! Waking a lab costs as much as searching dozens of spectra in it. So asks wait for the next tick,
-//! and one frame carries them all: the rate of frames stops depending on the rate of batches. All
-//! of a leaf's labs share the ticks, so that their replies can go up together too.
+//! Waking a lab costs as much as searching dozens of spectra in it. So requests wait for the next
+//! tick, and one frame carries them all: the rate of frames stops depending on the rate of batches.
+//! All of a leaf's labs share the ticks, so that their replies can go up together too.
 
 use std::time::{Duration, Instant};
 
-/// Urgent asks have ticks of their own, this many times as frequent.
+/// Urgent requests have ticks of their own, this many times as frequent.
 const URGENT_TICKS: u32 = 4;
 
 pub(super) struct Ticks {

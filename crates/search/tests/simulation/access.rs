@@ -76,15 +76,16 @@ fn send_batch(mesh: &mut Mesh, spectra: usize) -> Sent {
         distinct: if is_standard { Distinct::Peptide } else { Distinct::Spectrum },
         ..SearchOptions::default()
     };
-    let terms = Terms {
+    let params = BatchParams {
         options: options.clone(),
         researcher: "r".into(),
         groups: vec!["group".into()],
         batch: random.random(),
-        vouch: random.random_bool(0.1),
-        ..Terms::default()
+        require_lease: random.random_bool(0.1),
+        ..BatchParams::default()
     };
-    let id = mesh.submit(view.route(terms, Pack::new(&queries), &selection), mesh.now + ms(930));
+    let id =
+        mesh.submit(view.route(params, PackedBatch::new(&queries), &selection), mesh.now + ms(930));
     Sent { id, queries, options, is_standard, selection }
 }
 
@@ -92,7 +93,7 @@ fn send_batch(mesh: &mut Mesh, spectra: usize) -> Sent {
 fn check(mesh: &Mesh, sent: &Sent, permissions: &[Permission]) -> Vec<Reason> {
     let (answer, selection) = (&mesh.answers[&sent.id].1, &sent.selection);
     let (mut pins, mut unexplained) = (Vec::new(), Vec::new());
-    for (member, rank) in answer.roster.iter().zip(0..) {
+    for (member, ordinal) in answer.roster.iter().zip(0..) {
         let (lab, name) = (member.id.0 as usize, &*member.name);
         let expected = match permissions[lab] {
             _ if !selection.includes(name) => Some(Reason::Excluded),
@@ -100,7 +101,7 @@ fn check(mesh: &Mesh, sent: &Sent, permissions: &[Permission]) -> Vec<Reason> {
             Permission::Standard if !sent.is_standard => Some(Reason::Declined(Decline::Options)),
             _ => None,
         };
-        if let Some(&reason) = answer.missing.get(&rank) {
+        if let Some(&reason) = answer.missing.get(&ordinal) {
             unexplained.extend((Some(reason) != expected).then_some(reason));
             continue;
         }
@@ -108,12 +109,12 @@ fn check(mesh: &Mesh, sent: &Sent, permissions: &[Permission]) -> Vec<Reason> {
         let deposits = selection.as_of.as_ref().map_or(mesh.labs[lab].deposits, |all| all[name]);
         assert_eq!(member.deposits, deposits);
         let after = selection.after.get(name).copied().unwrap_or(0);
-        pins.push((lab, rank, Pin { deposits, retired: 0, after }));
+        pins.push((lab, ordinal, Pin { deposits, retired: 0, after }));
     }
     let mut expected = Hits::default();
     for (query, number) in sent.queries.iter().zip(0..) {
-        let hits_of = |&(lab, rank, pin): &(usize, u16, Pin)| {
-            mesh.labs[lab].hits(query, &sent.options, pin, rank)
+        let hits_of = |&(lab, ordinal, pin): &(usize, u16, Pin)| {
+            mesh.labs[lab].hits(query, &sent.options, pin, ordinal)
         };
         for hit in lab::best(pins.iter().flat_map(hits_of).collect(), &sent.options) {
             expected.push(number, (&hit).into());
@@ -158,7 +159,11 @@ fn a_lab_is_missing_only_for_its_policy_or_budget_and_nobody_waits_for_it() {
             let is_declined = |reason: &&Reason| matches!(reason, Reason::Declined(_));
             let all_declined =
                 answer.missing.values().filter(is_declined).count() == mesh.labs.len();
-            assert!(answer.pace.is_none_or(|pace| pace.overloaded_share == 0.0 && !all_declined));
+            assert!(
+                answer
+                    .latency
+                    .is_none_or(|latency| latency.overloaded_share == 0.0 && !all_declined)
+            );
             for reason in check(&mesh, &sent, &permissions) {
                 assert_eq!((reason, budget), (Reason::Declined(Decline::Budget), 1));
             }

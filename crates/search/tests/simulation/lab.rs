@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use spectra::*;
-use spectramesh_search::{Access, Ask, Budgets, Member, Outcome, Pin, Policy, Reply, Up};
+use spectramesh_search::{Access, Budgets, Member, Outcome, Pin, Policy, Reply, Request, Up};
 
 pub struct Stored {
     pub deposit: u32,
@@ -129,7 +129,7 @@ impl Lab {
     }
 
     /// Every hit in the lab as it was at `pin`, in no order.
-    pub fn hits(&self, query: &Query, options: &SearchOptions, pin: Pin, rank: u16) -> Vec<Hit> {
+    pub fn hits(&self, query: &Query, options: &SearchOptions, pin: Pin, ordinal: u16) -> Vec<Hit> {
         let is_candidate = |stored: &&Stored| {
             let Query { key, charge, .. } = stored.spectrum;
             [0, charge].contains(&query.charge)
@@ -139,7 +139,7 @@ impl Lab {
             let found = score::cosine(&query.peaks, &stored.spectrum.peaks, options.fragment);
             Hit {
                 score: found.millionths,
-                lab: rank,
+                lab: ordinal,
                 deposit: stored.deposit,
                 index: stored.index,
                 peptide: stored.peptide.as_str().into(),
@@ -154,20 +154,20 @@ impl Lab {
 
     /// Searches what a node has, as the real index does: it knows nothing of the pin's retirements,
     /// and cannot find deposits that it lacks. So only the pin check keeps the reply exact.
-    pub fn answer(&self, ask: &Ask, held: Pin) -> Reply {
-        let (target, options) = (ask.targets[0], &ask.terms.options);
+    pub fn answer(&self, request: &Request, held: Pin) -> Reply {
+        let (target, options) = (request.targets[0], &request.params.options);
         assert_eq!(target.lab, self.id);
         let searched = Pin {
             deposits: target.pin.deposits.min(held.deposits),
             after: target.pin.after,
             ..held
         };
-        let outcomes = [(target.rank, Outcome::Covered)].into();
-        let mut reply = Reply { id: ask.id, outcomes, ..Reply::default() };
-        for probe in ask.probes.pack().iter() {
-            let mut hits = self.hits(&probe.query.unpack(), options, searched, target.rank);
-            hits.retain(|hit| hit.score >= probe.threshold);
-            best(hits, options).iter().for_each(|hit| reply.hits.push(probe.number, hit.into()));
+        let outcomes = [(target.ordinal, Outcome::Covered)].into();
+        let mut reply = Reply { id: request.id, outcomes, ..Reply::default() };
+        for entry in request.entries.pack().iter() {
+            let mut hits = self.hits(&entry.query.unpack(), options, searched, target.ordinal);
+            hits.retain(|hit| hit.score >= entry.threshold);
+            best(hits, options).iter().for_each(|hit| reply.hits.push(entry.number, hit.into()));
         }
         reply
     }
@@ -184,10 +184,10 @@ pub fn best(mut hits: Vec<Hit>, options: &SearchOptions) -> Vec<Hit> {
 
 /// Makes a reply into one that no honest lab could have sent.
 pub fn corrupt(reply: &mut Reply, random: &mut StdRng) {
-    let rank = reply.outcomes[0].0;
+    let ordinal = reply.outcomes[0].0;
     let mut hit = Hit {
         score: score::PERFECT,
-        lab: rank,
+        lab: ordinal,
         deposit: 1,
         index: 999,
         peptide: "LIE".into(),
@@ -199,11 +199,11 @@ pub fn corrupt(reply: &mut Reply, random: &mut StdRng) {
     let mut number = 0;
     match random.random_range(0..6) {
         0 => hit.score += 1,
-        1 => hit.lab = rank ^ 1,
+        1 => hit.lab = ordinal ^ 1,
         2 => hit.deposit = 1000,
         3 => number = 255,
-        4 => reply.outcomes.push((rank ^ 1, Outcome::Covered)),
-        _ => reply.ceilings.push((rank ^ 1, vec![0])),
+        4 => reply.outcomes.push((ordinal ^ 1, Outcome::Covered)),
+        _ => reply.ceilings.push((ordinal ^ 1, vec![0])),
     }
     reply.hits.push(number, (&hit).into());
 }

@@ -91,16 +91,19 @@ fn send_batch_on_old_view(mesh: &mut Mesh, patience: Duration, may_miss_retireme
         })
         .collect();
     let options = lab::options(random);
-    let terms = Terms {
+    let params = BatchParams {
         options: options.clone(),
         researcher: "r".into(),
-        vouch: random.random_bool(0.1),
-        ..Terms::default()
+        require_lease: random.random_bool(0.1),
+        ..BatchParams::default()
     };
     let cut_off = mesh.now + patience;
     Sent {
-        fresh_counts: terms.vouch.then(|| mesh.labs.iter().map(|lab| lab.deposits).collect()),
-        id: mesh.submit(view.route(terms, Pack::new(&queries), &Selection::default()), cut_off),
+        fresh_counts: params
+            .require_lease
+            .then(|| mesh.labs.iter().map(|lab| lab.deposits).collect()),
+        id: mesh
+            .submit(view.route(params, PackedBatch::new(&queries), &Selection::default()), cut_off),
         queries,
         options,
         cut_off,
@@ -116,11 +119,11 @@ fn check(mesh: &Mesh, sent: &Sent) -> Vec<usize> {
     let mut expected = Hits::default();
     for (query, number) in sent.queries.iter().zip(0..) {
         let members = answer.roster.iter().zip(0..);
-        let covered = members.filter(|(_, rank)| !answer.missing.contains_key(rank));
-        let all = covered.flat_map(|(member, rank)| {
+        let covered = members.filter(|(_, ordinal)| !answer.missing.contains_key(ordinal));
+        let all = covered.flat_map(|(member, ordinal)| {
             let pin =
                 Pin { deposits: member.deposits, retired: member.retired.len() as u32, after: 0 };
-            mesh.labs[member.id.0 as usize].hits(query, &sent.options, pin, rank)
+            mesh.labs[member.id.0 as usize].hits(query, &sent.options, pin, ordinal)
         });
         lab::best(all.collect(), &sent.options)
             .iter()
@@ -128,10 +131,10 @@ fn check(mesh: &Mesh, sent: &Sent) -> Vec<usize> {
     }
     assert_eq!(answer.hits, expected);
     let mut missing = Vec::new();
-    for (member, rank) in answer.roster.iter().zip(0..) {
+    for (member, ordinal) in answer.roster.iter().zip(0..) {
         let lab = member.id.0 as usize;
         let is_stale = sent.fresh_counts.as_ref().is_some_and(|fresh| member.deposits < fresh[lab]);
-        match answer.missing.get(&rank) {
+        match answer.missing.get(&ordinal) {
             None => assert!(!is_stale, "lab {lab} is covered at a stale count"),
             Some(Reason::Ahead(_)) if is_stale => {}
             Some(_) => missing.push(lab),
@@ -234,11 +237,11 @@ fn only_the_first_batches_wait_for_a_stalled_lab_and_it_is_taken_back() {
 }
 
 #[test]
-fn a_lab_gets_no_probe_outside_its_bins() {
+fn a_lab_gets_no_query_outside_its_bins() {
     for_each_seed(13_500..14_000, |mut mesh| {
         let sent = send_batch(&mut mesh, ms(930));
         mesh.run_for(ms(930));
-        for (lab, &seen) in &mesh.probes_seen {
+        for (lab, &seen) in &mesh.entries_seen {
             let lab = &mesh.labs[*lab];
             let bins: Vec<u32> = lab.outline(0, lab.recorded()).bins.iter().collect();
             let concerns = |query: &&Query| {

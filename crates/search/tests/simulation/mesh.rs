@@ -47,7 +47,7 @@ struct Link {
     latency: Duration,
     /// When the last frame arrives, downward and upward.
     busy_until: [Instant; 2],
-    pulsed_until: Instant,
+    heartbeats_until: Instant,
     is_open: bool,
 }
 
@@ -77,8 +77,8 @@ pub struct Mesh {
     pub answers: HashMap<BatchId, (Instant, Answer)>,
     /// The share of frames that a lost packet holds up.
     pub loss: f64,
-    /// How many probes each lab has been sent.
-    pub probes_seen: HashMap<usize, usize>,
+    /// How many query entries each lab has been sent.
+    pub entries_seen: HashMap<usize, usize>,
     links: Vec<Link>,
     events: BTreeMap<(Instant, u64), (NodeId, Event)>,
     sequence: u64,
@@ -91,7 +91,7 @@ pub fn ms(milliseconds: u64) -> Duration {
 impl Mesh {
     pub fn new(random: StdRng, tuning: Tuning) -> Mesh {
         let now = Instant::now();
-        let (labs, nodes, answers, probes_seen, links, events) = Default::default();
+        let (labs, nodes, answers, entries_seen, links, events) = Default::default();
         let mut mesh = Mesh {
             random,
             now,
@@ -100,7 +100,7 @@ impl Mesh {
             nodes,
             answers,
             loss: 0.0,
-            probes_seen,
+            entries_seen,
             links,
             events,
             sequence: 0,
@@ -158,9 +158,9 @@ impl Mesh {
             Brain::Lab(lab) => {
                 let lab = &self.labs[*lab];
                 leaf_link = Some(LeafLink::new(lab.id));
-                let reach =
-                    Up::Reach { version: 0, routes: vec![Route { lab: lab.id, cost, guard }] };
-                (ChildKind::Lab(lab.id), None, vec![lab.publish(0, held), reach])
+                let routes =
+                    Up::Routes { version: 0, routes: vec![Route { lab: lab.id, cost, guard }] };
+                (ChildKind::Lab(lab.id), None, vec![lab.publish(0, held), routes])
             }
             Brain::Aggregator(relay) => {
                 (ChildKind::Aggregator, Some(relay.add_parent(now)), vec![])
@@ -179,7 +179,7 @@ impl Mesh {
             leaf_link,
             latency,
             busy_until,
-            pulsed_until: now,
+            heartbeats_until: now,
             is_open: true,
         });
         self.send(self.links.len() - 1, true, wire::encode_up(&greeting));
@@ -274,7 +274,7 @@ impl Mesh {
             Event::Frame { link, upward: true, frame } => {
                 let child = self.links[link].child_id;
                 for message in wire::decode_up(&frame) {
-                    self.relay(node).hear_child(child, message.unwrap(), now);
+                    self.relay(node).handle_child_message(child, message.unwrap(), now);
                 }
             }
             Event::Frame { link, upward: false, frame } => {
@@ -283,7 +283,7 @@ impl Mesh {
                     return self.answer_as_lab(node, link, messages);
                 };
                 for message in messages {
-                    self.relay(node).hear_parent(parent, message, now);
+                    self.relay(node).handle_parent_message(parent, message, now);
                 }
             }
             Event::Closed { link, upward: true } => {
@@ -316,22 +316,27 @@ impl Mesh {
         if needs_sync {
             self.schedule(self.now + ms(200), node, Event::Sync);
         }
-        for ask in searches.iter().flatten() {
-            *self.probes_seen.entry(lab).or_default() += ask.probes.len();
-            let mut reply = self.labs[lab].answer(ask, held);
+        for request in searches.iter().flatten() {
+            *self.entries_seen.entry(lab).or_default() += request.entries.len();
+            let mut reply = self.labs[lab].answer(request, held);
             if is_hostile {
                 lab::corrupt(&mut reply, &mut self.random);
             }
-            let (done, is_in_time) = self.nodes[node].slowness.search(ask, self.now);
+            let (done, is_in_time) = self.nodes[node].slowness.search(request, self.now);
             if done == self.now {
                 replies.push(Up::Reply(reply));
                 continue;
             }
-            while self.links[link].pulsed_until.max(self.now) + PULSE < done {
-                self.links[link].pulsed_until = self.links[link].pulsed_until.max(self.now) + PULSE;
-                self.schedule(self.links[link].pulsed_until, node, Event::Say(link, Up::Pulse));
+            while self.links[link].heartbeats_until.max(self.now) + HEARTBEAT < done {
+                self.links[link].heartbeats_until =
+                    self.links[link].heartbeats_until.max(self.now) + HEARTBEAT;
+                self.schedule(
+                    self.links[link].heartbeats_until,
+                    node,
+                    Event::Say(link, Up::Heartbeat),
+                );
             }
-            let reply = if is_in_time { reply } else { Reply::refusing(ask, Reason::Deadline) };
+            let reply = if is_in_time { reply } else { Reply::refusing(request, Reason::Deadline) };
             self.schedule(done, node, Event::Say(link, Up::Reply(reply)));
         }
         if !replies.is_empty() {
@@ -405,7 +410,7 @@ impl Mesh {
         let resends = u32::from(self.random.random_bool(self.loss));
         let delay = link.latency * (1 + 4 * resends) + ms(self.random.random_range(0..3));
         let arrival = link.busy_until[usize::from(upward)].max(sent + delay);
-        // On a gateway's trunks, frames overtake each other.
+        // On a gateway's striped links, frames overtake each other.
         if link.parent != GATEWAY {
             link.busy_until[usize::from(upward)] = arrival;
         }

@@ -12,7 +12,7 @@ use crate::{Sent, check, for_each_seed, send_batch, strike};
 
 const BATCHES_PER_S: u64 = 200;
 const MEAN_BATCH: u32 = 4;
-/// With this much for each probe, a core serves a third of the batches.
+/// With this much for each query entry, a core serves a third of the batches.
 const SLOW_CORE: Duration = Duration::from_micros(3_000_000 / BATCHES_PER_S / MEAN_BATCH as u64);
 const GREEDY: &str = "greedy";
 
@@ -49,8 +49,8 @@ impl Federation {
         Federation { mesh, view, nodes, leaves }
     }
 
-    fn set_core(&mut self, labs: std::ops::Range<usize>, per_probe: Duration) {
-        labs.for_each(|lab| self.mesh.nodes[self.nodes[lab]].slowness.per_probe = per_probe);
+    fn set_core(&mut self, labs: std::ops::Range<usize>, per_entry: Duration) {
+        labs.for_each(|lab| self.mesh.nodes[self.nodes[lab]].slowness.per_entry = per_entry);
     }
 
     /// The share `greedy` of the batches is from one researcher, and the others from thousands.
@@ -71,13 +71,13 @@ impl Federation {
                 false => random.random_range(0..3000).to_string(),
             };
             let options = SearchOptions { isotope_errors: vec![-1, 0, 1], ..Default::default() };
-            let terms = Terms {
+            let params = BatchParams {
                 options: options.clone(),
                 researcher: name.as_str().into(),
-                ..Terms::default()
+                ..BatchParams::default()
             };
             let gap = ms(1000 / BATCHES_PER_S).mul_f64(-random.random::<f64>().ln());
-            let batch = self.view.route(terms, Pack::new(&queries), &Selection::default());
+            let batch = self.view.route(params, PackedBatch::new(&queries), &Selection::default());
             let cut_off = mesh.now + ms(930);
             let id = mesh.submit(batch, cut_off);
             sent.push((name, Sent { id, queries, options, cut_off, fresh_counts: None }));
@@ -206,7 +206,7 @@ fn what_one_node_of_a_lab_sheds_goes_to_its_other_node() {
         let mut leaves = federation.leaves[lab].clone();
         leaves.swap(0, first_leaf);
         let node = federation.mesh.add(Brain::Lab(lab), leaves);
-        federation.mesh.nodes[node].slowness.per_probe = SLOW_CORE / 4;
+        federation.mesh.nodes[node].slowness.per_entry = SLOW_CORE / 4;
     }
     federation.set_core(0..2, 4 * SLOW_CORE);
     let complete = share(&federation.observe(4, 0.0), <[usize]>::is_empty);
@@ -220,7 +220,7 @@ fn answers_are_exact_and_on_time_with_slow_nodes_among_the_faults_and_the_mesh_h
         for step in 0..150 {
             let node = mesh.random.random_range(1..mesh.nodes.len());
             match mesh.random.random_range(0..if step < 10 { 2 } else { 100 }) {
-                0 => mesh.nodes[node].slowness.per_probe = ms(mesh.random.random_range(0..200)),
+                0 => mesh.nodes[node].slowness.per_entry = ms(mesh.random.random_range(0..200)),
                 1 => mesh.nodes[node].slowness.per_byte = ms(mesh.random.random_range(0..3)) / 2,
                 2..4 => strike(&mut mesh, node),
                 4 => mesh.deposit(node % mesh.labs.len()),

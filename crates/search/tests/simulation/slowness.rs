@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use spectramesh_search::Ask;
+use spectramesh_search::Request;
 
 /// With the default, nothing takes any time.
 #[derive(Clone, Copy, Default)]
 pub struct Slowness {
-    pub per_probe: Duration,
+    pub per_entry: Duration,
     pub per_byte: Duration,
     /// What the line has carried, downward and upward.
     pub bytes: [usize; 2],
@@ -17,12 +17,12 @@ pub struct Slowness {
 }
 
 impl Slowness {
-    /// When one core, oldest first, is done with the ask, and whether that is in time. Like a real
-    /// lab, it works on an ask until the deadline and no longer.
-    pub fn search(&mut self, ask: &Ask, now: Instant) -> (Instant, bool) {
+    /// When one core, oldest first, is done with the request, and whether that is in time. Like a
+    /// real lab, it works on a request until the deadline and no longer.
+    pub fn search(&mut self, request: &Request, now: Instant) -> (Instant, bool) {
         let start = self.core_free_at.map_or(now, |free| free.max(now));
-        let finish = start + self.per_probe * ask.probes.len() as u32;
-        let expiry = now + Duration::from_millis(ask.budget_ms.into());
+        let finish = start + self.per_entry * request.entries.len() as u32;
+        let expiry = now + Duration::from_millis(request.budget_ms.into());
         (*self.core_free_at.insert(finish.min(expiry.max(start))), finish <= expiry)
     }
 

@@ -1,6 +1,6 @@
 //! `--set WHO.KEY=VALUE`: any setting of any node, without a flag for each.
 
-use node::config::NodeConfig;
+use node::config::{NodeConfig, Tuning};
 use toml::{Table, Value};
 
 use super::{LaunchError, Plan, PlannedNode};
@@ -15,6 +15,7 @@ impl Override<'_> {
     fn parse(setting: &str) -> Result<Override<'_>, LaunchError> {
         let parts = setting.split_once('=').and_then(|(name, value)| {
             let (who, key) = name.split_once('.')?;
+            let key = Tuning::current_name(key);
             Some(Override { who, key, value: value.parse().unwrap_or_else(|_| value.into()) })
         });
         parts.ok_or_else(|| LaunchError::Options(format!("--set {setting} is not WHO.KEY=VALUE")))

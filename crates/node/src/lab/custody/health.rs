@@ -14,7 +14,7 @@ const MAX_NAMED: usize = 20;
 
 impl Status for Custody {
     /// Needs no token, so it gives the numbers of lost deposits and not their names.
-    fn trouble(&self) -> Option<String> {
+    fn problem(&self) -> Option<String> {
         let state = self.state();
         if state.ledger.has_left() {
             return Some(Refusal::Left.to_string());
@@ -33,7 +33,7 @@ impl Status for Custody {
                 if lost.len() > MAX_NAMED { ", ..." } else { "" },
             ));
         }
-        let cut_off = || self.leaf_links.trouble();
+        let cut_off = || self.leaf_links.problem();
         state.hindrance().or_else(cut_off).or_else(|| {
             match (*self.is_open.borrow(), state.has_caught_up) {
                 (true, true) => None,

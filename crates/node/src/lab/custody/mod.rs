@@ -10,6 +10,7 @@ mod http;
 mod indexing;
 mod intake;
 mod learning;
+mod lease;
 pub(crate) mod ledger;
 pub(crate) mod names;
 mod owner;
@@ -19,7 +20,6 @@ mod refusal;
 pub(crate) mod search_log;
 mod upkeep;
 mod upload;
-mod vouching;
 mod withdrawal;
 
 use std::collections::HashMap;
@@ -31,6 +31,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::{Context, ensure};
 use directory::{DirectoryClient, Era, News};
 use index::Snapshot;
+use lease::PeerLeases;
 use ledger::Ledger;
 use ledger::file::LedgerFile;
 use library::{Digest, Library};
@@ -38,18 +39,17 @@ use names::Names;
 use net::Endpoint;
 use net::http::HttpListener;
 use peers::Peer;
-use search::{FrameActions, Reminder};
+use search::{CatchUpHint, FrameActions};
 use search_log::SearchLog;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
-use vouching::Witnesses;
 
 use super::access::AccessStore;
 use super::leaf_links::LeafLinks;
 use super::load::Load;
 use crate::config::LabConfig;
-use crate::moment::Moment;
+use crate::dual_clock::DualClockInstant;
 
 const MAX_UPLOADS: usize = 32;
 /// Bounds the segments that wait in memory while the directory is away.
@@ -104,7 +104,7 @@ pub struct Custody {
     is_nudged: Notify,
     has_erasures: Notify,
     /// Only the latest is kept, for gateways repeat them.
-    reminder: watch::Sender<Option<Reminder>>,
+    catch_up_hint: watch::Sender<Option<CatchUpHint>>,
     has_gaps: Notify,
     has_unsettled: Notify,
     has_merges: Notify,
@@ -124,7 +124,7 @@ struct State {
     resets: u64,
     /// Deposits that are durable here and have no known record, and when to go and make one.
     unsettled: HashMap<Digest, Instant>,
-    witnesses: Witnesses,
+    peer_leases: PeerLeases,
     /// As in the [`Holdings`], which may say more.
     retired_at_least: usize,
     /// Why the latest try to erase a withdrawn deposit failed.
@@ -245,7 +245,7 @@ impl Custody {
             snapshot: holdings.snapshot.clone(),
             resets: 0,
             unsettled: HashMap::new(),
-            witnesses: Witnesses::among(config.peers.len()),
+            peer_leases: PeerLeases::among(config.peers.len()),
             has_caught_up: false,
             obstacle: None,
             complaint: Some(CATCHING_UP),
@@ -273,7 +273,7 @@ impl Custody {
             reconciling: tokio::sync::Mutex::new(()),
             is_nudged: Notify::new(),
             has_erasures: Notify::new(),
-            reminder: watch::Sender::new(None),
+            catch_up_hint: watch::Sender::new(None),
             has_gaps: Notify::new(),
             has_unsettled: Notify::new(),
             has_merges: Notify::new(),
@@ -310,22 +310,22 @@ impl Custody {
     }
 
     /// A gateway says what the directory recorded lately.
-    pub fn remind(&self, reminder: Reminder) {
-        self.reminder.send_replace(Some(reminder));
+    pub fn hint_catch_up(&self, catch_up_hint: CatchUpHint) {
+        self.catch_up_hint.send_replace(Some(catch_up_hint));
     }
 
     /// `Some(n)`: deposits 1 to `n` are recorded and in the holdings, and no other was acknowledged
-    /// more than 4 s ago. It needs no directory; `vouching` has the argument.
-    pub fn vouches_for(&self) -> Option<u32> {
+    /// more than 4 s ago. It needs no directory; `lease` has the argument.
+    pub fn leased_through(&self) -> Option<u32> {
         let state = self.state();
         let highest = state.ledger.highest();
         let holds_all = state.ledger.is_reconciled() && self.holdings.borrow().through == highest;
-        (holds_all && state.witnesses.suffice(Moment::now())).then_some(highest)
+        (holds_all && state.peer_leases.suffice(DualClockInstant::now())).then_some(highest)
     }
 
     /// Adds what one frame brought to the log of who searched.
     pub fn note_searches(&self, actions: &FrameActions) {
-        self.searches.note(&actions.log, &actions.declined_errands);
+        self.searches.note(&actions.log, &actions.declined_fetches);
         let searched = actions.log.iter().filter(|entry| entry.outcome.is_ok());
         let spectra = searched.map(|entry| u64::from(entry.spectra)).sum();
         self.queries_received.fetch_add(spectra, Ordering::Relaxed);

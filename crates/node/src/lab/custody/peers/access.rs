@@ -25,7 +25,7 @@ impl Peer {
         let mut is_partial = false;
         loop {
             let question = Message::AskAccess { cursor: *cursor, waits: !is_partial };
-            let (link, answer) = self.ask(custody, question).await?;
+            let (link, answer) = self.request(custody, question).await?;
             let Message::Access(news) = answer else { anyhow::bail!(LinkError::Unexpected) };
             self.put_back(link);
             is_partial = news.is_partial();
@@ -38,7 +38,7 @@ impl Peer {
 
     /// Returns the version that the peer has saved, which may be a later one.
     async fn push_policy(&self, custody: &Custody, new: VersionedPolicy) -> Option<PolicyVersion> {
-        let (link, answer) = self.ask(custody, Message::SetPolicy(new)).await.ok()?;
+        let (link, answer) = self.request(custody, Message::SetPolicy(new)).await.ok()?;
         let Message::PolicySaved(version) = answer else { return None };
         self.put_back(link);
         Some(version)

@@ -160,7 +160,7 @@ impl Link {
         }
     }
 
-    pub async fn ask(&mut self, question: Message) -> Result<Message, LinkError> {
+    pub async fn request(&mut self, question: Message) -> Result<Message, LinkError> {
         self.send(question).await?;
         self.receive(PATIENCE).await
     }
@@ -241,7 +241,9 @@ mod tests {
     fn another_version_is_named() {
         let mut frame = Message::Kept.encode().to_vec();
         frame[0] += 1;
-        assert!(matches!(Message::decode(&frame), Err(LinkError::Version(2))));
+        assert!(
+            matches!(Message::decode(&frame), Err(LinkError::Version(named)) if named == VERSION + 1)
+        );
     }
 
     proptest! {

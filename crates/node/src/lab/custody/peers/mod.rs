@@ -23,12 +23,12 @@ use tokio::time::{sleep, timeout};
 
 use super::Custody;
 use super::refusal::Refusal;
-use crate::moment::Moment;
+use crate::dual_clock::DualClockInstant;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const WAIT_FOR_THE_REST: Duration = Duration::from_millis(500);
 const MAX_IDLE_LINKS: usize = 4;
-/// Bounds the work that piles up for a peer that is slow, while another acknowledges.
+/// Bounds the work that mergers up for a peer that is slow, while another acknowledges.
 const MAX_TASKS: usize = 48;
 
 pub struct Peer {
@@ -44,14 +44,14 @@ impl Peer {
     }
 
     /// Asks on an idle link, or on a new one if the peer has closed those.
-    async fn ask(
+    async fn request(
         &self,
         custody: &Custody,
         question: Message,
     ) -> Result<(Link, Message), LinkError> {
         let idle = self.idle.lock().unwrap().pop();
         if let Some(mut link) = idle {
-            match link.ask(question.clone()).await {
+            match link.request(question.clone()).await {
                 Ok(answer) => return Ok((link, answer)),
                 Err(error) => {
                     self.idle.lock().unwrap().clear();
@@ -67,7 +67,7 @@ impl Peer {
             error => LinkError::connection(error),
         });
         let mut link = Link::new(connection?, custody.endpoint.identity())?;
-        let answer = link.ask(question).await?;
+        let answer = link.request(question).await?;
         Ok((link, answer))
     }
 
@@ -85,10 +85,10 @@ impl Peer {
         custody: &Custody,
         news: Option<RecordedDeposit>,
     ) -> Result<(), LinkError> {
-        let asked_at = Moment::now();
+        let asked_at = DualClockInstant::now();
         let (listed, resets) = custody.state().position();
         let question = Message::Compare { listed, news, shared: Shared::of(custody) };
-        let (link, answer) = self.ask(custody, question).await?;
+        let (link, answer) = self.request(custody, question).await?;
         let Message::Records { reconciled, records, shared } = answer else {
             return Err(LinkError::Unexpected);
         };
@@ -96,14 +96,14 @@ impl Peer {
         shared.take_in(custody).await;
         let mut state = custody.state();
         if reconciled && state.resets == resets {
-            state.witnesses.note(link.peer.clone(), asked_at);
+            state.peer_leases.note(link.peer.clone(), asked_at);
         }
         self.put_back(link);
         Ok(())
     }
 
     async fn offer(&self, custody: &Arc<Custody>, digest: Digest) -> Result<(), LinkError> {
-        let (mut link, mut answer) = self.ask(custody, Message::Offer(digest)).await?;
+        let (mut link, mut answer) = self.request(custody, Message::Offer(digest)).await?;
         if custody.state().ledger.is_withdrawn(&digest) {
             return Err(LinkError::Withheld);
         }
@@ -116,7 +116,7 @@ impl Peer {
 
     /// Says whether the peer had the deposit.
     async fn fetch(&self, custody: &Arc<Custody>, digest: Digest) -> Result<bool, LinkError> {
-        let (mut link, answer) = self.ask(custody, Message::Fetch(digest)).await?;
+        let (mut link, answer) = self.request(custody, Message::Fetch(digest)).await?;
         let has_it = answer != Message::Lacking;
         if has_it {
             let copy = link.receive_file(custody, answer).await?;
@@ -147,7 +147,7 @@ pub async fn copy_to_one(custody: &Arc<Custody>, digest: Digest) -> Result<(), R
     first_of(custody, |custody, peer| async move { peer.offer(&custody, digest).await }).await
 }
 
-/// Returns once a second node knows the record, which `vouching` relies on.
+/// Returns once a second node knows the record, which `lease` relies on.
 pub async fn tell_one(custody: &Arc<Custody>, record: &RecordedDeposit) -> Result<(), Refusal> {
     let tell = |custody: Arc<Custody>, peer: Arc<Peer>| {
         let news = Some(record.clone());
@@ -157,7 +157,7 @@ pub async fn tell_one(custody: &Arc<Custody>, record: &RecordedDeposit) -> Resul
 }
 
 /// Returns once a second node knows this one's retirements, or is not running. That is as good for
-/// `vouching`, since it will read the directory before it counts again.
+/// `lease`, since it will read the directory before it counts again.
 pub async fn tell_retirements(custody: &Arc<Custody>) -> Result<(), Refusal> {
     let tell = |custody: Arc<Custody>, peer: Arc<Peer>| async move {
         match peer.compare(&custody, None).await {
@@ -211,7 +211,7 @@ where
     if custody.peers.is_empty() { Ok(()) } else { Err(Refusal::NoPeer) }
 }
 
-/// Catches up on records that this node was not told, and keeps its witnesses fresh.
+/// Catches up on records that this node was not told, and keeps its peer leases fresh.
 pub async fn compare_forever(custody: Arc<Custody>, peer: Arc<Peer>) {
     let mut was_up = true;
     loop {

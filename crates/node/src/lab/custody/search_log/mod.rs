@@ -67,13 +67,13 @@ impl SearchLog {
         }
     }
 
-    pub fn note(&self, batches: &[LogEntry], declined_errands: &[(CompactString, Decline)]) {
+    pub fn note(&self, batches: &[LogEntry], declined_fetches: &[(CompactString, Decline)]) {
         let time = now();
         for entry in batches {
             let row = Row::of_batch(time, entry, &self.default_options);
-            self.note_at(time, &entry.terms.researcher, row);
+            self.note_at(time, &entry.params.researcher, row);
         }
-        for (researcher, decline) in declined_errands {
+        for (researcher, decline) in declined_fetches {
             self.note_at(time, researcher, Row::of_decline(time, *decline));
         }
     }
@@ -169,7 +169,7 @@ mod tests {
     use super::*;
 
     fn note(log: &SearchLog, time: u64, researcher: &str, spectra: u32) {
-        let entry = LogEntry { terms: Arc::default(), spectra, has_after: false, outcome: Ok(0) };
+        let entry = LogEntry { params: Arc::default(), spectra, has_after: false, outcome: Ok(0) };
         log.note_at(time, researcher, Row::of_batch(time, &entry, &log.default_options));
     }
 

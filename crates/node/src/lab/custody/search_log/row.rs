@@ -54,7 +54,7 @@ impl Row {
             Err(decline) => Row::of_decline(time, decline),
         };
         let (search, has_as_of, has_after) =
-            (&entry.terms.options, entry.terms.as_of, entry.has_after);
+            (&entry.params.options, entry.params.as_of, entry.has_after);
         if search == defaults && !has_as_of && !has_after {
             row.with_defaults = 1;
         } else {

@@ -25,7 +25,7 @@ pub async fn run(custody: Arc<Custody>) {
     scrub::check_at_boot(&custody).await;
     reconciling::read_directory(&custody).await;
     tokio::spawn(reconciling::when_nudged(custody.clone()));
-    tokio::spawn(reconciling::when_reminded(custody.clone()));
+    tokio::spawn(reconciling::when_hinted(custody.clone()));
     tokio::spawn(erasing::stop_serving_retired(custody.clone()));
     tokio::spawn(erasing::run(custody.clone()));
     tokio::spawn(catching_up::run(custody.clone()));

@@ -1,5 +1,6 @@
 //! Reads the lab's records from the directory: at boot, and whenever someone knows of more. While
-//! the directory cannot be reached, a gateway's reminder may stand in for all but the first read.
+//! the directory cannot be reached, a gateway's catch-up hint may stand in for all but the first
+//! read.
 //!
 //! After the directory has restarted, it may be a backup. So a node also checks that the directory
 //! lacks nothing of its ledger, and only then confirms the lab to it, and takes deposits again.
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use directory::{DirectoryError, RecordedDeposit, Restoration};
 use library::Manifest;
-use search::Reminder;
+use search::CatchUpHint;
 use tokio::time::sleep;
 
 use super::{Custody, RETRY, erasing, recording_again, settling};
@@ -84,9 +85,9 @@ async fn try_to_reconcile(custody: &Arc<Custody>) -> Result<Progress, DirectoryE
     if has_lost {
         report_loss(custody);
     }
-    // Every receipt was preceded by two nodes knowing its record; `vouching` counts the same way.
-    let witnesses = custody.peers.len().saturating_sub(1);
-    if !page.is_confirmed && !peers::hear_from(custody, witnesses).await {
+    // Every receipt was preceded by two nodes knowing its record; `lease` counts the same way.
+    let peer_leases = custody.peers.len().saturating_sub(1);
+    if !page.is_confirmed && !peers::hear_from(custody, peer_leases).await {
         let reason = "too few of the lab's nodes answer to check it";
         return Err(DirectoryError::Unavailable(reason.into()));
     }
@@ -130,10 +131,10 @@ fn report_loss(custody: &Custody) {
     tokio::spawn(async move { directory.report_loss().await });
 }
 
-pub async fn when_reminded(custody: Arc<Custody>) {
-    let mut reminders = custody.reminder.subscribe();
-    while reminders.changed().await.is_ok() {
-        let Some(Reminder { latest, retired, .. }) = reminders.borrow().clone() else { continue };
+pub async fn when_hinted(custody: Arc<Custody>) {
+    let mut hints = custody.catch_up_hint.subscribe();
+    while hints.changed().await.is_ok() {
+        let Some(CatchUpHint { latest, retired, .. }) = hints.borrow().clone() else { continue };
         custody.nudge();
         custody.learn_retirements(&retired, &[]);
         number_files(&custody, &latest).await;

@@ -4,16 +4,16 @@
 //! add to the load that calls for them, until nothing gets through. So they are earned, as a share
 //! of the ordinary work.
 
-pub(crate) struct Allowance {
+pub(crate) struct ExtraWorkBudget {
     share: f64,
     /// Even a quiet node may save up this much.
     least_savings: f64,
     left: f64,
 }
 
-impl Allowance {
-    pub fn new(share: f64, least_savings: usize) -> Allowance {
-        Allowance { share, least_savings: least_savings as f64, left: least_savings as f64 }
+impl ExtraWorkBudget {
+    pub fn new(share: f64, least_savings: usize) -> ExtraWorkBudget {
+        ExtraWorkBudget { share, least_savings: least_savings as f64, left: least_savings as f64 }
     }
 
     /// A busy node may save up `more_savings` on top.

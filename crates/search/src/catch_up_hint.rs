@@ -1,8 +1,9 @@
-//! A reminder tells a lab that is behind what the directory last recorded for it.
+//! A catch-up hint tells a lab that is behind what the directory last recorded for it.
 //!
 //! A lab normally asks the directory. But if the reply to a record is lost and the directory then
 //! falls silent, gateways expect a deposit whose bytes the lab has and whose number it does not
-//! know. All in a reminder was read from the directory, and so stays true however late it arrives.
+//! know. All in a catch-up hint was read from the directory, and so stays true however late it
+//! arrives.
 
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reminder {
+pub struct CatchUpHint {
     pub lab: LabId,
     /// The number of each of the lab's latest deposits, and the first half of its digest.
     pub latest: Arc<[(u32, [u8; 16])]>,
@@ -26,33 +27,33 @@ mod tests {
     use crate::{ChildKind, Command, Coordinator, Down, Route, Tuning, Up, wire};
 
     #[test]
-    fn a_reminder_reaches_every_node_of_its_lab_and_no_other_at_most_once_a_second() {
+    fn a_hint_reaches_every_node_of_its_lab_and_no_other_at_most_once_a_second() {
         let now = Instant::now();
         let mut coordinator = Coordinator::new(Tuning::default(), now);
         let [first, second, _] = [1, 1, 2].map(LabId).map(|lab| {
             let child = coordinator.relay().add_child(ChildKind::Lab(lab), now);
             let routes = vec![Route::new(lab, 0)];
-            coordinator.relay().hear_child(child, Up::Reach { version: 0, routes }, now);
+            coordinator.relay().handle_child_message(child, Up::Routes { version: 0, routes }, now);
             child
         });
-        let reminder =
-            Reminder { lab: LabId(1), latest: [(3, [7; 16])].into(), retired: [2].into() };
-        let mut reminded_at = |now| {
-            coordinator.remind(reminder.clone(), now);
-            let mut reminded = Vec::new();
+        let catch_up_hint =
+            CatchUpHint { lab: LabId(1), latest: [(3, [7; 16])].into(), retired: [2].into() };
+        let mut hinted_at = |now| {
+            coordinator.hint_catch_up(catch_up_hint.clone(), now);
+            let mut hinted = Vec::new();
             for command in coordinator.poll(now) {
                 let Command::SendDown(child, messages) = command else { continue };
                 let frame = wire::encode_down(&messages).concat().into();
-                if let [_, Down::Reminder(sent)] = &wire::decode_down(&frame).unwrap()[..] {
-                    assert_eq!(*sent, reminder);
-                    reminded.push(child);
+                if let [_, Down::CatchUpHint(sent)] = &wire::decode_down(&frame).unwrap()[..] {
+                    assert_eq!(*sent, catch_up_hint);
+                    hinted.push(child);
                 }
             }
-            reminded.sort();
-            reminded
+            hinted.sort();
+            hinted
         };
-        assert_eq!(reminded_at(now), [first, second]);
-        assert_eq!(reminded_at(now + Duration::from_millis(500)), []);
-        assert_eq!(reminded_at(now + Duration::from_secs(1)), [first, second]);
+        assert_eq!(hinted_at(now), [first, second]);
+        assert_eq!(hinted_at(now + Duration::from_millis(500)), []);
+        assert_eq!(hinted_at(now + Duration::from_secs(1)), [first, second]);
     }
 }

@@ -1,4 +1,4 @@
-//! One ask inside a relay: where each of its labs stands, and the news not yet passed up.
+//! One request inside a relay: where each of its labs stands, and the results not yet passed up.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,17 +8,17 @@ use spectra::{Entry, score};
 
 use super::hit_checks::HitChecks;
 use super::{ChildId, ParentId};
-use crate::hits::Pile;
+use crate::hits::TopKMerger;
 use crate::wire::FULL_FRAME_BYTES;
-use crate::{Ask, Hits, Outcome, Pack, Reason, Reply, Target, Terms};
+use crate::{BatchParams, Hits, Outcome, PackedBatch, Reason, Reply, Request, Target};
 
-/// The second wave waits for the first, so its news is held no longer than this.
+/// The second wave waits for the first, so its results are held no longer than this.
 const FIRST_WAVE_HOLD: Duration = Duration::from_millis(65);
-/// Once the hold is over, time is short and news goes up within this long.
+/// Once the hold is over, time is short and results go up within this long.
 const STRAGGLER_HOLD: Duration = Duration::from_millis(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(super) enum LabProgress {
     Awaited,
     /// Still hoped for, but no longer a reason to hold the others' results back.
     Late,
@@ -28,7 +28,7 @@ pub(super) enum Standing {
 
 pub(super) struct Slot {
     pub target: Target,
-    pub standing: Standing,
+    pub progress: LabProgress,
     /// Each child that was asked, and whether its outcome is still to come.
     pub tries: SmallVec<[(ChildId, bool); 2]>,
     /// This node has looked for the lab's ceilings.
@@ -39,7 +39,7 @@ pub(super) struct Slot {
 
 impl Slot {
     pub fn is_open(&self) -> bool {
-        matches!(self.standing, Standing::Awaited | Standing::Late)
+        matches!(self.progress, LabProgress::Awaited | LabProgress::Late)
     }
 
     pub fn has_tried(&self, child: ChildId) -> bool {
@@ -55,75 +55,76 @@ impl Slot {
     }
 }
 
-pub(super) struct Gathering {
+pub(super) struct Fanout {
     pub parent: ParentId,
-    pub terms: Arc<Terms>,
-    pub pack: Arc<Pack>,
+    pub params: Arc<BatchParams>,
+    pub packed: Arc<PackedBatch>,
     pub hit_checks: HitChecks,
     pub is_first_wave: bool,
     pub expires: Instant,
-    /// How long news waits for more, once the first `flush_at` has passed.
+    /// How long results wait for more, once the first `flush_at` has passed.
     pub straggler_hold: Duration,
-    /// When news goes up even though labs are still awaited. Each reply carries up to k hits for
-    /// each probe, so an impatient relay would multiply its parent's work just when labs are slow.
+    /// When results go up even though labs are still awaited. Each reply carries up to k hits for
+    /// each query entry, so an impatient relay would multiply its parent's work just when labs are
+    /// slow.
     pub flush_at: Option<Instant>,
     /// When erratic labs are given up.
     pub time_out: Option<Instant>,
-    /// In order of rank.
+    /// In order of ordinal.
     pub slots: Vec<Slot>,
-    /// The slots' ranks again, in a few cache lines.
-    ranks: Vec<u16>,
+    /// The slots' ordinals again, in a few cache lines.
+    ordinals: Vec<u16>,
     pub awaited: usize,
     pub open: usize,
     /// How many of the awaited labs are erratic.
     erratic: usize,
     /// Whether the batch has other labs, and so is of use without those.
     has_steady_labs: bool,
-    news: Reply,
-    /// The hits of the labs that `news` covers.
-    hits: Pile,
+    unsent: Reply,
+    /// The hits of the labs that `unsent` covers.
+    hits: TopKMerger,
 }
 
-impl Gathering {
-    pub fn new(parent: ParentId, ask: Ask, hold: Duration, now: Instant) -> Gathering {
-        let budget = Duration::from_millis(ask.budget_ms.into());
-        let hold = hold.min(if ask.is_first_wave { FIRST_WAVE_HOLD } else { budget / 2 });
+impl Fanout {
+    pub fn new(parent: ParentId, request: Request, hold: Duration, now: Instant) -> Fanout {
+        let budget = Duration::from_millis(request.budget_ms.into());
+        let hold = hold.min(if request.is_first_wave { FIRST_WAVE_HOLD } else { budget / 2 });
         let slot = |&target| Slot {
             target,
-            standing: Standing::Awaited,
+            progress: LabProgress::Awaited,
             tries: SmallVec::new(),
             was_weighed: false,
             has_ceilings: false,
             is_erratic: false,
         };
-        Gathering {
+        Fanout {
             parent,
-            hits: Pile::default(),
+            hits: TopKMerger::default(),
             hit_checks: HitChecks::default(),
-            pack: ask.probes.pack().clone(),
-            terms: ask.terms,
+            packed: request.entries.pack().clone(),
+            params: request.params,
             expires: now + budget,
-            is_first_wave: ask.is_first_wave,
+            is_first_wave: request.is_first_wave,
             straggler_hold: hold.min(STRAGGLER_HOLD),
             flush_at: Some(now + hold),
             time_out: None,
-            slots: ask.targets.iter().map(slot).collect(),
-            ranks: ask.targets.iter().map(|target| target.rank).collect(),
-            awaited: ask.targets.len(),
-            open: ask.targets.len(),
+            slots: request.targets.iter().map(slot).collect(),
+            ordinals: request.targets.iter().map(|target| target.ordinal).collect(),
+            awaited: request.targets.len(),
+            open: request.targets.len(),
             erratic: 0,
             has_steady_labs: false,
-            news: Reply { id: ask.id, ..Reply::default() },
+            unsent: Reply { id: request.id, ..Reply::default() },
         }
     }
 
-    /// The parent's name for the ask.
-    pub fn ask_id(&self) -> u64 {
-        self.news.id
+    /// The parent's name for the request.
+    pub fn request_id(&self) -> u64 {
+        self.unsent.id
     }
 
-    pub fn place_of(&self, rank: u16) -> Option<usize> {
-        self.ranks.binary_search(&rank).ok()
+    pub fn place_of(&self, ordinal: u16) -> Option<usize> {
+        self.ordinals.binary_search(&ordinal).ok()
     }
 
     /// A lab only moves forward: from awaited to late, to missing, to covered. The last step is
@@ -133,30 +134,30 @@ impl Gathering {
         // Nobody should hedge an erratic lab, or wait for a verdict on it.
         let is_given_up = slot.is_erratic && outcome == Outcome::Late;
         let outcome = if is_given_up { Outcome::Missing(Reason::Overloaded) } else { outcome };
-        let standing = match outcome {
-            Outcome::Late if slot.standing == Standing::Awaited => Standing::Late,
-            Outcome::Missing(_) if slot.is_open() => Standing::Missing,
-            Outcome::Covered if slot.standing != Standing::Covered => Standing::Covered,
+        let progress = match outcome {
+            Outcome::Late if slot.progress == LabProgress::Awaited => LabProgress::Late,
+            Outcome::Missing(_) if slot.is_open() => LabProgress::Missing,
+            Outcome::Covered if slot.progress != LabProgress::Covered => LabProgress::Covered,
             _ => return,
         };
-        self.awaited -= usize::from(slot.standing == Standing::Awaited);
+        self.awaited -= usize::from(slot.progress == LabProgress::Awaited);
         self.erratic -= usize::from(std::mem::take(&mut slot.is_erratic));
-        self.open -= usize::from(slot.is_open() && standing != Standing::Late);
-        slot.standing = standing;
+        self.open -= usize::from(slot.is_open() && progress != LabProgress::Late);
+        slot.progress = progress;
         // Its ceilings would tell the researcher something that the lab has declined to.
         slot.was_weighed |= matches!(outcome, Outcome::Missing(Reason::Declined(_)));
-        self.news.outcomes.push((slot.target.rank, outcome));
+        self.unsent.outcomes.push((slot.target.ordinal, outcome));
     }
 
     pub fn give_up(&mut self, place: usize, reason: Reason) {
         self.record(place, Outcome::Missing(reason));
     }
 
-    /// Notes that the lab at `place` has been sent the ask.
+    /// Notes that the lab at `place` has been sent the request.
     pub fn note_asked(&mut self, place: usize, is_erratic: bool) {
         let slot = &mut self.slots[place];
         self.erratic -= usize::from(slot.is_erratic);
-        slot.is_erratic = is_erratic && slot.standing == Standing::Awaited;
+        slot.is_erratic = is_erratic && slot.progress == LabProgress::Awaited;
         self.erratic += usize::from(slot.is_erratic);
         // A standby leaf is asked for nothing but labs in trouble. The gateway marks only a minority.
         self.has_steady_labs |= !is_erratic || slot.target.is_slow;
@@ -182,16 +183,17 @@ impl Gathering {
     pub fn add_ceilings(&mut self, place: usize, ceilings: Vec<u32>) {
         let slot = &mut self.slots[place];
         if !std::mem::replace(&mut slot.has_ceilings, true) {
-            self.news.ceilings.push((slot.target.rank, ceilings));
+            self.unsent.ceilings.push((slot.target.ordinal, ceilings));
         }
     }
 
     /// Whether an honest `child` could have sent `reply`.
     pub fn is_plausible(&self, child: ChildId, reply: &Reply) -> bool {
-        let asked = |rank| self.place_of(rank).filter(|&place| self.slots[place].has_tried(child));
+        let asked =
+            |ordinal| self.place_of(ordinal).filter(|&place| self.slots[place].has_tried(child));
         let mut covered: SmallVec<[Target; 4]> = SmallVec::new();
-        for &(rank, outcome) in &reply.outcomes {
-            let Some(place) = asked(rank) else { return false };
+        for &(ordinal, outcome) in &reply.outcomes {
+            let Some(place) = asked(ordinal) else { return false };
             match outcome {
                 Outcome::Covered => covered.push(self.slots[place].target),
                 // Only a gateway gives these reasons.
@@ -199,60 +201,62 @@ impl Gathering {
                 _ => {}
             }
         }
-        covered.sort_unstable_by_key(|target| target.rank);
+        covered.sort_unstable_by_key(|target| target.ordinal);
         let hits_are_plausible = reply.hits.iter().all(|(number, hit)| {
-            let lab = covered.binary_search_by_key(&hit.lab, |target| target.rank);
+            let lab = covered.binary_search_by_key(&hit.lab, |target| target.ordinal);
             lab.is_ok_and(|lab| covered[lab].pin.spans(hit.deposit))
-                && usize::from(number) < self.pack.len()
-                && (self.terms.options.floor..=score::PERFECT).contains(&hit.score)
+                && usize::from(number) < self.packed.len()
+                && (self.params.options.floor..=score::PERFECT).contains(&hit.score)
                 && (1..=Entry::MAX_PEPTIDE_BYTES).contains(&hit.peptide.len())
                 && hit.usi.len() <= Entry::MAX_USI_BYTES
                 && hit.precursor_mz.is_finite()
         });
         hits_are_plausible
-            && reply.hits.len() <= self.pack.len() * usize::from(self.terms.options.k)
-            && (reply.ceilings.iter())
-                .all(|(rank, ceilings)| asked(*rank).is_some() && ceilings.len() == self.pack.len())
+            && reply.hits.len() <= self.packed.len() * usize::from(self.params.options.k)
+            && (reply.ceilings.iter()).all(|(ordinal, ceilings)| {
+                asked(*ordinal).is_some() && ceilings.len() == self.packed.len()
+            })
     }
 
-    /// Whether the news would still fit a frame with `hits` in it. If not, it must go up first.
+    /// Whether the results would still fit a frame with `hits` in it. If not, they must go up
+    /// first.
     pub fn has_room_for(&mut self, hits: &Hits) -> bool {
         let fits = |bytes| bytes + hits.byte_count() <= FULL_FRAME_BYTES;
-        fits(self.hits.byte_count()) || fits(self.hits.merge(&self.terms.options).byte_count())
+        fits(self.hits.byte_count()) || fits(self.hits.merge(&self.params.options).byte_count())
     }
 
     /// Takes in a plausible reply's hits, and the coverage that goes with them.
     pub fn merge(&mut self, reply: &mut Reply) {
         let covered = reply.outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::Covered);
-        for &(rank, _) in covered {
-            let Some(place) = self.place_of(rank) else { continue };
+        for &(ordinal, _) in covered {
+            let Some(place) = self.place_of(ordinal) else { continue };
             // A hedge's twin is reported again, so that each reply stands alone: its hits may have
             // displaced others' here, and the reply that first covered it may be overtaken.
-            if self.slots[place].standing == Standing::Covered
-                && !self.news.outcomes.contains(&(rank, Outcome::Covered))
+            if self.slots[place].progress == LabProgress::Covered
+                && !self.unsent.outcomes.contains(&(ordinal, Outcome::Covered))
             {
-                self.news.outcomes.push((rank, Outcome::Covered));
+                self.unsent.outcomes.push((ordinal, Outcome::Covered));
             }
             self.record(place, Outcome::Covered);
         }
         let backed_up = usize::from(reply.backed_up).min(reply.outcomes.len());
-        self.news.backed_up = self.news.backed_up.saturating_add(backed_up as u16);
-        self.hits.add(std::mem::take(&mut reply.hits), &self.terms.options);
-        for (rank, ceilings) in reply.ceilings.drain(..) {
-            if let Some(place) = self.place_of(rank) {
+        self.unsent.backed_up = self.unsent.backed_up.saturating_add(backed_up as u16);
+        self.hits.add(std::mem::take(&mut reply.hits), &self.params.options);
+        for (ordinal, ceilings) in reply.ceilings.drain(..) {
+            if let Some(place) = self.place_of(ordinal) {
                 self.add_ceilings(place, ceilings);
             }
         }
     }
 
     /// Everything learnt since the last call.
-    pub fn take_news(&mut self) -> Option<Reply> {
+    pub fn take_unsent(&mut self) -> Option<Reply> {
         self.flush_at = None;
-        if self.news.outcomes.is_empty() && self.news.ceilings.is_empty() {
+        if self.unsent.outcomes.is_empty() && self.unsent.ceilings.is_empty() {
             return None;
         }
-        let id = self.news.id;
-        let reply = std::mem::replace(&mut self.news, Reply { id, ..Reply::default() });
-        Some(Reply { hits: self.hits.take(&self.terms.options), ..reply })
+        let id = self.unsent.id;
+        let reply = std::mem::replace(&mut self.unsent, Reply { id, ..Reply::default() });
+        Some(Reply { hits: self.hits.take(&self.params.options), ..reply })
     }
 }

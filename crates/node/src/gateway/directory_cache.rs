@@ -15,7 +15,7 @@ use search::{Member, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
-use crate::moment::Moment;
+use crate::dual_clock::DualClockInstant;
 
 const POLL: Duration = Duration::from_millis(500);
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.
@@ -25,11 +25,11 @@ const FRESH_FOR: Duration = Duration::from_secs(8);
 const SETTLE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Knowledge {
+pub struct DirectoryCache {
     pub view: View,
     /// How often the directory was found to have gone back.
     pub rewinds: u64,
-    as_of: Option<Moment>,
+    as_of: Option<DualClockInstant>,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
     groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
@@ -37,19 +37,19 @@ pub struct Knowledge {
     unlisted: HashSet<Arc<str>>,
 }
 
-impl Knowledge {
+impl DirectoryCache {
     /// False until the directory has been read once.
     pub fn is_ready(&self) -> bool {
         self.as_of.is_some()
     }
 
     pub fn is_fresh(&self) -> bool {
-        self.as_of.is_some_and(|stamp| stamp.age() < FRESH_FOR)
+        self.as_of.is_some_and(|timestamp| timestamp.age() < FRESH_FOR)
     }
 
     /// The view is halfway to expiring, or beyond.
     pub fn is_ageing(&self) -> bool {
-        self.as_of.is_some_and(|stamp| stamp.age() >= FRESH_FOR / 2)
+        self.as_of.is_some_and(|timestamp| timestamp.age() >= FRESH_FOR / 2)
     }
 
     pub fn researcher(&self, token: &str) -> Option<Arc<str>> {
@@ -101,7 +101,7 @@ struct Settling {
     /// Each with whether it has been revoked.
     members: Vec<(Member, bool)>,
     /// Set on the last page of a read.
-    as_of: Option<Moment>,
+    as_of: Option<DualClockInstant>,
     /// Set on the first page after the directory went back.
     starts_over: bool,
 }
@@ -112,16 +112,16 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
     let directory = DirectoryClient::new(endpoint, replicas);
     let (mut cursor, mut starts_over, mut has_warned) = (Cursor::default(), false, false);
     loop {
-        let asked_at = Moment::now();
+        let asked_at = DualClockInstant::now();
         let delta = match directory.changes_since(cursor).await {
             Ok(delta) => delta,
             Err(DirectoryError::Rewound) => {
                 tracing::error!("{}", directory::WENT_BACK);
                 let reporter = directory.clone();
                 tokio::spawn(async move { reporter.report_loss().await });
-                let mut knowledge = gateway.knowledge.write();
-                knowledge.unlisted = knowledge.tokens_by_name.keys().cloned().collect();
-                knowledge.rewinds += 1;
+                let mut directory_cache = gateway.directory_cache.write();
+                directory_cache.unlisted = directory_cache.tokens_by_name.keys().cloned().collect();
+                directory_cache.rewinds += 1;
                 (cursor, starts_over) = (Cursor::default(), true);
                 continue;
             }
@@ -137,8 +137,8 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
 
         let as_of = delta.complete.then_some(asked_at);
         let (members, is_fresh) = {
-            let mut knowledge = gateway.knowledge.write();
-            (knowledge.learn(delta), knowledge.is_fresh())
+            let mut directory_cache = gateway.directory_cache.write();
+            (directory_cache.learn(delta), directory_cache.is_fresh())
         };
         let due = Instant::now() + if is_fresh { SETTLE } else { Duration::ZERO };
         let starts_over = std::mem::take(&mut starts_over);
@@ -154,20 +154,20 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
 async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
     while let Some(Settling { due, members, as_of, starts_over }) = queue.recv().await {
         tokio::time::sleep_until(due.into()).await;
-        let mut knowledge = gateway.knowledge.write();
+        let mut directory_cache = gateway.directory_cache.write();
         if starts_over {
-            knowledge.view.doubt_all();
+            directory_cache.view.doubt_all();
         }
         for (member, is_revoked) in members {
             if is_revoked {
-                knowledge.view.remove_member(member);
+                directory_cache.view.remove_member(member);
             } else {
-                knowledge.view.set_member(member);
+                directory_cache.view.set_member(member);
             }
         }
         if as_of.is_some() {
-            knowledge.as_of = as_of;
-            knowledge.view.forget_vouched();
+            directory_cache.as_of = as_of;
+            directory_cache.view.forget_leased();
         }
     }
 }

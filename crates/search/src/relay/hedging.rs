@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use super::child::{ChildId, Health};
-use super::gathering::Standing;
-use super::{Command, PULSE, REACH_DELAY, Relay};
+use super::fanout::LabProgress;
+use super::{Command, HEARTBEAT, ROUTES_DELAY, Relay};
 use crate::{Outcome, Reason};
 
 /// When more labs than this are late at once, load is the likely cause, and hedges would add to it.
@@ -12,7 +12,7 @@ const MAX_LATE_TOGETHER: usize = 3;
 
 impl Relay {
     /// A child has replied, and said that the labs at these places are late or missing.
-    pub(super) fn hear_trouble(
+    pub(super) fn handle_failure(
         &mut self,
         id: u64,
         from_lab: bool,
@@ -42,35 +42,35 @@ impl Relay {
                 shed.push(place);
             }
         }
-        let (mut dispatch, gatherings) = self.dispatch(now);
-        let Some(gathering) = gatherings.get_mut(&id) else { return };
-        // A lab that was hedged when it went quiet has had its chance on the other path by now.
+        let (mut dispatch, fanouts) = self.dispatch(now);
+        let Some(fanout) = fanouts.get_mut(&id) else { return };
+        // A lab that was hedged when it became suspect has had its chance on the other path by now.
         for &(place, outcome) in troubled {
             if outcome == Outcome::Missing(Reason::Stalled)
-                && gathering.slots[place].standing == Standing::Late
-                && gathering.slots[place].tries.len() > 1
+                && fanout.slots[place].progress == LabProgress::Late
+                && fanout.slots[place].tries.len() > 1
             {
-                gathering.record(place, outcome);
+                fanout.record(place, outcome);
             }
         }
-        dispatch.retry(id, gathering, &worth_retrying, from_lab);
+        dispatch.retry(id, fanout, &worth_retrying, from_lab);
         shed.sort_unstable();
         shed.dedup();
-        dispatch.divert(id, gathering, &shed);
+        dispatch.divert(id, fanout, &shed);
         for &(place, outcome) in troubled {
-            let is_hoped_for = gathering.slots[place].awaits_any();
+            let is_hoped_for = fanout.slots[place].awaits_any();
             match outcome {
                 Outcome::Missing(Reason::Stalled) if is_hoped_for => {
-                    gathering.record(place, Outcome::Late);
+                    fanout.record(place, Outcome::Late);
                 }
                 Outcome::Missing(
                     Reason::Ahead(_) | Reason::AlsoRetired(_) | Reason::Declined(_),
-                ) => gathering.record(place, outcome),
+                ) => fanout.record(place, outcome),
                 Outcome::Missing(_) if is_hoped_for => {}
-                _ => gathering.record(place, outcome),
+                _ => fanout.record(place, outcome),
             }
         }
-        self.note_news(id, now);
+        self.note_unsent(id, now);
     }
 
     /// Finds the children that have been silent for too long. `lateness` is this node's own.
@@ -78,22 +78,22 @@ impl Relay {
         let mut worsened = Vec::new();
         for (&id, child) in &mut self.children.by_id {
             // After a pause here, the children's replies are waiting in the sockets.
-            if lateness > PULSE {
-                child.excuse(now, lateness);
+            if lateness > HEARTBEAT {
+                child.discount_own_pause(now, lateness);
             } else if child.review(now, &self.tuning) {
                 worsened.push((id, child.health, child.is_lab()));
             }
         }
         for (id, health, is_lab) in worsened {
             if health == Health::Stalled {
-                self.announce_at.get_or_insert(now + REACH_DELAY);
+                self.announce_at.get_or_insert(now + ROUTES_DELAY);
             }
             let reason = if is_lab { Reason::Stalled } else { Reason::Unreachable };
             self.work_around(id, (health == Health::Stalled).then_some(reason), now);
         }
     }
 
-    pub(super) fn expel(&mut self, id: ChildId, now: Instant) {
+    pub(super) fn disconnect(&mut self, id: ChildId, now: Instant) {
         self.commands.push(Command::Disconnect(id));
         self.forget_child(id, Reason::Invalid, now);
     }
@@ -101,43 +101,47 @@ impl Relay {
     pub(super) fn forget_child(&mut self, id: ChildId, reason: Reason, now: Instant) {
         self.children.set_routes(id, Vec::new());
         if self.children.by_id.remove(&id).is_some() {
-            self.announce_at.get_or_insert(now + REACH_DELAY);
+            self.announce_at.get_or_insert(now + ROUTES_DELAY);
             self.work_around(id, Some(reason), now);
         }
     }
 
     /// Asks others for all that `child` owes. With a `verdict`, stops waiting for it too.
     fn work_around(&mut self, child: ChildId, verdict: Option<Reason>, now: Instant) {
-        let ids: Vec<u64> = self.gatherings.keys().copied().collect();
+        let ids: Vec<u64> = self.fanouts.keys().copied().collect();
         for id in ids {
-            let (mut dispatch, gatherings) = self.dispatch(now);
-            let Some(gathering) = gatherings.get_mut(&id) else { continue };
-            let slots = gathering.slots.iter().enumerate();
+            let (mut dispatch, fanouts) = self.dispatch(now);
+            let Some(fanout) = fanouts.get_mut(&id) else { continue };
+            let slots = fanout.slots.iter().enumerate();
             let owed: Vec<usize> =
                 slots.filter(|(_, slot)| slot.awaits(child)).map(|(place, _)| place).collect();
             if owed.is_empty() {
                 continue;
             }
             let is_unhedged = |place: &usize| {
-                let tries = &gathering.slots[*place].tries;
+                let tries = &fanout.slots[*place].tries;
                 tries.iter().all(|&(tried, awaited)| tried == child || !awaited)
             };
             let unhedged: Vec<usize> = owed.iter().copied().filter(is_unhedged).collect();
             let is_gone = !dispatch.children.by_id.contains_key(&child);
-            dispatch.retry(id, gathering, &unhedged, is_gone);
+            dispatch.retry(id, fanout, &unhedged, is_gone);
 
             for place in owed {
-                let tries = &mut gathering.slots[place].tries;
+                let tries = &mut fanout.slots[place].tries;
                 let has_other = tries.iter().any(|&(tried, awaited)| tried != child && awaited);
                 if verdict.is_some() {
                     tries.iter_mut().for_each(|(tried, awaited)| *awaited &= *tried != child);
-                    dispatch.children.by_id.entry(child).and_modify(|child| child.settle(id, now));
+                    dispatch
+                        .children
+                        .by_id
+                        .entry(child)
+                        .and_modify(|child| child.complete(id, now));
                 }
                 if !has_other {
-                    gathering.record(place, verdict.map_or(Outcome::Late, Outcome::Missing));
+                    fanout.record(place, verdict.map_or(Outcome::Late, Outcome::Missing));
                 }
             }
-            self.note_news(id, now);
+            self.note_unsent(id, now);
         }
     }
 }

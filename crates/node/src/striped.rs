@@ -1,9 +1,9 @@
 //! Several connections between two nodes, used as one link that a lost packet does not hold up.
 //!
 //! TCP delivers in order, so one lost packet stops a connection for a round trip: a quarter of a
-//! batch's second, between far regions. A trunk sends its frames over its lanes in turn, and over
-//! long distances on two lanes at once. The first copy to arrive counts, so frames may overtake each
-//! other. A trunk fails as a whole, so none is ever skipped.
+//! batch's second, between far regions. A striped link sends its frames over its stripes in turn,
+//! and over long distances on two stripes at once. The first copy to arrive counts, so frames may
+//! overtake each other. A striped link fails as a whole, so none is ever skipped.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -17,86 +17,91 @@ use parking_lot::Mutex;
 use search::wire::MAX_FRAME_BYTES;
 use tokio::time::{sleep, timeout};
 
-/// How long a trunk's lanes may take to come together.
-const ASSEMBLY: Duration = Duration::from_secs(10);
-/// A lane that is this many frames behind the others is as good as broken.
+/// How long a striped link's stripes may take to come together.
+const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stripe that is this many frames behind the others is as good as broken.
 const MAX_OVERTAKING: usize = 100_000;
 
-pub struct TrunkSender {
-    lanes: Vec<FrameSender>,
+pub struct StripedSender {
+    stripes: Vec<FrameSender>,
     /// Absent on a plain connection, whose frames carry no number.
     next_number: Option<u64>,
     /// The dialer decides, and the other end follows suit.
     is_doubled: Arc<AtomicBool>,
 }
 
-pub struct TrunkReceiver {
-    lanes: Vec<FrameReceiver>,
+pub struct StripedReceiver {
+    stripes: Vec<FrameReceiver>,
     arrivals: Option<Mutex<Arrivals>>,
     follows: Option<Arc<AtomicBool>>,
 }
 
-pub type Trunk = (TrunkSender, TrunkReceiver);
+pub type StripedLink = (StripedSender, StripedReceiver);
 
 /// One connection, with frames as they are.
-pub fn plain(connection: Connection) -> Trunk {
+pub fn plain(connection: Connection) -> StripedLink {
     let (sender, receiver) = connection.split(MAX_FRAME_BYTES);
-    (plain_sender(sender), TrunkReceiver { lanes: vec![receiver], arrivals: None, follows: None })
-}
-
-pub fn plain_sender(sender: FrameSender) -> TrunkSender {
-    TrunkSender { lanes: vec![sender], next_number: None, is_doubled: Arc::default() }
-}
-
-/// The dialer's end. Each lane starts with the trunk's random name and its number of lanes.
-pub fn dialled(connections: Vec<Connection>) -> Trunk {
-    let mut greeting = rand::random::<u64>().to_le_bytes().to_vec();
-    greeting.push(connections.len() as u8);
-    let lanes: Vec<_> = connections.into_iter().map(|lane| lane.split(MAX_FRAME_BYTES)).collect();
-    lanes.iter().for_each(|(sender, _)| send_or_close(sender, greeting.clone().into()));
-    numbered(lanes, false)
-}
-
-fn numbered(lanes: Vec<(FrameSender, FrameReceiver)>, follows: bool) -> Trunk {
-    let (senders, receivers) = lanes.into_iter().unzip();
-    let is_doubled = Arc::<AtomicBool>::default();
-    let (arrivals, follows) = (Some(Mutex::default()), follows.then(|| is_doubled.clone()));
     (
-        TrunkSender { lanes: senders, next_number: Some(0), is_doubled },
-        TrunkReceiver { lanes: receivers, arrivals, follows },
+        plain_sender(sender),
+        StripedReceiver { stripes: vec![receiver], arrivals: None, follows: None },
     )
 }
 
-/// Where accepted lanes wait for the rest of their trunk.
+pub fn plain_sender(sender: FrameSender) -> StripedSender {
+    StripedSender { stripes: vec![sender], next_number: None, is_doubled: Arc::default() }
+}
+
+/// The dialer's end. Each stripe starts with the striped link's random name and its number of
+/// stripes.
+pub fn dialled(connections: Vec<Connection>) -> StripedLink {
+    let mut greeting = rand::random::<u64>().to_le_bytes().to_vec();
+    greeting.push(connections.len() as u8);
+    let stripes: Vec<_> =
+        connections.into_iter().map(|stripe| stripe.split(MAX_FRAME_BYTES)).collect();
+    stripes.iter().for_each(|(sender, _)| send_or_close(sender, greeting.clone().into()));
+    numbered(stripes, false)
+}
+
+fn numbered(stripes: Vec<(FrameSender, FrameReceiver)>, follows: bool) -> StripedLink {
+    let (senders, receivers) = stripes.into_iter().unzip();
+    let is_doubled = Arc::<AtomicBool>::default();
+    let (arrivals, follows) = (Some(Mutex::default()), follows.then(|| is_doubled.clone()));
+    (
+        StripedSender { stripes: senders, next_number: Some(0), is_doubled },
+        StripedReceiver { stripes: receivers, arrivals, follows },
+    )
+}
+
+/// Where accepted stripes wait for the rest of their striped link.
 #[derive(Default)]
-pub struct Assembly(Mutex<HashMap<TrunkName, Vec<(FrameSender, FrameReceiver)>>>);
+pub struct PendingStripes(Mutex<HashMap<LinkName, Vec<(FrameSender, FrameReceiver)>>>);
 
 /// The dialer, and the name that it chose.
-type TrunkName = (String, u64);
+type LinkName = (String, u64);
 
-impl Assembly {
-    /// Returns the trunk to whoever brings its last lane.
-    pub async fn add(&self, connection: Connection) -> anyhow::Result<Option<Trunk>> {
+impl PendingStripes {
+    /// Returns the striped link to whoever brings its last stripe.
+    pub async fn add(&self, connection: Connection) -> anyhow::Result<Option<StripedLink>> {
         let dialer = connection.peer().name.clone();
         let (sender, mut receiver) = connection.split(MAX_FRAME_BYTES);
         let mut greeting =
-            timeout(ASSEMBLY, receiver.next()).await??.context("no greeting came")?;
-        let (name, lane_count) = ((dialer, greeting.try_get_u64_le()?), greeting.try_get_u8()?);
+            timeout(ASSEMBLY_TIMEOUT, receiver.next()).await??.context("no greeting came")?;
+        let (name, stripe_count) = ((dialer, greeting.try_get_u64_le()?), greeting.try_get_u8()?);
         {
             let mut waiting = self.0.lock();
-            let lanes = waiting.entry(name.clone()).or_default();
-            lanes.push((sender, receiver));
-            if lanes.len() >= lane_count.into() {
-                return Ok(waiting.remove(&name).map(|lanes| numbered(lanes, true)));
+            let stripes = waiting.entry(name.clone()).or_default();
+            stripes.push((sender, receiver));
+            if stripes.len() >= stripe_count.into() {
+                return Ok(waiting.remove(&name).map(|stripes| numbered(stripes, true)));
             }
         }
-        sleep(ASSEMBLY).await;
+        sleep(ASSEMBLY_TIMEOUT).await;
         self.0.lock().remove(&name);
         Ok(None)
     }
 }
 
-impl TrunkSender {
+impl StripedSender {
     pub fn set_doubled(&self, is_doubled: bool) {
         self.is_doubled.store(is_doubled, Relaxed);
     }
@@ -105,37 +110,37 @@ impl TrunkSender {
         let Some(number) = &mut self.next_number else {
             return self.send_on(0, parts);
         };
-        let (lanes, is_doubled) = (self.lanes.len(), self.is_doubled.load(Relaxed));
-        let (turn, lap) = (*number as usize % lanes, *number as usize / lanes);
+        let (stripes, is_doubled) = (self.stripes.len(), self.is_doubled.load(Relaxed));
+        let (turn, lap) = (*number as usize % stripes, *number as usize / stripes);
         let mut header = Vec::with_capacity(8);
         header.put_u64_le(*number << 1 | u64::from(is_doubled));
         parts.insert(0, header.into());
         *number += 1;
-        if is_doubled && lanes > 1 {
-            // The pairs change, so that two stalled lanes do not keep meeting.
-            self.send_on((turn + 1 + lap % (lanes - 1)) % lanes, parts.clone());
+        if is_doubled && stripes > 1 {
+            // The pairs change, so that two stalled stripes do not keep meeting.
+            self.send_on((turn + 1 + lap % (stripes - 1)) % stripes, parts.clone());
         }
         self.send_on(turn, parts);
     }
 
-    fn send_on(&self, lane: usize, parts: Vec<Bytes>) {
-        if self.lanes[lane].try_send_parts(parts).is_err() {
+    fn send_on(&self, stripe: usize, parts: Vec<Bytes>) {
+        if self.stripes[stripe].try_send_parts(parts).is_err() {
             self.close();
         }
     }
 
     pub fn close(&self) {
-        self.lanes.iter().for_each(FrameSender::close);
+        self.stripes.iter().for_each(FrameSender::close);
     }
 }
 
-impl TrunkReceiver {
-    /// Hands over each frame once, until a lane ends.
+impl StripedReceiver {
+    /// Hands over each frame once, until a stripe ends.
     pub async fn read(self, take: impl Fn(Bytes) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let TrunkReceiver { lanes, arrivals, follows } = self;
+        let StripedReceiver { stripes, arrivals, follows } = self;
         let (arrivals, follows, take) = (&arrivals, &follows, &take);
-        let readers = lanes.into_iter().map(|mut lane| async move {
-            while let Some(mut frame) = lane.next().await? {
+        let readers = stripes.into_iter().map(|mut stripe| async move {
+            while let Some(mut frame) = stripe.next().await? {
                 if let Some(arrivals) = arrivals {
                     let header = frame.try_get_u64_le()?;
                     follows
@@ -149,7 +154,7 @@ impl TrunkReceiver {
             }
             Ok(())
         });
-        // Unlike `select_all`, this polls only the lane that has something.
+        // Unlike `select_all`, this polls only the stripe that has something.
         let mut readers: futures::stream::FuturesUnordered<_> = readers.collect();
         futures::StreamExt::next(&mut readers).await.unwrap_or(Ok(()))
     }

@@ -18,29 +18,29 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use crate::moment::Moment;
+use crate::dual_clock::DualClockInstant;
 
 const LEASE: Duration = Duration::from_secs(4);
 
 /// The peers whose ledgers this node has taken in.
-pub struct Witnesses {
+pub struct PeerLeases {
     needed: usize,
     /// By the name on the certificate, so that two addresses of one node count once.
-    asked_at: HashMap<String, Moment>,
+    asked_at: HashMap<String, DualClockInstant>,
 }
 
-impl Witnesses {
-    pub fn among(peers: usize) -> Witnesses {
-        Witnesses { needed: peers.saturating_sub(1), asked_at: HashMap::new() }
+impl PeerLeases {
+    pub fn among(peers: usize) -> PeerLeases {
+        PeerLeases { needed: peers.saturating_sub(1), asked_at: HashMap::new() }
     }
 
     /// `asked_at` is from before the question was sent: a pause can only make an answer look older.
-    pub fn note(&mut self, peer: String, asked_at: Moment) {
+    pub fn note(&mut self, peer: String, asked_at: DualClockInstant) {
         self.asked_at.retain(|_, earlier| asked_at.since(*earlier) < LEASE);
         self.asked_at.insert(peer, asked_at);
     }
 
-    pub fn suffice(&self, now: Moment) -> bool {
+    pub fn suffice(&self, now: DualClockInstant) -> bool {
         self.asked_at.values().filter(|&&asked| now.since(asked) < LEASE).count() >= self.needed
     }
 }
@@ -50,32 +50,33 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_or_two_nodes_need_no_witness() {
-        assert!(Witnesses::among(0).suffice(Moment::now()));
-        assert!(Witnesses::among(1).suffice(Moment::now()));
+    fn one_or_two_nodes_need_no_peer_lease() {
+        assert!(PeerLeases::among(0).suffice(DualClockInstant::now()));
+        assert!(PeerLeases::among(1).suffice(DualClockInstant::now()));
     }
 
     #[test]
     fn one_of_three_needs_a_peer_heard_lately_by_both_clocks() {
-        let (mut witnesses, asked) = (Witnesses::among(2), Moment::now());
-        assert!(!witnesses.suffice(asked));
-        witnesses.note("b".into(), asked);
-        assert!(witnesses.suffice(Moment {
+        let (mut peer_leases, asked) = (PeerLeases::among(2), DualClockInstant::now());
+        assert!(!peer_leases.suffice(asked));
+        peer_leases.note("b".into(), asked);
+        assert!(peer_leases.suffice(DualClockInstant {
             monotonic: asked.monotonic + LEASE / 2,
             wall: asked.wall + LEASE / 2
         }));
-        let suspended = Moment { monotonic: asked.monotonic, wall: asked.wall + LEASE };
-        let set_back = Moment { monotonic: asked.monotonic + LEASE, wall: asked.wall - LEASE };
-        assert!(!witnesses.suffice(suspended) && !witnesses.suffice(set_back));
+        let suspended = DualClockInstant { monotonic: asked.monotonic, wall: asked.wall + LEASE };
+        let set_back =
+            DualClockInstant { monotonic: asked.monotonic + LEASE, wall: asked.wall - LEASE };
+        assert!(!peer_leases.suffice(suspended) && !peer_leases.suffice(set_back));
     }
 
     #[test]
     fn a_peer_counts_once() {
-        let (mut witnesses, asked) = (Witnesses::among(3), Moment::now());
-        witnesses.note("b".into(), asked);
-        witnesses.note("b".into(), asked);
-        assert!(!witnesses.suffice(asked));
-        witnesses.note("c".into(), asked);
-        assert!(witnesses.suffice(asked));
+        let (mut peer_leases, asked) = (PeerLeases::among(3), DualClockInstant::now());
+        peer_leases.note("b".into(), asked);
+        peer_leases.note("b".into(), asked);
+        assert!(!peer_leases.suffice(asked));
+        peer_leases.note("c".into(), asked);
+        assert!(peer_leases.suffice(asked));
     }
 }

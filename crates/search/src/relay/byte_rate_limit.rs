@@ -12,13 +12,13 @@ const ORDINARY_HIT_BYTES: usize = 300;
 /// No more than one second's worth can be saved up.
 const EXTRA_BYTES_A_SECOND: f64 = (8 << 20) as f64;
 
-pub(super) struct Ration {
+pub(super) struct ByteRateLimit {
     spent_until: Instant,
 }
 
-impl Ration {
-    pub fn new(now: Instant) -> Ration {
-        Ration { spent_until: now }
+impl ByteRateLimit {
+    pub fn new(now: Instant) -> ByteRateLimit {
+        ByteRateLimit { spent_until: now }
     }
 
     /// Returns false, and spends nothing, if too little is left.

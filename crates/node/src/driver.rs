@@ -12,7 +12,7 @@ use search::{ChildId, ChildKind, Command, ParentId, Relay, Route, Tuning, wire};
 use spectra::LabId;
 use tokio::sync::Notify;
 
-use crate::trunk::{Trunk, TrunkSender};
+use crate::striped::{StripedLink, StripedSender};
 
 /// For how long `spectramesh status` shows what a lab did.
 const OFFENCES_KEPT: Duration = Duration::from_secs(600);
@@ -38,7 +38,7 @@ impl Machine for Relay {
     }
 }
 
-pub struct Switchboard<M> {
+pub struct Driver<M> {
     state: Mutex<State<M>>,
     alarm_moved: Notify,
 }
@@ -46,7 +46,7 @@ pub struct Switchboard<M> {
 struct State<M> {
     machine: M,
     children: HashMap<ChildId, Downlink>,
-    parents: HashMap<ParentId, TrunkSender>,
+    parents: HashMap<ParentId, StripedSender>,
     two_copies_from: Duration,
     alarm: Option<Instant>,
     to_labs: LabTraffic,
@@ -57,7 +57,7 @@ struct State<M> {
 struct Downlink {
     node: String,
     kind: ChildKind,
-    sender: TrunkSender,
+    sender: StripedSender,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,7 +66,7 @@ pub struct LabTraffic {
     pub bytes: u64,
 }
 
-impl<M: Machine> Switchboard<M> {
+impl<M: Machine> Driver<M> {
     pub fn start(machine: M, tuning: &Tuning) -> Arc<Self> {
         let (children, parents, to_labs, offences) = Default::default();
         let two_copies_from = Duration::from_millis(tuning.two_copies_from_ms);
@@ -79,20 +79,20 @@ impl<M: Machine> Switchboard<M> {
             to_labs,
             offences,
         });
-        let switchboard = Arc::new(Switchboard { state, alarm_moved: Notify::new() });
-        tokio::spawn(switchboard.clone().keep_time());
-        switchboard
+        let driver = Arc::new(Driver { state, alarm_moved: Notify::new() });
+        tokio::spawn(driver.clone().keep_time());
+        driver
     }
 
     /// Hands the machine an event, and carries out what it commands.
-    pub fn tell<T>(&self, event: impl FnOnce(&mut M, Instant) -> T) -> T {
+    pub fn handle<T>(&self, event: impl FnOnce(&mut M, Instant) -> T) -> T {
         self.update(|state, now| event(&mut state.machine, now))
     }
 
     /// The labs that answer through this node.
     pub fn labs_up(&self) -> Vec<LabId> {
-        let reach = self.tell(|machine, _| machine.relay().reach()).into_iter();
-        reach.filter(|route| route.cost < Route::DOWN).map(|route| route.lab).collect()
+        let routes = self.handle(|machine, _| machine.relay().routes()).into_iter();
+        routes.filter(|route| route.cost < Route::DOWN).map(|route| route.lab).collect()
     }
 
     pub fn has_parent(&self) -> bool {
@@ -113,7 +113,7 @@ impl<M: Machine> Switchboard<M> {
         offences.keys().copied().collect()
     }
 
-    pub fn add_child(&self, peer: &Identity, sender: TrunkSender) -> ChildId {
+    pub fn add_child(&self, peer: &Identity, sender: StripedSender) -> ChildId {
         let kind = peer.lab_id().map_or(ChildKind::Aggregator, ChildKind::Lab);
         self.update(|state, now| {
             // A node has one link here: an older one is dead, or is a ploy to use up memory.
@@ -133,13 +133,17 @@ impl<M: Machine> Switchboard<M> {
     }
 
     /// Serves the link to an aggregator below until it fails.
-    pub async fn serve_child(self: Arc<Self>, peer: Identity, trunk: Trunk) -> anyhow::Result<()> {
-        let (sender, receiver) = trunk;
+    pub async fn serve_child(
+        self: Arc<Self>,
+        peer: Identity,
+        striped: StripedLink,
+    ) -> anyhow::Result<()> {
+        let (sender, receiver) = striped;
         let child = self.add_child(&peer, sender);
         let hear = |frame: Bytes| {
-            self.tell(|machine, now| {
+            self.handle(|machine, now| {
                 for message in wire::decode_up(&frame) {
-                    machine.relay().hear_child(child, message?, now);
+                    machine.relay().handle_child_message(child, message?, now);
                 }
                 Ok(())
             })
@@ -150,8 +154,8 @@ impl<M: Machine> Switchboard<M> {
     }
 
     /// Serves the link to a parent until it fails.
-    pub async fn serve_parent(self: Arc<Self>, trunk: Trunk) -> anyhow::Result<()> {
-        let (sender, receiver) = trunk;
+    pub async fn serve_parent(self: Arc<Self>, striped: StripedLink) -> anyhow::Result<()> {
+        let (sender, receiver) = striped;
         let parent = self.update(|state, now| {
             let parent = state.machine.relay().add_parent(now);
             state.parents.insert(parent, sender);
@@ -159,14 +163,16 @@ impl<M: Machine> Switchboard<M> {
         });
         let hear = |frame: Bytes| {
             let messages = wire::decode_down(&frame)?.into_iter();
-            self.tell(|machine, now| {
-                messages.for_each(|message| machine.relay().hear_parent(parent, message, now));
+            self.handle(|machine, now| {
+                messages.for_each(|message| {
+                    machine.relay().handle_parent_message(parent, message, now)
+                });
             });
             Ok(())
         };
         let outcome = receiver.read(hear).await;
         self.update(|state, _| {
-            state.parents.remove(&parent).inspect(TrunkSender::close);
+            state.parents.remove(&parent).inspect(StripedSender::close);
             state.machine.relay().remove_parent(parent);
         });
         outcome

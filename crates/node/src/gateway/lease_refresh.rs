@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use search::{Answer, Pack, Reason, Selection, Terms};
+use search::{Answer, BatchParams, PackedBatch, Reason, Selection};
 
 use super::Gateway;
 
@@ -21,18 +21,21 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        if !gateway.knowledge.read().is_ageing() {
+        if !gateway.directory_cache.read().is_ageing() {
             continue;
         }
-        let terms = Terms { vouch: true, ..Terms::default() };
-        let batch =
-            gateway.knowledge.read().view.route(terms, Pack::new(&[]), &Selection::default());
+        let params = BatchParams { require_lease: true, ..BatchParams::default() };
+        let batch = gateway.directory_cache.read().view.route(
+            params,
+            PackedBatch::new(&[]),
+            &Selection::default(),
+        );
         if let Ok((_, answer)) =
-            gateway.switchboard.tell(|desk, now| desk.submit(batch, now + BUDGET, now))
+            gateway.driver.handle(|desk, now| desk.submit(batch, now + BUDGET, now))
             && let Ok(answer) = answer.await
         {
             follow_up(&gateway, &answer);
-            gateway.roll_calls.fetch_add(1, Relaxed);
+            gateway.lease_refreshes.fetch_add(1, Relaxed);
         }
     }
 }
@@ -43,14 +46,14 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
         let member = &answer.roster[usize::from(rank)];
         match reason {
             Reason::Ahead(deposits) => {
-                gateway.knowledge.write().view.note_vouched(member.id, deposits);
+                gateway.directory_cache.write().view.note_leased(member.id, deposits);
             }
             Reason::AlsoRetired(number) => {
-                gateway.knowledge.write().view.note_retired(member, number)
+                gateway.directory_cache.write().view.note_retired(member, number)
             }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {
-                gateway.switchboard.tell(|desk, now| desk.remind(member.reminder(), now));
+                gateway.driver.handle(|desk, now| desk.hint_catch_up(member.catch_up_hint(), now));
             }
             _ => {}
         }

@@ -9,23 +9,23 @@ use tokio::sync::watch;
 
 /// The places, in the configuration's list, of the leaves that are linked now.
 #[derive(Default)]
-pub struct Preference(watch::Sender<BTreeSet<u8>>);
+pub struct RouteCosts(watch::Sender<BTreeSet<u8>>);
 
 /// One leaf's link counts for as long as this lives.
-pub struct Choice<'a> {
-    preference: &'a Preference,
+pub struct RouteGuard<'a> {
+    route_costs: &'a RouteCosts,
     linked: watch::Receiver<BTreeSet<u8>>,
     place: u8,
 }
 
-impl Preference {
-    pub fn link(&self, place: u8) -> Choice<'_> {
+impl RouteCosts {
+    pub fn link(&self, place: u8) -> RouteGuard<'_> {
         self.0.send_if_modified(|linked| linked.insert(place));
-        Choice { preference: self, linked: self.0.subscribe(), place }
+        RouteGuard { route_costs: self, linked: self.0.subscribe(), place }
     }
 }
 
-impl Choice<'_> {
+impl RouteGuard<'_> {
     pub fn cost(&mut self) -> u8 {
         self.linked.borrow_and_update().range(..self.place).count() as u8
     }
@@ -35,9 +35,9 @@ impl Choice<'_> {
     }
 }
 
-impl Drop for Choice<'_> {
+impl Drop for RouteGuard<'_> {
     fn drop(&mut self) {
-        self.preference.0.send_if_modified(|linked| linked.remove(&self.place));
+        self.route_costs.0.send_if_modified(|linked| linked.remove(&self.place));
     }
 }
 
@@ -49,13 +49,13 @@ mod tests {
 
     #[test]
     fn the_second_leaf_is_first_while_the_first_is_gone() {
-        let preference = Preference::default();
-        let (mut first, mut second) = (preference.link(0), preference.link(1));
+        let route_costs = RouteCosts::default();
+        let (mut first, mut second) = (route_costs.link(0), route_costs.link(1));
         assert_eq!([first.cost(), second.cost()], [0, 1]);
         drop(first);
         assert!(second.changed().now_or_never().is_some());
         assert_eq!(second.cost(), 0);
-        let _first = preference.link(0);
+        let _first = route_costs.link(0);
         assert_eq!(second.cost(), 1);
     }
 }

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 use spectra::{MalformedQuery, PackedQuery, Query};
 
-/// A probe's number is one byte.
-pub const MAX_PROBES: usize = 256;
+/// A query entry's number is one byte.
+pub const MAX_QUERY_ENTRIES: usize = 256;
 /// The number, and the threshold in three bytes.
 const PREFIX_BYTES: usize = 4;
 
 /// One query spectrum on its way to the labs.
 #[derive(Clone, Copy, Debug)]
-pub struct Probe<'a> {
+pub struct QueryEntry<'a> {
     /// The spectrum's place in its batch.
     pub number: u8,
     /// Hits that score below this cannot matter.
@@ -21,58 +21,61 @@ pub struct Probe<'a> {
     pub query: PackedQuery<'a>,
 }
 
-impl<'a> Probe<'a> {
+impl<'a> QueryEntry<'a> {
     #[inline]
-    fn split(bytes: &'a [u8]) -> Result<(Probe<'a>, &'a [u8]), MalformedQuery> {
+    fn split(bytes: &'a [u8]) -> Result<(QueryEntry<'a>, &'a [u8]), MalformedQuery> {
         let (&prefix, rest) = bytes.split_first_chunk::<PREFIX_BYTES>().ok_or(MalformedQuery)?;
         let (query, rest) = PackedQuery::split(rest)?;
-        Ok((Probe { number: prefix[0], threshold: u32::from_le_bytes(prefix) >> 8, query }, rest))
+        Ok((
+            QueryEntry { number: prefix[0], threshold: u32::from_le_bytes(prefix) >> 8, query },
+            rest,
+        ))
     }
 }
 
-/// Well-formed probes, end to end.
+/// Well-formed query entries, end to end.
 #[derive(Debug)]
-pub struct Pack {
+pub struct PackedBatch {
     bytes: Bytes,
-    /// Where each probe starts, and where the last one ends.
+    /// Where each query entry starts, and where the last one ends.
     bounds: SmallVec<[u32; 16]>,
 }
 
-impl Pack {
+impl PackedBatch {
     /// # Panics
-    /// With more than [`MAX_PROBES`] queries.
-    pub fn new(queries: &[Query]) -> Pack {
-        assert!(queries.len() <= MAX_PROBES, "a batch is limited before it is packed");
+    /// With more than [`MAX_QUERY_ENTRIES`] queries.
+    pub fn new(queries: &[Query]) -> PackedBatch {
+        assert!(queries.len() <= MAX_QUERY_ENTRIES, "a batch is limited before it is packed");
         let (mut bytes, mut bounds) = (Vec::with_capacity(queries.len() * 176), smallvec![0]);
         for (number, query) in queries.iter().enumerate() {
             bytes.extend([number as u8, 0, 0, 0]);
             query.pack(&mut bytes);
             bounds.push(bytes.len() as u32);
         }
-        Pack { bytes: bytes.into(), bounds }
+        PackedBatch { bytes: bytes.into(), bounds }
     }
 
-    pub fn parse(bytes: Bytes) -> Result<Pack, MalformedQuery> {
-        let mut bounds = SmallVec::with_capacity(2 + (bytes.len() / 128).min(MAX_PROBES));
+    pub fn parse(bytes: Bytes) -> Result<PackedBatch, MalformedQuery> {
+        let mut bounds = SmallVec::with_capacity(2 + (bytes.len() / 128).min(MAX_QUERY_ENTRIES));
         bounds.push(0);
         let mut rest = &bytes[..];
         while !rest.is_empty() {
-            if bounds.len() > MAX_PROBES {
+            if bounds.len() > MAX_QUERY_ENTRIES {
                 return Err(MalformedQuery);
             }
-            rest = Probe::split(rest)?.1;
+            rest = QueryEntry::split(rest)?.1;
             bounds.push((bytes.len() - rest.len()) as u32);
         }
-        Ok(Pack { bytes, bounds })
+        Ok(PackedBatch { bytes, bounds })
     }
 
-    /// The same probes, with one new threshold each.
-    pub(crate) fn with_thresholds(&self, thresholds: &[u32]) -> Pack {
+    /// The same query entries, with one new threshold each.
+    pub(crate) fn with_thresholds(&self, thresholds: &[u32]) -> PackedBatch {
         let mut bytes = self.bytes.to_vec();
         for (&start, threshold) in self.bounds[..self.len()].iter().zip(thresholds) {
             bytes[start as usize + 1..][..3].copy_from_slice(&threshold.to_le_bytes()[..3]);
         }
-        Pack { bytes: bytes.into(), bounds: self.bounds.clone() }
+        PackedBatch { bytes: bytes.into(), bounds: self.bounds.clone() }
     }
 
     pub fn len(&self) -> usize {
@@ -83,41 +86,42 @@ impl Pack {
         self.len() == 0
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Probe<'_>> {
-        (0..self.len()).map(|place| self.probe(place))
+    pub fn iter(&self) -> impl Iterator<Item = QueryEntry<'_>> {
+        (0..self.len()).map(|place| self.entry(place))
     }
 
     #[inline]
-    pub fn probe(&self, place: usize) -> Probe<'_> {
+    pub fn entry(&self, place: usize) -> QueryEntry<'_> {
         let bytes = &self.bytes[self.bounds[place] as usize..];
-        Probe::split(bytes).expect("a pack holds well-formed probes").0
+        QueryEntry::split(bytes).expect("a packed batch holds well-formed entries").0
     }
 }
 
-/// Some of a pack's probes. A leaf makes one for each lab, and copies no bytes until it sends it.
+/// Some of a packed batch's query entries. A leaf makes one for each lab, and copies no bytes until
+/// it sends it.
 #[derive(Clone, Debug)]
-pub struct Probes {
-    pack: Arc<Pack>,
-    chosen: Choice,
+pub struct QuerySubset {
+    packed: Arc<PackedBatch>,
+    chosen: Selected,
 }
 
-/// A bit for each place in a pack.
-pub(crate) type Choice = [u64; MAX_PROBES / 64];
+/// A bit for each place in a packed batch.
+pub(crate) type Selected = [u64; MAX_QUERY_ENTRIES / 64];
 
-impl Probes {
-    pub fn all(pack: Arc<Pack>) -> Probes {
-        let in_word = |word: usize| pack.len().saturating_sub(64 * word).min(64);
+impl QuerySubset {
+    pub fn all(packed: Arc<PackedBatch>) -> QuerySubset {
+        let in_word = |word: usize| packed.len().saturating_sub(64 * word).min(64);
         let chosen = std::array::from_fn(|word| ((1u128 << in_word(word)) - 1) as u64);
-        Probes { pack, chosen }
+        QuerySubset { packed, chosen }
     }
 
-    pub(crate) fn some(pack: Arc<Pack>, chosen: Choice) -> Probes {
-        Probes { pack, chosen }
+    pub(crate) fn some(packed: Arc<PackedBatch>, chosen: Selected) -> QuerySubset {
+        QuerySubset { packed, chosen }
     }
 
-    /// The whole pack. Probes that came off the wire are all of theirs.
-    pub fn pack(&self) -> &Arc<Pack> {
-        &self.pack
+    /// The whole packed batch. Query entries that came off the wire are all of theirs.
+    pub fn pack(&self) -> &Arc<PackedBatch> {
+        &self.packed
     }
 
     pub fn len(&self) -> usize {
@@ -128,7 +132,7 @@ impl Probes {
         self.len() == 0
     }
 
-    /// The chosen probes' bytes, in the longest runs possible.
+    /// The chosen query entries' bytes, in the longest runs possible.
     pub(crate) fn runs(&self) -> impl Iterator<Item = Bytes> {
         self.chosen.iter().enumerate().flat_map(move |(word, &bits)| {
             let mut bits = u128::from(bits);
@@ -136,8 +140,8 @@ impl Probes {
                 let first = (bits != 0).then(|| bits.trailing_zeros())?;
                 let end = first + (bits >> first).trailing_ones();
                 bits = bits >> end << end;
-                let bound = |bit: u32| self.pack.bounds[64 * word + bit as usize] as usize;
-                Some(self.pack.bytes.slice(bound(first)..bound(end)))
+                let bound = |bit: u32| self.packed.bounds[64 * word + bit as usize] as usize;
+                Some(self.packed.bytes.slice(bound(first)..bound(end)))
             })
         })
     }

@@ -8,30 +8,31 @@ use spectra::{Bins, PackedQuery, SearchOptions, bins};
 const BINS_PER_SPAN: usize = 256;
 
 /// The bins of up to 64 labs, each known by its bit. Bins are only ever added.
-pub(crate) struct Atlas {
+pub(crate) struct BinIndex {
     by_bin: Vec<u64>,
     by_span: Vec<u64>,
 }
 
-impl Default for Atlas {
+impl Default for BinIndex {
     fn default() -> Self {
         let count = bins::COUNT as usize;
-        Atlas { by_bin: vec![0; count], by_span: vec![0; count / BINS_PER_SPAN] }
+        BinIndex { by_bin: vec![0; count], by_span: vec![0; count / BINS_PER_SPAN] }
     }
 }
 
-impl Atlas {
+impl BinIndex {
     pub const LABS: usize = 64;
 
-    /// Adds to the lab at `seat` among `atlases`, which grow to hold it.
-    pub fn add(atlases: &mut Vec<Atlas>, seat: usize, bins: &Bins) {
-        if atlases.len() <= seat / Atlas::LABS {
-            atlases.resize_with(seat / Atlas::LABS + 1, Atlas::default);
+    /// Adds to the lab at `lab_bit` among `bin_indexes`, which grow to hold it.
+    pub fn add(bin_indexes: &mut Vec<BinIndex>, lab_bit: usize, bins: &Bins) {
+        if bin_indexes.len() <= lab_bit / BinIndex::LABS {
+            bin_indexes.resize_with(lab_bit / BinIndex::LABS + 1, BinIndex::default);
         }
-        let (atlas, bit) = (&mut atlases[seat / Atlas::LABS], 1 << (seat % Atlas::LABS));
+        let (bin_index, bit) =
+            (&mut bin_indexes[lab_bit / BinIndex::LABS], 1 << (lab_bit % BinIndex::LABS));
         for bin in bins.iter() {
-            atlas.by_bin[bin as usize] |= bit;
-            atlas.by_span[bin as usize / BINS_PER_SPAN] |= bit;
+            bin_index.by_bin[bin as usize] |= bit;
+            bin_index.by_span[bin as usize / BINS_PER_SPAN] |= bit;
         }
     }
 

@@ -1,7 +1,7 @@
-//! An errand fetches the peaks of one hit from its lab, over the links that searches use.
+//! A fetch gets the peaks of one hit from its lab, over the links that searches use.
 //!
-//! Someone is looking at a plot, and can ask again: so an errand takes the best path once, and is
-//! neither hedged nor retried.
+//! Someone is looking at a plot, and can ask again: so a fetch of peaks takes the best path once,
+//! and is neither hedged nor retried.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Errand {
+pub struct PeaksFetch {
     pub researcher: CompactString,
     pub groups: Vec<CompactString>,
     pub lab: LabId,
@@ -18,14 +18,14 @@ pub struct Errand {
     pub index: u32,
 }
 
-impl Errand {
+impl PeaksFetch {
     /// After this long nobody waits for it any more.
     pub const PATIENCE: Duration = Duration::from_secs(3);
 }
 
-/// What an errand brings back.
+/// What a fetch of peaks brings back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Showing {
+pub enum PeaksReply {
     /// Prepared (position, weight) pairs.
     Peaks(Vec<(u32, u8)>),
     /// The lab shows no peaks.
@@ -33,7 +33,7 @@ pub enum Showing {
     /// The lab does not trust the researcher.
     Declined,
     /// The lab shows no more peaks for so many seconds.
-    Rationed(u32),
+    OverQuota(u32),
     NotHeld,
     Unavailable,
 }

@@ -2,29 +2,30 @@
 //!
 //! Each frame carries its sender's stopwatch. The difference to the receiver's is a constant plus the
 //! frame's delay, so the smallest difference ever seen stands for a frame that did not wait. Without
-//! this, a node with a backlog in its socket would take every ask for new, and never catch up.
+//! this, a node with a backlog in its socket would take every request for new, and never catch up.
 
 use std::time::{Duration, Instant};
 
-use crate::Ask;
+use crate::Request;
 
 /// The smallest difference creeps up at this rate, in case the sender's stopwatch is slower.
 const DRIFT: f64 = 0.001;
 
 #[derive(Default)]
-pub struct Lag {
-    /// The quickest frame so far: when it came, and its stamp.
+pub struct QueueDelay {
+    /// The quickest frame so far: when it came, and its timestamp.
     quickest: Option<(Instant, Duration)>,
     of_latest_frame: Duration,
 }
 
-impl Lag {
-    pub fn note_stamp(&mut self, micros: u64, now: Instant) {
-        let stamp = Duration::from_micros(micros);
-        let (came, stamped) = *self.quickest.get_or_insert((now, stamp));
-        self.of_latest_frame = ((now - came).mul_f64(1.0 - DRIFT) + stamped).saturating_sub(stamp);
+impl QueueDelay {
+    pub fn note_timestamp(&mut self, micros: u64, now: Instant) {
+        let timestamp = Duration::from_micros(micros);
+        let (came, stamped) = *self.quickest.get_or_insert((now, timestamp));
+        self.of_latest_frame =
+            ((now - came).mul_f64(1.0 - DRIFT) + stamped).saturating_sub(timestamp);
         if self.of_latest_frame.is_zero() {
-            self.quickest = Some((now, stamp));
+            self.quickest = Some((now, timestamp));
         }
     }
 
@@ -32,10 +33,10 @@ impl Lag {
         self.of_latest_frame
     }
 
-    /// Takes the time that its frame waited off an ask's budget.
-    pub fn discount(&self, ask: &mut Ask) {
+    /// Takes the time that its frame waited off a request's budget.
+    pub fn discount(&self, request: &mut Request) {
         let lag_ms = u32::try_from(self.of_latest_frame.as_millis()).unwrap_or(u32::MAX);
-        ask.budget_ms = ask.budget_ms.saturating_sub(lag_ms);
+        request.budget_ms = request.budget_ms.saturating_sub(lag_ms);
     }
 }
 
@@ -46,11 +47,11 @@ mod tests {
 
     #[test]
     fn a_frame_lags_by_what_it_took_beyond_the_quickest() {
-        let (start, mut lag) = (Instant::now(), Lag::default());
+        let (start, mut queue_delay) = (Instant::now(), QueueDelay::default());
         // Sent at, and received at, on stopwatches that started 5 s apart.
         let lags = [(5000, 30), (5100, 120), (5200, 720), (5900, 920)].map(|(sent, received)| {
-            lag.note_stamp(1000 * sent, start + ms(received));
-            lag.of_latest_frame.as_millis()
+            queue_delay.note_timestamp(1000 * sent, start + ms(received));
+            queue_delay.of_latest_frame.as_millis()
         });
         assert_eq!(lags, [0, 0, 499, 0]);
     }
