@@ -24,7 +24,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 | A lab's speed | |
 |---|---|
-| [kernel.md](kernel.md) | The fragment index, for full-size labs |
+| [compact-index.md](compact-index.md) | A full-size lab in 158 bytes a spectrum, and no slower |
+| [kernel.md](kernel.md) | The fragment index that it replaced |
 | [sweep.md](sweep.md) | Its rival, which wins below a million spectra |
 | [segments.md](segments.md) | When to merge |
 | [layers.md](layers.md) | Merging one range of precursors at a time, and filling a lab without a second copy |
@@ -54,8 +55,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 In the order in which we would take them on.
 
-1. **A full-size lab's ceilings.** Three fifths of a query goes to summing them and waiting for their memory,
-   and no threshold shrinks that. Labs are over nine tenths of the cores at the target ([kernel.md](kernel.md)).
+1. **A full-size lab's bounds.** Half of a query goes to summing them and waiting for their memory,
+   and no threshold shrinks that. Labs are over nine tenths of the cores at the target ([compact-index.md](compact-index.md)).
 2. **Hiccups near the peak.** A pause of 0.25 s spoils one to two seconds of batches, so on a disturbed machine
    the highest rate that passes leaves much of the CPU idle ([hiccups.md](hiccups.md)).
 3. **The tail.** At 2,000 labs the 99th percentile is the gateway's cut-off, and a real network is slower than

@@ -67,7 +67,7 @@ Eight machines of 8 cores, 62 labs, 1.24 billion spectra, 400 batches a second; 
 | 25 for 60 s, with the kills | 99.9% | 99.9% | 0.1% | 30.5 |
 
 No answer was wrong. At least 4.5 GB of memory and 2.3 GB of each disk stayed free. All the tiers together took under 4 cores. But a lab took
-48 µs a query, where the plan allowed 20, chiefly because these processors ignored the kernel's prefetch hint ([kernel.md](kernel.md)).
+48 µs a query, where the plan allowed 20, chiefly because these processors ignored the kernel's prefetch hint ([compact-index.md](compact-index.md)).
 
 With that mended, one machine with eight labs of 19.5 million on average gave the following, in runs of 8 to 12 s. A score floor stands in
 for the first wave's threshold, which is typically 0.26 after 32 labs, 0.30 after 128, and 0.36 after all.

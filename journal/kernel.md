@@ -1,9 +1,11 @@
 # A full-size lab on one core: the fragment index
 
+This is the kernel of version 0.1. [The compact index](compact-index.md) has replaced it.
+
 ## The problem
 
 Routing spares no full-size lab, so each sees 80,000 query spectra a second. At 20 million spectra the plain scan takes 1,500 us
-a query or more, which is 120 cores a lab. One core means 12 us. Today's figures are in [docs/kernel.md](../docs/kernel.md).
+a query or more, which is 120 cores a lab. One core means 12 us.
 
 Pairs of figures are microseconds a query, with no threshold / with a first wave's.
 
