@@ -1,6 +1,6 @@
 //! Cache lines to ask for a few at a time, in the midst of other work.
 //!
-//! A core has room for only a few dozen requests, so asking for hundreds in a row would leave it idle.
+//! A core has room for only a few dozen requests. Asked for hundreds in a row, it waits or drops some.
 
 use crate::prefetch::{self, LINE};
 

@@ -41,6 +41,7 @@ pub(super) struct Sums {
     widths: [u32; MAX_LOOKUPS],
 }
 
+/// A product of two weights, and the place of the sum that it belongs to.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(4))]
 struct Term {
@@ -63,8 +64,8 @@ impl Sums {
         let first_pair = pairs.len();
         self.set_filters(lookups, span);
         for first in stretch.visits.clone().step_by(WRITER_VECTORS) {
-            let (visits, start) =
-                (first..stretch.visits.end.min(first + WRITER_VECTORS), pairs.len());
+            let visits = first..stretch.visits.end.min(first + WRITER_VECTORS);
+            let start = pairs.len();
             vectors.enable(
                 #[inline(always)]
                 || self.walk(vectors, stretch, (lookups, plan), visits, pairs, backlog),
@@ -98,6 +99,7 @@ impl Sums {
         pairs: &mut Pairs,
         backlog: &mut Backlog,
     ) {
+        const AT_ONCE: usize = 24;
         let lines = stretch.block.lines();
         let ask_again =
             |visit: &Visit| prefetch::line(lines.as_ptr().addr() + usize::from(visit.line) * LINE);
@@ -105,35 +107,25 @@ impl Sums {
         pairs.write(
             #[inline(always)]
             |writer| {
-                for start in visits.clone().step_by(24) {
-                    backlog.ask::<12>();
-                    let some = start..visits.end.min(start + 24);
-                    let (owners, later) = (
-                        &plan.lookups[some.clone()],
-                        &plan.visits[start + LOOKAHEAD..][..some.len()],
-                    );
-                    for ((visit, &lookup), later) in plan.visits[some].iter().zip(owners).zip(later)
-                    {
+                for start in visits.clone().step_by(AT_ONCE) {
+                    backlog.ask::<{ AT_ONCE / 2 }>();
+                    let some = start..visits.end.min(start + AT_ONCE);
+                    let later = &plan.visits[start + LOOKAHEAD..][..some.len()];
+                    let now = plan.visits[some.clone()].iter().zip(&plan.lookups[some]);
+                    for ((visit, &lookup), later) in now.zip(later) {
                         ask_again(later);
                         let (line, lookup) = (&lines[usize::from(visit.line)], usize::from(lookup));
-                        let kept = vectors.within(
-                            &line.0,
-                            visit.postings,
-                            self.lowest[lookup],
-                            self.widths[lookup],
-                        );
-                        writer.push_tagged(
-                            vectors,
-                            &line.0,
-                            Tag(line.base() | lookups.tags[lookup]),
-                            kept,
-                        );
+                        let (lowest, widths) = (self.lowest[lookup], self.widths[lookup]);
+                        let kept = vectors.within(&line.0, visit.postings, lowest, widths);
+                        let tag = Tag(line.base() | lookups.tags[lookup]);
+                        writer.push_tagged(vectors, &line.0, tag, kept);
                     }
                 }
             },
         );
     }
 
+    /// One flat loop, which the compiler turns into vectors.
     #[inline(always)]
     fn multiply(&mut self, pairs: PairVectors<'_>) {
         let terms: &mut [u32] = bytemuck::cast_slice_mut(&mut self.terms);
@@ -146,6 +138,7 @@ impl Sums {
         }
     }
 
+    /// This needs no vectors, so one copy serves every processor.
     #[inline(never)]
     fn add_up(&mut self, count: usize, backlog: &mut Backlog) {
         const AT_ONCE: usize = 8;
@@ -162,6 +155,8 @@ impl Sums {
         }
     }
 
+    /// Turns the sums into bounds, and leaves them zero.
+    ///
     /// No sum overflows: a group has 800 postings at most, and each meets 50 query peaks at most.
     #[inline(always)]
     fn collect(&mut self, stretch: &mut Stretch<'_>, (first, last): (u8, u8), squared_norm: u32) {
@@ -169,10 +164,8 @@ impl Sums {
         const ROUNDER: f32 = (1 << 23) as f32;
         let length = (squared_norm.max(1) as f32).sqrt();
         let factor = SAFETY_FACTOR * 1e6 / BOUND_UNIT as f32 / Head::UNIT_SCALE / length;
-        let (rows, scales) = (
-            self.sums.as_chunks_mut::<VECTOR>().0,
-            stretch.block.head().scales.as_chunks::<VECTOR>().0,
-        );
+        let (rows, _) = self.sums.as_chunks_mut::<VECTOR>();
+        let (scales, _) = stretch.block.head().scales.as_chunks::<VECTOR>();
         for part in usize::from(first) / VECTOR..usize::from(last) / VECTOR + 1 {
             let mut take = |row: usize| std::mem::take(&mut rows[row * GROUPS / VECTOR + part]);
             let mut highest = [0; VECTOR];

@@ -14,7 +14,7 @@ use super::shortlist::Shortlist;
 use super::stretch::Stretch;
 use super::{Search, Vectors};
 use crate::ranking::Ranking;
-use crate::window::Windows;
+
 use crate::{Probe, Stopped};
 
 /// A wide window is searched this many blocks at a time, each *leg* with the threshold of the last.
@@ -47,7 +47,6 @@ impl Default for Buffers {
 
 /// Memory that is used within one step. All flights share it, so that it stays in cache.
 pub(super) struct Scratch {
-    pub windows: Windows,
     slots: Box<Slots>,
     sums: Box<Sums>,
     all_pairs: Pairs,
@@ -58,9 +57,9 @@ pub(super) struct Scratch {
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        let (windows, all_pairs, chosen_pairs, contenders, scorer) = Default::default();
+        let (all_pairs, chosen_pairs, contenders, scorer) = Default::default();
         let (slots, sums) = (bytemuck::zeroed_box(), bytemuck::zeroed_box());
-        Scratch { windows, slots, sums, all_pairs, chosen_pairs, contenders, scorer }
+        Scratch { slots, sums, all_pairs, chosen_pairs, contenders, scorer }
     }
 }
 

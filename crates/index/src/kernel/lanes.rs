@@ -98,15 +98,17 @@ impl LaneSums {
         part: &Part,
         backlog: &mut Backlog,
     ) {
-        shortlist.groups_of(part).for_each(|group| self.0[usize::from(group)] = [0; LANES]);
         const AT_ONCE: usize = 32;
+        /// The middle of a usual column.
+        const MIDDLE: usize = 8;
+        shortlist.groups_of(part).for_each(|group| self.0[usize::from(group)] = [0; LANES]);
         let columns = stretch.block.columns();
         let some_from = |start: usize| {
             shortlist.pairs.iter(start.min(part.columns.end)..part.columns.end.min(start + AT_ONCE))
         };
         // The columns have arrived, but not in the first-level cache.
         let ask_again = |(posting, tag): (Posting, Tag)| {
-            prefetch::line(prefetch::address_of(columns.0) + tag.column(posting) as usize + 8)
+            prefetch::line(prefetch::address_of(columns.0) + tag.column(posting) as usize + MIDDLE)
         };
         some_from(part.columns.start).for_each(ask_again);
         for start in part.columns.clone().step_by(AT_ONCE) {

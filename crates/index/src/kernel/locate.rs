@@ -11,21 +11,50 @@ use crate::segment::Segment;
 use crate::window::Windows;
 use crate::{Probe, Snapshot, prefetch};
 
-pub(super) const PROBES_AT_ONCE: usize = 32;
+const PROBES_AT_ONCE: usize = 32;
 
 /// The blocks of one segment that one window of a probe covers.
 #[derive(Clone)]
 pub(super) struct Cover<'a> {
     /// Counted from the first of those that were located together.
-    pub probe: usize,
+    probe: usize,
     pub segment: &'a Segment,
     charge: u8,
     pub keys: RangeInclusive<u32>,
     pub blocks: Range<usize>,
 }
 
+#[derive(Default)]
+pub(super) struct Locator<'a> {
+    windows: Windows,
+    covers: Vec<Cover<'a>>,
+    handed_out: usize,
+}
+
+impl<'a> Locator<'a> {
+    /// It must be asked for every place in turn.
+    pub fn covers_of(
+        &mut self,
+        snapshot: &'a Snapshot,
+        options: &SearchOptions,
+        probes: &[Probe<'_>],
+        place: usize,
+    ) -> &[Cover<'a>] {
+        let probe = place % PROBES_AT_ONCE;
+        if probe == 0 {
+            let some = &probes[place..probes.len().min(place + PROBES_AT_ONCE)];
+            locate(snapshot, options, some, &mut self.windows, &mut self.covers);
+            self.handed_out = 0;
+        }
+        let rest = &self.covers[self.handed_out..];
+        let count = rest.iter().take_while(|cover| cover.probe == probe).count();
+        self.handed_out += count;
+        &rest[..count]
+    }
+}
+
 /// Replaces `covers` with those of `probes`, in order. Within a window the largest layer is first.
-pub(super) fn locate<'a>(
+fn locate<'a>(
     snapshot: &'a Snapshot,
     options: &SearchOptions,
     probes: &[Probe<'_>],

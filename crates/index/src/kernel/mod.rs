@@ -1,10 +1,17 @@
 //! The search kernel for compact segments. `docs/kernel.md` explains it and gives its figures.
 //!
-//! A query's window covers a few blocks. The postings that its peaks reach give a bound for each
-//! group. The groups that pass have their columns added up, which bounds each of their spectra,
-//! and the spectra that still pass are scored exactly. That is a chain of four trips to memory, so
-//! several probes are in flight at once and take turns: a step asks for what the next step will
-//! read, and yields.
+//! A *probe* is a query with its threshold. It passes through these files, in this order:
+//!
+//! 1. [`locate`] finds the blocks that its window covers, and [`lookups`] the bins that it reaches.
+//! 2. [`plan`] reads each block's directory, and lists the lines of postings to visit.
+//! 3. [`bounds`] walks those lines, and bounds every group.
+//! 4. [`shortlist`] chooses the groups that pass, and [`lanes`] bounds each of their spectra.
+//! 5. [`rank`] has the spectra that still pass scored by [`exact`], the highest bound first.
+//!
+//! Each step waits for memory that the one before has named. So several probes are in [`flight`] at
+//! once and take turns, and every step asks for a few lines of the [`backlog`] as it works.
+//!
+//! The steps are inlined by force into [`Vectors::enable`], which compiles them for each processor.
 
 mod backlog;
 mod bounds;
@@ -24,14 +31,14 @@ use std::collections::VecDeque;
 
 use spectra::SearchOptions;
 
+use backlog::Backlog;
 use flight::{Buffers, Flight, Scratch};
-use locate::{PROBES_AT_ONCE, locate};
+use locate::Locator;
 use vectors::{Cpu, Vectors};
 
 use crate::pace::Pace;
 use crate::ranking::Ranking;
 use crate::{Probe, Scope, Simd, Snapshot, Stopped};
-use backlog::Backlog;
 
 /// With more, the lines that they have asked for crowd each other out of the cache.
 const MAX_FLIGHTS: usize = 5;
@@ -101,25 +108,15 @@ fn take_turns<'a>(
     let mut flying = VecDeque::with_capacity(flights.len());
     let mut idle: Vec<_> = flights.iter_mut().collect();
     let mut waiting = probes.iter().enumerate();
-    let (mut covers, mut next_cover, mut turns_to_next_start) = (Vec::new(), 0, 0);
+    let (mut locator, mut turns_to_next_start) = (Locator::default(), 0);
     loop {
         let may_start = waiting.len() > 0 && (turns_to_next_start == 0 || flying.is_empty());
         if let Some(flight) = idle.pop_if(|_| may_start)
             && let Some((place, probe)) = waiting.next()
         {
             search.pace.spend(1)?;
-            if place % PROBES_AT_ONCE == 0 {
-                let (some, windows) = (
-                    &probes[place..probes.len().min(place + PROBES_AT_ONCE)],
-                    &mut search.scratch.windows,
-                );
-                locate(search.snapshot, search.options, some, windows, &mut covers);
-                next_cover = 0;
-            }
-            let rest = &covers[next_cover..];
-            let own = rest.iter().take_while(|cover| cover.probe == place % PROBES_AT_ONCE).count();
-            next_cover += own;
-            if !flight.start(vectors, search, probe, &rest[..own]) {
+            let covers = locator.covers_of(search.snapshot, search.options, probes, place);
+            if !flight.start(vectors, search, probe, covers) {
                 idle.push(flight);
                 continue;
             }
