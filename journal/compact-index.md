@@ -99,6 +99,12 @@ Whole labs in each layout, in one process, taking turns. Each threshold is that 
 A block costs 45 lookups however few of its groups are in the window, and a thin lab has no replicates to share a posting.
 So one kernel cannot serve all sizes.
 
+## How it is tested
+
+The property test against brute force ran 4,000 labs once, and runs 256 in the suite. `index/tests/index/extremes.rs` has copies of one
+spectrum (a million once, and 55,000 in the suite), a library without replicates, 50 peaks within one tolerance, and damaged segments.
+Of eight planted bugs the tests caught seven. The eighth skipped a second round only when its cut lay within 0.0007 of the threshold.
+
 ## What failed
 
 - **7 us is missed**, at about 10 on a quiet machine and 15 to 20 on a busy one. A query reads 830 lines. Where the host uses small pages,
