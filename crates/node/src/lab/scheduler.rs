@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use index::Searcher;
 use parking_lot::{Condvar, Mutex};
@@ -33,6 +33,7 @@ const PART: Duration = Duration::from_millis(3);
 /// A job that would wait longer could not be answered in time.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const MAX_QUEUED_JOBS: usize = 1024;
+const COUNT_CORES_EVERY: Duration = Duration::from_secs(2);
 /// An idle thread ends after this long, and gives its memory back.
 const IDLE_THREAD: Duration = Duration::from_secs(10);
 
@@ -99,6 +100,18 @@ struct WorkerPool {
 struct Queue {
     jobs: VecDeque<QueuedJob>,
     threads: usize,
+    /// The threads that are not waiting for work.
+    awake: usize,
+    cores: Option<(usize, Instant)>,
+}
+
+impl Queue {
+    /// The cores that the lab may use now. More threads than that would finish nothing sooner, and
+    /// would take a shared core from a lab that has fewer.
+    fn cores(&mut self) -> usize {
+        self.cores.take_if(|(_, counted)| counted.elapsed() > COUNT_CORES_EVERY);
+        self.cores.get_or_insert_with(|| (crate::cores(), Instant::now())).0
+    }
 }
 
 struct QueuedJob {
@@ -136,12 +149,18 @@ impl WorkerPool {
     }
 
     fn call_one_more(self: &Arc<Self>, queue: &mut Queue) {
-        if self.has_work.notify_one() || queue.threads == self.max_threads {
+        if queue.awake >= queue.cores() {
+            return;
+        }
+        if self.has_work.notify_one() {
+            return queue.awake += 1;
+        }
+        if queue.threads == self.max_threads {
             return;
         }
         let pool = self.clone();
         match std::thread::Builder::new().name("search".into()).spawn(move || pool.work()) {
-            Ok(_) => queue.threads += 1,
+            Ok(_) => (queue.threads, queue.awake) = (queue.threads + 1, queue.awake + 1),
             Err(error) => tracing::warn!(%error, "cannot start a search thread"),
         }
     }
@@ -163,13 +182,19 @@ impl WorkerPool {
             if self.order == Order::InTurns {
                 queue.jobs.retain(|job| !job.search_job.is_cancelled());
             }
-            if let Some(job) = queue.jobs.pop_front() {
+            if queue.awake <= queue.cores()
+                && let Some(job) = queue.jobs.pop_front()
+            {
                 break job;
             }
-            if self.has_work.wait_for(&mut queue, IDLE_THREAD).timed_out() && queue.jobs.is_empty()
-            {
-                queue.threads -= 1;
-                return None;
+            queue.awake -= 1;
+            if self.has_work.wait_for(&mut queue, IDLE_THREAD).timed_out() {
+                // A job may have come just as the wait ended, and found nobody to wake.
+                if queue.jobs.is_empty() || queue.awake > 0 {
+                    queue.threads -= 1;
+                    return None;
+                }
+                queue.awake += 1;
             }
         };
         let part = job.left.start..job.left.end.min(job.left.start + job.part);
