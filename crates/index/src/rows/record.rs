@@ -1,8 +1,6 @@
 //! One library spectrum: its peaks, and what a hit says about it.
 
-use std::mem::offset_of;
-
-use bytemuck::{Pod, Zeroable, bytes_of};
+use bytemuck::{Pod, Zeroable};
 use spectra::score::Match;
 use spectra::{HitRef, Peaks, precursor_key};
 
@@ -20,7 +18,7 @@ pub(crate) struct Label {
     pub index: u32,
     /// Where its [`Annotation`] starts. Replicates in one block share theirs.
     pub annotation: u32,
-    /// Of the fields above, and of the annotation's texts.
+    /// Of the precursor, the deposit, the index and the annotation's texts.
     pub checksum: u32,
 }
 
@@ -29,13 +27,23 @@ impl Label {
         precursor_key(self.precursor_mz)
     }
 
+    /// Not a CRC, which for so few bytes would cost a thin lab a tenth of its speed. Each step can
+    /// be undone, so no change to one word is lost before the sum is cut to 32 bits.
     #[inline]
-    pub fn checksum_with(&self, annotation: Annotation<'_>) -> u32 {
-        let mut hasher = crc32fast::Hasher::new();
-        hasher.update(&bytes_of(self)[..offset_of!(Label, checksum)]);
-        hasher.update(annotation.peptide);
-        hasher.update(annotation.usi);
-        hasher.finalize()
+    pub fn checksum_with(&self, Annotation { peptide, usi }: Annotation<'_>) -> u32 {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let add = |sum: u64, word: u64| (sum ^ word).wrapping_mul(ODD).rotate_left(29);
+        let add_text = |sum: u64, text: &[u8]| {
+            let words = text.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+            let last = match text.last_chunk() {
+                Some(&word) => u64::from_le_bytes(word),
+                None => text.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+            };
+            add(words.fold(add(sum, text.len() as u64), add), last)
+        };
+        let identity = u64::from(self.deposit) << 32 | u64::from(self.index);
+        let sum = add(add(ODD, self.precursor_mz.to_bits()), identity);
+        (add_text(add_text(sum, peptide), usi).wrapping_mul(ODD) >> 32) as u32
     }
 }
 
