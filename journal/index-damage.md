@@ -32,15 +32,15 @@ thin labs did not grow.
 | Memory fails its checksum | The scrub, a merge, or a search that meets a damaged label | That search gives no answer, and the index is built again from the log |
 | A file fails at a start | Recovery | Its layer is dropped, and those deposits are built again |
 
-Rebuilding only the damaged range, or reading it back from a sound file, would shorten an outage that is rare and about
-a minute long. Neither was built. A merge verifies its inputs after it has read them, so damage cannot gain a fresh checksum.
+Rebuilding only the damaged range, or reading it back from a sound file, would shorten an outage that is rare, and
+28 s long for 50 million spectra on 8 cores. Neither was built. A merge verifies its inputs after it has read them, so damage cannot gain a fresh checksum.
 
 ## How it is tested
 
 `cli/tests/custody/index.rs` changes a peptide and a length in a running lab's file, cuts the file short, and removes the folder.
 It also changes a peptide in the node's memory, through `/proc`. Every answer is checked against the oracle.
 `index/src/catalog/tests.rs` changes random bytes of segments in both layouts, mends their files' checksums, and searches and
-merges them with every kernel. It ran 10,000 such segments once, and runs 600 in the suite: no panic, and no hit that was never deposited.
+merges them with every kernel. It ran 10,000 such segments once, with the first compact kernel, and runs 600 in the suite: no panic, and no hit that was never deposited.
 
 ## A read error is not damage
 
