@@ -79,6 +79,41 @@ for the first wave's threshold, which is typically 0.26 after 32 labs, 0.30 afte
 Nine tenths of that is in the kernel. Only 76% of the labs' memory was in huge pages, since the logs had filled the page cache. With 91%,
 a query took about 5% less.
 
+## The tiers at full width
+
+At b6e3f60, on 128 machines of 2 cores: 2,000 labs of 50,000 spectra, 256 leaves in use, 128 regionals and 32 gateways, and a first wave
+of 128. The labs began with 40,000 deposits in all, as they do at full size. One run, at 400 batches a second.
+
+| Mean batch | Good | Covered | Refused | Busy: machines with gateways, and the others | A regional sends |
+|---|---|---|---|---|---|
+| 25, for 15 s | 99.95% | 99.95% | 0.02% | 70%, 54% | 36 Mbit/s |
+| 50, for 15 s | 14.6% | 74.9% | 16.3% | 85%, 68% | 71 Mbit/s |
+| 100, for 15 s | 5.6% | 36.3% | 53.4% | 85%, 73% | 104 Mbit/s |
+| 25, for 40 s, with the kills | 95.8% | 99.84% | 0.12% | 71%, 54% | 36 Mbit/s |
+
+- **All labs were connected, recorded and covered 28 s after the command began.** The directory was the queue: 1,718 of the labs' reads of it
+  timed out and were tried again. These labs have far fewer bins than full ones, so this does not show how long those take to publish.
+- **The width has a fixed price.** At a mean of 25 the tiers took 40 cores, and at twice the load 49. They send 365,000 messages a second at
+  either load. The machines were 56% busy, or 143 cores, of which the nodes used 76; most of the rest is the virtual network.
+  On machines of 2 cores that left too little for the labs, and those with gateways were missed first.
+- **A regional's 71 Mbit/s at a mean of 50** would be 280 with full batches, against 1 Gbit/s.
+- Of 2,158 spectra checked, none was wrong. The check took 113 core-seconds.
+
+## Full density on one machine
+
+At 0b6e1c9, on 32 cores: 2,000 labs of 20 million with `--mass-slice 0.0025`, at 40 batches a second of mean 10, for 30 s. The goal was 99%
+good, and 25 ms of CPU for a query spectrum. Both were missed. The two sizes of first wave were run alternately.
+
+| First wave | Good | Covered | Refused | Labs' CPU for a spectrum offered |
+|---|---|---|---|---|
+| 32 | 5.3%, 2.7%, 0.5% | 78.8%, 67.9%, 67.1% | 11.0%, 16.8%, 19.6% | 54, 52, 50 ms |
+| 128 | 8.6%, 1.3%, 3.6% | 81.1%, 75.1%, 80.6% | 10.1%, 15.3%, 8.7% | 52, 52, 53 ms |
+
+Leaves took 6.5 ms, regionals 1.9, gateways 1.6 and the directory 0.5. The machine was 82% to 86% busy, and most labs that were missed had
+shed the batch. A query at 20 µs a lab already costs 40 ms, so 25 was out of reach with this kernel. The rest is what 2,000 processes
+cost at a hundredth of the target's rate: each is woken for a few dozen queries at a time, and takes its whole deposits. We did not
+measure those apart. Of 130 spectra checked, none was wrong.
+
 ## The mass slice
 
 `--mass-slice` must not change a query's candidates. Two things did.
@@ -98,5 +133,7 @@ the lab by a signal when it has used its share. The simulated link's limit sits 
 backlog drains at once when the limit is lifted.
 
 In `chaos`, slow faults are drawn from a stream of their own and put between the others, so each seed keeps its earlier faults in their order.
-Sixteen seeds of 90 s broke no promise, and 90.3% to 99.5% of their batches were good. A gateway's CPU is never slowed there: a stop between
+Sixteen seeds of 90 s broke no promise, and 90.3% to 99.5% of their batches were good, against a floor of 90%. We did not
+find out how much of that is owed to the slow faults. An aggregator is hedged when it falls silent, so one that is slow but still talks may be the cause.
+A gateway's CPU is never slowed there: a stop between
 its last look at the clock and its write makes an answer late ([overload.md](overload.md#the-gap-before-the-write)).

@@ -12,7 +12,7 @@ use testbed::mesh::MeshOptions;
 use super::bench_mesh::prepare_for;
 use super::up::stop_signal;
 
-/// Each machine takes in 100 Mbit/s at 80,000 spectra a second, so a regional sends about 200.
+/// Each machine takes in 100 Mbit/s at 80,000 spectra a second, so a regional sends under 300.
 const MACHINES_PER_REGIONAL: u32 = 2;
 const MACHINES_PER_PAIR_OF_GATEWAYS: u32 = 16;
 

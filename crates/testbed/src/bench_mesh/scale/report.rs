@@ -89,7 +89,11 @@ fn join(plan: &Plan, mut shares: Vec<Share>, earlier: &mut Freshness) -> anyhow:
         lost.iter().for_each(|&lab| freshness.forget(lab));
     }
     shares[0].freshness.inherit(&before);
-    Ok(Report::of_some_machines(plan, shares))
+    let mut report = Report::of_some_machines(plan, shares);
+    // A report is meant to be published, so it names no host and no folder.
+    report.mesh.hosts.clear();
+    (report.mesh.authority, report.mesh.second_dir) = (None, None);
+    Ok(report)
 }
 
 /// The least, the median and the most.
