@@ -12,22 +12,34 @@ use crate::pending_batch::PendingBatch;
 use crate::priority::Priorities;
 use crate::relay::earlier;
 use crate::slow_labs::SlowLabs;
+use crate::tuning::ms;
 use crate::wave::FirstWave;
 use crate::{
-    Answer, Batch, CatchUpHint, Command, Down, ParentId, PeaksFetch, PeaksReply, Relay, Tuning, Up,
+    Admission, AdmissionError, Answer, Batch, CatchUpHint, Command, Down, LatencySample, ParentId,
+    PeaksFetch, PeaksReply, Permit, Relay, Tuning, Up, is_costly,
 };
 
 const HINT_EVERY: Duration = Duration::from_secs(1);
+/// A batch with less time than this may be cut off before it shows how slow the mesh is.
+const MIN_SAMPLED_BUDGET: Duration = Duration::from_millis(800);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BatchId(u64);
 
+/// A batch's share of the gateway's limit.
+struct Admitted {
+    permit: Permit,
+    /// Whether its latency says how busy the mesh is.
+    is_sampled: bool,
+}
+
 pub struct Coordinator {
+    admission: Admission,
     relay: Relay,
     tuning: Tuning,
     /// The relay's name for this coordinator.
     parent_id: ParentId,
-    pending_batches: FxHashMap<BatchId, PendingBatch>,
+    pending_batches: FxHashMap<BatchId, (PendingBatch, Option<Admitted>)>,
     /// An alarm may outlive its pending batch.
     alarms: BTreeSet<(Instant, BatchId)>,
     /// The ordinal at which the next first wave starts.
@@ -47,6 +59,7 @@ impl Coordinator {
         let parent_id = relay.add_parent(now);
         let (pending_batches, alarms, answers) = Default::default();
         Coordinator {
+            admission: Admission::new(now),
             relay,
             tuning,
             turn: 0,
@@ -67,8 +80,34 @@ impl Coordinator {
         &mut self.relay
     }
 
+    pub fn admission(&mut self) -> &mut Admission {
+        &mut self.admission
+    }
+
+    /// Like [`submit`](Self::submit), but only within the limit on spectra in flight.
+    pub fn admit(
+        &mut self,
+        batch: Batch,
+        cut_off: Instant,
+        now: Instant,
+    ) -> Result<BatchId, AdmissionError> {
+        let permit = self.admission.admit(&batch.params.researcher, batch.packed.len(), now)?;
+        let is_sampled = cut_off >= now + MIN_SAMPLED_BUDGET && !is_costly(&batch.params.options);
+        Ok(self.start(batch, Some(Admitted { permit, is_sampled }), cut_off, now))
+    }
+
     /// Its answer is ready by the first `poll` at or after `cut_off`.
-    pub fn submit(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
+    pub fn submit(&mut self, batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
+        self.start(batch, None, cut_off, now)
+    }
+
+    fn start(
+        &mut self,
+        mut batch: Batch,
+        admitted: Option<Admitted>,
+        cut_off: Instant,
+        now: Instant,
+    ) -> BatchId {
         Arc::make_mut(&mut batch.params).priority = self.priorities.assign(&batch, now);
         let params = batch.params.clone();
         batch.also_ask(|lab| self.relay.might_decline(lab, &params));
@@ -86,14 +125,15 @@ impl Coordinator {
         );
         let (pending_batch, request) = PendingBatch::start(id.0, batch, wave, cut_off, now);
         self.relay.handle_parent_message(self.parent_id, Down::Request(request), now);
-        self.pending_batches.insert(id, pending_batch);
+        self.pending_batches.insert(id, (pending_batch, admitted));
         self.advance(id, now);
         id
     }
 
     /// Gives up a batch, which will have no answer. If it is costly, its labs stop their work.
     pub fn cancel(&mut self, id: BatchId, now: Instant) {
-        if self.pending_batches.remove(&id).is_some() {
+        if let Some((_, admitted)) = self.pending_batches.remove(&id) {
+            self.release(admitted, None, now);
             self.relay.handle_parent_message(self.parent_id, Down::Cancel(id.0), now);
         }
     }
@@ -159,18 +199,32 @@ impl Coordinator {
         }
         let Up::Reply(reply) = message else { return };
         let id = BatchId(reply.id);
-        if let Some(pending_batch) = self.pending_batches.get_mut(&id) {
+        if let Some((pending_batch, _)) = self.pending_batches.get_mut(&id) {
             pending_batch.merge(reply, now);
             self.advance(id, now);
         }
     }
 
+    fn release(
+        &mut self,
+        admitted: Option<Admitted>,
+        latency: Option<LatencySample>,
+        now: Instant,
+    ) {
+        let Some(Admitted { permit, is_sampled }) = admitted else { return };
+        let busy_ms = self.tuning.busy_ms;
+        let busy_from = (busy_ms > 0).then(|| ms(busy_ms) + self.relay.longest_round_trip());
+        self.admission.finish(permit, latency.filter(|_| is_sampled).zip(busy_from), now);
+    }
+
     fn advance(&mut self, id: BatchId, now: Instant) {
         let Entry::Occupied(mut entry) = self.pending_batches.entry(id) else { return };
-        let pending_batch = entry.get_mut();
+        let (pending_batch, _) = entry.get_mut();
         if pending_batch.is_over(now) {
             self.alarms.remove(&(pending_batch.alarm(now), id));
-            let answer = entry.remove().into_answer();
+            let (pending_batch, admitted) = entry.remove();
+            let answer = pending_batch.into_answer();
+            self.release(admitted, answer.latency, now);
             self.slow_labs.note(&answer);
             return self.answers.push((id, answer));
         }

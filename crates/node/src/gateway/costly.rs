@@ -56,7 +56,7 @@ impl CostlyBatch {
 impl Drop for CostlyBatch {
     fn drop(&mut self) {
         let Some(room) = self.room.take() else { return };
-        self.gateway.driver.handle(|desk, now| desk.cancel(self.id, now));
+        self.gateway.driver.handle(|waiters, now| waiters.cancel(self.id, now));
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
             runtime.spawn(async move {
                 sleep(CANCELLATION_TIME).await;

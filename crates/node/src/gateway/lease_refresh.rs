@@ -31,7 +31,7 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
             &Selection::default(),
         );
         if let Ok((_, answer)) =
-            gateway.driver.handle(|desk, now| desk.submit(batch, now + BUDGET, now))
+            gateway.driver.handle(|waiters, now| waiters.submit(batch, now + BUDGET, now))
             && let Ok(answer) = answer.await
         {
             follow_up(&gateway, &answer);
@@ -53,7 +53,9 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
             }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {
-                gateway.driver.handle(|desk, now| desk.hint_catch_up(member.catch_up_hint(), now));
+                gateway
+                    .driver
+                    .handle(|waiters, now| waiters.hint_catch_up(member.catch_up_hint(), now));
             }
             _ => {}
         }

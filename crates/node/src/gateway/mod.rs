@@ -3,7 +3,6 @@
 mod answer;
 mod costly;
 mod deadline;
-mod desk;
 mod directory_cache;
 mod fair_share;
 mod first_hits;
@@ -13,6 +12,7 @@ mod quotas;
 mod request_body;
 mod search_endpoint;
 mod selection;
+mod waiters;
 mod web;
 
 use std::sync::Arc;
@@ -27,10 +27,10 @@ use net::http::HttpListener;
 use net::{Endpoint, Metrics};
 use parking_lot::RwLock;
 
-use self::desk::Desk;
 use self::directory_cache::DirectoryCache;
 use self::first_hits::FirstHits;
 use self::quotas::Quotas;
+use self::waiters::Waiters;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::dialer::keep_dialling;
 use crate::driver::Driver;
@@ -40,7 +40,7 @@ use crate::{bearer, check_in};
 
 struct Gateway {
     directory_cache: RwLock<DirectoryCache>,
-    driver: Arc<Driver<Desk>>,
+    driver: Arc<Driver<Waiters>>,
     quotas: Quotas,
     first_hits: FirstHits,
     answered: AtomicU64,
@@ -60,7 +60,7 @@ pub async fn run(
     }
     let gateway = Arc::new(Gateway {
         directory_cache: RwLock::default(),
-        driver: Driver::start(Desk::new(&node.tuning), &node.tuning),
+        driver: Driver::start(Waiters::new(&node.tuning), &node.tuning),
         quotas: Quotas::new(tokio::runtime::Handle::current().metrics().num_workers()),
         first_hits: FirstHits::default(),
         answered: AtomicU64::new(0),
@@ -134,7 +134,7 @@ impl Status for Gateway {
             "Labs that answer through this node.",
             self.driver.labs_up().len(),
         );
-        self.driver.handle(|desk, _| desk.measure(metrics));
+        self.driver.handle(|waiters, _| waiters.measure(metrics));
         let help = "Memory held for requests and for answers that have not been read.";
         metrics.gauge("request_memory_bytes", help, self.quotas.memory.held());
         let help = "Costly searches under way, in full batches of the widest kind.";

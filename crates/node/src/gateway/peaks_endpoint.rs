@@ -37,7 +37,7 @@ pub(super) async fn peaks(
     let groups = gateway.directory_cache.read().groups_of(&researcher);
     let fetch =
         PeaksFetch { researcher: (*researcher).into(), groups, lab: member.id, deposit, index };
-    let peaks_reply = gateway.driver.handle(|desk, now| desk.fetch_peaks(fetch, now));
+    let peaks_reply = gateway.driver.handle(|waiters, now| waiters.fetch_peaks(fetch, now));
     match tokio::time::timeout(PeaksFetch::PATIENCE, peaks_reply).await {
         Ok(Ok(PeaksReply::Peaks(peaks))) => Ok(Json(HitPeaks::of(&peaks))),
         Ok(Ok(PeaksReply::Withheld)) => {

@@ -131,7 +131,7 @@ async fn answer(
 async fn read(gateway: &Gateway, caller: &mut Caller<'_>, body: Body) -> Result<Search, Problem> {
     let bytes = request_body::receive(body, &mut caller.memory).await?;
     let parse = || {
-        gateway.driver.handle(|desk, now| desk.check(&caller.researcher, now))?;
+        gateway.driver.handle(|waiters, now| waiters.check(&caller.researcher, now))?;
         prepare(&bytes)
     };
     gateway.quotas.parse(&caller.researcher, bytes.len(), parse).await
@@ -153,7 +153,7 @@ async fn ask_labs(
     let admit =
         || gateway.quotas.admit_costly(&caller.researcher, options, spectra, caller.taken_back);
     let room = search::is_costly(options).then(admit).transpose()?;
-    let (id, answer) = gateway.driver.handle(|desk, now| desk.submit(batch, cut_off, now))?;
+    let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now))?;
     let answer =
         async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
     match room {

@@ -1,54 +1,41 @@
-//! Where batches wait for their answers.
+//! The coordinator, and the HTTP handlers that wait for its answers.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use api::Problem;
 use net::Metrics;
 use search::{
-    Admission, AdmissionError, Answer, Batch, BatchId, CatchUpHint, Command, Coordinator,
-    PeaksFetch, PeaksReply, Permit, Relay, Tuning,
+    AdmissionError, Answer, Batch, BatchId, CatchUpHint, Command, Coordinator, PeaksFetch,
+    PeaksReply, Relay, Tuning,
 };
 use tokio::sync::oneshot;
 
 use crate::driver::Machine;
 
-/// A batch with less time than this may be cut off before it shows how slow the mesh is.
-const MIN_SAMPLED_BUDGET: Duration = Duration::from_millis(800);
-
-struct Waiting {
-    permit: Permit,
-    /// Whether its latency says how busy the mesh is.
-    is_sampled: bool,
-    client: oneshot::Sender<Answer>,
-}
-
-pub struct Desk {
-    admission: Admission,
-    busy: Option<Duration>,
+pub struct Waiters {
     coordinator: Coordinator,
-    waiting: HashMap<BatchId, Waiting>,
+    batches: HashMap<BatchId, oneshot::Sender<Answer>>,
     fetches: HashMap<u64, oneshot::Sender<PeaksReply>>,
 }
 
-impl Desk {
-    pub fn new(tuning: &Tuning) -> Desk {
-        Desk {
-            admission: Admission::new(Instant::now()),
-            busy: (tuning.busy_ms > 0).then_some(Duration::from_millis(tuning.busy_ms)),
+impl Waiters {
+    pub fn new(tuning: &Tuning) -> Waiters {
+        Waiters {
             coordinator: Coordinator::new(tuning.clone(), Instant::now()),
-            waiting: HashMap::new(),
+            batches: HashMap::new(),
             fetches: HashMap::new(),
         }
     }
 
     /// Refuses, before the batch is read, what `submit` would refuse.
     pub fn check(&mut self, researcher: &str, now: Instant) -> Result<(), Problem> {
-        self.admission.check(researcher, now).map_err(explain)
+        self.coordinator.admission().check(researcher, now).map_err(explain)
     }
 
-    pub fn measure(&self, metrics: &mut Metrics) {
-        let (admission, latency) = (&self.admission, self.admission.latest_latency());
+    pub fn measure(&mut self, metrics: &mut Metrics) {
+        let admission = self.coordinator.admission();
+        let latency = admission.latest_latency();
         let in_flight = admission.spectra_in_flight();
         metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
         let limit = admission.limit().unwrap_or(0);
@@ -69,23 +56,15 @@ impl Desk {
         cut_off: Instant,
         now: Instant,
     ) -> Result<(BatchId, oneshot::Receiver<Answer>), Problem> {
-        let permit = self
-            .admission
-            .admit(&batch.params.researcher, batch.packed.len(), now)
-            .map_err(explain)?;
-        let is_sampled =
-            cut_off >= now + MIN_SAMPLED_BUDGET && !search::is_costly(&batch.params.options);
+        let id = self.coordinator.admit(batch, cut_off, now).map_err(explain)?;
         let (client, receiver) = oneshot::channel();
-        let id = self.coordinator.submit(batch, cut_off, now);
-        self.waiting.insert(id, Waiting { permit, is_sampled, client });
+        self.batches.insert(id, client);
         Ok((id, receiver))
     }
 
     pub fn cancel(&mut self, id: BatchId, now: Instant) {
-        if let Some(waiting) = self.waiting.remove(&id) {
-            self.coordinator.cancel(id, now);
-            self.admission.finish(waiting.permit, None, now);
-        }
+        self.batches.remove(&id);
+        self.coordinator.cancel(id, now);
     }
 
     pub fn hint_catch_up(&mut self, catch_up_hint: CatchUpHint, now: Instant) {
@@ -114,7 +93,7 @@ fn explain(refusal: AdmissionError) -> Problem {
     }
 }
 
-impl Machine for Desk {
+impl Machine for Waiters {
     fn relay(&mut self) -> &mut Relay {
         self.coordinator.relay()
     }
@@ -122,13 +101,8 @@ impl Machine for Desk {
     fn poll(&mut self, now: Instant) -> Vec<Command> {
         let commands = self.coordinator.poll(now);
         for (id, answer) in self.coordinator.take_answers() {
-            let Some(waiting) = self.waiting.remove(&id) else { continue };
-            let busy_from =
-                self.busy.map(|busy| busy + self.coordinator.relay().longest_round_trip());
-            let latency = answer.latency.filter(|_| waiting.is_sampled).zip(busy_from);
-            self.admission.finish(waiting.permit, latency, now);
             // The client may have gone.
-            let _ = waiting.client.send(answer);
+            self.batches.remove(&id).map(|client| client.send(answer));
         }
         for (id, peaks_reply) in self.coordinator.take_peaks_replies() {
             self.fetches.remove(&id).map(|sender| sender.send(peaks_reply));
