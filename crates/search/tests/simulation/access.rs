@@ -4,7 +4,7 @@ use rand::prelude::*;
 use spectra::{Distinct, Query, SearchOptions};
 use spectramesh_search::*;
 
-use crate::mesh::{Brain, Mesh, ms};
+use crate::mesh::{Mesh, Role, ms};
 use crate::{for_each_seed, lab, pass_time, strike};
 
 const PERMISSIONS: [Permission; 3] =
@@ -28,7 +28,7 @@ fn set_policies(mesh: &mut Mesh, budget: u64) -> Vec<Permission> {
         policy.groups.extend(names_group.then_some(("group".into(), of_group)));
         permissions.push(if names_group { of_group } else { everyone });
         for node in 0..mesh.nodes.len() {
-            if matches!(mesh.nodes[node].brain, Brain::Lab(own) if own == lab) {
+            if matches!(mesh.nodes[node].role, Role::Lab(own) if own == lab) {
                 // It tells its leaves its guard when it connects again.
                 mesh.kill(node);
                 mesh.nodes[node].is_dead = false;

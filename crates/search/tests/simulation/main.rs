@@ -11,7 +11,7 @@ mod slowness;
 use std::time::{Duration, Instant};
 
 use lab::Lab;
-use mesh::{Brain, GATEWAY, Mesh, NodeId, ms};
+use mesh::{GATEWAY, Mesh, NodeId, Role, ms};
 use rand::prelude::*;
 use spectra::{Query, SearchOptions};
 use spectramesh_search::*;
@@ -49,7 +49,7 @@ fn random_mesh(seed: u64) -> Mesh {
             mesh.labs.push(Lab::new(&mut mesh.random, lab as u32));
             for _ in 0..mesh.random.random_range(1..=2) {
                 tier.shuffle(&mut mesh.random);
-                mesh.add(Brain::Lab(lab), tier.clone());
+                mesh.add(Role::Lab(lab), tier.clone());
             }
         }
     }
@@ -206,7 +206,7 @@ fn one_fault_costs_no_lab_but_its_own() {
         mesh.run_for(ms(2000));
         let nodes_of = |lab| {
             let is_of_lab =
-                |&node: &NodeId| matches!(mesh.nodes[node].brain, Brain::Lab(own) if own == lab);
+                |&node: &NodeId| matches!(mesh.nodes[node].role, Role::Lab(own) if own == lab);
             (0..mesh.nodes.len()).filter(is_of_lab).collect::<Vec<_>>()
         };
         for lab in sent.iter().flat_map(|sent| check(&mesh, sent)) {
@@ -218,7 +218,7 @@ fn one_fault_costs_no_lab_but_its_own() {
 #[test]
 fn only_the_first_batches_wait_for_a_stalled_lab_and_it_is_taken_back() {
     for_each_seed(13_000..13_500, |mut mesh| {
-        let is_first_lab = |node: &&mut mesh::Node| matches!(node.brain, Brain::Lab(0));
+        let is_first_lab = |node: &&mut mesh::Node| matches!(node.role, Role::Lab(0));
         let resumes = mesh.now + ms(10_000);
         mesh.nodes.iter_mut().filter(is_first_lab).for_each(|node| node.paused_until = resumes);
         let mut waited = 0;

@@ -7,7 +7,7 @@ use spectra::{Query, SearchOptions};
 use spectramesh_search::*;
 
 use crate::lab::{self, Lab};
-use crate::mesh::{Brain, GATEWAY, Mesh, NodeId, ms};
+use crate::mesh::{GATEWAY, Mesh, NodeId, Role, ms};
 use crate::{Sent, check, for_each_seed, send_batch, strike};
 
 const BATCHES_PER_S: u64 = 200;
@@ -43,7 +43,7 @@ impl Federation {
             view.add_bins(lab.id, &lab.outline(0, lab.recorded()).bins);
             view.set_member(lab.member(lab.deposits, &[]));
             mesh.labs.push(lab);
-            nodes.push(mesh.add(Brain::Lab(number), leaves[number % 3].clone()));
+            nodes.push(mesh.add(Role::Lab(number), leaves[number % 3].clone()));
         }
         mesh.run_for(ms(3000));
         Federation { mesh, view, nodes, leaves }
@@ -205,7 +205,7 @@ fn what_one_node_of_a_lab_sheds_goes_to_its_other_node() {
     for (lab, first_leaf) in [(0, 0), (1, 1)] {
         let mut leaves = federation.leaves[lab].clone();
         leaves.swap(0, first_leaf);
-        let node = federation.mesh.add(Brain::Lab(lab), leaves);
+        let node = federation.mesh.add(Role::Lab(lab), leaves);
         federation.mesh.nodes[node].slowness.per_entry = SLOW_CORE / 4;
     }
     federation.set_core(0..2, 4 * SLOW_CORE);

@@ -1,6 +1,8 @@
 //! A gateway, tiers of relays and model labs, joined by links in virtual time. Messages cross each
 //! link as bytes, with random delays.
 
+mod links;
+
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
@@ -8,13 +10,14 @@ use bytes::Bytes;
 use rand::prelude::*;
 use spectramesh_search::*;
 
+use self::links::Link;
 use crate::lab::{self, Lab};
 use crate::slowness::Slowness;
 
 pub type NodeId = usize;
 pub const GATEWAY: NodeId = 0;
 
-pub enum Brain {
+pub enum Role {
     Gateway(Box<Coordinator>),
     Aggregator(Box<Relay>),
     /// One node of the lab at this place in `Mesh::labs`.
@@ -22,7 +25,7 @@ pub enum Brain {
 }
 
 pub struct Node {
-    pub brain: Brain,
+    pub role: Role,
     /// First choice first.
     pub parents: Vec<NodeId>,
     pub is_dead: bool,
@@ -35,20 +38,6 @@ pub struct Node {
     /// At a lab's node. The nodes of a lab do not share their budgets here.
     pub access: Access,
     alarm: Option<Instant>,
-}
-
-struct Link {
-    parent: NodeId,
-    child: NodeId,
-    child_id: ChildId,
-    parent_id: Option<ParentId>,
-    /// The child's end, if that is a lab's node.
-    leaf_link: Option<LeafLink>,
-    latency: Duration,
-    /// When the last frame arrives, downward and upward.
-    busy_until: [Instant; 2],
-    heartbeats_until: Instant,
-    is_open: bool,
 }
 
 enum Event {
@@ -105,22 +94,22 @@ impl Mesh {
             events,
             sequence: 0,
         };
-        mesh.add(Brain::Gateway(Box::new(Coordinator::new(mesh.tuning.clone(), now))), Vec::new());
+        mesh.add(Role::Gateway(Box::new(Coordinator::new(mesh.tuning.clone(), now))), Vec::new());
         mesh
     }
 
     pub fn add_aggregator(&mut self, parents: Vec<NodeId>) -> NodeId {
-        self.add(Brain::Aggregator(Box::new(Relay::new(self.tuning.clone()))), parents)
+        self.add(Role::Aggregator(Box::new(Relay::new(self.tuning.clone()))), parents)
     }
 
-    pub fn add(&mut self, brain: Brain, parents: Vec<NodeId>) -> NodeId {
+    pub fn add(&mut self, role: Role, parents: Vec<NodeId>) -> NodeId {
         let (is_dead, is_hostile, paused_until) = (false, false, self.now);
-        let held = match brain {
-            Brain::Lab(lab) => self.labs[lab].recorded(),
+        let held = match role {
+            Role::Lab(lab) => self.labs[lab].recorded(),
             _ => Pin::default(),
         };
         self.nodes.push(Node {
-            brain,
+            role,
             parents,
             is_dead,
             is_hostile,
@@ -154,18 +143,16 @@ impl Mesh {
     fn connect(&mut self, parent: NodeId, child: NodeId, cost: u8) {
         let (now, held, mut leaf_link) = (self.now, self.nodes[child].held, None);
         let guard = self.nodes[child].access.policy.guard();
-        let (kind, parent_id, greeting) = match &mut self.nodes[child].brain {
-            Brain::Lab(lab) => {
+        let (kind, parent_id, greeting) = match &mut self.nodes[child].role {
+            Role::Lab(lab) => {
                 let lab = &self.labs[*lab];
                 leaf_link = Some(LeafLink::new(lab.id));
                 let routes =
                     Up::Routes { version: 0, routes: vec![Route { lab: lab.id, cost, guard }] };
                 (ChildKind::Lab(lab.id), None, vec![lab.publish(0, held), routes])
             }
-            Brain::Aggregator(relay) => {
-                (ChildKind::Aggregator, Some(relay.add_parent(now)), vec![])
-            }
-            Brain::Gateway(_) => unreachable!("a gateway has no parent"),
+            Role::Aggregator(relay) => (ChildKind::Aggregator, Some(relay.add_parent(now)), vec![]),
+            Role::Gateway(_) => unreachable!("a gateway has no parent"),
         };
         let child_id = self.relay(parent).add_child(kind, now);
         let is_far = parent == GATEWAY && self.random.random_bool(0.5);
@@ -200,7 +187,7 @@ impl Mesh {
     /// Each node of the lab learns of a record in its own time, so a gateway may know of it first.
     fn schedule_syncs(&mut self, lab: usize) {
         for node in 0..self.nodes.len() {
-            if matches!(self.nodes[node].brain, Brain::Lab(own) if own == lab) {
+            if matches!(self.nodes[node].role, Role::Lab(own) if own == lab) {
                 let delay = ms(*[0, 0, 100, 1000].choose(&mut self.random).unwrap());
                 self.schedule(self.now + delay, node, Event::Sync);
             }
@@ -208,7 +195,7 @@ impl Mesh {
     }
 
     fn sync(&mut self, node: NodeId) {
-        let Brain::Lab(lab) = self.nodes[node].brain else { unreachable!() };
+        let Role::Lab(lab) = self.nodes[node].role else { unreachable!() };
         let recorded = self.labs[lab].recorded();
         let after = std::mem::replace(&mut self.nodes[node].held, recorded).deposits;
         if after < recorded.deposits {
@@ -218,7 +205,7 @@ impl Mesh {
     }
 
     pub fn submit(&mut self, batch: Batch, cut_off: Instant) -> BatchId {
-        let Brain::Gateway(coordinator) = &mut self.nodes[GATEWAY].brain else { unreachable!() };
+        let Role::Gateway(coordinator) = &mut self.nodes[GATEWAY].role else { unreachable!() };
         let id = coordinator.submit(batch, cut_off, self.now);
         self.poll(GATEWAY);
         id
@@ -230,7 +217,7 @@ impl Mesh {
         self.events.retain(|_, (to, event)| *to != node || matches!(event, Event::Sync));
         let node = &mut self.nodes[node];
         (node.is_dead, node.alarm) = (true, None);
-        if let Brain::Aggregator(relay) = &mut node.brain {
+        if let Role::Aggregator(relay) = &mut node.role {
             **relay = Relay::new(self.tuning.clone());
         }
     }
@@ -299,7 +286,7 @@ impl Mesh {
     }
 
     fn answer_as_lab(&mut self, node: NodeId, link: usize, messages: Vec<Down>) {
-        let Node { brain: Brain::Lab(lab), held, is_hostile, .. } = self.nodes[node] else {
+        let Node { role: Role::Lab(lab), held, is_hostile, .. } = self.nodes[node] else {
             unreachable!()
         };
         let recorded = self.labs[lab].deposits;
@@ -345,8 +332,8 @@ impl Mesh {
     }
 
     fn poll(&mut self, node: NodeId) {
-        let (commands, wake_at) = match &mut self.nodes[node].brain {
-            Brain::Gateway(coordinator) => {
+        let (commands, wake_at) = match &mut self.nodes[node].role {
+            Role::Gateway(coordinator) => {
                 let commands = coordinator.poll(self.now);
                 for (id, answer) in coordinator.take_answers() {
                     assert!(
@@ -356,8 +343,8 @@ impl Mesh {
                 }
                 (commands, coordinator.wake_at())
             }
-            Brain::Aggregator(relay) => (relay.poll(self.now), relay.wake_at()),
-            Brain::Lab(_) => return,
+            Role::Aggregator(relay) => (relay.poll(self.now), relay.wake_at()),
+            Role::Lab(_) => return,
         };
         for command in commands {
             let is_meant = |link: &Link| match &command {
@@ -386,53 +373,16 @@ impl Mesh {
         }
     }
 
-    fn send(&mut self, link: usize, upward: bool, frame: Bytes) {
-        if self.links[link].is_open {
-            self.carry(link, upward, Event::Frame { link, upward, frame });
-        }
-    }
-
-    fn close(&mut self, link: usize) {
-        for upward in [false, true] {
-            self.carry(link, upward, Event::Closed { link, upward });
-        }
-        self.links[link].is_open = false;
-    }
-
-    fn carry(&mut self, link: usize, upward: bool, event: Event) {
-        let link = &mut self.links[link];
-        let sent = match (&event, &mut self.nodes[link.child]) {
-            (Event::Frame { frame, .. }, Node { brain: Brain::Lab(_), slowness, .. }) => {
-                slowness.transmit(frame.len(), upward, self.now)
-            }
-            _ => self.now,
-        };
-        let resends = u32::from(self.random.random_bool(self.loss));
-        let delay = link.latency * (1 + 4 * resends) + ms(self.random.random_range(0..3));
-        let arrival = link.busy_until[usize::from(upward)].max(sent + delay);
-        // On a gateway's striped links, frames overtake each other.
-        if link.parent != GATEWAY {
-            link.busy_until[usize::from(upward)] = arrival;
-        }
-        let to = if upward { link.parent } else { link.child };
-        self.schedule(arrival, to, event);
-    }
-
     fn schedule(&mut self, due: Instant, node: NodeId, event: Event) {
         self.sequence += 1;
         self.events.insert((due, self.sequence), (node, event));
     }
 
-    fn links_of(&self, node: NodeId) -> Vec<usize> {
-        let touches = |link: &Link| link.is_open && [link.parent, link.child].contains(&node);
-        (0..self.links.len()).filter(|&link| touches(&self.links[link])).collect()
-    }
-
     fn relay(&mut self, node: NodeId) -> &mut Relay {
-        match &mut self.nodes[node].brain {
-            Brain::Gateway(coordinator) => coordinator.relay(),
-            Brain::Aggregator(relay) => relay,
-            Brain::Lab(_) => unreachable!("a lab has no children"),
+        match &mut self.nodes[node].role {
+            Role::Gateway(coordinator) => coordinator.relay(),
+            Role::Aggregator(relay) => relay,
+            Role::Lab(_) => unreachable!("a lab has no children"),
         }
     }
 }
