@@ -23,7 +23,7 @@ pub fn accounts(bytes: &[u8]) {
     );
     write("day-000001", bytes);
     write("budgets", &[blake3::hash(bytes).as_bytes(), bytes].concat());
-    node::fuzzing::lab_files(folder.path());
+    lab::fuzzing::lab_files(folder.path());
 }
 
 pub fn account_seeds() -> Vec<Vec<u8>> {

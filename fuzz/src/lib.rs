@@ -31,7 +31,7 @@ pub const TARGETS: &[Target] = &[
     target("search_down", search_frames::down, search_frames::down_seeds),
     target("search_up", search_frames::up, search_frames::up_seeds),
     target("directory_messages", directory::fuzzing::messages, directory::fuzzing::message_seeds),
-    target("lab_messages", node::fuzzing::lab_messages, Vec::new),
+    target("lab_messages", lab::fuzzing::lab_messages, Vec::new),
     target("directory_files", lab_files::directory, directory::fuzzing::file_seeds),
     target("deposit_file", library::fuzzing::deposit_file, lab_files::deposit_seeds),
     target("index_files", index_files::check, index_files::seeds),
@@ -44,7 +44,7 @@ pub const TARGETS: &[Target] = &[
 /// What lies between TLS and the messages, and the messages of enrolment.
 fn frames(bytes: &[u8]) {
     net::fuzzing::frames(bytes);
-    net::fuzzing::call::<node::enrolment::Application>(bytes);
-    net::fuzzing::call::<node::enrolment::Decision>(bytes);
-    node::fuzzing::stripe_headers(bytes);
+    net::fuzzing::call::<net::enrolment::SignRequest>(bytes);
+    net::fuzzing::call::<net::enrolment::SignReply>(bytes);
+    net::fuzzing::stripe_headers(bytes);
 }

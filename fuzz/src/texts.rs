@@ -26,7 +26,7 @@ pub fn settings(bytes: &[u8]) {
     let _ = (admin::Invitation::load(path), Faults::load(path));
     let _ = Profile::named(&path.to_string_lossy());
     let _ = toml::from_slice::<admin::Settings>(bytes);
-    node::fuzzing::policy_file(path);
+    lab::fuzzing::policy_file(path);
 }
 
 pub fn settings_seeds() -> Vec<Vec<u8>> {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use directory::{DirectoryClient, NewLab, Roster};
+use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest};
 use net::{Authority, Identity, Role, Service, rpc};
-use node::enrolment::{Application, Decision, MAX_MESSAGE};
 use spectra::LabId;
 use tokio::sync::Mutex;
 
@@ -55,7 +55,7 @@ pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Resu
 }
 
 impl Registrar {
-    async fn decide(self: Arc<Self>, caller: Identity, application: Application) -> Decision {
+    async fn decide(self: Arc<Self>, caller: Identity, application: SignRequest) -> SignReply {
         let certificate = match caller.role {
             Role::Guest => self.admit(&caller, application.request).await,
             _ => self.renew(&caller, &application.request).await,

@@ -12,6 +12,7 @@ mod problem;
 mod request;
 mod scanner;
 mod search_log;
+pub mod server;
 
 pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
 pub use body::parse_search;

@@ -3,6 +3,7 @@
 //! Nodes use a [`DirectoryClient`]. A [`Replica`] keeps the state with openraft, and distrusts its
 //! own disk at every boot: it comes back under a new name, and votes only once it has caught up.
 
+pub mod check_in;
 mod client;
 mod era;
 mod error;

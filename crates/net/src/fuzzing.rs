@@ -74,3 +74,11 @@ pub fn frames(bytes: &[u8]) {
 pub fn call<Message: DeserializeOwned>(bytes: &[u8]) {
     let _ = rpc::decode::<(u64, Message)>(bytes);
 }
+
+/// The numbers at the start of a striped link's frames.
+pub fn stripe_headers(bytes: &[u8]) {
+    let mut arrivals = crate::striped::Arrivals::default();
+    for header in bytes.as_chunks().0 {
+        let _ = arrivals.is_first(u64::from_le_bytes(*header) >> 1);
+    }
+}

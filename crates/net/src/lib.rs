@@ -3,14 +3,14 @@
 //! An [`Endpoint`] dials and listens. Either way the result is a [`Connection`] whose peer has
 //! proved an [`Identity`], and which splits into a [`FrameSender`] and a [`FrameReceiver`].
 
-mod arrival;
 mod authority;
 mod config;
 mod connection;
 mod connection_limit;
+mod dual_clock;
 mod endpoint;
+pub mod enrolment;
 mod error;
-mod expiry;
 mod file;
 mod frame;
 #[doc(hidden)]
@@ -20,27 +20,29 @@ pub mod http;
 mod identity;
 mod link;
 mod metrics;
-mod paced_body;
 mod pool;
 mod receiver;
+mod redial;
 pub mod rpc;
 mod sender;
 mod session;
 mod socket;
+pub mod striped;
 mod tls;
 mod traffic;
-mod unsent;
 pub mod wan;
 
 pub use authority::{Authority, CertificateRequest, Credentials};
 pub use config::{NetConfig, WanConfig};
 pub use connection::Connection;
 pub use connection_limit::raise_open_file_limit;
+pub use dual_clock::DualClockInstant;
 pub use endpoint::{Endpoint, Listener};
 pub use error::{NetError, Result};
 pub use file::replace_file;
 pub use identity::{Identity, Revoked, Role, Service};
 pub use metrics::Metrics;
 pub use receiver::FrameReceiver;
+pub use redial::{redial, redial_and_report};
 pub use sender::{FrameSender, SendError};
 pub use traffic::{Lateness, Traffic};

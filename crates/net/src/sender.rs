@@ -80,6 +80,14 @@ impl FrameSender {
         Self(Arc::new(Handle(outbox)))
     }
 
+    /// For a link that must never skip a frame: if the peer is too far behind, both ends learn that
+    /// the link is broken.
+    pub fn send_or_close(&self, frame: Bytes) {
+        if self.try_send(frame).is_err() {
+            self.close();
+        }
+    }
+
     fn outbox(&self) -> &Outbox {
         &self.0.0
     }

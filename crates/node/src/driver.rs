@@ -12,7 +12,7 @@ use search::{ChildId, ChildKind, Command, ParentId, Relay, Route, Tuning, wire};
 use spectra::LabId;
 use tokio::sync::Notify;
 
-use crate::striped::{StripedLink, StripedSender};
+use net::striped::{StripedLink, StripedSender};
 
 /// For how long `spectramesh status` shows what a lab did.
 const OFFENCES_KEPT: Duration = Duration::from_secs(600);

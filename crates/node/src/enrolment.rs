@@ -4,25 +4,14 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow};
+use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest};
 use net::{CertificateRequest, Endpoint, Service, rpc};
-use serde::{Deserialize, Serialize};
 use tokio::signal::unix::Signal;
 
-pub const MAX_MESSAGE: usize = 64 << 10;
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Long enough for a registrar that runs only now and then.
 const RENEW_WITHIN: Duration = Duration::from_secs(90 * 24 * 3600);
 const CHECK_EVERY: Duration = Duration::from_secs(3600);
-
-/// The caller's certificate says what is asked: a guest's to join, and any other's to be renewed.
-#[derive(Serialize, Deserialize)]
-pub struct Application {
-    /// In PEM. It holds the public key alone.
-    pub request: String,
-}
-
-/// The certificate in PEM, or why there is none.
-pub type Decision = Result<String, String>;
 
 pub async fn apply(
     endpoint: &Endpoint,
@@ -30,7 +19,7 @@ pub async fn apply(
     request: String,
 ) -> anyhow::Result<String> {
     let client = rpc::Client::new(endpoint.clone(), registrar, Service::Enrolment, MAX_MESSAGE);
-    let decision: Decision = (client.call(&Application { request }, PATIENCE).await)
+    let decision: SignReply = (client.call(&SignRequest { request }, PATIENCE).await)
         .context("no answer from the registrar; is `spectramesh admin serve` running?")?;
     decision.map_err(|reason| anyhow!("the registrar refused: {reason}"))
 }

@@ -1,20 +1,11 @@
 //! The nodes of a mesh: thin shells that give the state machines sockets, disks and a clock.
 
 mod aggregator;
-mod bearer;
-mod check_in;
 pub mod config;
-mod dialer;
 mod driver;
-mod dual_clock;
 pub mod enrolment;
-#[doc(hidden)]
-pub mod fuzzing;
 mod gateway;
-mod lab;
 mod replica;
-mod status;
-mod striped;
 
 use std::time::{Duration, Instant};
 
@@ -83,7 +74,9 @@ async fn serve(config: &NodeConfig, role: Role, library: Option<Library>) -> any
         RoleConfig::Directory(own) => replica::run(config, own, endpoint, shutdown).await,
         RoleConfig::Gateway(own) => gateway::run(config, own, endpoint, shutdown).await,
         RoleConfig::Aggregator(own) => aggregator::run(config, own, endpoint, shutdown).await,
-        RoleConfig::Lab(own) => lab::run(config, own, library, endpoint, shutdown).await,
+        RoleConfig::Lab(own) => {
+            lab::run(own, &config.data_dir, &config.directory, library, endpoint, shutdown).await
+        }
     }
 }
 

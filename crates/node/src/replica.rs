@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use api::server::Monitored;
 use directory::{Phase, Replica, ReplicaConfig, ReplicaStatus};
 use net::{Endpoint, Metrics};
 
 use crate::config::{DirectoryConfig, NodeConfig};
-use crate::status::{self, Status};
 
 pub async fn run(
     node: &NodeConfig,
@@ -20,13 +20,13 @@ pub async fn run(
     };
     let replica = Replica::open(replica, endpoint.clone(), &node.data_dir).await?;
     let reader = Arc::new(StatusReader(replica.status_reader()));
-    status::serve_apart(config.status_listen.as_deref(), &endpoint, reader).await?;
+    api::server::serve_status(config.status_listen.as_deref(), &endpoint, reader).await?;
     Ok(replica.run(shutdown).await?)
 }
 
 struct StatusReader<Read>(Read);
 
-impl<Read: Fn() -> ReplicaStatus + Send + Sync + 'static> Status for StatusReader<Read> {
+impl<Read: Fn() -> ReplicaStatus + Send + Sync + 'static> Monitored for StatusReader<Read> {
     fn problem(&self) -> Option<String> {
         let status = self.0();
         (!status.phase.is_serving()).then_some(status.waiting_for)

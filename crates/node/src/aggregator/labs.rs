@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{bail, ensure};
 use bytes::Bytes;
 use directory::Offence;
-use net::{Connection, FrameReceiver};
+use net::{Connection, FrameReceiver, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
 use search::{ChildId, Relay, SendLimit, Up};
@@ -15,7 +15,6 @@ use spectra::LabId;
 use tokio::sync::watch;
 
 use crate::driver::Driver;
-use crate::striped;
 
 /// Decoding a larger frame would hold up the other labs, so another thread does it.
 const LARGE_FRAME_BYTES: usize = 256 << 10;

@@ -5,17 +5,16 @@ mod labs;
 
 use std::sync::Arc;
 
-use directory::{DirectoryClient, Report};
-use net::{Connection, Endpoint, Metrics, Role};
+use api::server::Monitored;
+use directory::{DirectoryClient, Report, check_in};
+use net::striped::{self, PendingStripes};
+use net::{Connection, Endpoint, Metrics, Role, redial};
+use search::wire::MAX_FRAME_BYTES;
 use search::{Relay, Route};
 
 use self::labs::LabLinks;
-use crate::check_in;
 use crate::config::{AggregatorConfig, NodeConfig};
-use crate::dialer::keep_dialling;
 use crate::driver::Driver;
-use crate::status::{self, Status};
-use crate::striped::{self, PendingStripes};
 
 pub async fn run(
     node: &NodeConfig,
@@ -27,9 +26,9 @@ pub async fn run(
     let driver = Driver::start(Relay::new(node.tuning.clone()), &node.tuning);
     let own =
         Arc::new(Aggregator { driver: driver.clone(), is_top_tier: config.parents.is_empty() });
-    status::serve_apart(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
+    api::server::serve_status(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, Arc::default(), move || Report {
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
         trouble: own.problem(),
         labs_up: own.driver.labs_up(),
         is_top_tier: own.is_top_tier,
@@ -38,8 +37,8 @@ pub async fn run(
     }));
     for parent in &config.parents {
         let driver = driver.clone();
-        tokio::spawn(keep_dialling(endpoint.clone(), parent.clone(), 1, move |mut stripes| {
-            driver.clone().serve_parent(striped::plain(stripes.remove(0)))
+        tokio::spawn(redial(endpoint.clone(), parent.clone(), 1, move |mut stripes| {
+            driver.clone().serve_parent(striped::plain(stripes.remove(0), MAX_FRAME_BYTES))
         }));
     }
 
@@ -69,7 +68,7 @@ async fn welcome(
 ) {
     let peer = connection.peer().clone();
     let outcome = if peer.role == Role::Gateway {
-        match pending_stripes.add(connection).await {
+        match pending_stripes.add(connection, MAX_FRAME_BYTES).await {
             Ok(Some(striped)) => driver.serve_parent(striped).await,
             Ok(None) => return,
             Err(error) => Err(error),
@@ -78,7 +77,7 @@ async fn welcome(
         labs.serve(lab, connection).await
     } else {
         labs.note_lower_tier();
-        driver.serve_child(peer.clone(), striped::plain(connection)).await
+        driver.serve_child(peer.clone(), striped::plain(connection, MAX_FRAME_BYTES)).await
     };
     let error = outcome.err().map(|error| format!("{error:#}"));
     tracing::info!(%peer, error, "a link ended");
@@ -89,7 +88,7 @@ struct Aggregator {
     is_top_tier: bool,
 }
 
-impl Status for Aggregator {
+impl Monitored for Aggregator {
     fn problem(&self) -> Option<String> {
         let is_cut_off = !self.is_top_tier && !self.driver.has_parent();
         is_cut_off.then(|| "no aggregator of the tier above can be reached".to_owned())

@@ -10,12 +10,11 @@ use std::time::{Duration, Instant};
 
 use compact_str::CompactString;
 use directory::{Cursor, Delta, DirectoryClient, DirectoryError};
-use net::Endpoint;
+use net::{DualClockInstant, Endpoint};
 use search::{Member, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
-use crate::dual_clock::DualClockInstant;
 
 const POLL: Duration = Duration::from_millis(500);
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.

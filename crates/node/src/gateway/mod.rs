@@ -19,24 +19,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use api::Problem;
+use api::server::Monitored;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use directory::{DirectoryClient, Report};
+use directory::{DirectoryClient, Report, check_in};
 use net::http::HttpListener;
-use net::{Endpoint, Metrics};
+use net::{Endpoint, Metrics, redial, striped};
 use parking_lot::RwLock;
+use search::wire::MAX_FRAME_BYTES;
 
 use self::directory_cache::DirectoryCache;
 use self::first_hits::FirstHits;
 use self::quotas::Quotas;
 use self::waiters::Waiters;
 use crate::config::{GatewayConfig, NodeConfig};
-use crate::dialer::keep_dialling;
 use crate::driver::Driver;
-use crate::status::{self, Status};
-use crate::striped;
-use crate::{bearer, check_in};
 
 struct Gateway {
     directory_cache: RwLock<DirectoryCache>,
@@ -75,7 +73,7 @@ pub async fn run(
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, Arc::default(), move || Report {
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
         trouble: own.problem(),
         labs_up: own.driver.labs_up(),
         first_hits: own.first_hits.recent(std::time::Instant::now()),
@@ -83,19 +81,22 @@ pub async fn run(
     }));
     for aggregator in &config.aggregators {
         let driver = gateway.driver.clone();
-        tokio::spawn(keep_dialling(
+        tokio::spawn(redial(
             endpoint.clone(),
             aggregator.clone(),
             node.tuning.stripes.max(1).into(),
             move |stripes| {
-                driver.clone().serve_child(stripes[0].peer().clone(), striped::dialled(stripes))
+                driver.clone().serve_child(
+                    stripes[0].peer().clone(),
+                    striped::dialled(stripes, MAX_FRAME_BYTES),
+                )
             },
         ));
     }
 
     let own = gateway.clone();
     let listener = listener.with_clients(move |headers| {
-        own.directory_cache.read().researcher(bearer::token(headers)?)
+        own.directory_cache.read().researcher(api::server::bearer_token(headers)?)
     });
     let router = Router::new()
         .route("/v1/search", post(search_endpoint::search))
@@ -103,7 +104,7 @@ pub async fn run(
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())
         .merge(web::router(config.example.as_deref())?)
-        .merge(status::router(endpoint, gateway))
+        .merge(api::server::status_router(endpoint, gateway))
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use POST for a search, and GET elsewhere")
         })
@@ -112,7 +113,7 @@ pub async fn run(
     Ok(())
 }
 
-impl Status for Gateway {
+impl Monitored for Gateway {
     fn problem(&self) -> Option<String> {
         let directory_cache = self.directory_cache.read();
         if !directory_cache.is_fresh() {

@@ -19,7 +19,6 @@ use super::deadline::{Deadline, USUAL_HIT_BYTES};
 use super::fair_share::Claim;
 use super::quotas::{self, out_of_memory};
 use super::{Gateway, answer, lease_refresh, request_body, selection};
-use crate::bearer;
 
 /// What a lab takes in an answer's coverage.
 const USUAL_LAB_BYTES: usize = 20;
@@ -173,7 +172,7 @@ fn too_late() -> Problem {
 }
 
 pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
-    let token = bearer::token(headers)
+    let token = api::server::bearer_token(headers)
         .ok_or_else(|| Problem::unauthorized("send the header `Authorization: Bearer TOKEN`"))?;
     let directory_cache = gateway.directory_cache.read();
     if !directory_cache.is_ready() {

@@ -1,0 +1,55 @@
+//! What the HTTP servers of all nodes share: `/healthz`, `/metrics`, and reading a token.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{HeaderMap, header};
+use axum::routing::get;
+use net::http::HttpListener;
+use net::{Endpoint, Metrics};
+
+use crate::Problem;
+
+pub trait Monitored: Send + Sync + 'static {
+    /// What keeps the node from doing its job, if anything.
+    fn problem(&self) -> Option<String>;
+    /// What its operator should know although the node does its job. A restart would not help, so
+    /// `/healthz` still answers 200.
+    fn warning(&self) -> Option<String> {
+        None
+    }
+    fn measure(&self, metrics: &mut Metrics);
+}
+
+pub fn status_router(endpoint: Endpoint, status: Arc<impl Monitored>) -> Router {
+    let checked = status.clone();
+    let health = async move || match (checked.problem(), checked.warning()) {
+        (Some(problem), _) => Err(Problem::unavailable(problem)),
+        (None, Some(warning)) => Ok(format!("ok, but {warning}\n")),
+        (None, None) => Ok("ok\n".to_owned()),
+    };
+    let metrics = async move || {
+        let mut metrics = endpoint.metrics();
+        status.measure(&mut metrics);
+        metrics.into_text()
+    };
+    Router::new().route("/healthz", get(health)).route("/metrics", get(metrics))
+}
+
+/// For nodes that have no other HTTP port.
+pub async fn serve_status(
+    address: Option<&str>,
+    endpoint: &Endpoint,
+    status: Arc<impl Monitored>,
+) -> anyhow::Result<()> {
+    if let Some(address) = address {
+        let listener = HttpListener::bind(address, endpoint).await?;
+        tokio::spawn(listener.serve(status_router(endpoint.clone(), status)));
+    }
+    Ok(())
+}
+
+pub fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}

@@ -1,0 +1,65 @@
+//! Taking a deposit back, and leaving the mesh. The steps of a withdrawal:
+//!
+//! 1. The directory records it, and from then on gateways leave the deposit out.
+//! 2. It is in this node's ledger file, and in a lab of several nodes in a second's, if that runs.
+//! 3. The curator is told.
+//! 4. Each node erases the deposit by itself, in `repair::erasing`, whenever it hears of this.
+
+use std::sync::Arc;
+
+use tokio::time::timeout;
+
+use super::commit::DIRECTORY_PATIENCE;
+use super::error::DepositError;
+use crate::store::DepositStore;
+use crate::{repair, replication};
+
+impl DepositStore {
+    /// May be repeated.
+    pub(crate) async fn withdraw(self: Arc<Self>, number: u32) -> Result<(), DepositError> {
+        let recorded = self
+            .in_this_era(move |directory| async move { directory.withdraw(number).await })
+            .await;
+        // An error may hide a success.
+        recorded
+            .inspect_err(|_| self.request_sync())
+            .map_err(|refusal| refusal.of_withdrawal(number))?;
+
+        // Only the directory knows the order of retirements.
+        let is_known = async {
+            while !self.state().ledger.is_number_withdrawn(number) {
+                repair::read_directory(&self).await;
+                self.refuse_if_left()?;
+            }
+            Ok::<_, DepositError>(())
+        };
+        let Ok(outcome) = timeout(DIRECTORY_PATIENCE, is_known).await else {
+            // The read may have been cut short between two steps.
+            self.request_sync();
+            return Err(DepositError::NotReconciled);
+        };
+        outcome?;
+        self.save_ledger().await;
+        replication::tell_retirements(&self).await.map_err(|_| DepositError::PeersUntold)?;
+        tracing::info!(deposit = number, "withdrew a deposit");
+        Ok(())
+    }
+
+    /// May be repeated. The lab's files stay: they are its operator's to keep or delete.
+    pub(crate) async fn leave(self: Arc<Self>) -> Result<(), DepositError> {
+        self.directory.leave().await.map_err(DepositError::NotRecorded)?;
+        self.note_departure().await;
+        Ok(())
+    }
+
+    pub(crate) async fn note_departure(&self) {
+        if self.state().ledger.leave() {
+            tracing::warn!("{}", DepositError::Left);
+        }
+        self.save_ledger().await;
+    }
+
+    pub(crate) fn refuse_if_left(&self) -> Result<(), DepositError> {
+        if self.state().ledger.has_left() { Err(DepositError::Left) } else { Ok(()) }
+    }
+}

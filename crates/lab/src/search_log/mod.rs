@@ -1,0 +1,212 @@
+//! Who searched this node: one row for each researcher and day, in one small file for each day.
+//!
+//! A lab sees every batch of the mesh, hundreds a second, so a line for each would cover minutes
+//! before it reached any sensible bound. A batch only adds to its row in memory. The rows are
+//! saved once a minute and never synced: a crash costs the last minute.
+
+mod row;
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io};
+
+use api::Searcher;
+use compact_str::CompactString;
+use search::{Decline, LogEntry};
+use serde::{Deserialize, Serialize};
+use spectra::SearchOptions;
+use tokio::sync::Notify;
+
+use self::row::{Row, RowOfFormat1};
+
+const VERSION: u8 = 2;
+const DAYS_KEPT: u32 = 90;
+const MAX_ROWS: usize = 10_000;
+const MAX_NAME_BYTES: usize = 128;
+/// Stands for all researchers of a day beyond [`MAX_ROWS`].
+const OTHERS: &str = "(others)";
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Rows(HashMap<CompactString, Row>);
+
+impl Rows {
+    fn add(&mut self, researcher: &str, more: Row) {
+        let researcher = &researcher[..researcher.floor_char_boundary(MAX_NAME_BYTES)];
+        let has_room = self.0.len() < MAX_ROWS || researcher == OTHERS;
+        match self.0.get_mut(researcher) {
+            Some(row) => row.add(more),
+            None if has_room => drop(self.0.insert(researcher.into(), more)),
+            None => self.add(OTHERS, more),
+        }
+    }
+}
+
+pub struct SearchLog {
+    folder: PathBuf,
+    default_options: SearchOptions,
+    /// By day. It holds more than one only around midnight, or when the clock jumps.
+    unsaved: Mutex<Vec<(u64, Rows)>>,
+    has_unsaved: Notify,
+    saving: Mutex<()>,
+}
+
+impl SearchLog {
+    pub fn in_folder(folder: PathBuf) -> SearchLog {
+        let (unsaved, has_unsaved, saving) = Default::default();
+        SearchLog {
+            folder,
+            default_options: SearchOptions::default(),
+            unsaved,
+            has_unsaved,
+            saving,
+        }
+    }
+
+    pub fn note(&self, batches: &[LogEntry], declined_fetches: &[(CompactString, Decline)]) {
+        let time = now();
+        for entry in batches {
+            let row = Row::of_batch(time, entry, &self.default_options);
+            self.note_at(time, &entry.params.researcher, row);
+        }
+        for (researcher, decline) in declined_fetches {
+            self.note_at(time, researcher, Row::of_decline(time, *decline));
+        }
+    }
+
+    fn note_at(&self, time: u64, researcher: &str, row: Row) {
+        let today = time / SECONDS_PER_DAY;
+        let mut unsaved = self.unsaved.lock().unwrap();
+        let place = unsaved.iter().position(|(day, _)| *day == today).unwrap_or_else(|| {
+            self.has_unsaved.notify_one();
+            unsaved.push((today, Rows::default()));
+            unsaved.len() - 1
+        });
+        unsaved[place].1.add(researcher, row);
+    }
+
+    /// Each node has its own moment in the minute. One batch reaches all labs together, and
+    /// thousands that then saved together would stall the machines that they share.
+    pub async fn save_forever(self: Arc<Self>) {
+        let (start, phase) = (Instant::now(), SAVE_EVERY.mul_f64(rand::random()));
+        loop {
+            self.has_unsaved.notified().await;
+            let minutes = (start.elapsed() + phase).div_duration_f64(SAVE_EVERY);
+            tokio::time::sleep(SAVE_EVERY.mul_f64(1.0 - minutes.fract())).await;
+            let log = self.clone();
+            let _ = tokio::task::spawn_blocking(move || log.save()).await;
+        }
+    }
+
+    /// Blocks.
+    pub fn save(&self) {
+        let _saving = self.saving.lock().unwrap();
+        let unsaved = std::mem::take(&mut *self.unsaved.lock().unwrap());
+        for (day, rows) in unsaved {
+            if let Err(error) = self.add_to_file(day, rows) {
+                tracing::warn!(%error, "the last minute of the search log is lost");
+            }
+        }
+    }
+
+    fn add_to_file(&self, day: u64, more: Rows) -> io::Result<()> {
+        let path = self.folder.join(format!("day-{day:06}"));
+        let mut rows = read_rows(&path);
+        more.0.into_iter().for_each(|(researcher, row)| rows.add(&researcher, row));
+        let draft = self.folder.join("draft");
+        fs::create_dir_all(&self.folder)?;
+        fs::write(&draft, postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?)?;
+        fs::rename(draft, path)?;
+        // By count and not by date, so that a jump of the clock erases nothing.
+        self.latest_first().iter().skip(DAYS_KEPT as usize).try_for_each(fs::remove_file)
+    }
+
+    /// The rows of the last `days` days on which there were searches, latest first. Blocks.
+    pub fn read(&self, days: u32) -> Vec<Searcher> {
+        self.save();
+        let files = self.latest_first().into_iter().take(days as usize);
+        let mut searchers: Vec<_> = (files.flat_map(|path| read_rows(&path).0))
+            .map(|(researcher, row)| row.describe(researcher.into()))
+            .collect();
+        searchers.sort_by(|a, b| (b.last, &a.researcher).cmp(&(a.last, &b.researcher)));
+        searchers
+    }
+
+    fn latest_first(&self) -> Vec<PathBuf> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let days = files.filter(|file| file.file_name().to_string_lossy().starts_with("day-"));
+        let mut paths: Vec<_> = days.map(|file| file.path()).collect();
+        paths.sort_by(|a, b| b.cmp(a));
+        paths
+    }
+}
+
+fn read_rows(path: &Path) -> Rows {
+    let Ok(bytes) = fs::read(path) else { return Rows::default() };
+    let rows = match bytes.split_first() {
+        Some((&VERSION, body)) => postcard::from_bytes(body).ok(),
+        Some((1, body)) => postcard::from_bytes::<Vec<(CompactString, RowOfFormat1)>>(body)
+            .ok()
+            .map(|rows| Rows(rows.into_iter().map(|(name, row)| (name, row.into())).collect())),
+        _ => None,
+    };
+    rows.unwrap_or_else(|| {
+        tracing::warn!(?path, "a day of the search log is corrupt or of a later format");
+        Rows::default()
+    })
+}
+
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn note(log: &SearchLog, time: u64, researcher: &str, spectra: u32) {
+        let entry = LogEntry { params: Arc::default(), spectra, has_after: false, outcome: Ok(0) };
+        log.note_at(time, researcher, Row::of_batch(time, &entry, &log.default_options));
+    }
+
+    #[test]
+    fn a_day_that_release_0_1_saved_is_added_to() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("day-000000"), b"\x01\x01\x03ada\x0a\x14\x02\x64").unwrap();
+        let log = SearchLog::in_folder(folder.path().into());
+        note(&log, 30, "ada", 5);
+        let row = &log.read(1)[0];
+        assert_eq!((row.first, row.last, row.batches, row.spectra), (10, 30, 3, 105));
+    }
+
+    #[test]
+    fn a_days_batches_add_up_across_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = SearchLog::in_folder(folder.path().into());
+        note(&log, 100, "ada", 200);
+        note(&log, SECONDS_PER_DAY, "ada", 1);
+        log.save();
+        let log = SearchLog::in_folder(folder.path().into());
+        note(&log, 160, "ada", 5);
+        let rows: Vec<_> =
+            log.read(7).iter().map(|row| (row.first, row.last, row.batches, row.spectra)).collect();
+        assert_eq!(rows, [(SECONDS_PER_DAY, SECONDS_PER_DAY, 1, 1), (100, 160, 2, 205)]);
+    }
+
+    #[test]
+    fn rows_and_days_are_bounded_and_no_batch_of_a_kept_day_goes_uncounted() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = SearchLog::in_folder(folder.path().into());
+        (0..MAX_ROWS + 50).for_each(|n| note(&log, 0, &format!("researcher-{n}"), 1));
+        let rows = log.read(1);
+        assert!(rows.len() <= MAX_ROWS + 1);
+        assert_eq!(rows.iter().map(|row| row.batches).sum::<u64>(), MAX_ROWS as u64 + 50);
+
+        (1..=100).for_each(|day| note(&log, day * SECONDS_PER_DAY, "ada", 1));
+        let rows = log.read(u32::MAX);
+        assert_eq!((rows.len(), rows[0].last), (DAYS_KEPT as usize, 100 * SECONDS_PER_DAY));
+    }
+}

@@ -1,0 +1,143 @@
+//! A lab's link to one of its leaves: its outline goes up, requests come down, and hits go back.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use net::{Connection, FrameReceiver, FrameSender};
+use search::{Down, HEARTBEAT, LabState, LeafLink, Route, SendLimit, Up, wire};
+use tokio::time::{sleep_until, timeout};
+
+use super::cancellation::Cancellations;
+use super::search_job::{Replies, SearchJob};
+use crate::Lab;
+use crate::store::Searchable;
+
+/// A larger lab has so many spectra in each bin that its summary would rule nothing out.
+const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
+
+/// `place` is 0 on the lab's first choice of leaf.
+pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
+    let _open = lab.store.leaf_links.open();
+    let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
+    let outcome = tokio::select! {
+        outcome = publish(&lab, &sender, place) => outcome,
+        outcome = answer(&lab, Arc::new(sender.clone()), receiver) => outcome,
+    };
+    sender.close();
+    outcome
+}
+
+/// Sends the lab's outline, offers the lab for searches, and then sends what each deposit adds.
+async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<()> {
+    let mut searchable = lab.store.searchable();
+    let mut choice = lab.route_costs.link(place);
+    let mut policy = lab.store.access.watch_policy();
+    let (mut published, mut offered) = (None, None);
+    let (mut most_published, mut next_outline) = (None, Instant::now());
+    loop {
+        let Searchable { snapshot, through, retired, is_catching_up, .. } =
+            searchable.borrow_and_update().clone();
+        // It falls when the lab starts over, after which the numbers may mean other deposits.
+        published = published.map(|published: u32| published.min(through));
+        let has_news = |published: Option<u32>| published.is_none_or(|so_far| so_far < through);
+        // An outline may wait only if the leaf knows that it lacks those deposits.
+        let may_wait = published >= most_published;
+        if has_news(published) && (next_outline <= Instant::now() || !may_wait) {
+            let (after, retired) = (published.unwrap_or(0), retired.len() as u32);
+            let with_summary =
+                lab.publishes_summary && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
+            let frame = tokio::task::spawn_blocking(move || {
+                let outline = Box::new(snapshot.outline(after, with_summary)?);
+                anyhow::Ok(wire::encode_up(&[Up::Outline { after, through, retired, outline }]))
+            });
+            let frame = frame.await??;
+            next_outline = Instant::now() + SendLimit::pause_after_outline(frame.len());
+            sender.send(frame).await?;
+            published = Some(through);
+            most_published = most_published.max(published);
+        } else {
+            // A snapshot keeps merged-away segments in memory.
+            drop(snapshot);
+        }
+        let cost = Route::cost_of(choice.cost(), is_catching_up);
+        let guard = policy.borrow_and_update().policy.guard();
+        let route = Route { lab: lab.id, cost, guard };
+        if offered.replace(route) != Some(route) {
+            let routes = vec![route];
+            sender.send(wire::encode_up(&[Up::Routes { version: 0, routes }])).await?;
+        }
+        tokio::select! {
+            changed = searchable.changed() => changed?,
+            changed = policy.changed() => changed?,
+            () = choice.changed() => {}
+            () = sleep_until(next_outline.into()), if has_news(published) => {}
+        }
+    }
+}
+
+async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> anyhow::Result<()> {
+    let (mut last_heartbeat, mut link) = (Instant::now(), LeafLink::new(lab.id));
+    let mut cancellations = Cancellations::default();
+    loop {
+        let frame = if Arc::strong_count(&replies) == 1 {
+            let frame = receiver.next().await;
+            last_heartbeat = Instant::now();
+            frame
+        } else if let Some(wait) = HEARTBEAT.checked_sub(last_heartbeat.elapsed()) {
+            let Ok(frame) = timeout(wait, receiver.next()).await else { continue };
+            frame
+        } else {
+            replies.send_or_close(wire::encode_up(&[Up::Heartbeat]));
+            last_heartbeat = Instant::now();
+            continue;
+        };
+        let Some(frame) = frame? else { return Ok(()) };
+        handle_frame(lab, &replies, &mut link, &mut cancellations, wire::decode_down(&frame)?);
+        // Lets the replies out before the next frame is searched.
+        tokio::task::yield_now().await;
+    }
+}
+
+fn handle_frame(
+    lab: &Lab,
+    replies: &Replies,
+    link: &mut LeafLink,
+    cancellations: &mut Cancellations,
+    messages: Vec<Down>,
+) {
+    let searchable = lab.store.searchable().borrow().clone();
+    let state = LabState {
+        through: searchable.through,
+        retired: &searchable.retired,
+        retired_at_least: searchable.retired_at_least,
+        damaged: searchable.damaged,
+        leased_count: &|| lab.store.leased_through(),
+    };
+    let actions = (lab.store.access)
+        .with(|access| link.handle_frame(messages, &state, access, Instant::now()));
+    lab.store.note_searches(&actions);
+    if !actions.replies.is_empty() {
+        replies.send_or_close(wire::encode_up(&actions.replies));
+    }
+    if actions.needs_sync {
+        lab.store.request_sync();
+    }
+    if let Some(catch_up_hint) = actions.catch_up_hint {
+        lab.store.hint_catch_up(catch_up_hint);
+    }
+    lab.store.load.note_frame(&actions.searches, actions.shed);
+    for (id, fetch) in actions.fetches {
+        lab.peaks_service.attend(id, fetch, searchable.clone(), FrameSender::clone(replies));
+    }
+    for requests in actions.searches {
+        let search_job = SearchJob::new(
+            requests,
+            searchable.clone(),
+            replies.clone(),
+            link.is_backed_up(),
+            cancellations,
+        );
+        lab.scheduler.search(search_job, link.queue_delay());
+    }
+    actions.cancelled.into_iter().for_each(|request| cancellations.cancel(request));
+}
