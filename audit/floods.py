@@ -148,7 +148,7 @@ class Floods:
         return self.flood([Flood(url, 9000, [request], renew=True) for url in self.urls])
 
     def idle_at_nodes(self):
-        """At the registrar and at every directory replica, while a lab joins through both."""
+        """At the registrar and at every directory replica, while nodes join through both."""
         with socket.create_server(("127.0.0.1", 0)) as probe:
             registrar = f"127.0.0.1:{probe.getsockname()[1]}"
         folder, binary = self.mesh.folder, self.mesh.binary
@@ -157,11 +157,13 @@ class Floods:
 
         def join():
             problems = []
-            for lab in ("newcomer-1", "newcomer-2", "newcomer-3"):
-                self.mesh.command("admin", "invite", lab, "--registrar", registrar, "-o", folder / f"{lab}.invitation")
-                joined = subprocess.run([binary, "join", folder / f"{lab}.invitation", "--dir", folder / lab, "--no-start"],
+            # They are nodes of a member: a new lab would be missing from answers until it was started.
+            for node in ("newcomer-1", "newcomer-2", "newcomer-3"):
+                invitation = folder / f"{node}.invitation"
+                self.mesh.command("admin", "invite", "lab-0001", "--node", node, "--registrar", registrar, "-o", invitation)
+                joined = subprocess.run([binary, "join", invitation, "--dir", folder / node, "--no-start"],
                                         capture_output=True, text=True, timeout=60)
-                problems += [f"{lab} could not join: {joined.stderr[:200]}"] if joined.returncode else []
+                problems += [f"{node} could not join: {joined.stderr[:200]}"] if joined.returncode else []
             return problems
 
         process = self.mesh.spawn([binary, "admin", "serve", "--listen", registrar, "--mesh", folder / "mesh"], "registrar")

@@ -38,6 +38,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
 | [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |
 | [admission.md](admission.md) | Refusing early and fairly |
+| [one-client.md](one-client.md) | Keeping one client from stopping the others |
 | [hiccups.md](hiccups.md) | Why a short pause cost many seconds |
 | [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
 | [full-size-run.md](full-size-run.md) | One command for each of 256 machines, an oracle that runs afterwards, and the mass slice |
@@ -48,6 +49,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [generator.md](generator.md) | Spectra hard enough to be worth measuring on |
 | [faults.md](faults.md) | What `chaos` found, and recovery times |
 | [overload.md](overload.md) | Ten failed seeds: one fault in the test, and two in the system |
+| [late-answers.md](late-answers.md) | Our clients handed on late answers |
+| [fuzzing.md](fuzzing.md) | Fourteen fuzz targets, and what they found |
 | [audit.md](audit.md) | What an independent audit found |
 | [review.md](review.md) | What an independent review found |
 

@@ -103,3 +103,4 @@ A gateway looks at the clock, and then writes. Stopped in between, it answers la
 and b690bf5 made it much smaller. To close it, a timer's signal could be aimed at the writing thread, and empty the write before
 the thread went on. We did not build that. It needs `unsafe` in the network's code, and it would still leave the time in the kernel, the
 middle of a long answer, and the way to the client. Only the client can keep a deadline whatever happens, and ours do.
+(They did not, and [now they do](late-answers.md).)

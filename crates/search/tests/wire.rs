@@ -120,3 +120,17 @@ proptest! {
         }
     }
 }
+
+/// A fuzzer found that a negative one aborted the leaf.
+#[test]
+fn a_request_with_an_impossible_tolerance_is_malformed() {
+    for ppm in [-1.0, f64::NAN, f64::INFINITY] {
+        let Down::Request(mut request) = request() else { unreachable!() };
+        Arc::make_mut(&mut request.params).options.precursor =
+            spectra::PrecursorTolerance::Ppm(ppm);
+        assert!(
+            wire::decode_down(&wire::encode_down(&[Down::Request(request)]).concat().into())
+                .is_err()
+        );
+    }
+}
