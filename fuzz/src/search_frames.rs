@@ -1,5 +1,6 @@
 //! The search protocol, as a relay, a lab and a gateway take it in.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use search::{
@@ -12,6 +13,8 @@ use spectra::{Bins, HitRef, LabId, Outline, Query};
 use crate::index_files;
 
 const LAB: LabId = LabId(0);
+
+static VIEW: LazyLock<View> = LazyLock::new(view);
 
 fn view() -> View {
     let (mut view, mut bins, query) = (View::default(), Bins::default(), index_files::query());
@@ -107,7 +110,7 @@ fn gateway(kind: ChildKind, now: Instant) -> (Coordinator, search::ChildId, Vec<
 
 fn submit(gateway: &mut Coordinator, now: Instant) {
     let packed = PackedBatch::new(&[index_files::query(), index_files::query()]);
-    let batch = view().route(BatchParams::default(), packed, &Selection::default());
+    let batch = VIEW.route(BatchParams::default(), packed, &Selection::default());
     gateway.submit(batch, now + Duration::from_secs(1), now);
 }
 
@@ -135,7 +138,7 @@ pub fn up(bytes: &[u8]) {
 
 pub fn down_seeds() -> Vec<Vec<u8>> {
     let (_, _, mut sent) = gateway(ChildKind::Aggregator, Instant::now());
-    sent.extend([Down::Cancel(1), Down::CatchUpHint(view().roster()[0].catch_up_hint())]);
+    sent.extend([Down::Cancel(1), Down::CatchUpHint(VIEW.roster()[0].catch_up_hint())]);
     vec![wire::encode_down(&sent).concat()]
 }
 
