@@ -29,36 +29,39 @@ pub(crate) struct Unsent {
     /// Where to put the charge of the response that is about to be written.
     pub next: Arc<Mutex<Vec<Charge>>>,
     charges: Vec<Charge>,
-    is_limit_raised: bool,
+    /// Between responses the limit is high. Raising it for an answer would put a system call between
+    /// the last look at the clock and the write.
+    is_limit_low: bool,
 }
 
 /// The connections that a listener accepts inherit this.
 pub(crate) fn limit_unsent_bytes(listener: SockRef<'_>) {
-    set_limit(listener, UNCHARGED_BYTES);
+    set_limit(listener, CHARGED_BYTES);
 }
 
 impl Unsent {
     pub fn before_write(&mut self, socket: &TcpStream) {
-        let mut next = self.next.lock();
-        if !next.is_empty() {
-            self.charges.append(&mut next);
-            self.is_limit_raised = true;
-            set_limit(socket.into(), CHARGED_BYTES);
-        }
+        self.charges.append(&mut self.next.lock());
+        self.keep_limit_low(socket, self.charges.is_empty());
     }
 
     /// Call it when all has been written. Ready once the charges have been dropped.
     pub fn poll_sent(&mut self, socket: &TcpStream, context: &mut Context<'_>) -> Poll<()> {
-        if std::mem::take(&mut self.is_limit_raised) {
-            set_limit(socket.into(), UNCHARGED_BYTES);
-        }
         while !self.charges.is_empty() {
+            self.keep_limit_low(socket, true);
             let has_failed = ready!(socket.poll_write_ready(context)).is_err();
             if has_failed || socket.try_io(Interest::WRITABLE, || check_writable(socket)).is_ok() {
                 self.charges.clear();
             }
         }
+        self.keep_limit_low(socket, false);
         Poll::Ready(())
+    }
+
+    fn keep_limit_low(&mut self, socket: &TcpStream, is_low: bool) {
+        if std::mem::replace(&mut self.is_limit_low, is_low) != is_low {
+            set_limit(socket.into(), if is_low { UNCHARGED_BYTES } else { CHARGED_BYTES });
+        }
     }
 
     pub fn is_empty(&self) -> bool {
