@@ -35,4 +35,5 @@ and aborted the leaf that looked up its ceilings. Only a faulty or hostile gatew
 ## What is left
 
 Most targets were still finding new coverage when they stopped, so longer runs are worth having. Those that write a folder for each input manage
-about 1,000 inputs a second. Raft's messages are decoded and not acted on. The readers for mzXML, pepXML, mzIdentML and blib came after these runs, and have no seeds.
+about 1,000 inputs a second. Raft's messages are decoded and not acted on. The readers for mzXML, pepXML, mzIdentML and blib came after these runs.
+`spectrum_files` and `search_down` then ran for 12 more core-minutes each, and found nothing. The first started from XML samples out of the tests, but from no blib.
