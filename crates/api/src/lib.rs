@@ -4,6 +4,7 @@
 mod answer;
 mod body;
 mod deposit;
+mod identification;
 mod mesh_file;
 mod openapi;
 mod peaks;
@@ -17,6 +18,10 @@ pub mod server;
 pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
 pub use body::parse_search;
 pub use deposit::{Departure, DepositList, DepositReceipt, DepositRecord, Withdrawal};
+pub use identification::{
+    Assessment, DEFAULT_FDR, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, PeptideMatch, QValues,
+    QValuesAnswer, QValuesRequest, Verdict, Winner,
+};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};

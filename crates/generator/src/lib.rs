@@ -16,6 +16,7 @@
 
 pub mod calibration;
 mod fragments;
+mod held;
 mod ions;
 mod lab;
 mod peptide;
@@ -25,6 +26,7 @@ mod random;
 mod scan;
 mod slice;
 
+pub use held::{HeldPrecursor, HeldPrecursors};
 pub use lab::{LabProfile, LabSource, lab_sizes};
 pub use queries::{QueryMix, QuerySource};
 pub use slice::MassSlice;
@@ -43,6 +45,10 @@ impl World {
     /// The spectra of one lab. Labs share popular peptides, and never a spectrum.
     pub fn lab(&self, lab_index: u32, profile: LabProfile) -> LabSource {
         LabSource::new(self.seed, lab_index, profile)
+    }
+
+    pub fn held_precursors(&self) -> HeldPrecursors {
+        HeldPrecursors::new(self.seed)
     }
 
     /// An endless stream of query spectra, none a copy of another or of a library spectrum.

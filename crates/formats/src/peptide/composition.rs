@@ -1,7 +1,7 @@
 //! A peptide taken apart, for writers and plots that need its sites and masses.
 
 use super::modification::Modification;
-use super::{PeptideError, Site, notation};
+use super::{PeptideError, Site, notation, residue_mass};
 
 /// ```
 /// let parts = spectramesh_formats::Composition::of("[Acetyl]-PEM[Oxidation]K").unwrap();
@@ -47,5 +47,19 @@ impl Composition {
             sequence: draft.residues.iter().copied().map(char::from).collect(),
             modifications: draft.modifications.iter().map(describe).collect(),
         })
+    }
+
+    /// The mass of each residue with its modifications, a terminal one going with its neighbour.
+    /// It is `None` where it is not known. A modification without a site is in none of them.
+    pub fn residue_masses(&self) -> Vec<Option<f64>> {
+        let mass_of = |residue| (residue != b'X').then(|| residue_mass(residue));
+        let mut masses: Vec<_> = self.sequence.bytes().map(mass_of).collect();
+        for modification in &self.modifications {
+            if let Some(position) = modification.position {
+                let mass = &mut masses[position.clamp(1, self.sequence.len()) - 1];
+                *mass = mass.zip(modification.mass).map(|(residue, added)| residue + added);
+            }
+        }
+        masses
     }
 }

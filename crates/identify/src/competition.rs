@@ -1,0 +1,80 @@
+//! A spectrum against its decoy.
+
+use api::{
+    Assessment, Distinct, Hit, IdentifyAnswer, PeptideMatch, Problem, QuerySpectrum, SearchAnswer,
+    SearchRequest, Verdict, Winner,
+};
+use spectra::SearchOptions;
+
+use crate::evidence::best_match;
+use crate::{decoy_of, residue_order};
+
+/// Below this margin near-isomers abound, which decoys do not model. The value is empirical.
+pub const CONFIDENT_MARGIN: f64 = 0.3;
+
+/// Fills in the isotope errors, and refuses options that would hide a match's rivals.
+pub fn search_options(request: &mut SearchRequest) -> Result<SearchOptions, Problem> {
+    request.isotope_errors.get_or_insert_with(|| vec![0, 1, 2]);
+    let (options, usual) = (request.options()?, SearchOptions::default());
+    let distinct = request.distinct.unwrap_or(Distinct::Peptide);
+    if (options.k, options.floor, distinct) != (usual.k, usual.floor, Distinct::Peptide) {
+        return Err(Problem::bad_request(
+            "a match is judged against the best 10 peptides; leave out k, distinct and min_score",
+        ));
+    }
+    Ok(options)
+}
+
+/// `answer` is that to `with_decoys(spectra)`. The decoys' hits are taken out of it.
+pub fn assess_batch(
+    spectra: &[QuerySpectrum],
+    mut answer: SearchAnswer,
+    options: &SearchOptions,
+) -> IdentifyAnswer {
+    let mut decoy_results = answer.results.split_off(spectra.len()).into_iter();
+    let assessments = (spectra.iter().zip(&answer.results))
+        .map(|(query, result)| {
+            let decoy = decoy_of(query).and_then(|decoy| Some((decoy, decoy_results.next()?.hits)));
+            let decoy = decoy.as_ref().map(|(decoy, hits)| (decoy, hits.as_slice()));
+            assess((query, &result.hits), decoy, options)
+        })
+        .collect();
+    IdentifyAnswer { search: answer, assessments }
+}
+
+/// Each side is a spectrum with its hits. The one with more evidence wins, and a tie is the decoy's.
+pub fn assess(
+    (query, hits): (&QuerySpectrum, &[Hit]),
+    decoy: Option<(&QuerySpectrum, &[Hit])>,
+    options: &SearchOptions,
+) -> Assessment {
+    let has_decoy = decoy.is_some();
+    let target = best_match(query, hits, options);
+    let decoy = decoy.and_then(|(decoy, hits)| best_match(decoy, hits, options));
+    let as_winner = |found: &PeptideMatch, decoy| Winner {
+        peptide: found.peptide.clone(),
+        margin: found.margin,
+        decoy,
+    };
+    let beats_decoy = |target: &&PeptideMatch| {
+        has_decoy && decoy.as_ref().is_none_or(|decoy| target.evidence > decoy.evidence)
+    };
+    let winner = match target.as_ref().filter(beats_decoy) {
+        Some(target) => Some(as_winner(target, false)),
+        None => decoy.as_ref().map(|decoy| as_winner(decoy, true)),
+    };
+    let verdict = match &winner {
+        _ if target.is_none() => Verdict::NoHit,
+        None => Verdict::UnknownCharge,
+        Some(winner) if winner.decoy => Verdict::DecoyWon,
+        Some(winner) if is_confident(winner) => Verdict::Confident,
+        Some(_) => Verdict::Weak,
+    };
+    let unproven_order =
+        target.as_ref().and_then(|target| residue_order::unproven(query, target, options.fragment));
+    Assessment { verdict, target, decoy, unproven_order, winner }
+}
+
+pub(crate) fn is_confident(winner: &Winner) -> bool {
+    !winner.decoy && winner.margin >= CONFIDENT_MARGIN
+}

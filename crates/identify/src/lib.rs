@@ -1,0 +1,35 @@
+//! From ranked similarities to identified peptides. No sockets, no files and no clock.
+//!
+//! The command line calls this crate directly, and the Python package and the web page reach it
+//! through a gateway, so all three give the same verdicts and q-values.
+//!
+//! 1. [`with_decoys`] adds a decoy for each spectrum of a batch, so both have the same coverage.
+//! 2. [`assess_batch`] weighs the hits by their b and y ions, and lets target and decoy compete.
+//! 3. [`q_values`] counts the decoys that won over a whole run.
+//! 4. [`Proteins`] finds the peptides in a FASTA file, and groups the proteins.
+
+mod competition;
+mod decoy;
+mod evidence;
+mod ions;
+mod proteins;
+mod q_value;
+mod residue_order;
+mod warnings;
+
+pub use competition::{CONFIDENT_MARGIN, assess, assess_batch, search_options};
+pub use decoy::{decoy_of, with_decoys};
+pub use ions::neutral_mass;
+pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins};
+pub use q_value::{fewest_targets, q_values};
+pub use warnings::warnings;
+
+/// One spelling for peptides that differ only in I and L, which have the same mass.
+pub fn peptide_key(peptide: &str) -> String {
+    let mut depth = 0;
+    let spell = |letter| {
+        depth += i32::from(letter == '[') - i32::from(letter == ']');
+        if letter == 'I' && depth == 0 { 'L' } else { letter }
+    };
+    peptide.chars().map(spell).collect()
+}

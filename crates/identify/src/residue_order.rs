@@ -1,0 +1,51 @@
+//! Which residues of a match could be in another order.
+//!
+//! Two neighbours can change places unnoticed unless an ion shows the bond between them. A library
+//! that holds only one of the two orders offers no rival, so the margin cannot tell.
+
+use api::{PeptideMatch, QuerySpectrum};
+use formats::Composition;
+use spectra::FragmentTolerance;
+
+use crate::ions;
+
+/// More than the score uses, and of any m/z, since y1 and b2 are light. Among many more peaks,
+/// noise would prove any bond.
+const PEAKS_TRUSTED: usize = 100;
+const LEAST_SHARE_OF_BASE: f64 = 0.01;
+
+/// The bare sequence in ProForma's notation for an unknown order, as in `(?LV)NELTEFAK`.
+/// `None` if every order is proven.
+pub(crate) fn unproven(
+    query: &QuerySpectrum,
+    found: &PeptideMatch,
+    tolerance: FragmentTolerance,
+) -> Option<String> {
+    let peptide = Composition::of(&found.peptide).ok()?;
+    let bonds = ions::found_at_each_bond(&peptide, found.charge, &trusted_peaks(query), tolerance);
+    let masses = peptide.residue_masses();
+    let ends = (1..=masses.len()).filter(|end| bonds.get(end - 1) != Some(&0));
+    let (mut text, mut start) = (String::new(), 0);
+    for end in ends {
+        let residues = &peptide.sequence[start..end];
+        if masses[start..end].iter().all(|mass| *mass == masses[start]) {
+            text.push_str(residues);
+        } else {
+            text.extend(["(?", residues, ")"]);
+        }
+        start = end;
+    }
+    (text != peptide.sequence).then_some(text)
+}
+
+fn trusted_peaks(query: &QuerySpectrum) -> Vec<u32> {
+    let mut peaks: Vec<_> = (query.mz.iter().zip(&query.intensity))
+        .filter(|(mz, intensity)| **intensity > 0.0 && (*mz - query.precursor_mz).abs() > 1.5)
+        .collect();
+    peaks.sort_by(|a, b| b.1.total_cmp(a.1));
+    let least = peaks.first().map_or(0.0, |base| base.1 * LEAST_SHARE_OF_BASE);
+    let trusted = peaks.iter().take(PEAKS_TRUSTED).filter(|peak| *peak.1 >= least);
+    let mut positions: Vec<_> = trusted.map(|peak| ions::position_of(*peak.0)).collect();
+    positions.sort_unstable();
+    positions
+}

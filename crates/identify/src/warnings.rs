@@ -1,0 +1,97 @@
+//! Signs that a run does not fit the settings that it was searched with.
+
+use api::{Assessment, Verdict};
+use formats::Acquisition;
+use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
+
+use crate::fewest_targets;
+
+/// Data-dependent methods isolate at most this much of the m/z range.
+const WIDEST_DDA_WINDOW: f64 = 4.5;
+/// An ion trap needs a tolerance above this, and other analysers one below it.
+const COARSE_DA: f64 = 0.2;
+/// A median of fewer errors says little.
+const FEWEST_ERRORS: usize = 10;
+/// The share of the precursor tolerance by which the median error may be off centre.
+const CENTRED_SHARE: f64 = 0.25;
+
+/// Whole sentences, each naming what to change.
+pub fn warnings(
+    run: &[(&Acquisition, &Assessment)],
+    options: &SearchOptions,
+    fdr: f64,
+) -> Vec<String> {
+    let measured = |how: fn(&Acquisition) -> bool| run.iter().filter(|each| how(each.0)).count();
+    let judged = |verdict| run.iter().filter(|each| each.1.verdict == verdict).count();
+    let is_coarse = matches!(options.fragment, FragmentTolerance::Da(da) if da > COARSE_DA);
+    let (in_trap, not_in_trap) =
+        (measured(|how| how.ion_trap == Some(true)), measured(|how| how.ion_trap == Some(false)));
+    let counted = [
+        (
+            if is_coarse { 0 } else { in_trap },
+            "were measured in an ion trap, which is too coarse for this fragment tolerance. \
+             Search them with --fragment-da 0.5.",
+        ),
+        (
+            if is_coarse { not_in_trap } else { 0 },
+            "have high-resolution fragments. --fragment-da 0.02 tells their peptides apart better.",
+        ),
+        (
+            measured(|how| how.profile == Some(true)),
+            "are profile scans, in which one ion takes many of the 50 peaks that are scored. \
+             Convert the run with msconvert --filter \"peakPicking vendor\".",
+        ),
+        (
+            measured(|how| how.isolation_width.is_some_and(|width| width > WIDEST_DDA_WINDOW)),
+            "have a wide isolation window, as in DIA, so their precursor is not a peptide's. \
+             Deconvolute the run first, for example with DIA-Umpire. --precursor-da can widen the \
+             search to the window, but then the q-values do not hold.",
+        ),
+        (
+            judged(Verdict::UnknownCharge),
+            "have hits but no known charge, so they have no decoy and cannot be identified. \
+             Convert the run with msconvert --filter chargeStatePredictor.",
+        ),
+    ];
+    let mut warnings: Vec<_> = (counted.iter().filter(|(count, _)| *count > 0))
+        .map(|(count, problem)| format!("{count} of {} spectra {problem}", run.len()))
+        .collect();
+    warnings.extend(off_centre(run, options.precursor));
+
+    let confident = judged(Verdict::Confident);
+    if confident == 0 && in_trap + not_in_trap == 0 && !is_coarse {
+        warnings.push(
+            "No match is confident. The file does not say how its fragments were measured; if it \
+             was in an ion trap, pass --fragment-da 0.5."
+                .to_owned(),
+        );
+    }
+    let (targets, fewest) = (confident + judged(Verdict::Weak), fewest_targets(fdr));
+    if confident > 0 && confident < fewest {
+        warnings.push(format!(
+            "Of {targets} matches {confident} are confident, and --fdr {fdr} takes about {fewest}. \
+             For so few spectra, go by the column `confident` and not by the q-value."
+        ));
+    }
+    warnings
+}
+
+fn off_centre(
+    run: &[(&Acquisition, &Assessment)],
+    tolerance: PrecursorTolerance,
+) -> Option<String> {
+    let PrecursorTolerance::Ppm(ppm) = tolerance else { return None };
+    let confident = run.iter().filter(|each| each.1.verdict == Verdict::Confident);
+    let mut errors: Vec<f64> =
+        confident.filter_map(|each| Some(each.1.target.as_ref()?.mass_error_ppm)).collect();
+    errors.sort_by(f64::total_cmp);
+    let median = *errors.get(errors.len() / 2)?;
+    (errors.len() >= FEWEST_ERRORS && median.abs() > CENTRED_SHARE * ppm).then(|| {
+        format!(
+            "The precursor mass error is off centre: its median is {median:+.1} ppm, with a \
+             tolerance of {ppm} ppm. Recalibrate the run, or pass --precursor-ppm {}, which guarded \
+             labs answer only if they trust you.",
+            (ppm + median.abs()).ceil()
+        )
+    })
+}
