@@ -14,6 +14,7 @@ mod access;
 mod error;
 mod failover;
 mod gateways;
+pub mod identification;
 mod lab;
 mod missing_labs;
 pub mod report;

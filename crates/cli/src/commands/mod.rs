@@ -9,6 +9,7 @@ mod chaos;
 mod demo;
 mod deposit;
 mod deposits;
+mod identify;
 mod inspect;
 mod join;
 mod leave;
@@ -30,6 +31,8 @@ pub enum Command {
     // For researchers.
     /// Search MS/MS spectra across every lab of a mesh.
     Search(Box<search::Arguments>),
+    /// Identify a run's peptides and proteins, with q-values and a report.
+    Identify(Box<identify::Arguments>),
 
     // For a lab's operator.
     /// Join a mesh with an invitation, and start the lab's node.
@@ -84,6 +87,7 @@ impl Command {
             Self::Bench(arguments) => bench::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::Search(arguments) => search::run(*arguments),
+            Self::Identify(arguments) => identify::run(*arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),

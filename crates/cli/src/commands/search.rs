@@ -20,7 +20,7 @@ use crate::connection::Connection;
 use crate::lab_selection::LabSelection;
 
 /// The exit status when --require-complete was not met. The results are written all the same.
-const INCOMPLETE: u8 = 3;
+pub(super) const INCOMPLETE: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -208,7 +208,7 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
 }
 
 /// Measured in bytes, since the number of spectra is known only at the end.
-fn progress_bar(files: &[PathBuf]) -> anyhow::Result<ProgressBar> {
+pub(super) fn progress_bar(files: &[PathBuf]) -> anyhow::Result<ProgressBar> {
     let mut bytes = 0;
     for file in files {
         bytes += file.metadata().with_context(|| format!("cannot read {}", file.display()))?.len();

@@ -7,6 +7,7 @@ mod costly;
 mod durability;
 mod exactness;
 mod fixture;
+mod identify;
 mod launcher;
 mod one_client;
 mod out_of_time;

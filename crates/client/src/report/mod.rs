@@ -4,9 +4,9 @@
 //! file. That also keeps memory flat, and a failed run never leaves half a report.
 
 mod json;
-mod mztab;
+pub(crate) mod mztab;
 mod table;
-mod tsv;
+pub(crate) mod tsv;
 
 use std::borrow::Cow;
 use std::fs::File;

@@ -13,7 +13,7 @@ use super::{Layout, Run, missing_labs, printable};
 use crate::AnsweredBatch;
 use crate::text::inert;
 
-const SOFTWARE: &str = concat!("[,, SpectraMesh, ", env!("CARGO_PKG_VERSION"), "]");
+pub const SOFTWARE: &str = concat!("[,, SpectraMesh, ", env!("CARGO_PKG_VERSION"), "]");
 #[rustfmt::skip]
 const COLUMNS: [&str; 30] = [
     "sequence", "PSM_ID", "accession", "unique", "database", "database_version", "search_engine",
@@ -101,17 +101,17 @@ impl Layout for MzTab {
     }
 }
 
-fn or_null(text: &str) -> String {
+pub fn or_null(text: &str) -> String {
     if text.trim().is_empty() { "null".to_owned() } else { printable(text).into_owned() }
 }
 
 /// For text that a lab chose: mzTab is opened in spreadsheets too.
-fn labs_text(text: &str) -> String {
+pub fn labs_text(text: &str) -> String {
     or_null(&inert(text))
 }
 
 /// The `sequence` and `modifications` cells.
-fn take_apart(peptide: &str) -> (String, String) {
+pub fn take_apart(peptide: &str) -> (String, String) {
     let Ok(Composition { sequence, modifications }) = Composition::of(peptide) else {
         return (labs_text(peptide), or_null(""));
     };

@@ -71,12 +71,12 @@ impl Layout for Tsv {
 }
 
 /// For text that a lab chose. The researcher's own ids stay as they are, for joining tables.
-fn labs_cell(text: &str) -> String {
+pub fn labs_cell(text: &str) -> String {
     cell(&inert(text)).into_owned()
 }
 
 /// Readers take a quote at the start of a cell, and only there, as quoting.
-fn cell(text: &str) -> Cow<'_, str> {
+pub fn cell(text: &str) -> Cow<'_, str> {
     let text = printable(text);
     if text.starts_with('"') { format!("\"{}\"", text.replace('"', "\"\"")).into() } else { text }
 }

@@ -1,0 +1,283 @@
+//! `spectramesh identify`: from a run to peptides and proteins, with q-values.
+
+mod reading;
+
+use std::fs;
+use std::io::{self, BufRead};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use api::{IdentifyAnswer, SearchRequest};
+use client::identification::{Checkpoint, Identification, Settings};
+use client::{Access, AnsweredBatch, Gateways, RunPlan};
+use futures::TryStreamExt;
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+
+use self::reading::{RunReader, open_fasta};
+use super::search::{INCOMPLETE, progress_bar};
+use crate::connection::Connection;
+use crate::lab_selection::LabSelection;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// MGF, mzML or mzXML, gzipped or not. The q-values are counted over all of them together.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// The folder for the tables and the report. An unfinished run there is resumed.
+    #[arg(short, long, value_name = "DIR")]
+    output: PathBuf,
+    /// Proteins to find the peptides in, gzipped or not.
+    #[arg(long, value_name = "FILE")]
+    fasta: Option<PathBuf>,
+    /// The false discovery rate up to which a confident match is identified.
+    #[arg(long, value_name = "RATE", default_value_t = api::DEFAULT_FDR)]
+    fdr: f64,
+    /// Print the counts, the coverage and the warnings as one JSON object.
+    #[arg(long)]
+    json: bool,
+    /// Leave faulty spectra out, and list them, instead of stopping.
+    #[arg(long)]
+    skip_invalid: bool,
+    /// Search everything again, even if an unfinished run could be resumed.
+    #[arg(long)]
+    restart: bool,
+    /// Ask again until every lab is covered, and exit with 3 if --time-limit passes first.
+    ///
+    /// The same command then searches only the batches that still lack a lab.
+    #[arg(long)]
+    require_complete: bool,
+    /// For how long --require-complete waits for a missing lab.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "require_complete")]
+    time_limit: u32,
+    /// How many batches are in flight at once.
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
+    parallel: u16,
+    #[command(flatten)]
+    options: Options,
+    #[command(flatten)]
+    connection: Connection,
+    /// With --mesh: as which of its researchers [default: the first].
+    #[arg(long, value_name = "NAME")]
+    researcher: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Matching")]
+struct Options {
+    /// The precursor tolerance, plus or minus [default: 20].
+    #[arg(long, value_name = "PPM", conflicts_with = "precursor_da")]
+    precursor_ppm: Option<f64>,
+    /// The precursor tolerance in m/z, in place of ppm.
+    #[arg(long, value_name = "DA")]
+    precursor_da: Option<f64>,
+    /// By how many isotope peaks a precursor may be off [default: 0,1,2].
+    #[arg(long, value_name = "LIST", value_delimiter = ',', allow_hyphen_values = true)]
+    isotope_errors: Option<Vec<i64>>,
+    /// The fragment tolerance in m/z, plus or minus; 0.5 for an ion trap [default: 0.02].
+    #[arg(long, value_name = "DA", conflicts_with = "fragment_ppm")]
+    fragment_da: Option<f64>,
+    /// The fragment tolerance in ppm, in place of m/z.
+    #[arg(long, value_name = "PPM")]
+    fragment_ppm: Option<f64>,
+    /// How long each batch waits for slow labs.
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    deadline_ms: i64,
+    #[command(flatten)]
+    labs: LabSelection,
+}
+
+impl Arguments {
+    fn settings(&self) -> anyhow::Result<Settings> {
+        ensure!(self.fdr > 0.0 && self.fdr < 1.0, "--fdr must lie between 0 and 1; 0.01 is 1%");
+        let given = &self.options;
+        let mut request = SearchRequest {
+            precursor_ppm: given.precursor_ppm,
+            precursor_da: given.precursor_da,
+            isotope_errors: given.isotope_errors.clone(),
+            fragment_da: given.fragment_da,
+            fragment_ppm: given.fragment_ppm,
+            deadline_ms: Some(given.deadline_ms),
+            ..given.labs.request()?
+        };
+        let options =
+            identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
+        let (files, fasta) = (self.files.clone(), self.fasta.clone());
+        Ok(Settings { files, fasta, fdr: self.fdr, request, options })
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (settings, folder) = (arguments.settings()?, &arguments.output);
+    // Whatever can fail at once comes before the search, which spends the labs' budgets.
+    let fasta = arguments.fasta.as_deref().map(open_fasta).transpose()?;
+    let access = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
+    let search = what_is_searched(&settings, &access)?;
+    let is_new = !folder.exists();
+    fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+
+    let outcome = identify_into_folder(&arguments, settings, access, &search, fasta);
+    if outcome.is_err() {
+        if folder.join(Checkpoint::FILE_NAME).exists() {
+            eprintln!("What was searched is kept. The same command goes on from there.");
+        } else if is_new {
+            let _ = fs::remove_dir(folder);
+        }
+    }
+    outcome
+}
+
+/// A run is resumed only if all of this is unchanged. The FASTA file and --fdr may change.
+fn what_is_searched(settings: &Settings, access: &Access) -> anyhow::Result<serde_json::Value> {
+    let mut files = Vec::new();
+    for path in &settings.files {
+        let facts = formats::open(path)?.metadata()?;
+        files.push(json!([
+            fs::canonicalize(path)?.to_string_lossy(),
+            facts.len(),
+            facts.modified()?
+        ]));
+    }
+    let options = SearchRequest { deadline_ms: None, ..settings.request.clone() };
+    let version = env!("CARGO_PKG_VERSION");
+    Ok(json!({"version": version, "files": files, "options": options, "gateways": access.urls}))
+}
+
+fn identify_into_folder(
+    arguments: &Arguments,
+    settings: Settings,
+    access: Access,
+    search: &serde_json::Value,
+    fasta: Option<impl BufRead>,
+) -> anyhow::Result<ExitCode> {
+    let folder = &arguments.output;
+    let cannot_write = || format!("cannot write in {}", folder.display());
+    let falls_short =
+        |coverage: &api::Coverage| arguments.require_complete && !coverage.has_all_wanted();
+    let is_kept =
+        |batch: &IdentifyAnswer| !arguments.restart && !falls_short(&batch.search.coverage);
+    if arguments.restart {
+        Checkpoint::open(folder, search, is_kept)
+            .and_then(Checkpoint::remove)
+            .with_context(cannot_write)?;
+    }
+    let mut checkpoint = Checkpoint::open(folder, search, is_kept).with_context(cannot_write)?;
+    let RunReader { scans, skipped, .. } =
+        search_files(arguments, &settings, access, &mut checkpoint)?;
+    ensure!(!scans.is_empty(), "there is no MS2 spectrum to search");
+
+    let mut run = Identification::new(settings, scans, checkpoint.batches())
+        .with_context(|| format!("cannot use {}", folder.join(Checkpoint::FILE_NAME).display()))?;
+    run.summary.skipped = skipped;
+    if let Some(fasta) = fasta {
+        run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
+    }
+    run.write(folder).with_context(cannot_write)?;
+    sum_up(arguments, &run);
+    if falls_short(&run.summary.coverage) {
+        eprintln!(
+            "error: some labs are still missing. The same command asks again for just the batches \
+             that lack one, and --exclude-labs searches without a lab."
+        );
+        return Ok(ExitCode::from(INCOMPLETE));
+    }
+    checkpoint.remove().with_context(cannot_write)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Searches the batches that the checkpoint lacks, and adds them to it.
+fn search_files(
+    arguments: &Arguments,
+    settings: &Settings,
+    mut access: Access,
+    checkpoint: &mut Checkpoint,
+) -> anyhow::Result<RunReader> {
+    let plan = RunPlan {
+        options: settings.request.clone(),
+        parallel: arguments.parallel.into(),
+        complete_within: (arguments.require_complete)
+            .then_some(Duration::from_secs(arguments.time_limit.into())),
+    };
+    let mut reader = RunReader::new(checkpoint.done(), arguments.skip_invalid);
+    if let done @ 1.. = checkpoint.done().len() {
+        eprintln!(
+            "Resuming: {done} batches were searched before. --restart would search them again."
+        );
+    }
+    let progress = progress_bar(&arguments.files)?;
+    let notices = progress.clone();
+    access.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
+    let gateways = Gateways::new(access)?;
+
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    std::thread::scope(|threads| {
+        let (sender, mut batches) = mpsc::channel(2);
+        let reading = threads.spawn(|| reader.read(&arguments.files, sender, &progress));
+        let searching = async {
+            let batches = futures::stream::poll_fn(move |context| batches.poll_recv(context));
+            let mut answers = std::pin::pin!(gateways.search_run(batches, &plan));
+            let mut spectra = 0;
+            while let Some(AnsweredBatch { batch, answer }) = answers.try_next().await? {
+                let targets = &batch.spectra[..batch.places.len()];
+                let assessed = identify::assess_batch(targets, answer, &settings.options);
+                checkpoint
+                    .add((batch.file, batch.places[0]), assessed)
+                    .context("cannot keep the results")?;
+                spectra += targets.len();
+                progress.set_position(batch.bytes_read);
+                progress.set_prefix(spectra.to_string());
+            }
+            anyhow::Ok(())
+        };
+        runtime.block_on(async {
+            tokio::select! {
+                biased;
+                caught = interruption() => caught.map(|()| bail!("interrupted"))?,
+                searched = searching => searched,
+            }
+        })?;
+        reading.join().expect("reading does not panic")
+    })?;
+    progress.finish_and_clear();
+    Ok(reader)
+}
+
+/// The handlers stay once the search is over, so no signal cuts the writing of the files short.
+async fn interruption() -> io::Result<()> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+fn sum_up(arguments: &Arguments, run: &Identification) {
+    eprint!("{}", run.summary);
+    for warning in &run.warnings {
+        eprintln!("warning: {warning}");
+    }
+    let counts = run.counts();
+    eprintln!(
+        "Of {} spectra, {} have hits and {} are confident. At a false discovery rate of {}, {} spectra \
+         and {} peptides are identified.",
+        run.summary.spectra,
+        run.summary.spectra_with_hits,
+        counts.confident_spectra,
+        arguments.fdr,
+        counts.identified_spectra,
+        counts.identified_peptides,
+    );
+    if let Some(groups) = counts.protein_groups {
+        eprintln!("There are {groups} protein groups.");
+    }
+    eprintln!("The report is {}.", arguments.output.join("report.html").display());
+    if arguments.json {
+        println!("{}", run.to_json());
+    }
+}

@@ -1,0 +1,142 @@
+//! The batches of an unfinished run, so that it can go on without spending labs' budgets again.
+//!
+//! The first line says which search it is, and each further line is a batch. Nothing is synced: a
+//! line that a crash tore is dropped, and its batch is searched again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufRead, BufReader, Seek, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use api::IdentifyAnswer;
+
+/// A batch's file, and the place there of its first spectrum.
+pub type BatchKey = (usize, u32);
+
+pub struct Checkpoint {
+    path: PathBuf,
+    file: File,
+    /// Where in the file each batch is.
+    lines: BTreeMap<BatchKey, Range<u64>>,
+    is_removed: bool,
+}
+
+impl Checkpoint {
+    pub const FILE_NAME: &str = "unfinished.jsonl";
+
+    /// Takes up the folder's checkpoint if it is of the same `search`, and otherwise starts afresh.
+    /// Only the batches that `is_kept` accepts count as done.
+    pub fn open(
+        folder: &Path,
+        search: &serde_json::Value,
+        is_kept: impl Fn(&IdentifyAnswer) -> bool,
+    ) -> io::Result<Checkpoint> {
+        let path = folder.join(Self::FILE_NAME);
+        let mut file = File::options().read(true).append(true).create(true).open(&path)?;
+        // Some network file systems have no locks, which is no reason to stop.
+        if let Err(TryLockError::WouldBlock) = file.try_lock() {
+            return Err(io::Error::other("another run is writing there; give -o another folder"));
+        }
+        let (head, mut lines, mut end) = (format!("{search}\n"), BTreeMap::new(), 0);
+        let (mut reader, mut line) = (BufReader::new(&file), Vec::new());
+        reader.read_until(b'\n', &mut line)?;
+        let mut is_sound = line == head.as_bytes();
+        while is_sound {
+            end += line.len() as u64;
+            line.clear();
+            reader.read_until(b'\n', &mut line)?;
+            let batch = parse(&line).ok().filter(|_| line.ends_with(b"\n"));
+            is_sound = batch.is_some();
+            if let Some((key, _)) = batch.filter(|(_, answer)| is_kept(answer)) {
+                lines.insert(key, end..end + line.len() as u64);
+            }
+        }
+        file.set_len(end)?;
+        if end == 0 {
+            file.write_all(head.as_bytes())?;
+        }
+        Ok(Checkpoint { path, file, lines, is_removed: false })
+    }
+
+    pub fn done(&self) -> BTreeSet<BatchKey> {
+        self.lines.keys().copied().collect()
+    }
+
+    /// Of each spectrum's hits, only that of its best match is kept.
+    pub fn add(&mut self, key: BatchKey, mut answer: IdentifyAnswer) -> io::Result<()> {
+        for (result, assessment) in answer.search.results.iter_mut().zip(&answer.assessments) {
+            let best =
+                assessment.target.as_ref().map(|best| result.hits.swap_remove(best.rank - 1));
+            result.hits = best.into_iter().collect();
+        }
+        let mut line = serde_json::to_vec(&(key, answer))?;
+        line.push(b'\n');
+        self.file.write_all(&line)?;
+        let end = self.file.stream_position()?;
+        self.lines.insert(key, end - line.len() as u64..end);
+        Ok(())
+    }
+
+    /// In the order of the run's files.
+    pub fn batches(&self) -> impl Iterator<Item = io::Result<IdentifyAnswer>> {
+        self.lines.values().map(|place| {
+            let mut line = vec![0; (place.end - place.start) as usize];
+            self.file.read_exact_at(&mut line, place.start)?;
+            Ok(parse(&line)?.1)
+        })
+    }
+
+    pub fn remove(mut self) -> io::Result<()> {
+        self.is_removed = true;
+        fs::remove_file(&self.path)
+    }
+}
+
+/// A checkpoint without a batch is of no use to anybody.
+impl Drop for Checkpoint {
+    fn drop(&mut self) {
+        if self.lines.is_empty() && !self.is_removed {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+fn parse(line: &[u8]) -> serde_json::Result<(BatchKey, IdentifyAnswer)> {
+    serde_json::from_slice(line)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_torn_batch_is_searched_again_and_another_search_starts_afresh() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(Checkpoint::FILE_NAME);
+        let open = |search: &str| Checkpoint::open(folder.path(), &json!(search), |_| true);
+        let answer = |deposits: u32| {
+            let coverage = json!({"covered": {"hill": deposits}, "missing": {}});
+            let answer = json!({"status": "complete", "coverage": coverage, "results": [], "assessments": []});
+            serde_json::from_value::<IdentifyAnswer>(answer).unwrap()
+        };
+        let mut first = open("run").unwrap();
+        first.add((0, 100), answer(1)).unwrap();
+        first.add((0, 0), answer(2)).unwrap();
+        assert!(open("run").is_err());
+        first.file.set_len(path.metadata().unwrap().len() - 1).unwrap();
+        drop(first);
+
+        let mut second = open("run").unwrap();
+        assert_eq!(second.done(), [(0, 100)].into());
+        second.add((0, 0), answer(3)).unwrap();
+        assert_eq!(Vec::from_iter(second.batches().map(Result::unwrap)), [answer(3), answer(1)]);
+        drop(second);
+
+        assert!(open("other run").unwrap().done().is_empty());
+        assert!(!path.exists());
+    }
+}

@@ -1,0 +1,141 @@
+//! The report: one page that loads nothing and runs nothing, so it can be mailed or archived.
+
+use std::io::{self, Write};
+
+use super::histogram::Histogram;
+use super::{Identification, Psm};
+
+const PEPTIDES_SHOWN: usize = 200;
+const HEAD: &str = r#"<!doctype html>
+<html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<title>SpectraMesh identification report</title>
+<style>
+body { max-width: 1000px; margin: 2em auto; padding: 0 1em; font: 15px/1.5 system-ui, sans-serif; color: #17222d; }
+h2 { margin-top: 1.6em; }
+.row { display: flex; flex-wrap: wrap; gap: 16px; }
+.count { flex: 1 0 110px; padding: 10px 14px; border-radius: 10px; background: #e3f4f1; }
+.count b { display: block; font-size: 26px; }
+.warning { padding: 10px 14px; border-radius: 10px; background: #fff0e4; }
+figure { flex: 1 1 400px; margin: 0; }
+figcaption, th, text { color: #5f6f7f; fill: #5f6f7f; font-size: 13px; }
+.grid { stroke: #e1e6eb; }
+.mark { stroke: #17222d; stroke-dasharray: 4; }
+.target { fill: #0f766e55; stroke: #0f766e; }
+.decoy { fill: #c2410c44; stroke: #c2410c; }
+pre { white-space: pre-wrap; }
+table { border-collapse: collapse; }
+th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #e1e6eb; text-align: left; overflow-wrap: anywhere; }
+</style>
+<h1>SpectraMesh identification report</h1>"#;
+
+pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    writeln!(out, "{HEAD}")?;
+    counts(run, out)?;
+    for warning in &run.warnings {
+        writeln!(out, r#"<p class="warning">{}"#, escape(warning))?;
+    }
+    plots(run, out)?;
+    let class = if run.summary.coverage.has_all_wanted() { "" } else { "warning" };
+    let coverage = escape(&run.summary.to_string());
+    writeln!(out, r#"<h2>Coverage</h2><pre class="{class}">{coverage}</pre>"#)?;
+    writeln!(out, "<details><summary>Each lab</summary>")?;
+    let labs = &run.summary.coverage;
+    let missing = labs.missing.iter().map(|(lab, why)| [lab.clone(), format!("missing: {why}")]);
+    let covered = labs.covered.iter().map(|(lab, count)| [lab.clone(), count.to_string()]);
+    table(out, ["Lab", "Deposits searched"], missing.chain(covered))?;
+    writeln!(out, "</details><h2>Settings</h2>")?;
+    let settings =
+        run.settings.to_json().into_iter().map(|(name, value)| [name, value.to_string()]);
+    table(out, ["Setting", "Value"], settings)?;
+    peptides(run, out)
+}
+
+fn counts(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let counts = run.counts();
+    writeln!(out, r#"<div class="row">"#)?;
+    for (count, what) in [
+        (Some(run.summary.spectra), "spectra searched"),
+        (Some(run.summary.spectra_with_hits), "have a hit"),
+        (Some(counts.confident_spectra), "are confident"),
+        (Some(counts.identified_spectra), "are identified"),
+        (Some(counts.identified_peptides), "peptides identified"),
+        (counts.protein_groups, "protein groups"),
+    ] {
+        if let Some(count) = count {
+            writeln!(out, r#"<div class="count"><b>{count}</b>{what}</div>"#)?;
+        }
+    }
+    writeln!(
+        out,
+        "</div><p>A match is confident if it beats its decoy and has a margin of {}. It is \
+         identified if its q-value is at most {} too. Decoys do not model near-isomers, such as two \
+         residues in the other order, or labels that are wrong throughout a library. I and L count \
+         as the same. Protein groups have no error rate of their own.",
+        identify::CONFIDENT_MARGIN,
+        run.settings.fdr
+    )
+}
+
+fn plots(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let margins = |decoy: bool| {
+        let winners = run.spectra.iter().filter_map(|each| each.assessment.winner.as_ref());
+        winners.filter(|winner| winner.decoy == decoy).map(|winner| winner.margin).collect()
+    };
+    writeln!(out, r#"<h2>Scores and mass errors</h2><div class="row"><figure>"#)?;
+    let series = &[("target", margins(false)), ("decoy", margins(true))];
+    Histogram { axis: "Margin", range: 0.0..1.0, series, mark: identify::CONFIDENT_MARGIN }
+        .write(out)?;
+    writeln!(
+        out,
+        "<figcaption>Targets (green) and decoys (orange) that won. Confident matches lie right of \
+         the line. Counts are on a square-root scale.</figcaption></figure><figure>"
+    )?;
+    let errors: Vec<_> =
+        run.psms().filter(Psm::is_confident).map(|psm| psm.target.mass_error_ppm).collect();
+    let reach =
+        errors.iter().fold(20.0, |most, error| ((error.abs() / 10.0).ceil() * 10.0).max(most));
+    let (axis, series) = ("Precursor mass error, ppm", &[("target", errors)]);
+    Histogram { axis, range: -reach..reach, series, mark: 0.0 }.write(out)?;
+    writeln!(
+        out,
+        "<figcaption>Confident matches, after allowing for the isotope peak.</figcaption></figure></div>"
+    )
+}
+
+fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    writeln!(
+        out,
+        "<h2>Confident peptides</h2><p>The best {PEPTIDES_SHOWN} at most; peptides.tsv has all. The \
+         ions do not prove the order of the residues within <code>(?…)</code>."
+    )?;
+    let peptides = run.peptides().into_iter().filter(|peptide| peptide.best().is_confident());
+    let rows = peptides.take(PEPTIDES_SHOWN).map(|peptide| {
+        let Psm { spectrum, target, .. } = peptide.best();
+        [
+            target.peptide.clone(),
+            format!("{:.4}", spectrum.q_values.peptide_q_value),
+            peptide.0.iter().filter(|psm| psm.is_confident()).count().to_string(),
+            spectrum.assessment.unproven_order.clone().unwrap_or_default(),
+            peptide.labs().replace(';', ", "),
+        ]
+    });
+    table(out, ["Peptide", "q-value", "Spectra", "Unproven order", "Labs"], rows)
+}
+
+fn table<const N: usize>(
+    out: &mut dyn Write,
+    head: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> io::Result<()> {
+    writeln!(out, "<table><tr><th>{}", head.join("<th>"))?;
+    for row in rows {
+        writeln!(out, "<tr><td>{}", row.map(|cell| escape(&cell)).join("<td>"))?;
+    }
+    writeln!(out, "</table>")
+}
+
+/// For text between tags; none from outside goes into an attribute.
+fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
+}

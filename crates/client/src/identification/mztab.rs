@@ -1,0 +1,166 @@
+//! mzTab 1.0, in summary mode: the protein groups, and a PSM row for each confident spectrum and
+//! protein. Peptide q-values are in the PSM rows, since a peptide section is for quantification.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+
+use formats::Composition;
+use identify::{Occurrence, ProteinGroup};
+use reqwest::Url;
+
+use super::tsv::{Column, best_peptide_q_value, groups, table};
+use super::{Identification, Psm};
+use crate::report::mztab::{SOFTWARE, labs_text, or_null, take_apart};
+use crate::text::printable;
+
+struct Row<'a> {
+    number: usize,
+    psm: Psm<'a>,
+    place: Option<&'a Occurrence>,
+}
+
+pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    metadata(run, out)?;
+    if !run.proteins.groups.is_empty() {
+        proteins(run, out)?;
+    }
+    psms(run, out)
+}
+
+fn null<Row>(_: &Row) -> String {
+    "null".to_owned()
+}
+
+fn database(run: &Identification) -> String {
+    let name = run.settings.fasta.as_ref().and_then(|path| path.file_name());
+    or_null(&name.unwrap_or_default().to_string_lossy())
+}
+
+fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let mut line = |key: &str, value: &str| writeln!(out, "MTD\t{key}\t{}", printable(value));
+    line("mzTab-version", "1.0.0")?;
+    line("mzTab-mode", "Summary")?;
+    line("mzTab-type", "Identification")?;
+    let coverage = run.summary.to_string();
+    line("description", &format!("Confident spectral library matches. {}", coverage.trim()))?;
+    line("software[1]", SOFTWARE)?;
+    for ((name, value), number) in run.settings.to_json().iter().zip(1..) {
+        line(&format!("software[1]-setting[{number}]"), &format!("{name} = {value}"))?;
+    }
+    if !run.proteins.groups.is_empty() {
+        line("protein_search_engine_score[1]", "[,, best peptide q-value, ]")?;
+    }
+    line("psm_search_engine_score[1]", "[MS, MS:1002354, PSM-level q-value, ]")?;
+    line("psm_search_engine_score[2]", "[,, SpectraMesh margin, ]")?;
+    line("psm_search_engine_score[3]", "[,, SpectraMesh cosine, ]")?;
+    line("fixed_mod[1]", "[MS, MS:1002453, No fixed modifications searched, ]")?;
+
+    // A library search has no list of modifications, so these are the ones that it found.
+    let peptides = run.psms().filter(Psm::is_confident).map(|psm| &psm.target.peptide);
+    let placed = peptides.flat_map(|each| Composition::of(each)).flat_map(|it| it.modifications);
+    let found: BTreeSet<_> = placed.filter_map(|each| Some((each.unimod?, each.name))).collect();
+    if found.is_empty() {
+        line("variable_mod[1]", "[MS, MS:1002454, No variable modifications searched, ]")?;
+    }
+    for ((accession, name), number) in found.iter().zip(1..) {
+        let name = name.replace([',', '[', ']'], " ");
+        line(
+            &format!("variable_mod[{number}]"),
+            &format!("[UNIMOD, UNIMOD:{accession}, {name}, ]"),
+        )?;
+    }
+    for (file, number) in run.settings.files.iter().zip(1..) {
+        let location = Url::from_file_path(std::path::absolute(file)?);
+        line(&format!("ms_run[{number}]-location"), location.as_ref().map_or("null", Url::as_str))?;
+    }
+    writeln!(out, "COM\tThe coverage of the run: {}", serde_json::to_string(&run.summary.coverage)?)
+}
+
+fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let first = |group: &ProteinGroup| &run.proteins.proteins[group.proteins[0]];
+    let columns: &[Column<(&ProteinGroup, Vec<Psm>)>] = &[
+        ("accession", &|(group, _)| labs_text(&first(group).accession)),
+        ("description", &|(group, _)| labs_text(&first(group).description)),
+        ("taxid", &null),
+        ("species", &null),
+        ("database", &|_| database(run)),
+        ("database_version", &null),
+        ("search_engine", &|_| SOFTWARE.to_owned()),
+        ("best_search_engine_score[1]", &|(_, psms)| best_peptide_q_value(psms).to_string()),
+        ("ambiguity_members", &|(group, _)| {
+            labs_text(&run.accessions(group.proteins[1..].iter().copied()).join(","))
+        }),
+        ("modifications", &null),
+        ("protein_coverage", &|(group, _)| format!("{:.4}", first(group).coverage)),
+    ];
+    table(out, ["\nPRH\t", "PRT\t"], columns, groups(run))
+}
+
+fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let leaders: BTreeSet<_> = run.proteins.groups.iter().map(|group| group.proteins[0]).collect();
+    let mut rows = Vec::new();
+    for (psm, number) in run.psms().filter(Psm::is_confident).zip(1..) {
+        let places = run.occurrences(&psm.target.peptide).iter();
+        let mut places: Vec<_> =
+            places.filter(|it| leaders.contains(&it.protein)).map(Some).collect();
+        places.resize(places.len().max(1), None);
+        rows.extend(places.into_iter().map(|place| Row { number, psm, place }));
+    }
+    let placed =
+        |row: &Row, fill: &dyn Fn(&Occurrence) -> String| row.place.map_or(null(row), fill);
+    let length = |row: &Row| take_apart(&row.psm.target.peptide).0.len();
+    let is_unique = |row: &Row| run.occurrences(&row.psm.target.peptide).len() == 1;
+    let columns: &[Column<Row>] = &[
+        ("sequence", &|row| take_apart(&row.psm.target.peptide).0),
+        ("PSM_ID", &|row| row.number.to_string()),
+        ("accession", &|row| {
+            placed(row, &|at| labs_text(&run.proteins.proteins[at.protein].accession))
+        }),
+        ("unique", &|row| placed(row, &|_| u8::from(is_unique(row)).to_string())),
+        ("database", &|_| database(run)),
+        ("database_version", &null),
+        ("search_engine", &|_| SOFTWARE.to_owned()),
+        ("search_engine_score[1]", &|row| row.psm.spectrum.q_values.q_value.to_string()),
+        ("search_engine_score[2]", &|row| row.psm.target.margin.to_string()),
+        ("search_engine_score[3]", &|row| row.psm.target.score.to_string()),
+        ("modifications", &|row| take_apart(&row.psm.target.peptide).1),
+        ("retention_time", &|row| {
+            let seconds = row.psm.spectrum.scan.acquisition.retention_time_s;
+            seconds.map_or(null(row), |seconds| format!("{seconds:.3}"))
+        }),
+        ("charge", &|row| row.psm.target.charge.to_string()),
+        ("exp_mass_to_charge", &|row| row.psm.spectrum.scan.precursor_mz.to_string()),
+        ("calc_mass_to_charge", &|row| format!("{:.5}", row.psm.target.calculated_mz)),
+        ("spectra_ref", &|row| spectra_ref(run, &row.psm)),
+        ("pre", &|row| placed(row, &|at| at.before.to_string())),
+        ("post", &|row| placed(row, &|at| at.after.to_string())),
+        ("start", &|row| placed(row, &|at| at.start.to_string())),
+        ("end", &|row| placed(row, &|at| (at.start + length(row) - 1).to_string())),
+        ("opt_global_query_id", &|row| or_null(&row.psm.spectrum.id)),
+        ("opt_global_proforma", &|row| labs_text(&row.psm.target.peptide)),
+        ("opt_global_identified", &|row| {
+            u8::from(row.psm.spectrum.q_values.identified).to_string()
+        }),
+        ("opt_global_peptide_q_value", &|row| {
+            row.psm.spectrum.q_values.peptide_q_value.to_string()
+        }),
+        ("opt_global_unproven_order", &|row| {
+            or_null(row.psm.spectrum.assessment.unproven_order.as_deref().unwrap_or_default())
+        }),
+        ("opt_global_mass_error_ppm", &|row| format!("{:.2}", row.psm.target.mass_error_ppm)),
+        ("opt_global_isotope_error", &|row| row.psm.target.isotope_error.to_string()),
+        ("opt_global_lab", &|row| labs_text(&row.psm.hit.lab)),
+        ("opt_global_deposit", &|row| row.psm.hit.deposit.to_string()),
+        ("opt_global_index", &|row| row.psm.hit.index.to_string()),
+    ];
+    table(out, ["\nPSH\t", "PSM\t"], columns, rows)
+}
+
+fn spectra_ref(run: &Identification, psm: &Psm) -> String {
+    let scan = &psm.spectrum.scan;
+    let name = run.settings.files[scan.file].to_string_lossy().to_lowercase();
+    match name.contains(".mzml") {
+        true => format!("ms_run[{}]:{}", scan.file + 1, or_null(&psm.spectrum.id)),
+        false => format!("ms_run[{}]:index={}", scan.file + 1, scan.place),
+    }
+}

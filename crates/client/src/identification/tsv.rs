@@ -1,0 +1,133 @@
+//! The tables of spectra, peptides and proteins: plain rectangles, with no comment lines.
+
+use std::collections::HashMap;
+use std::io::{self, Write};
+
+use identify::ProteinGroup;
+
+use super::{Identification, Peptide, Psm, sequence_of};
+use crate::report::tsv::{cell, labs_cell};
+
+/// A column's name, and how to fill its cell.
+pub(super) type Column<'a, Row> = (&'a str, &'a dyn Fn(&Row) -> String);
+
+/// Each line starts with its prefix, as mzTab's do.
+pub(super) fn table<Row>(
+    out: &mut dyn Write,
+    [head_prefix, row_prefix]: [&str; 2],
+    columns: &[Column<Row>],
+    rows: impl IntoIterator<Item = Row>,
+) -> io::Result<()> {
+    writeln!(out, "{head_prefix}{}", Vec::from_iter(columns.iter().map(|each| each.0)).join("\t"))?;
+    for row in rows {
+        let cells: Vec<_> = columns.iter().map(|(_, fill)| fill(&row)).collect();
+        writeln!(out, "{row_prefix}{}", cells.join("\t"))?;
+    }
+    Ok(())
+}
+
+fn retention_time(psm: &Psm) -> String {
+    let seconds = psm.spectrum.scan.acquisition.retention_time_s;
+    seconds.map(|seconds| format!("{seconds:.3}")).unwrap_or_default()
+}
+
+fn unproven_order(psm: &Psm) -> String {
+    psm.spectrum.assessment.unproven_order.clone().unwrap_or_default()
+}
+
+pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let contact = |lab| run.summary.contacts.get(lab).map_or("", String::as_str);
+    let columns: &[Column<Psm>] = &[
+        ("file", &|psm| cell(&run.settings.files[psm.spectrum.scan.file].to_string_lossy()).into()),
+        ("id", &|psm| cell(&psm.spectrum.id).into()),
+        ("peptide", &|psm| labs_cell(&psm.target.peptide)),
+        ("charge", &|psm| psm.target.charge.to_string()),
+        ("q_value", &|psm| psm.spectrum.q_values.q_value.to_string()),
+        ("identified", &|psm| psm.spectrum.q_values.identified.to_string()),
+        ("confident", &|psm| psm.is_confident().to_string()),
+        ("verdict", &|psm| psm.spectrum.assessment.verdict.as_str().to_owned()),
+        ("unproven_order", &unproven_order),
+        ("peptide_q_value", &|psm| psm.spectrum.q_values.peptide_q_value.to_string()),
+        ("margin", &|psm| format!("{:.6}", psm.target.margin)),
+        ("evidence", &|psm| format!("{:.6}", psm.target.evidence)),
+        ("score", &|psm| format!("{:.6}", psm.target.score)),
+        ("matched_ions", &|psm| psm.target.matched_ions.to_string()),
+        ("retention_time_s", &retention_time),
+        ("query_mz", &|psm| psm.spectrum.scan.precursor_mz.to_string()),
+        ("calculated_mz", &|psm| format!("{:.5}", psm.target.calculated_mz)),
+        ("mass_error_ppm", &|psm| format!("{:.2}", psm.target.mass_error_ppm)),
+        ("isotope_error", &|psm| psm.target.isotope_error.to_string()),
+        ("proteins", &|psm| labs_cell(&run.proteins_of(&psm.target.peptide).join(";"))),
+        ("lab", &|psm| labs_cell(&psm.hit.lab)),
+        ("deposit", &|psm| psm.hit.deposit.to_string()),
+        ("index", &|psm| psm.hit.index.to_string()),
+        ("usi", &|psm| labs_cell(psm.hit.usi.as_deref().unwrap_or_default())),
+        ("contact", &|psm| labs_cell(contact(&psm.hit.lab))),
+        ("missing_lab_count", &|psm| psm.spectrum.labs_missing.to_string()),
+    ];
+    table(out, ["", ""], columns, run.psms())
+}
+
+pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let identified = |psm: &&Psm| psm.spectrum.q_values.identified;
+    let columns: &[Column<Peptide>] = &[
+        ("peptide", &|it| labs_cell(&it.best().target.peptide)),
+        ("q_value", &|it| it.best().spectrum.q_values.peptide_q_value.to_string()),
+        ("identified", &|it| it.best().spectrum.q_values.peptide_identified.to_string()),
+        ("confident", &|it| it.best().is_confident().to_string()),
+        ("unproven_order", &|it| unproven_order(&it.best())),
+        ("spectra", &|it| it.0.len().to_string()),
+        ("identified_spectra", &|it| it.0.iter().filter(identified).count().to_string()),
+        ("best_id", &|it| cell(&it.best().spectrum.id).into()),
+        ("charge", &|it| it.best().target.charge.to_string()),
+        ("margin", &|it| format!("{:.6}", it.best().target.margin)),
+        ("retention_time_s", &|it| retention_time(&it.best())),
+        ("mass_error_ppm", &|it| format!("{:.2}", it.best().target.mass_error_ppm)),
+        ("proteins", &|it| labs_cell(&run.proteins_of(&it.best().target.peptide).join(";"))),
+        ("labs", &|it| labs_cell(&it.labs())),
+    ];
+    table(out, ["", ""], columns, run.peptides())
+}
+
+/// Each protein group with its confident spectra.
+pub(super) fn groups(run: &Identification) -> Vec<(&ProteinGroup, Vec<Psm<'_>>)> {
+    let mut by_sequence: HashMap<String, Vec<Psm>> = HashMap::new();
+    for psm in run.psms().filter(Psm::is_confident) {
+        by_sequence
+            .entry(sequence_of(&psm.target.peptide).unwrap_or_default())
+            .or_default()
+            .push(psm);
+    }
+    let psms_of = |group: &ProteinGroup| {
+        group.sequences.iter().flat_map(|sequence| &by_sequence[sequence]).copied().collect()
+    };
+    run.proteins.groups.iter().map(|group| (group, psms_of(group))).collect()
+}
+
+pub(super) fn best_peptide_q_value(psms: &[Psm]) -> f64 {
+    psms.iter().map(|psm| psm.spectrum.q_values.peptide_q_value).fold(1.0, f64::min)
+}
+
+pub(super) fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
+    let names = |proteins: &[usize]| labs_cell(&run.accessions(proteins.iter().copied()).join(";"));
+    let first = |group: &ProteinGroup| &run.proteins.proteins[group.proteins[0]];
+    let is_identified = |psm: &Psm| psm.spectrum.q_values.peptide_identified;
+    let columns: &[Column<(&ProteinGroup, Vec<Psm>)>] = &[
+        ("proteins", &|(group, _)| names(&group.proteins)),
+        ("description", &|(group, _)| labs_cell(&first(group).description)),
+        ("has_identified_peptide", &|(_, psms)| psms.iter().any(is_identified).to_string()),
+        ("best_peptide_q_value", &|(_, psms)| best_peptide_q_value(psms).to_string()),
+        ("peptides", &|(group, _)| group.sequences.len().to_string()),
+        ("unique_peptides", &|(group, _)| group.unique_sequences.to_string()),
+        ("confident_spectra", &|(_, psms)| psms.len().to_string()),
+        ("coverage", &|(group, _)| format!("{:.4}", first(group).coverage)),
+        ("subset_proteins", &|(group, _)| names(&group.subsets)),
+        ("sequences", &|(_, psms)| {
+            let mut peptides: Vec<_> = psms.iter().map(|psm| psm.target.peptide.as_str()).collect();
+            peptides.sort_unstable();
+            peptides.dedup();
+            labs_cell(&peptides.join(";"))
+        }),
+    ];
+    table(out, ["", ""], columns, groups(run))
+}
