@@ -147,7 +147,10 @@ impl Shedder {
             self.last_miss = Some(now);
         }
         match outcome {
-            Outcome::Covered => self.epoch.served += pending.work,
+            // What the lab declines was counted as offered, too.
+            Outcome::Covered | Outcome::Missing(Reason::Declined(_)) => {
+                self.epoch.served += pending.work;
+            }
             Outcome::Missing(Reason::Deadline | Reason::Overloaded) => self.last_miss = Some(now),
             _ => {}
         }
@@ -213,5 +216,44 @@ impl Shedder {
 impl Epoch {
     fn new(started: Instant, queue: Duration) -> Epoch {
         Epoch { started, offered: 0.0, served: 0.0, shortest_queue: queue }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Decline;
+
+    /// The share of its time for which a lab works that could search a third of what it allows.
+    fn utilisation(declined_of_ten: u64) -> f64 {
+        let start = Instant::now();
+        let (mut shedder, mut replies) = (Shedder::new(start), VecDeque::new());
+        let search_time = ms(60) / (10 - declined_of_ten) as u32;
+        let (mut free_at, mut worked) = (start, Duration::ZERO);
+        for id in 0..15_000 {
+            let now = start + ms(2 * id);
+            while let Some((at, id)) = replies.pop_front_if(|(at, _)| *at <= now) {
+                shedder.handle_reply(id, Outcome::Covered, at);
+            }
+            let (percentile, expires) = ((id as f64 * 0.618).fract(), now + ms(900));
+            let offer = Offer { id, spectra: 1, work: 1.0, percentile, due: now, expires };
+            if !shedder.admit(&offer, now) {
+                continue;
+            }
+            if id % 10 < declined_of_ten {
+                shedder.handle_reply(id, Outcome::Missing(Reason::Declined(Decline::Access)), now);
+            } else {
+                free_at = free_at.max(now) + search_time;
+                replies.push_back((free_at, id));
+                worked += search_time * u32::from(id >= 5000);
+            }
+        }
+        worked.div_duration_f64(ms(20_000))
+    }
+
+    #[test]
+    fn requests_that_a_slow_lab_declines_take_none_of_its_capacity() {
+        let shares = [0, 8].map(utilisation);
+        assert!(shares.iter().all(|&share| share > 0.9), "{shares:?}");
     }
 }
