@@ -104,3 +104,19 @@ fn one_frame_cannot_keep_a_leaf_busy() {
     assert!(!is_read(&[outline(0), outline(0)]));
     assert!(!is_read(&vec![Up::Heartbeat; 1 << 20]));
 }
+
+/// Behind a one-way cut, a lab still publishes its deposits, and answers nothing.
+#[test]
+fn only_an_answer_ends_a_labs_probation() {
+    let (mut leaf, pin) = (Leaf::new(0), Pin { deposits: 3, retired: 0, after: 0 });
+    assert!(leaf.request(pin).is_some());
+    for _ in 0..400 {
+        leaf.now += Duration::from_millis(5);
+        leaf.relay.poll(leaf.now);
+    }
+    let routes = Up::Routes { version: 0, routes: vec![Route::new(LabId(0), 0)] };
+    for (message, is_offered) in [(outline(0), false), (routes, false), (Up::Pong(0), true)] {
+        leaf.relay.handle_child_message(leaf.lab, message, leaf.now);
+        assert_eq!(leaf.relay.routes().contains(&Route::new(LabId(0), 0)), is_offered);
+    }
+}

@@ -43,7 +43,7 @@ pub(super) enum Health {
     Live,
     /// Overdue: its work is hedged.
     Suspect,
-    /// On probation: it gets no work until it speaks.
+    /// On probation: it gets no work until it answers.
     Stalled,
 }
 

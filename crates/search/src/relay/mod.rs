@@ -172,10 +172,14 @@ impl Relay {
 
     pub fn handle_child_message(&mut self, id: ChildId, message: Up, now: Instant) {
         let Some(child) = self.children.by_id.get_mut(&id) else { return };
-        if child.health == Health::Stalled {
+        // A child that hears nothing from here still sends these, so they lift no suspicion.
+        let is_unasked = matches!(message, Up::Routes { .. } | Up::Outline { .. });
+        if !is_unasked && child.health == Health::Stalled {
             self.announce_at.get_or_insert(now + ROUTES_DELAY);
         }
-        child.hear(now);
+        if !is_unasked || child.health == Health::Live {
+            child.hear(now);
+        }
         match (message, child.kind) {
             (Up::Heartbeat, _) => {}
             (Up::Pong(timestamp), _) => child.handle_pong(timestamp, now),
