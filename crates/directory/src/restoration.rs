@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use spectra::Bins;
 
-use crate::NewDeposit;
+use crate::{NewDeposit, RecordedDeposit};
 
 /// These, with every bin, fit in a member's largest request.
 pub const MAX_DEPOSITS_AT_ONCE: usize = 128;
@@ -31,6 +31,15 @@ impl Restoration {
 
     pub fn has_records(&self) -> bool {
         self.deposits.len() + self.retired.len() + self.withdrawn.len() > 0
+    }
+
+    /// What the directory will have, if it accepts this.
+    pub fn records(&self) -> Vec<RecordedDeposit> {
+        let record = |(number, deposit): (u32, &NewDeposit)| {
+            let NewDeposit { digest, name, spectra, .. } = deposit.clone();
+            RecordedDeposit { number, digest, name, spectra }
+        };
+        (self.first..).zip(&self.deposits).map(record).collect()
     }
 
     /// Splits off what one call can take. Deposits come before retirements, which may concern them,

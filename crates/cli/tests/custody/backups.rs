@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use net::wan::{Cut, Faults, SlowLink};
+use testbed::mesh::MeshOptions;
+
 use crate::lab::*;
 
 /// Every answer from now on must cover all of `seeds` or none, and in the end all.
@@ -88,4 +91,28 @@ async fn a_lab_that_the_directory_has_forgotten_joins_it_again() {
     assert_eq!(curator.deposit(1).await, 2);
     let roster = lab.mesh.directory().unwrap().roster().await.unwrap();
     assert_eq!((roster.labs[0].deposits, roster.labs[0].is_confirmed), (3, true));
+}
+
+#[tokio::test]
+async fn a_lab_that_has_recorded_again_is_searched_though_the_directory_is_gone_at_once() {
+    let mut lab = Lab::with(MeshOptions { network_faults: true, ..MeshOptions::default() }).await;
+    let backup = lab.back_up_directory();
+    lab.curator(LAB).deposit(1).await;
+    lab.mesh.kill(LAB);
+    lab.restore_directory(backup);
+
+    // On this link, the lab's next read is answered well after the directory has its record.
+    let slow_links = vec![SlowLink { nodes: vec![LAB.into()], mbit_per_s: 0.01 }];
+    let faults = lab.mesh.folder.faults();
+    Faults { slow_links, ..Faults::default() }.save(&faults).unwrap();
+    lab.mesh.restart(LAB).unwrap();
+    let admin = lab.mesh.directory().unwrap();
+    let is_recorded = async || match admin.roster().await {
+        Ok(roster) if roster.labs[0].deposits == 1 => Ok(()),
+        other => Err(format!("{other:?}")),
+    };
+    eventually(is_recorded).await;
+    let cuts = vec![Cut { from: vec![LAB.into()], to: DIRECTORY.map(String::from).into() }];
+    Faults { cuts, ..Faults::default() }.save(&faults).unwrap();
+    lab.await_covered(&[1]).await;
 }

@@ -95,18 +95,26 @@ async fn try_to_reconcile(store: &Arc<DepositStore>) -> Result<Progress, Directo
     if !has_lost && is_new_era && store.state().ledger.extent().exceeds(&page) {
         return Ok(Progress::ReadAgain);
     }
+    let mut has_restored = false;
     if has_lost || !page.is_confirmed {
         let lost = recording_again::missing_from(store, &page).await;
         let (has_records, confirms) = (lost.has_records(), !page.is_confirmed);
         if store.state().resets != resets {
             return Ok(Progress::ReadAgain);
         }
+        let records = lost.records();
+        // Only the directory knows the place of a new retirement among the others.
+        let retires_more =
+            lost.retired.iter().any(|&number| !store.state().ledger.is_retired(number));
         if has_records || confirms {
             store.directory.in_era(page.era).restore(Restoration { confirms, ..lost }).await?;
         }
-        if has_records {
+        // The numbers were granted as asked. So searches need not wait for one more read, by which
+        // time the directory may be gone again.
+        if retires_more || !store.learn(records) {
             return Ok(Progress::ReadAgain);
         }
+        has_restored = has_records;
     }
     if !was_reconciled {
         erasing::erase_before_answering(store).await;
@@ -119,7 +127,12 @@ async fn try_to_reconcile(store: &Arc<DepositStore>) -> Result<Progress, Directo
         }
         state.ledger.reconcile(page.count);
     }
-    store.era.send_replace(Some(page.era));
+    if has_restored {
+        // Deposits do wait for it, in case a slow peer has since told of more that is lost.
+        store.request_sync();
+    } else {
+        store.era.send_replace(Some(page.era));
+    }
     store.publish();
     store.save_ledger().await;
     Ok(Progress::Done)
