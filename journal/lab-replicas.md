@@ -44,6 +44,8 @@ stands still in a suspended machine and the second can be set back.
 
 One refinement was dropped as unsound: to go on vouching for a second or two after hearing of a deposit
 that is not yet installed. A node that wakes from a long pause hears of old deposits as if they were new.
+A sound form of it came later ([faults.md](faults.md#three-seeds-under-the-floor)). It dates the *old* count, by the time at which the peers were
+asked, and vouches for it until 8 s after that. A pause only makes that time older.
 
 With the copy to a peer and step 3 removed, and no witness required, five of the six tests that
 `crates/cli/tests/custody/replicas.rs` then had failed.

@@ -12,7 +12,7 @@ by the link's measured round trip.
 | 130 ms | quiet | Its work is hedged on another path or replica. The others' hits go up, with its ceilings. |
 | 380 ms, and a round trip | on probation | Batches stop waiting, and it gets no more work. |
 
-Any word from it ends either at once. An idle lab sends nothing, so the scheme costs it nothing.
+Any reply, pong or heartbeat ends either at once. An idle lab sends nothing, so the scheme costs it nothing.
 
 A lab that has had its hedge is given up when the *first* path says stalled (9a379eb). Before that,
 batches from far regions waited out the second path too, and ran to their cut-off.

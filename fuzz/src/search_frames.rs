@@ -81,6 +81,7 @@ pub fn down(bytes: &[u8]) {
         retired_at_least: 0,
         damaged: false,
         leased_count: &|| Some(1),
+        was_complete_lately: &|pin| pin.deposits == 0,
     };
     for everyone in [Permission::Trusted, Permission::Standard] {
         let policy = Policy::for_everyone(everyone);

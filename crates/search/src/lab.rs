@@ -10,8 +10,8 @@ use compact_str::CompactString;
 use spectra::LabId;
 
 use crate::{
-    Access, BatchParams, CatchUpHint, Decline, Down, PeaksFetch, PeaksReply, QueueDelay, Reason,
-    Reply, Request, ShedCounts, Up, is_costly,
+    Access, BatchParams, CatchUpHint, Decline, Down, PeaksFetch, PeaksReply, Pin, QueueDelay,
+    Reason, Reply, Request, ShedCounts, Up, is_costly,
 };
 
 /// On a machine with a core to spare, a frame waits less than this, even a long one.
@@ -30,6 +30,8 @@ pub struct LabState<'a> {
     pub damaged: bool,
     /// The deposit count that the node can prove to be current without a directory, if any.
     pub leased_count: &'a dyn Fn() -> Option<u32>,
+    /// Whether the node can prove that a pin lacks only what is too new for the freshness promise.
+    pub was_complete_lately: &'a dyn Fn(Pin) -> bool,
 }
 
 /// What the node must do about one frame.
@@ -166,6 +168,14 @@ impl LeafLink {
             return Err(if state.damaged { Reason::Damaged } else { Reason::Behind });
         }
         if !requires_lease {
+            return Ok(());
+        }
+        // A gateway's lease refresh has no spectra, and is sent to hear of anything newer.
+        let is_search = request.params.spectra > 0;
+        if is_search
+            && pin.retired as usize >= state.retired_at_least
+            && (state.was_complete_lately)(pin)
+        {
             return Ok(());
         }
         match (state.leased_count)() {

@@ -122,3 +122,21 @@ async fn a_lab_that_missed_the_directorys_last_words_hears_them_from_a_gateway()
     lab.await_vouching(&[1, 2, 3]).await;
     assert!(curator.list().await.deposits[0].retired);
 }
+
+#[tokio::test]
+async fn a_lab_that_must_vouch_stays_covered_while_it_takes_deposits() {
+    let lab = Lab::with(MeshOptions { network_faults: true, ..MeshOptions::default() }).await;
+    let (curator, seeds) = (lab.curator(LAB), [1, 2, 3, 4]);
+    curator.deposit(1).await;
+    lab.await_covered(&[1]).await;
+    let cut = Cut { from: DIRECTORY.map(String::from).into(), to: vec![GATEWAY.into()] };
+    Faults { cuts: vec![cut], ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
+    lab.await_answer(&[1], |coverage| coverage.stale_members).await;
+
+    for count in 2..=seeds.len() {
+        curator.deposit(seeds[count - 1]).await;
+        let missing = lab.search(&seeds[..count]).await.unwrap().coverage.missing;
+        assert!(missing.get(LAB).is_none_or(|reason| reason != "unproven"), "{missing:?}");
+    }
+    lab.await_covered(&seeds).await;
+}

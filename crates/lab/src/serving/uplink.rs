@@ -112,6 +112,7 @@ fn handle_frame(
         retired_at_least: searchable.retired_at_least,
         damaged: searchable.damaged,
         leased_count: &|| lab.store.leased_through(),
+        was_complete_lately: &|pin| lab.store.was_complete_lately(pin),
     };
     let actions = (lab.store.access)
         .with(|access| link.handle_frame(messages, &state, access, Instant::now()));

@@ -17,7 +17,7 @@ use directory::{DirectoryClient, Era, News};
 use library::Library;
 use net::http::HttpListener;
 use net::{DualClockInstant, Endpoint};
-use search::{CatchUpHint, FrameActions};
+use search::{CatchUpHint, FrameActions, Pin};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
@@ -30,7 +30,7 @@ use crate::deposits::names::Names;
 use crate::ledger::Ledger;
 use crate::ledger::file::LedgerFile;
 use crate::replication::Peer;
-use crate::replication::lease::PeerLeases;
+use crate::replication::lease::{PastCounts, PeerLeases};
 use crate::search_log::SearchLog;
 use crate::serving::leaf_links::LeafLinks;
 use crate::serving::load::Load;
@@ -156,6 +156,7 @@ impl DepositStore {
             resets: 0,
             uncommitted: HashMap::new(),
             peer_leases: PeerLeases::among(config.peers.len()),
+            past_counts: PastCounts::default(),
             has_caught_up: false,
             catch_up_error: None,
             scrubs: indexing::Scrubs::default(),
@@ -224,6 +225,11 @@ impl DepositStore {
         let highest = state.ledger.highest();
         let holds_all = state.ledger.is_reconciled() && self.searchable.borrow().through == highest;
         (holds_all && state.peer_leases.suffice(DualClockInstant::now())).then_some(highest)
+    }
+
+    /// Whether `pin` lacks nothing that was acknowledged 8 s ago.
+    pub fn was_complete_lately(&self, pin: Pin) -> bool {
+        self.state().past_counts.excuse(pin, DualClockInstant::now())
     }
 
     /// Adds what one frame brought to the log of who searched.

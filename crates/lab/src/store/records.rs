@@ -5,12 +5,14 @@ use tokio::task::spawn_blocking;
 
 use super::DepositStore;
 use crate::ledger::Contradiction;
+use crate::replication::lease::PastCounts;
 
 impl DepositStore {
     /// Takes in records of the directory's. If they contradict the ledger, nothing in it can be
     /// trusted: the node starts over as after a boot, and this returns false.
     pub(crate) fn learn(&self, records: impl IntoIterator<Item = RecordedDeposit>) -> bool {
         let mut state = self.state();
+        state.note_counts();
         for record in records {
             state.uncommitted.remove(&record.digest);
             match state.ledger.learn(record) {
@@ -31,6 +33,7 @@ impl DepositStore {
 
     pub(crate) fn learn_retirements(&self, retired: &[u32], withdrawn: &[u32]) {
         let mut state = self.state();
+        state.note_counts();
         let before = (state.ledger.retired().len(), state.ledger.withdrawals());
         state.ledger.learn_retired(retired);
         state.ledger.learn_withdrawn(withdrawn);
@@ -47,6 +50,7 @@ impl DepositStore {
         tracing::error!(deposit, "the directory has gone back, and given a number to another file");
         let mut state = self.state();
         state.ledger.start_over();
+        state.past_counts = PastCounts::default();
         state.resets += 1;
         drop(state);
         self.era.send_replace(None);

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use index::Snapshot;
 use library::Digest;
+use net::DualClockInstant;
+use search::Pin;
 use tokio::time::Instant;
 
 use super::indexing::Scrubs;
 use crate::ledger::Ledger;
-use crate::replication::lease::PeerLeases;
+use crate::replication::lease::{PastCounts, PeerLeases};
 
 /// What this node can search.
 #[derive(Clone)]
@@ -48,6 +50,7 @@ pub struct State {
     /// Deposits that are durable here and have no known record, and when to go and make one.
     pub uncommitted: HashMap<Digest, Instant>,
     pub peer_leases: PeerLeases,
+    pub past_counts: PastCounts,
     /// As in the [`Searchable`], which may say more.
     pub retired_at_least: usize,
     /// Why the latest try to erase a withdrawn deposit failed.
@@ -63,6 +66,16 @@ impl State {
     /// Where to ask for records from, and the ledger that they are for.
     pub fn position(&self) -> (u32, u64) {
         (self.ledger.listed(), self.resets)
+    }
+
+    /// Called before the counts may change, so that the node can still vouch for the old ones.
+    pub fn note_counts(&mut self) {
+        if self.ledger.is_reconciled()
+            && let Some(as_of) = self.peer_leases.complete_as_of(DualClockInstant::now())
+        {
+            let (deposits, retired) = (self.ledger.highest(), self.ledger.retired().len() as u32);
+            self.past_counts.note(Pin { deposits, retired, after: 0 }, as_of);
+        }
     }
 
     /// Deposits that were retired lately can still be searched, but only if the index has them.

@@ -296,6 +296,7 @@ impl Mesh {
             retired_at_least: held.retired as usize,
             damaged: false,
             leased_count: &|| (held.deposits == recorded).then_some(recorded),
+            was_complete_lately: &|_| false,
         };
         let leaf_link = self.links[link].leaf_link.as_mut().expect("the child is a lab");
         let FrameActions { mut replies, searches, needs_sync, .. } =
