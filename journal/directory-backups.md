@@ -36,12 +36,15 @@ avoid that, and both were built:
 | Design | Good batches in `chaos --wan global`, 120 s |
 |---|---|
 | Hold the doubts back for up to 8 s, and let the old view age as if the directory were still away (c0a356a) | Seed 7: 95.3%. Seed 9: **84.0%**, under the floor |
-| **Take the new view at once, and ask only the unconfirmed labs to vouch** | Not yet measured |
+| **Take the new view at once, and ask only the unconfirmed labs to vouch** | At 9315833, seed 7 passed. Seed 9: **84.3%**, and seed 38 in 60 s **84.4%**, both under the floor |
 
 We had thought the first harmless, since labs vouch in any outage. But in an outage nobody deposits. Here one lab that was down kept
 the gateway waiting until its view expired, while all the others were depositing again, and a lab that vouches is missing for a round
 trip after each deposit. An unconfirmed lab takes no deposits, so in the second design its word stays good. That design also
 covers a lab that gateways can reach and the directory cannot.
+
+At 9315833 it broke no promise, with those seeds or with 3, 20, 35 and 37 on `lan`, but two runs missed the floor. We had overlooked that a lab deposits again
+as soon as it has confirmed, while gateways still doubt it. [faults.md](faults.md#three-seeds-under-the-floor) has the causes and their fixes.
 
 A lab that the registrar admits for the first time counts as confirmed, since it can have no records. One that is added in any other
 way does not: `up` also adds labs to a directory that was emptied.

@@ -107,6 +107,40 @@ No unplanted bug gave a wrong hit, a stale answer or a lost deposit.
 The [independent audit](audit.md) and [review](review.md) found more, among them a lab that stayed behind
 through an outage because the reply with its deposit's number was lost (fixed in de7adaa).
 
+## Three seeds under the floor
+
+At 9315833, `chaos` also restored the directory, slowed links and CPUs, and withdrew deposits. It broke no promise, but three
+seeds missed the floor of 90% good batches. We judged every line of their logs again by the floor's own rules, which gave
+the very counts that the two `global` runs had printed. The batches that were not good, by the reason for their missing labs:
+
+| Run | Good | Not good | `behind` | `unproven` | Both | `overloaded` | `deadline` | Other |
+|---|---|---|---|---|---|---|---|---|
+| Seed 9, `global`, 120 s | 84.3% | 524 | **321** | **87** | 26 | 15 | 64 | 11 |
+| Seed 38, `global`, 60 s | 84.4% | 276 | 14 | **237** | 15 | 0 | 5 | 5 |
+| Seed 39, `lan`, 60 s | 89.8% and 87.7% | 163, in one of the two | 0 | 1 | 0 | **99** | 48 | 15 |
+
+**`unproven`: a lab that had confirmed was punished for its next deposit.** After a restart of the directory, a lab confirms and at once takes
+the deposits that have been waiting. For another second or two its gateways still ask it to vouch for the old count, and it could
+vouch only for the newest. That was far stricter than the promise, which allows 10 s. A lab now remembers when each recent count was last
+known to be complete, and vouches for it until 8 s after that (0e01605). The same cures the misses at the end of every long outage, and at a gateway
+that alone is cut off. The other way, for the gateway to ask again with the new count, costs a second round trip, which far labs do not have time for.
+
+**`behind`: one read too many.** A far lab came back after a restore, and had 1.8 s before the directory lost its majority for 15 s. It read
+the directory and recorded its deposits again, but the read that was to follow never returned, and until then it served nothing.
+The directory grants exactly the numbers that were asked for, so the lab now serves as soon as it has, and only deposits wait (04bf3bf).
+A lab whose reply is lost must still stay out.
+
+**`overloaded`: a wrong guess.** We blamed the new slow links. It was an old fault, a leaf that could not send to some of its labs but
+heard them. Each outline of a new deposit ended such a lab's probation, so the leaf asked it again, got nothing, and in the end took it
+for overloaded. Nobody asks an overloaded lab by its other leaf, and the leaf went on shedding for 3 s after the cut. Now only an answer ends probation (cdb59aa).
+
+Reading the shedder showed one more. It counted a declined request as offered and never as served, so a slow lab that declined four
+requests in five worked only 69% of the time in a model, while its leaf shed the rest. It now works over 90% (77be1b4).
+
+**What is left** is mostly `deadline`, about 2% of seed 9's batches. An aggregator that is slow but never silent is not hedged, and a lab's first
+leaf is preferred however slow it is. Its leaf may also blame the lab, and shed for it. A late pong would show that the aggregator is the cause, but
+moving work on that sign could make a saturated mesh swing, and we have not measured it.
+
 ## Can it fail?
 
 The first runs were clean, which proves nothing. So five bugs were planted in a scratch copy of the real
