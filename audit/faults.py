@@ -135,7 +135,7 @@ class Faults:
         if self.mesh.is_alive(name):
             resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
         elif self.mesh.nodes[name]["role"] == "directory":
-            self.mesh.start(name)  # docs/directory.md: "A replica whose disk fails a write exits."
+            self.mesh.start(name)  # docs/design/directory.md: "A replica whose disk fails a write exits."
 
     @contextmanager
     def amnesia(self, witness, forgetful, laggard, rng):

@@ -1,4 +1,4 @@
-"""The score of docs/api.md, and a search that scores every candidate."""
+"""The score of docs/reference/api.md, and a search that scores every candidate."""
 
 import math
 import struct

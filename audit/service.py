@@ -11,7 +11,7 @@ RESTARTS = {"crash", "old", "empty", "corrupt", "truncated", "bad_index", "power
 
 
 def end_of(history, fault):
-    """A node that restarts cannot prove itself until there is a directory (docs/promises.md, 2)."""
+    """A node that restarts cannot prove itself until there is a directory (docs/reference/promises.md, 2)."""
     ends = [outage["end"] for outage in history["fault"]
             if outage["outage"] and outage["start"] <= fault["end"] + 1 and fault["kind"] in RESTARTS
             and fault["end"] <= outage["end"]]

@@ -4,7 +4,7 @@
 independent probe listed 99.8% of a mesh's real entries in 2 s, and rebuilt 98.5% of them to a cosine of 0.95 at 1.85 queries each. That is a lab
 of 20 million in under six hours. Wide windows and `k` = 100 did it: one query of one peak reads that m/z of a hundred entries.
 
-**What we built** (94d211b) is in [docs/access.md](../docs/access.md): an access list, standard searches, and a daily budget. Rounded scores,
+**What we built** (94d211b) is in [docs/guide/access.md](../docs/guide/access.md): an access list, standard searches, and a daily budget. Rounded scores,
 a minimum of peaks, and caps on one entry or window had been emulated at a client before. Each was useless or declined honest runs, so we did not build them.
 
 ## Where the policy lives
@@ -64,7 +64,7 @@ one entry. None of its standard batches was declined. The goal was at least 100 
 arithmetic. Weights are whole numbers up to 255, and six digits give their sum of products almost exactly, so one query reads a peak's place
 and weight together. That alone gave 117. Looking for unpredicted peaks at 0.5 Da gave 69. `as_of` and `after` make it no cheaper. But they make
 it work in a large lab, for 79% of entries in place of 12%, by removing the entries that would push the target out of the top ten.
-[docs/privacy.md](../docs/privacy.md#what-a-permitted-researcher-can-learn) has the table.
+[docs/reference/privacy.md](../docs/reference/privacy.md#what-a-permitted-researcher-can-learn) has the table.
 
 We first tried expectation propagation over all likely peaks, on scores computed offline. It was unstable, and the best of 14 settings took
 90 queries in the median of nine entries. We did not try to read several entries of a window at once, which could divide the cost by up to ten.

@@ -46,7 +46,7 @@ is stopped just as it writes answers late. Two runs [built to hit that instant](
    was late, by the kernel's stamp, and the audit's own threads woke at most 3 ms late. Our guess is that the gateway passed
    its last look at the clock, and then lost the core before it wrote. The scene had passed at 5e96639 and 45a0abf, so the case
    is rare, and another pass proves little. The gateway now takes its last look just before the write, and refuses if it is late.
-   It can still be stopped between the two, as [the promises](../docs/promises.md#4-on-time-or-refused) now say. T1 excuses none of that,
+   It can still be stopped between the two, as [the promises](../docs/reference/promises.md#4-on-time-or-refused) now say. T1 excuses none of that,
    and the gap is [measured below](#the-gap-before-the-write).
 8. **A replica called itself well without a majority** (seen at 979e5cb; fixed, d84dfe8). Three of five replicas were dead. The old
    leader gave 503, but its one follower's `/healthz` gave 200 for as long as we looked, 24 s. Operators are told to wait for that 200.
@@ -60,7 +60,7 @@ Within the promises, but worth knowing:
 - As one node of three returns, its lab can be `behind` although the other two could answer: in 13 of 8,349 batches on seven
   machines, up to 2.4 s after the fault.
 - Under the surge, a tenth to two thirds of the batches are refused, and only when their second is about up.
-  Its windows are wide, and [the promises](../docs/promises.md#4-on-time-or-refused) now say that such a surge is not refused at once.
+  Its windows are wide, and [the promises](../docs/reference/promises.md#4-on-time-or-refused) now say that such a surge is not refused at once.
 
 ## On one machine
 
@@ -108,7 +108,7 @@ The run at c0d78ea lacks its closing searches: we moved the records away too ear
 Its closing lists are whole. The two meshes of 537d191 ran side by side through the same faults, and have both.
 
 **The 91.5% is close to the floor of 90%.** The audit owes a lab whenever one of its nodes works. But without a directory, a lab of three
-[needs two](../docs/deposits.md#a-lab-of-several-nodes), and here the directory's machines also held such labs' nodes. Of the 709 batches
+[needs two](../docs/guide/deposits.md#a-lab-of-several-nodes), and here the directory's machines also held such labs' nodes. Of the 709 batches
 that were not good, 483 lacked labs that had one node left in an outage. Another 182 lacked a lab whose three nodes could all be
 reached, but not by one another. Answers called these labs `unproven`.
 

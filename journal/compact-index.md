@@ -4,7 +4,7 @@
 
 Version 0.1 kept every peak twice: in a row of 192 bytes, which gave exact scores, and in a [fragment index](kernel.md), which
 gave bounds. That is 362 bytes a spectrum, so 40 billion need 14 TB. The machines that we could use had 8, which allows about
-170 bytes. A query must not get slower for it. Today's figures are in [docs/kernel.md](../docs/kernel.md).
+170 bytes. A query must not get slower for it. Today's figures are in [docs/design/kernel.md](../docs/design/kernel.md).
 
 Pairs of times are microseconds a query in a lab of 20 million, with the threshold of 16 labs / with none.
 

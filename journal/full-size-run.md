@@ -1,6 +1,6 @@
 # Running the benchmark on 256 machines
 
-[docs/bench-scale.md](../docs/bench-scale.md) says how to run it. This is why it is built that way.
+[docs/evaluation/bench-scale.md](../docs/evaluation/bench-scale.md) says how to run it. This is why it is built that way.
 
 ## The problem
 

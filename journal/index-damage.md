@@ -19,7 +19,7 @@ A lab that did not fit in memory was too slow to be of use anyway. The same choi
 an index with no files at all (`index_in_memory`) is then the same code with nowhere to write.
 
 What is left is faulty memory, which can as well strike the heap that holds a query or a reply. Checking every line would close
-the window only for the index, so we did not pay for it, and [the promises](../docs/promises.md) state the window.
+the window only for the index, so we did not pay for it, and [the promises](../docs/reference/promises.md) state the window.
 What a hit *says* is worth more than its score, and is read only for a few hits, so that part is checked on every use: a group's
 label in a compact segment, and a row's label in a sparse one. The row's checksum took the place of a second copy of its key, so
 thin labs did not grow.

@@ -45,7 +45,7 @@ that came 2 and 30 ms late, and it caught 31 of 32 each time; the old slack let 
 Over 36 overloaded runs with both clocks, 20,515 of 98,252 answers were read more than 1.1 s after they were sent.
 **Seven were late at the socket.** Six of those came from a gateway that was being killed, and the kernel
 stamps unread bytes anew when a hang-up follows them. The seventh took 1,168 ms and is a violation. Either the client lost its core
-between its clock and its write, or the gateway did, which is [the gap that remains](../docs/promises.md#4-on-time-or-refused).
+between its clock and its write, or the gateway did, which is [the gap that remains](../docs/reference/promises.md#4-on-time-or-refused).
 
 ## A silent peer passed for a lost deposit
 

@@ -5,7 +5,7 @@
 Thousands of machines each rank a part of the library, and their lists are merged with no second
 look at the spectra. If two of them round differently, a tie breaks differently, and the top k is no
 longer a fact that a checker can test. So the score is specified to the last digit
-([docs/api.md](../docs/api.md)). What was left to decide is how to keep to that cheaply.
+([docs/reference/api.md](../docs/reference/api.md)). What was left to decide is how to keep to that cheaply.
 
 ## Decisions
 

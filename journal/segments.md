@@ -37,7 +37,7 @@ This is the rule played out on sizes alone, as `merge.rs`'s test does: 1,000 dep
 | A sixteenth | not built | 2.4, 3 | 56% | 29 |
 | Always one segment | not built | 1, 1 | 0% | 900 |
 
-Only the chosen policy has timings on record. They are from an EPYC whose runs vary widely ([docs/kernel.md](../docs/kernel.md)),
+Only the chosen policy has timings on record. They are from an EPYC whose runs vary widely ([docs/design/kernel.md](../docs/design/kernel.md)),
 at 20 million spectra, with no threshold.
 
 | | us a query | On one segment | Ratio |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from docs/measurements.csv, and prints its capacity model.
+"""Draws the plots of docs/evaluation/performance.md from docs/evaluation/measurements.csv, and prints its capacity model.
 
     python3 -m venv /tmp/plot && /tmp/plot/bin/pip install matplotlib && /tmp/plot/bin/python scripts/plot.py
 """
@@ -22,7 +22,7 @@ class Runs:
     """The runs of some experiments, as a column of numbers for each figure."""
 
     def __init__(self, *experiments, by):
-        with open(DOCS / "measurements.csv") as table:
+        with open(DOCS / "evaluation" / "measurements.csv") as table:
             rows = [row for row in csv.DictReader(table) if row["experiment"] in experiments]
         self.rows = sorted(rows, key=lambda row: float(row[by]))
 

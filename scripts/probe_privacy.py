@@ -5,7 +5,7 @@
     scripts/probe_privacy.py MESH LIBRARY.mgf.gz...      # a few minutes; needs numpy
 
 It deposits the libraries at the first lab, and then attacks with a researcher's token alone. It uses
-only what a guarded lab accepts. docs/privacy.md has the results.
+only what a guarded lab accepts. docs/reference/privacy.md has the results.
 
 A score is a sum of products of whole weights, and its six digits give that sum almost exactly. If
 `matched_peaks` is 1 or 2, few places and weights fit the sum, so a query reads about one peak. The

@@ -1,4 +1,4 @@
-// Numbers, charges and peak lines, read by the rules of the command line (docs/formats.md).
+// Numbers, charges and peak lines, read by the rules of the command line (docs/reference/formats.md).
 // `Number` and `parseFloat` are too forgiving: they take "0x10", and the 500 of "500,25".
 
 const DECIMAL = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;

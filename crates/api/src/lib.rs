@@ -1,5 +1,5 @@
 //! What clients and nodes say to each other over HTTP, and the `mesh.json` that tells a client
-//! where to say it. `docs/api.md` describes the same in prose.
+//! where to say it. `docs/reference/api.md` describes the same in prose.
 
 mod answer;
 mod body;

@@ -5,7 +5,7 @@ use std::fmt;
 use api::Hit;
 use serde::{Deserialize, Serialize};
 
-/// The promises of `docs/promises.md`.
+/// The promises of `docs/reference/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {

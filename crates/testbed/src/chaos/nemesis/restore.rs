@@ -54,7 +54,7 @@ impl Nemesis<'_> {
         stage.note(format_args!("the directory: {:?} for {:?}", fault.harm, fault.lasts));
         self.kill(replicas).await;
         self.copy_replicas(replicas, true).await?;
-        // As docs/directory.md asks: later backups belong to a history that has been given up.
+        // As docs/design/directory.md asks: later backups belong to a history that has been given up.
         self.backups.borrow_mut().retain(|node, _| !replicas.contains(node));
         sleep(fault.lasts).await;
         self.restart(replicas).await?;
