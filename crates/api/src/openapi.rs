@@ -8,8 +8,9 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
-    Departure, DepositList, DepositReceipt, HitPeaks, LabPolicy, PeaksRequest, PolicyChange,
-    Problem, SearchAnswer, SearchLog, SearchRequest, Withdrawal,
+    Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, PeaksRequest,
+    PolicyChange, Problem, QValuesAnswer, QValuesRequest, SearchAnswer, SearchLog, SearchRequest,
+    Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -18,7 +19,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, peaks, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
+    paths(search, identify, q_values, peaks, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -45,6 +46,29 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     (status = 503, description = "The gateway cannot answer now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn search() {}
+
+/// Search at most 100 spectra together with their decoys, and say which matches are confident.
+///
+/// `isotope_errors` is 0, 1 and 2 by default, and `k`, `distinct` and `min_score` must have their
+/// defaults. The decoys count towards a guarded lab's budget.
+#[utoipa::path(post, path = "/v1/identify", tag = "gateway", request_body = SearchRequest, responses(
+    (status = 200, description = "The search's answer, and a verdict on each spectrum.", body = IdentifyAnswer),
+    (status = 400, description = "The request is wrong.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 413, description = "The batch must be split.", body = Problem, content_type = "application/problem+json"),
+    (status = 429, description = "More than this researcher's share; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "The gateway cannot answer now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+))]
+fn identify() {}
+
+/// Count the q-values of a whole run, from the winners that `/v1/identify` gave. No lab is asked.
+#[utoipa::path(post, path = "/v1/q-values", tag = "gateway", request_body = QValuesRequest, responses(
+    (status = 200, description = "The q-values of each winner.", body = QValuesAnswer),
+    (status = 400, description = "The request is wrong.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 413, description = "The body is over 32 MiB, which is about 400,000 winners.", body = Problem, content_type = "application/problem+json"),
+))]
+fn q_values() {}
 
 /// Ask a lab for the peaks of a hit.
 ///

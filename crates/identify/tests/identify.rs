@@ -1,8 +1,9 @@
 use std::collections::BTreeMap;
 
 use api::{Assessment, Hit, QuerySpectrum, SearchRequest, Verdict, Winner};
+use formats::Acquisition;
 use proptest::prelude::*;
-use spectramesh_identify::{Proteins, assess, decoy_of, q_values, search_options};
+use spectramesh_identify::{Proteins, assess, decoy_of, q_values, search_options, warnings};
 
 /// y1 to y9 of LVNELTEFAK, and then b2 to b4, from a table of fragment masses.
 const IONS: [f64; 12] = [
@@ -149,4 +150,22 @@ fn proteins_are_grouped_by_the_peptides_that_they_share() {
     let place = &found.occurrences["DLDK"][0];
     assert_eq!((place.start, place.before, place.after), (10, 'K', '-'));
     assert!(Proteins::infer("BEGIN IONS\n".as_bytes(), &sequences).is_err());
+}
+
+#[test]
+fn a_run_that_does_not_fit_its_settings_is_told_which_flag_to_use() {
+    let advice = |acquisition: Acquisition, ppm: f64, fragment_da: f64| {
+        let query = QuerySpectrum { precursor_mz: 582.31897 * (1.0 + ppm / 1e6), ..query(&IONS) };
+        let assessment = compete(&query, &[hit("LVNELTEFAK", 0.9)], &[]);
+        let mut request = SearchRequest { fragment_da: Some(fragment_da), ..Default::default() };
+        warnings(&[(&acquisition, &assessment); 100], &search_options(&mut request).unwrap(), 0.01)
+            .concat()
+    };
+    let dda = Acquisition { isolation_width: Some(2.0), ..Default::default() };
+    let trap = Acquisition { ion_trap: Some(true), ..dda };
+    assert_eq!(advice(dda, 3.0, 0.02) + &advice(trap, -3.0, 0.5), "");
+    assert!(advice(trap, 0.0, 0.02).contains("--fragment-da 0.5"));
+    assert!(advice(Acquisition { profile: Some(true), ..dda }, 0.0, 0.02).contains("peakPicking"));
+    assert!(advice(Acquisition { isolation_width: Some(24.0), ..dda }, 0.0, 0.02).contains("DIA"));
+    assert!(advice(dda, -11.5, 0.02).contains("--precursor-ppm 32"));
 }

@@ -60,6 +60,9 @@ pub struct GatewayConfig {
     pub threads: Option<usize>,
     /// An MGF file that the web page offers as its example, in place of the built-in one.
     pub example: Option<PathBuf>,
+    /// Makes the web page say that the labs were filled with generated spectra.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub generated_data: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod deadline;
 mod directory_cache;
 mod fair_share;
 mod first_hits;
+mod identify_endpoints;
 mod lease_refresh;
 mod peaks_endpoint;
 mod quotas;
@@ -100,10 +101,12 @@ pub async fn run(
     });
     let router = Router::new()
         .route("/v1/search", post(search_endpoint::search))
+        .route("/v1/identify", post(identify_endpoints::identify))
+        .route("/v1/q-values", post(identify_endpoints::q_values))
         .route("/v1/peaks", get(peaks_endpoint::peaks))
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())
-        .merge(web::router(config.example.as_deref())?)
+        .merge(web::router(config.example.as_deref(), config.generated_data)?)
         .merge(api::server::status_router(endpoint, gateway))
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use POST for a search, and GET elsewhere")

@@ -25,7 +25,7 @@ const POLICY: &str =
     "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
 
 /// `example` is an MGF file to offer in place of the built-in one.
-pub fn router(example: Option<&Path>) -> anyhow::Result<Router> {
+pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Router> {
     let [page, built_in_example, files @ ..] = built_in![
         "index.html",
         "example.mgf",
@@ -34,6 +34,7 @@ pub fn router(example: Option<&Path>) -> anyhow::Result<Router> {
         "app.js",
         "coverage.js",
         "dom.js",
+        "download.js",
         "files.js",
         "gateway.js",
         "ions.js",
@@ -41,8 +42,13 @@ pub fn router(example: Option<&Path>) -> anyhow::Result<Router> {
         "numbers.js",
         "numpress.js",
         "plot.js",
-        "result.js"
+        "result.js",
+        "spectrum-list.js",
+        "verdict.js"
     ];
+    let example_is_generated = example.is_none() || generated_data;
+    let about =
+        json!({"generated_data": generated_data, "generated_example": example_is_generated});
     let example = match example {
         Some(path) => {
             std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?
@@ -52,6 +58,7 @@ pub fn router(example: Option<&Path>) -> anyhow::Result<Router> {
     let mut router = Router::new()
         .route("/", serve(page.0, page.1.into()))
         .route("/web/example.mgf", serve(built_in_example.0, example.into()))
+        .route("/web/about.json", get(async move || Json(about)))
         .route("/web/peptide.json", get(composition));
     for (name, content) in files {
         router = router.route(&format!("/web/{name}"), serve(name, content.into()));

@@ -126,6 +126,7 @@ impl<'a> Setup<'a> {
                     http_listen,
                     aggregators: self.addresses(plan.regionals_of(node)),
                     example: (options.spectra_per_lab > 0).then(|| self.folder.example()),
+                    generated_data: options.spectra_per_lab > 0,
                     ..Default::default()
                 }),
             ),
