@@ -3,6 +3,7 @@
 from .answer import Answer, Coverage, Hit, Result
 from .client import Client
 from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable
+from .identification import Identifications, Match
 from .spectra import Spectrum
 
 __all__ = [
@@ -10,6 +11,8 @@ __all__ = [
     "Client",
     "Coverage",
     "Hit",
+    "Identifications",
+    "Match",
     "MeshError",
     "PartialAnswerWarning",
     "Rejected",

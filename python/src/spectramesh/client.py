@@ -14,10 +14,13 @@ from typing import Any, Literal
 from .answer import Answer
 from .errors import PartialAnswerWarning, SpectrumError
 from .gateways import Gateways
+from .identification import Identifications
 from .spectra import entries_of
 
 BATCH_SPECTRA = 200
 BATCH_PEAKS = 250_000
+#: Counting the q-values of the longest run takes a gateway far less.
+Q_VALUES_TIMEOUT_MS = 60_000
 
 
 class Client:
@@ -90,23 +93,72 @@ class Client:
             "as_of": _counts(as_of),
             "after": _counts(after),
         }
+        return self._search_all("search", spectra, BATCH_SPECTRA, options, skip_invalid)[0]
+
+    def identify(
+        self,
+        spectra: Any,
+        *,
+        fdr: float = 0.01,
+        precursor_ppm: float | None = None,
+        precursor_da: float | None = None,
+        isotope_errors: Sequence[int] | None = None,
+        fragment_da: float | None = None,
+        fragment_ppm: float | None = None,
+        deadline_ms: int = 5000,
+        labs: str | Iterable[str] | None = None,
+        exclude_labs: str | Iterable[str] | None = None,
+        as_of: Answer | Mapping[str, int] | None = None,
+        after: Answer | Mapping[str, int] | None = None,
+        skip_invalid: bool = False,
+    ) -> Identifications:
+        """Searches each spectrum with a decoy, and gives its best match a verdict and a q-value.
+
+        The options are those of `search`, but the isotope errors are 0, 1 and 2 by default. Give a
+        whole run at once, since the q-values are counted over it. Among a few spectra none can be
+        `identified`, so go by `confident`.
+        """
+        if not 0 < fdr < 1:
+            raise ValueError("fdr must lie between 0 and 1; 0.01 is 1%")
+        options = {
+            "precursor_ppm": precursor_ppm,
+            "precursor_da": precursor_da,
+            "isotope_errors": None if isotope_errors is None else list(isotope_errors),
+            "fragment_da": fragment_da,
+            "fragment_ppm": fragment_ppm,
+            "deadline_ms": deadline_ms,
+            "labs": _names(labs),
+            "exclude_labs": _names(exclude_labs),
+            "as_of": _counts(as_of),
+            "after": _counts(after),
+        }
+        answer, batches = self._search_all("identify", spectra, BATCH_SPECTRA // 2, options, skip_invalid)
+        assessments = [assessment for batch in batches for assessment in batch["assessments"]]
+        winners = [assessment["winner"] for assessment in assessments if assessment["winner"]]
+        counted = self._gateways.post("q-values", {"winners": winners, "fdr": fdr}, Q_VALUES_TIMEOUT_MS)
+        return Identifications._of(answer, assessments, counted["results"])
+
+    def _search_all(
+        self, endpoint: str, spectra: Any, batch_size: int, options: Mapping[str, Any], skip_invalid: bool
+    ) -> tuple[Answer, list[Any]]:
+        """The answer, and each batch's as it came."""
         given = {name: value for name, value in options.items() if value is not None}
         skipped: list[str] = []
         answers = []
         in_flight: deque[Future[Any]] = deque()
         with ThreadPoolExecutor(self._parallel) as pool:
-            for batch in _batches(spectra, skipped if skip_invalid else None):
+            for batch in _batches(spectra, batch_size, skipped if skip_invalid else None):
                 if len(in_flight) == self._parallel:
                     answers.append(in_flight.popleft().result())
-                in_flight.append(pool.submit(self._gateways.search, {"spectra": batch, **given}))
+                in_flight.append(pool.submit(self._gateways.post, endpoint, {"spectra": batch, **given}))
             answers += [future.result() for future in in_flight]
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 
         answer = Answer._of(answers, skipped)
         if not answer.coverage.has_all_wanted:
-            warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=2)
-        return answer
+            warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
+        return answer, answers
 
 
 def _names(labs: str | Iterable[str] | None) -> list[str] | None:
@@ -121,7 +173,7 @@ def _counts(earlier: Answer | Mapping[str, int] | None) -> dict[str, int] | None
     return dict(earlier.coverage.covered if isinstance(earlier, Answer) else earlier)
 
 
-def _batches(spectra: Any, skipped: list[str] | None) -> Iterator[list[dict[str, Any]]]:
+def _batches(spectra: Any, size: int, skipped: list[str] | None) -> Iterator[list[dict[str, Any]]]:
     batch, peaks = [], 0
     for entry in entries_of(spectra):
         if isinstance(entry, SpectrumError):
@@ -131,7 +183,7 @@ def _batches(spectra: Any, skipped: list[str] | None) -> Iterator[list[dict[str,
             continue
         batch.append(vars(entry))
         peaks += len(entry.mz)
-        if len(batch) == BATCH_SPECTRA or peaks >= BATCH_PEAKS:
+        if len(batch) == size or peaks >= BATCH_PEAKS:
             yield batch
             batch, peaks = [], 0
     if batch:

@@ -29,15 +29,18 @@ class Gateways:
         self._preferred = 0
         self._last_success = time.monotonic()
 
-    def search(self, request: dict[str, Any]) -> Any:
-        """An answer that comes after the deadline, by this machine's clock, is dropped."""
+    def post(self, endpoint: str, request: dict[str, Any], timeout_ms: int | None = None) -> Any:
+        """An answer that comes after the deadline, by this machine's clock, is dropped.
+
+        `timeout_ms` is for a request that has no deadline.
+        """
         body, late_answers = _to_json(request), 0
-        deadline, travel_time = request.get("deadline_ms", 1000) / 1000, TRAVEL_TIME
+        deadline, travel_time = (timeout_ms or request.get("deadline_ms", 1000)) / 1000, TRAVEL_TIME
         gateway, failures, started = self._preferred, 0, time.monotonic()
         while True:
             url, status, retry_after = self._urls[gateway], None, 0.0
             try:
-                status, retry_after, reply, taken = self._post(url, body, max(0, deadline) + travel_time)
+                status, retry_after, reply, taken = self._post(url, endpoint, body, max(0, deadline) + travel_time)
             except ssl.SSLCertVerificationError as error:
                 raise MeshError(f"cannot trust {url.geturl()}; pass the mesh's authority as ca=") from error
             except (OSError, http.client.HTTPException) as error:
@@ -45,7 +48,7 @@ class Gateways:
                 if isinstance(error, TimeoutError):
                     travel_time *= 2
             else:
-                if status == 200 and taken <= deadline:
+                if status == 200 and (timeout_ms or taken <= deadline):
                     self._preferred, self._last_success = gateway, time.monotonic()
                     return json.loads(reply)
                 reason = _detail(reply)
@@ -68,7 +71,7 @@ class Gateways:
             if status != 429:
                 gateway = (gateway + 1) % len(self._urls)
 
-    def _post(self, url: SplitResult, body: bytes, timeout: float) -> tuple[int, float, bytes, float]:
+    def _post(self, url: SplitResult, endpoint: str, body: bytes, timeout: float) -> tuple[int, float, bytes, float]:
         """The status, the pause that it asks for, the body, and the seconds from sending to its end."""
         connection = (
             http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._tls)
@@ -78,7 +81,7 @@ class Gateways:
         try:
             connection.connect()
             sent = time.monotonic()
-            connection.request("POST", f"{url.path.rstrip('/')}/v1/search", body, self._headers)
+            connection.request("POST", f"{url.path.rstrip('/')}/v1/{endpoint}", body, self._headers)
             response = connection.getresponse()
             retry_after, reply = response.getheader("Retry-After", ""), response.read()
             return response.status, int(retry_after) if retry_after.isdigit() else 0, reply, time.monotonic() - sent

@@ -1,0 +1,98 @@
+"""Identified peptides. A gateway makes the decoys and counts the q-values, as the command line does."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import asdict, dataclass, fields
+from typing import TYPE_CHECKING, Any, Literal
+
+from .answer import Answer, Coverage, Hit
+
+if TYPE_CHECKING:
+    import pandas
+
+_NO_Q_VALUES = {"q_value": 1.0, "identified": False, "peptide_q_value": 1.0, "peptide_identified": False}
+
+
+@dataclass(frozen=True)
+class Match:
+    """A spectrum's hit with the most evidence. Believe it only if it is `confident`."""
+
+    id: str
+    peptide: str
+    charge: int
+    #: Counted over all the spectra that were given together. It is 1 unless the match beat a decoy.
+    q_value: float
+    #: It is confident, and its q-value is within the false discovery rate. That takes about 100 matches.
+    identified: bool
+    #: It beat its decoy and its rivals clearly. This holds for any number of spectra.
+    confident: bool
+    verdict: Literal["confident", "weak", "decoy_won", "unknown_charge"]
+    #: The residues, with `(?..)` around those whose order the ions do not prove, if there are any.
+    unproven_order: str | None
+    peptide_q_value: float
+    peptide_identified: bool
+    margin: float
+    evidence: float
+    score: float
+    matched_ions: int
+    mass_error_ppm: float
+    isotope_error: int
+    hit: Hit
+    #: What the match was drawn from.
+    coverage: Coverage
+
+
+@dataclass(frozen=True, repr=False)
+class Identifications:
+    """A match for each spectrum that has a hit, in their order."""
+
+    matches: Sequence[Match]
+    #: All hits of all spectra, the coverage of the whole run, and what was skipped.
+    answer: Answer
+
+    @classmethod
+    def _of(
+        cls, answer: Answer, assessments: Sequence[Mapping[str, Any]], q_values: Sequence[Mapping[str, Any]]
+    ) -> Identifications:
+        matches, of_winners = [], iter(q_values)
+        for result, assessment in zip(answer, assessments):
+            counted = next(of_winners) if assessment["winner"] else _NO_Q_VALUES
+            if target := assessment["target"]:
+                values = {**assessment, **target, **counted, "id": result.id, "coverage": result.coverage}
+                values |= {"confident": assessment["verdict"] == "confident", "hit": result.hits[target["rank"] - 1]}
+                matches.append(Match(*(values[column.name] for column in fields(Match))))
+        return cls(matches, answer)
+
+    @property
+    def coverage(self) -> Coverage:
+        return self.answer.coverage
+
+    def __iter__(self) -> Iterator[Match]:
+        return iter(self.matches)
+
+    def __len__(self) -> int:
+        return len(self.matches)
+
+    def __getitem__(self, place: int) -> Match:
+        return self.matches[place]
+
+    def __repr__(self) -> str:
+        confident, identified = sum(each.confident for each in self), sum(each.identified for each in self)
+        counts = f"{len(self.answer)} spectra, {confident} confident, {identified} identified"
+        return f"<Identifications of {counts}, {self.coverage}>"
+
+    def to_pandas(self) -> pandas.DataFrame:
+        """A row for each match, which names the labs that it missed."""
+        import pandas
+
+        own = [column.name for column in fields(Match) if column.name not in ("hit", "coverage")]
+        of_hit = ["lab", "deposit", "index", "usi", "contact"]
+        rows = [
+            [*(getattr(each, name) for name in own), *(getattr(each.hit, name) for name in of_hit)]
+            + [",".join(each.coverage.missing)]
+            for each in self
+        ]
+        frame = pandas.DataFrame(rows, columns=[*own, *of_hit, "labs_missing"])
+        frame.attrs["coverage"] = asdict(self.coverage)
+        return frame
