@@ -1,16 +1,17 @@
 // The page's controls: getting spectra in, searching them in batches, and choosing among them.
 
-import { byId, counted, grouped, html, markCurrent } from "./dom.js";
+import { byId, counted, grouped } from "./dom.js";
 import { entriesOfFile, spectrumOfPeaks } from "./files.js";
-import { search } from "./gateway.js";
-import { showResult } from "./result.js";
+import { aboutMesh, qValuesOf, search } from "./gateway.js";
+import { showResult, showVerdict } from "./result.js";
+import { SpectrumList } from "./spectrum-list.js";
 
 /** The page is for looking at spectra one by one; whole runs are for the command line. */
 const MOST_SPECTRA = 2000;
 const BATCH_SPECTRA = 100;
-/** The same in every spectrum's id, and wider than the list. */
-const THERMO_PREFIX = "controllerType=0 controllerNumber=1 ";
 
+const list = new SpectrumList(showResult);
+const about = aboutMesh().catch(() => ({}));
 let spectra = [];
 /** Counts what the user has asked for, so that overtaken work can tell and stop. */
 let latest = 0;
@@ -33,17 +34,16 @@ async function attend(work) {
   }
 }
 
-async function open(file, isWanted) {
+async function open(file, isWanted, notes = []) {
   const found = [];
   const problems = [];
-  const notes = [];
   say("notice", "Reading…");
   try {
     for await (const { spectrum, problem } of entriesOfFile(file)) {
       if (!isWanted()) return;
       if (found.length === MOST_SPECTRA) {
         notes.push(`Only the first ${grouped(MOST_SPECTRA)} spectra are searched here. ` +
-          "For the whole run, use “spectramesh search”.");
+          "For the whole run, use “spectramesh identify”.");
         break;
       }
       if (spectrum) found.push(spectrum);
@@ -78,8 +78,7 @@ async function searchAll(isWanted) {
   if (spectra.length === 0) return;
   const token = byId("token").value.trim();
   const options = chosenOptions();
-  const list = byId("spectra");
-  list.replaceChildren();
+  list.clear();
   byId("result").hidden = true;
   byId("spectra-card").hidden = false;
   byId("progress").textContent = `0 of ${grouped(spectra.length)} searched`;
@@ -91,31 +90,27 @@ async function searchAll(isWanted) {
     const batch = spectra.slice(first, first + BATCH_SPECTRA);
     const answer = await search(token, batch, options);
     if (!isWanted()) return;
-    const results = batch.map((spectrum, i) => ({ spectrum, hits: answer.results[i].hits, answer, options, token }));
-    list.append(...results.map((result, i) => itemOf(result, first + i)));
-    byId("progress").textContent = `${grouped(list.children.length)} of ${grouped(spectra.length)} searched`;
-    if (first === 0) {
-      const scores = results.map(({ hits }) => hits[0]?.score ?? 0);
-      const best = list.children[scores.indexOf(Math.max(...scores))];
-      best.click();
-      list.scrollTop = best.offsetTop - list.clientHeight / 2;
+    for (const [i, spectrum] of batch.entries()) {
+      const [hits, assessment] = [answer.results[i].hits, answer.assessments?.[i]];
+      list.results.push({ spectrum, hits, assessment, answer, options, token });
     }
+    list.draw();
+    byId("progress").textContent = `${grouped(list.results.length)} of ${grouped(spectra.length)} searched`;
+    if (first === 0) list.chooseBest();
   }
+
+  const competed = list.results.filter((result) => result.assessment?.winner);
+  if (competed.length === 0) return;
+  const qValues = await qValuesOf(token, competed.map((result) => result.assessment.winner));
+  if (!isWanted()) return;
+  competed.forEach((result, i) => (result.qValues = qValues[i]));
+  list.draw();
+  showVerdict();
 }
 
-function itemOf(result, place) {
-  const [best] = result.hits;
-  const item = html("button", { title: result.spectrum.id },
-    html("span", {}, best?.peptide ?? "no hit"),
-    html("span", { class: best?.score >= 0.7 ? "strong" : "" }, best?.score.toFixed(3) ?? ""),
-    html("span", { class: "minor" }, result.spectrum.id.replace(THERMO_PREFIX, "")),
-    html("span", { class: "partial" }, result.answer.status === "partial" ? "partial" : ""),
-  );
-  item.onclick = () => {
-    markCurrent(byId("spectra"), place);
-    showResult(result);
-  };
-  return item;
+async function openExample(isWanted) {
+  const notes = (await about).generated_example ? ["This example was generated, not measured."] : [];
+  await open(await (await fetch("web/example.mgf")).blob(), isWanted, notes);
 }
 
 /** A link may carry the token after `#`, which browsers send to nobody. It leaves the address bar at once. */
@@ -138,8 +133,8 @@ byId("options").onsubmit = (event) => {
   event.preventDefault();
   attend(searchAll);
 };
-byId("example").onclick = () =>
-  attend(async (isWanted) => open(await (await fetch("web/example.mgf")).blob(), isWanted));
+byId("example").onclick = () => attend(openExample);
+about.then(({ generated_data }) => (byId("generated").hidden = !generated_data));
 byId("paste-form").onsubmit = (event) => {
   event.preventDefault();
   const { peaks, precursor, charge } = Object.fromEntries(new FormData(event.target));

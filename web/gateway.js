@@ -28,15 +28,19 @@ async function call(path, token, timeoutMs, request) {
   }
 }
 
+/** Other settings would hide a match's rivals. */
+const canBeJudged = ({ k, distinct, min_score }) => k === 10 && distinct === "peptide" && min_score === 0;
+
 /** Searches one batch, and waits its turn when the gateway is busy. A late answer is dropped. */
 export async function search(token, spectra, options) {
+  const path = canBeJudged(options) ? "v1/identify" : "v1/search";
   for (let attempt = 1, lateAnswers = 0; ; attempt++) {
     try {
       // The gateway does not count the way there and back, so after a late answer it is given less time.
       const deadline_ms = Math.ceil((options.deadline_ms * (8 - Math.min(lateAnswers, 4))) / 8);
       const request = { method: "POST", body: JSON.stringify({ ...options, deadline_ms, spectra }) };
       const sent = performance.now();
-      const answer = await call("v1/search", token, options.deadline_ms + TRAVEL_TIME_MS, request);
+      const answer = await call(path, token, options.deadline_ms + TRAVEL_TIME_MS, request);
       if (performance.now() - sent <= options.deadline_ms) return answer;
       lateAnswers++;
       if (attempt === ATTEMPTS) throw new Error("The answers came after the deadline. Raise it in the settings.");
@@ -46,6 +50,15 @@ export async function search(token, spectra, options) {
     }
   }
 }
+
+/** For the winners of a whole file, in their order. */
+export async function qValuesOf(token, winners) {
+  const request = { method: "POST", body: JSON.stringify({ winners }) };
+  return (await call("v1/q-values", token, TRAVEL_TIME_MS, request)).results;
+}
+
+/** Whether the mesh has `generated_data`, and the page a `generated_example`. */
+export const aboutMesh = () => call("web/about.json", "", TRAVEL_TIME_MS);
 
 /** The peaks of a hit. Refused with 403 unless its lab has chosen to show them. */
 export function peaksOf(token, { lab, deposit, index }) {

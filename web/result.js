@@ -2,17 +2,22 @@
 
 import { showCoverage } from "./coverage.js";
 import { byId, html, markCurrent } from "./dom.js";
+import { downloadPlot } from "./download.js";
 import { compositionOf, peaksOf } from "./gateway.js";
 import { annotate, ionsOf, residuesOf } from "./ions.js";
 import { Plot, showSequence } from "./plot.js";
+import { bestPlaceOf, isConfident, verdictOf } from "./verdict.js";
+
+const ISOTOPE_STEP = 1.00335;
 
 const plot = new Plot(byId("plot"));
 const rows = byId("hits").tBodies[0];
 /** Labs ration their peaks, so each hit's are asked for once. */
 const libraryPeaks = new WeakMap();
+/** The result on show, and the place of its chosen hit or null. */
 let chosen = null;
 
-/** `result` is `{spectrum, hits, answer, options, token}`. */
+/** Only a confident match is drawn on the spectrum unasked. */
 export function showResult(result) {
   const { spectrum, hits, answer } = result;
   byId("welcome").hidden = true;
@@ -26,14 +31,25 @@ export function showResult(result) {
   rows.replaceChildren(...hits.map((hit, place) => rowOf(hit, place, result)));
   showCoverage(answer, hits);
   plot.zoomTo(null);
-  choose(result, 0);
+  choose(result, isConfident(result) ? bestPlaceOf(result) : null);
+}
+
+export function showVerdict() {
+  const { result, place } = chosen;
+  const { label, reason, isBelieved } = verdictOf(result, place);
+  byId("verdict").replaceChildren(html("b", {}, `${label}. `), reason);
+  byId("result").classList.toggle("doubtful", !isBelieved);
+  const caption = [result.spectrum.id, label, result.hits[place]?.peptide].filter(Boolean).join(" · ");
+  byId("download-plot").onclick = () => downloadPlot(byId("plot"), caption);
 }
 
 function rowOf(hit, place, result) {
   const fill = html("i");
   fill.style.width = `${hit.score * 100}%`;
   const score = [hit.score.toFixed(3), html("span", { class: "bar", title: hit.score.toFixed(6) }, fill)];
-  const ppm = (result.spectrum.precursor_mz / hit.precursor_mz - 1) * 1e6;
+  const ppmAt = (isotope) =>
+    ((result.spectrum.precursor_mz - (isotope * ISOTOPE_STEP) / hit.charge) / hit.precursor_mz - 1) * 1e6;
+  const [ppm] = result.options.isotope_errors.map(ppmAt).sort((a, b) => Math.abs(a) - Math.abs(b));
   const cells = [place + 1, hit.peptide, score, hit.charge, ppm.toFixed(1), hit.matched_peaks, hit.lab];
   const row = html("tr", { tabindex: 0 }, ...cells.map((cell) => html("td", {}, ...[cell].flat())));
   row.onclick = () => choose(result, place);
@@ -41,30 +57,33 @@ function rowOf(hit, place, result) {
   return row;
 }
 
-async function choose({ spectrum, hits, answer, options, token }, place) {
-  const hit = (chosen = hits[place]);
+async function choose(result, place) {
+  const { spectrum, hits, answer, options, token } = result;
+  const [hit, mine] = [hits[place], (chosen = { result, place })];
   // Without its peptide's masses, the spectrum is still worth seeing.
   const residues = hit ? await compositionOf(hit.peptide).then(residuesOf, () => []) : [];
-  if (chosen !== hit) return;
+  if (chosen !== mine) return;
   const ions = ionsOf(residues, hit?.charge ?? 1);
   const reach = (mz) => options.fragment_da ?? (mz * options.fragment_ppm) / 1e6;
   const query = annotate(spectrum, ions, reach);
   markCurrent(rows, place);
+  showVerdict();
   showSequence(byId("sequence"), residues, query);
   plot.show(query, null);
   byId("mirror-note").textContent = "";
-  byId("source").textContent = hit
-    ? sourceOf(hit, answer.contacts?.[hit.lab])
-    : "No covered lab holds a similar spectrum. A wider tolerance, under Settings, may find one.";
+  byId("source").textContent = hit ? sourceOf(hit, answer.contacts?.[hit.lab]) : "";
+  if (hits.length === 0) {
+    byId("source").textContent = "No covered lab holds a similar spectrum. A wider tolerance, under Settings, may find one.";
+  }
   if (!hit) return;
 
   try {
     if (!libraryPeaks.has(hit)) libraryPeaks.set(hit, await peaksOf(token, hit));
-    if (chosen !== hit) return;
+    if (chosen !== mine) return;
     plot.show(query, annotate(libraryPeaks.get(hit), ions, reach));
     byId("mirror-note").textContent = `Below the axis: the peaks that were scored, shown by ${hit.lab}.`;
   } catch (error) {
-    if (chosen === hit) byId("mirror-note").textContent = `No mirror plot: ${error.message}.`;
+    if (chosen === mine) byId("mirror-note").textContent = `No mirror plot: ${error.message}.`;
   }
 }
 

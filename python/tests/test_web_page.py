@@ -33,6 +33,8 @@ def test_one_click_shows_an_example_with_a_good_hit(page):
     assert float(page.locator("#hits tbody td").nth(2).inner_text()) > 0.6
     expect(page.locator("#plot .query .ion.y").nth(3)).to_be_visible()
     assert "token" not in page.url
+    expect(page.locator("#notice")).to_contain_text("example was generated")
+    expect(page.locator("#generated")).to_be_visible()
 
 
 def test_a_dropped_file_is_labelled_and_mirrored_where_the_lab_allows(page, queries):
@@ -88,7 +90,7 @@ def test_two_thousand_labs_fit_on_the_screen_and_their_text_stays_text(page, que
         answer |= {"status": "partial", "coverage": {"covered": covered, "missing": missing}}
         route.fulfill(body=json.dumps(answer | {"contacts": {"lab-0000": "<b>Ada</b>"}}))
 
-    page.route("**/v1/search", enlarge)
+    page.route("**/v1/identify", enlarge)
     page.set_input_files("#file", queries)
     expect(page.locator("#status")).to_have_text("Partial: 1,980 of 2,000 labs")
     expect(page.locator("#lab-notes span")).to_have_count(20)

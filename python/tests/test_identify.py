@@ -1,0 +1,118 @@
+"""The command line, the package and the page give the same identifications, in files that other tools read."""
+
+import os
+import random
+import subprocess
+import xml.etree.ElementTree
+
+import pandas
+import pytest
+from conftest import PATIENT, eventually, mgf_entry, running
+from playwright.sync_api import expect
+from pyteomics import mass, mztab
+
+import spectramesh
+
+expect.set_options(timeout=60_000)
+
+HELD, ABSENT = 300, 500
+#: Not every version of pandas reads the last digit right.
+EXACT = dict.fromkeys(["q_value", "peptide_q_value", "margin"], float)
+
+
+def measured(sequence, chance):
+    """Most of the b and y ions, among noise."""
+    cuts = range(1, len(sequence))
+    ions = [mass.fast_mass(sequence[:cut], ion_type="b", charge=1) for cut in cuts]
+    ions += [mass.fast_mass(sequence[cut:], ion_type="y", charge=1) for cut in cuts]
+    mz = [ion for ion in ions if chance.random() < 0.85] + [chance.uniform(150, 1200) for _ in range(8)]
+    intensity = [chance.uniform(20, 100) for _ in mz]
+    return {"precursor_mz": mass.fast_mass(sequence, charge=2), "mz": mz, "intensity": intensity}
+
+
+@pytest.fixture(scope="module")
+def study(tmp_path_factory):
+    """A guarded mesh, a run whose titles are its true peptides, and what `identify` wrote about it."""
+    folder, chance = tmp_path_factory.mktemp("identify"), random.Random(1)
+    peptides = ["".join(chance.choices("ADEFGHLMNPQSTVY", k=11)) + "K" for _ in range(HELD + ABSENT + 3000)]
+    library = peptides[:HELD] + peptides[HELD + ABSENT :]
+    (folder / "library.mgf").write_text("".join(mgf_entry(measured(each, chance), SEQ=each) for each in library))
+    run = [mgf_entry(measured(each, chance), TITLE=each, RTINSECONDS=n) for n, each in enumerate(peptides[: HELD + ABSENT])]
+    (folder / "run.mgf").write_text("".join(run))
+    proteins = [f">P{n} Protein <{n}>\n{''.join(peptides[n : n + 10])}\n" for n in range(0, HELD, 10)]
+    (folder / "proteins.fasta").write_text("".join(proteins))
+    with running(folder / "mesh", "--labs", "1", "--guarded") as mesh:
+        mesh.run("deposit", folder / "library.mgf", "--lab", "lab-0000")
+        command = ["identify", folder / "run.mgf", "-o", folder, "--fasta", folder / "proteins.fasta"]
+        is_covered = lambda: mesh.json(*command, "--deadline-ms", PATIENT)["coverage"]["covered"].get("lab-0000")
+        eventually(is_covered, "the deposit is covered")
+        yield mesh, folder, pandas.read_csv(folder / "psms.tsv", sep="\t", converters=EXACT)
+
+
+def test_the_package_agrees_with_the_command_line(study):
+    mesh, folder, psms = study
+    identified = psms[psms.identified]
+    assert len(identified) > 0.9 * HELD and (identified.id == identified.peptide).all()
+    assert {"weak", "decoy_won"} < set(psms.verdict)
+
+    client = spectramesh.Client.from_mesh(mesh.folder)
+    frame = client.identify(folder / "run.mgf", deadline_ms=PATIENT).to_pandas()
+    columns = ["id", "peptide", "q_value", "identified", "verdict", "margin", "peptide_q_value", "index"]
+    assert frame[columns].to_dict("list") == psms[columns].to_dict("list")
+
+
+def test_mztab_and_the_report_hold_the_same_counts(study, browser):
+    _, folder, psms = study
+    document = mztab.MzTab(str(folder / "results.mztab"))
+    rows = document.spectrum_match_table
+    assert len(rows) == psms.confident.sum() and len(document.protein_table) == HELD // 10
+    assert (rows["start"] == rows["retention_time"] % 10 * 12 + 1).all()
+
+    page = browser.new_page()
+    page.goto((folder / "report.html").as_uri())
+    expect(page.locator(".count", has_text="are identified").locator("b")).to_have_text(str(psms.identified.sum()))
+    expect(page.locator("svg .decoy")).to_be_visible()
+    page.close()
+
+
+def test_mokapot_rescores_the_pin_file(study, tmp_path):
+    if "MOKAPOT" not in os.environ:
+        pytest.skip("MOKAPOT NOT RUN: set MOKAPOT to its command")
+    _, folder, _ = study
+    lenient = ["--train_fdr", "0.05", "--test_fdr", "0.05", "--max_iter", "2"]
+    subprocess.run([os.environ["MOKAPOT"], folder / "psms.pin", "--dest_dir", tmp_path, *lenient], check=True)
+    rescored = pandas.read_csv(tmp_path / "mokapot.psms.txt", sep="\t")
+    accepted = rescored[rescored["mokapot q-value"] <= 0.01]
+    assert (accepted.Peptide == "-." + accepted.SpecId + ".-").sum() > max(0.9 * HELD, 0.95 * len(accepted))
+
+
+def test_the_page_draws_only_confident_matches_and_downloads_the_same_table(study, browser):
+    mesh, folder, psms = study
+    page = browser.new_page(viewport={"width": 1440, "height": 900})
+    page.goto(f"{mesh.url}/#token={mesh.token}")
+    page.locator("[name=deadline_ms]").evaluate(f"field => field.value = {PATIENT}")
+    page.set_input_files("#file", folder / "run.mgf")
+    expect(page.locator("#counts")).to_contain_text(f"{psms.identified.sum()} identified")
+    expect(page.locator("#verdict")).to_contain_text("Identified")
+    expect(page.locator("#generated")).to_be_hidden()
+
+    page.fill("#list-controls [name=text]", psms[psms.verdict == "weak"].id.iloc[-1].lower())
+    page.click("#spectra button")
+    expect(page.locator("#verdict")).to_contain_text("No confident match")
+    expect(page.locator("#sequence span, #plot .ion")).to_have_count(0)
+    page.locator("#hits tbody tr").first.click()
+    expect(page.locator("#verdict")).to_contain_text("only a similarity")
+    with page.expect_download() as plot:
+        page.click("#download-plot")
+    assert "No confident match" in "".join(xml.etree.ElementTree.parse(plot.value.path()).getroot().itertext())
+
+    page.fill("#list-controls [name=text]", "")
+    page.check("#list-controls [name=confident]")
+    page.select_option("#list-controls [name=order]", "confidence")
+    with page.expect_download() as table:
+        page.click("#download-table")
+    saved = pandas.read_csv(table.value.path(), sep="\t", converters=EXACT)
+    expected = psms[psms.confident].sort_values("margin", ascending=False, kind="stable")
+    columns = ["id", "peptide", "q_value", "identified", "margin"]
+    assert saved[columns].to_dict("list") == expected[columns].to_dict("list")
+    page.close()
