@@ -51,9 +51,9 @@ impl Conduct {
         });
         let offences =
             self.offences.get(&lab.id).into_iter().flatten().map(|offence| match offence {
-                Offence::Invalid => "it sent a reply that no honest lab would",
-                Offence::Flooding => "it sent a leaf more than a lab may",
-                Offence::WrongTier => "it dialled an aggregator that is no leaf",
+                Offence::Invalid => "it sent a reply that no correct search could give",
+                Offence::Flooding => "it sent a leaf more data than a lab may",
+                Offence::WrongTier => "it dialled an aggregator that is not a leaf",
             });
         implausible.into_iter().chain(offences.map(String::from)).collect()
     }

@@ -52,9 +52,16 @@ pub struct AdminFolder {
 impl AdminFolder {
     /// Makes a new mesh's authority, and its administrator's certificate.
     pub fn found(path: &Path, settings: Settings) -> anyhow::Result<AdminFolder> {
-        ensure!([3, 5].contains(&settings.directory.len()), "give 3 or 5 directory replicas");
+        ensure!(
+            [3, 5].contains(&settings.directory.len()),
+            "give --directory the addresses of 3 or 5 directory replicas"
+        );
         let folder = AdminFolder { path: path.to_owned(), settings };
-        ensure!(!folder.authority_dir().exists(), "{} already holds a mesh", path.display());
+        ensure!(
+            !folder.authority_dir().exists(),
+            "{} already holds a mesh; give --mesh a new folder",
+            path.display()
+        );
         Authority::generate()?.save(&folder.authority_dir())?;
         folder.certify(&Identity::node(Role::Admin, "admin"), &[], &path.join("admin"))?;
         folder.settings.save(path)?;
@@ -62,8 +69,9 @@ impl AdminFolder {
     }
 
     pub fn open(path: &Path) -> anyhow::Result<AdminFolder> {
-        let settings = read_toml(&path.join(Settings::FILE))
-            .context("give the folder that `spectramesh admin init` or `spectramesh up` made")?;
+        let settings = read_toml(&path.join(Settings::FILE)).context(
+            "give --mesh the folder that `spectramesh admin init` or `spectramesh up` made",
+        )?;
         Ok(AdminFolder { path: path.to_owned(), settings })
     }
 
@@ -98,7 +106,11 @@ impl AdminFolder {
 
     /// Writes a key and a certificate for one of the administrator's own nodes into `out`.
     pub fn certify(&self, identity: &Identity, hosts: &[String], out: &Path) -> anyhow::Result<()> {
-        ensure!(!NetConfig::in_dir(out).key.exists(), "{} already holds a key", out.display());
+        ensure!(
+            !NetConfig::in_dir(out).key.exists(),
+            "{} already holds a key; give --out a new folder",
+            out.display()
+        );
         let credentials = self.authority()?.issue(identity, hosts)?;
         self.note_issued(identity, hosts)?;
         credentials.save(out)?;
@@ -119,7 +131,9 @@ impl AdminFolder {
             }
         }
         if serials.is_empty() {
-            let unknown = || format!("{what} is no node's name, serial number or certificate file");
+            let unknown = || {
+                format!("{what} is not the name of a node, a serial number or a certificate file")
+            };
             serials.push(what.parse().ok().with_context(unknown)?);
         }
         Ok(serials)

@@ -66,7 +66,8 @@ impl Invitation {
         let Versioned { version } = read_toml(path)?;
         ensure!(
             version == VERSION,
-            "the invitation is in format {version}, not {VERSION}; upgrade"
+            "the invitation is in format {version}, but this release reads format {VERSION}; \
+             install the release that the mesh's administrator runs"
         );
         read_toml(path)
     }
@@ -85,9 +86,12 @@ impl AdminFolder {
         leaves: Vec<String>,
     ) -> anyhow::Result<Invitation> {
         let registrar = (registrar.or(self.settings.registrar.clone()))
-            .context("say with --registrar where `spectramesh admin serve` is reached")?;
+            .context("give --registrar the address at which `spectramesh admin serve` listens")?;
         let leaves = if leaves.is_empty() { self.settings.leaves.clone() } else { leaves };
-        ensure!(!leaves.is_empty(), "name the lab's leaf aggregators, best two, with --leaf");
+        ensure!(
+            !leaves.is_empty(),
+            "name the lab's leaf aggregators with --leaf; two are recommended"
+        );
         // Bad names and hosts are better found now than when the lab tries to join.
         let authority = self.authority()?.lasting_days(terms.days);
         authority.issue(&Identity::lab(&terms.node, LabId(0), &terms.lab), &terms.hosts)?;

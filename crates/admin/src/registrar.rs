@@ -77,7 +77,9 @@ impl Registrar {
         let _alone = self.joining.lock().await;
         let roster = self.roster_for(guest).await?;
         let record = self.folder.record("invitations", guest.serial);
-        let mut stub: Stub = read_toml(&record).ok().context("the invitation is unknown here")?;
+        let mut stub: Stub = read_toml(&record).ok().context(
+            "the invitation is unknown to this registrar; ask the mesh's administrator for another",
+        )?;
         if let Some(earlier) = stub.redeemed {
             ensure!(earlier.request == request, ALREADY_USED);
             return Ok(earlier.certificate);

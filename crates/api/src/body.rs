@@ -9,7 +9,9 @@ use crate::{MAX_SEARCH_BODY_BYTES, Problem, SearchRequest};
 pub fn parse_search(body: &[u8]) -> Result<SearchRequest, Problem> {
     if body.len() > MAX_SEARCH_BODY_BYTES {
         let limit = MAX_SEARCH_BODY_BYTES >> 20;
-        return Err(Problem::too_large(format!("the body is over {limit} MiB; split the batch")));
+        return Err(Problem::too_large(format!(
+            "the body is over {limit} MiB; split the batch (--batch-size)"
+        )));
     }
     crate::scanner::scan(body).map_or_else(|| parse_with_care(body), Ok)
 }

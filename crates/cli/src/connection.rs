@@ -34,7 +34,9 @@ impl Connection {
             let mut researchers = mesh.researchers.iter();
             let researcher = researchers
                 .find(|listed| researcher.is_none_or(|name| name == listed.name))
-                .context("the mesh has no such researcher; see its mesh.json")?;
+                .context(
+                    "the mesh has no such researcher; give --researcher a name from its mesh.json",
+                )?;
             let near = &researcher.gateways;
             let far = mesh.gateways.iter().filter(|gateway| !near.contains(gateway));
             Ok(Access::new(near.iter().chain(far).cloned().collect(), &researcher.token))
@@ -44,7 +46,7 @@ impl Connection {
     pub fn to_lab(&self, name: Option<&str>) -> anyhow::Result<Access> {
         self.resolve(|mesh| {
             let example = &mesh.labs.first().context("the mesh has no labs")?.name;
-            let name = name.with_context(|| format!("say at which lab, as in --lab {example}"))?;
+            let name = name.with_context(|| format!("name the lab, as in --lab {example}"))?;
             let lab = (mesh.lab(name)).with_context(|| {
                 format!("the mesh has no lab {name}; its names are like {example}")
             })?;
@@ -61,7 +63,9 @@ impl Connection {
                 let mesh = MeshFile::load(dir)?;
                 Access { authority: mesh.authority.clone(), ..choose(&mesh)? }
             }
-            _ if self.url.is_empty() => bail!("say where: give --mesh DIR, or --url and --token"),
+            _ if self.url.is_empty() => {
+                bail!("no mesh was named; give --mesh DIR, or --url and --token")
+            }
             (None, None) => bail!("give your token with --token, or in SPECTRAMESH_TOKEN"),
             (None, Some(token)) => Access::new(self.url.clone(), token),
         };

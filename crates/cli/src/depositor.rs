@@ -188,7 +188,10 @@ impl<'a> Rewritten<'a> {
             Ok(LibraryItem::Decoy { .. }) => self.receipt.decoys += 1,
             Err(problem) if problem.fatal => bail!(problem),
             Err(problem) => {
-                ensure!(self.skip_invalid, "{problem}\n--skip-invalid goes on without it.");
+                ensure!(
+                    self.skip_invalid,
+                    "{problem}\nPass --skip-invalid to leave it out and continue."
+                );
                 self.receipt.skipped += 1;
                 self.receipt.problems.push(problem.to_string());
             }

@@ -7,11 +7,13 @@ use std::time::Duration;
 pub enum Error {
     #[error("no address was given")]
     NoAddress,
-    #[error("{0} is not an address; it should look like https://mesh.example.org:7400")]
+    #[error("{0} is not an address; --url should look like https://mesh.example.org:7400")]
     BadAddress(String),
-    #[error("{0} would send the token in the clear; use https:// for any other machine")]
+    #[error("{0} would send the token unencrypted; use https:// for any other machine")]
     Unencrypted(String),
-    #[error("the token holds characters that no token has; copy it again")]
+    #[error(
+        "the token contains invalid characters; copy it again into --token or SPECTRAMESH_TOKEN"
+    )]
     BadToken,
     #[error("cannot set up TLS: {0}")]
     Tls(String),
@@ -22,7 +24,7 @@ pub enum Error {
     Rejected(#[from] api::Problem),
     #[error("{url} does not answer like a SpectraMesh node: {reason}")]
     Unintelligible { url: String, reason: String },
-    #[error("gave up after {} s; last of all, {last}", waited.as_secs())]
+    #[error("gave up after {} s; the last error was: {last}", waited.as_secs())]
     GaveUp { waited: Duration, last: String },
     #[error("cannot read {0}")]
     File(PathBuf, #[source] std::io::Error),

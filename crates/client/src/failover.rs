@@ -138,7 +138,7 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(|error| lost(url, &error))? {
         if body.len() + chunk.len() > MAX_ANSWER_BYTES {
-            return Err(unintelligible("its answer does not end".to_owned()));
+            return Err(unintelligible("its answer is too long".to_owned()));
         }
         body.extend_from_slice(&chunk);
     }
@@ -148,7 +148,7 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
 
     // A proxy in front of the node may answer without a problem body.
     let mut problem = serde_json::from_slice(&body).unwrap_or_else(|_| {
-        Problem::new(response.status(), format!("{url} gave no reason; check the address"))
+        Problem::new(response.status(), format!("{url} gave no reason; check the address in --url"))
     });
     let header = response.headers().get(RETRY_AFTER);
     problem.retry_after = header.and_then(|seconds| seconds.to_str().ok()?.parse().ok());

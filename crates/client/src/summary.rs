@@ -118,7 +118,7 @@ impl fmt::Display for RunSummary {
         if *stale_members {
             writeln!(
                 out,
-                "  The directory was out of reach, so a lab that just joined may be unlisted."
+                "  The directory was out of reach, so a lab that has just joined may not be listed."
             )?;
         }
         if self.skipped > 0 {

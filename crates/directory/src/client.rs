@@ -315,5 +315,5 @@ impl DirectoryClient {
 }
 
 fn out_of_turn() -> DirectoryError {
-    DirectoryError::unavailable("a replica answered another question")
+    DirectoryError::unavailable("a replica's reply does not match the request")
 }

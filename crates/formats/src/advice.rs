@@ -29,7 +29,7 @@ pub(crate) const TABLE: &str = "it is a table. If it holds identifications, give
     spectramesh deposit RUN.mzML --identifications FILE";
 pub(crate) const IDENTIFICATIONS: &str = "it holds identifications, but no spectra. Give it with its run: \
     spectramesh deposit RUN.mzML --identifications FILE";
-const UNPACK: &str = "of compressed files only gzip is read, so unpack it first";
+const UNPACK: &str = "it is compressed, and only gzip can be read, so unpack it first";
 
 /// For files whose first bytes do not tell, because many formats share their container.
 const BY_ENDING: [(&[&str], &str); 16] = [
@@ -118,6 +118,6 @@ pub(crate) fn for_folder(folder: &Path) -> &'static str {
     } else if ending == "raw" {
         WATERS
     } else {
-        "name the files in it, or give it to a spectramesh watch of its own"
+        "name the files in it, or run `spectramesh watch` on this folder"
     }
 }

@@ -133,7 +133,7 @@ pub(crate) enum Fault {
     CutOff,
     #[error("the XML is malformed, so the rest cannot be read: {0}")]
     Xml(String),
-    #[error("{0}, which no real file has; the rest is not read")]
+    #[error("{0}, which is over the limit, so the rest is not read")]
     Excess(String),
     #[error("reading failed: {0}")]
     Io(String),

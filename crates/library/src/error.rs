@@ -33,7 +33,7 @@ pub enum Error {
     #[error("there is no spectrum to deposit")]
     Empty,
     #[error(
-        "entry {0} needs a charge, finite numbers and at most {most} peaks; mend or remove it",
+        "entry {0} needs a charge, finite numbers and at most {most} peaks; correct or remove it",
         most = format::MAX_PEAKS
     )]
     Inadmissible(u32),

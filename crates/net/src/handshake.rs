@@ -72,7 +72,8 @@ impl Secured {
         let size = self.socket.read(&mut buffer[HEADROOM..]).await?;
         if size == 0 {
             return Err(NetError::Refused(
-                "the peer hung up; check that both certificates are current and from one authority"
+                "the peer closed the connection; check that both certificates are current and \
+                 from one authority"
                     .into(),
             ));
         }

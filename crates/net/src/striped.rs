@@ -172,7 +172,10 @@ pub(crate) struct Arrivals {
 
 impl Arrivals {
     pub fn is_first(&mut self, number: u64) -> anyhow::Result<bool> {
-        ensure!(self.beyond.len() < MAX_OVERTAKING, "a lane has fallen too far behind");
+        ensure!(
+            self.beyond.len() < MAX_OVERTAKING,
+            "one connection of a striped link has fallen too far behind"
+        );
         let is_first = number >= self.all_below && self.beyond.insert(number);
         while self.beyond.remove(&self.all_below) {
             self.all_below += 1;

@@ -65,7 +65,7 @@ class Gateways:
             if status == 429 or not untried:
                 # While other batches get through, this one is only queueing behind them.
                 if time.monotonic() - max(started, self._last_success) >= self._patience:
-                    raise Unavailable(f"gave up; last of all, {url.geturl()}: {reason}")
+                    raise Unavailable(f"gave up; the last error was from {url.geturl()}: {reason}")
                 time.sleep(max(retry_after, 0.05 * 2 ** min(rounds, 6)) * random.uniform(1, 1.5))
             # A 429 is about this researcher, not this gateway: going elsewhere would dodge it.
             if status != 429:

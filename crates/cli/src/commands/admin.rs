@@ -152,7 +152,9 @@ enum OwnRole {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let path = arguments.mesh.context("say with --mesh which folder is the administrator's")?;
+    let path = arguments
+        .mesh
+        .context("give the administrator's folder with --mesh, or in SPECTRAMESH_MESH")?;
     let folder = || AdminFolder::open(&path);
     let directory = || folder()?.directory();
     match arguments.task {
@@ -207,7 +209,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::SuspendLab { name } => {
             directory()?.set_suspended(&name, true).await?;
-            println!("Suspended {name}. `spectramesh admin reinstate-lab {name}` lifts that.");
+            println!(
+                "Suspended {name}. `spectramesh admin reinstate-lab {name}` ends the suspension."
+            );
         }
         Task::ReinstateLab { name } => {
             directory()?.set_suspended(&name, false).await?;
@@ -219,7 +223,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::RevokeCertificate { node } => {
             let (serials, own) = (folder()?.serials_of(&node)?, folder()?.endpoint()?);
-            ensure!(!serials.contains(&own.identity().serial), "that would lock you out");
+            ensure!(
+                !serials.contains(&own.identity().serial),
+                "revoking the administrator's own certificate would lock you out of the mesh"
+            );
             for serial in serials {
                 directory()?.revoke_certificate(serial).await?;
                 println!("Revoked certificate {serial}.");
@@ -232,7 +239,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Task::Recover { without, .. } => {
             directory()?.force_recovery(without).await?;
-            println!("The replicas may go ahead for the next 30 s; see `spectramesh status`.");
+            println!(
+                "The replicas are allowed to recover during the next 30 s; see `spectramesh \
+                 status`."
+            );
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -22,7 +22,7 @@ pub async fn run(Arguments { options, dir, json }: Arguments) -> anyhow::Result<
     let scratch = tempfile::tempdir()?;
     let folder = dir.as_deref().unwrap_or(scratch.path()).to_owned();
     eprintln!(
-        "dealing faults for {} s; follow them in {}/chaos.log",
+        "injecting faults for {} s; follow them in {}/chaos.log",
         options.seconds,
         folder.display()
     );

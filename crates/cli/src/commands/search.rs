@@ -126,8 +126,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         );
     }
     let format = match &arguments.output {
-        Some(path) => Format::of_path(path)
-            .with_context(|| format!("{} must end in {}", path.display(), Format::ENDINGS))?,
+        Some(path) => Format::of_path(path).with_context(|| {
+            format!("the name {}, given with -o, must end in {}", path.display(), Format::ENDINGS)
+        })?,
         None if arguments.json => Format::Json,
         None => Format::Table,
     };
@@ -249,7 +250,7 @@ fn read_batches(
                     Some(Err(problem)) => {
                         ensure!(
                             arguments.skip_invalid,
-                            "{problem}\n--skip-invalid goes on without it."
+                            "{problem}\nPass --skip-invalid to leave it out and continue."
                         );
                         progress.suspend(|| eprintln!("left out: {problem}"));
                         skipped += 1;
@@ -290,12 +291,16 @@ fn sum_up(arguments: &Arguments, summary: &RunSummary, took: Duration) {
     match (summary.coverage.is_final(), arguments.require_complete) {
         (true, false) => {}
         (true, true) => eprintln!(
-            "error: a lab has declined or is suspended, so waiting would not help; \
-             --exclude-labs searches without it"
+            "error: a lab has declined or is suspended, so waiting would not help; pass \
+             --exclude-labs to search without it"
         ),
-        (false, false) => eprintln!("--require-complete would wait for the missing labs."),
+        (false, false) => eprintln!("Pass --require-complete to wait for the missing labs."),
         (false, true) => {
-            eprintln!("error: still partial after {} s of asking again", arguments.time_limit)
+            eprintln!(
+                "error: still partial after {} s of asking again; raise --time-limit, or leave \
+                 the missing labs out with --exclude-labs",
+                arguments.time_limit
+            )
         }
     }
 }

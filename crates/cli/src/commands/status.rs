@@ -94,7 +94,10 @@ fn print_conduct(labs: &[LabLine]) {
     for LabLine { name, suspended, warnings, .. } in labs.iter().filter(|lab| !lab.revoked) {
         warnings.iter().for_each(|warning| println!("  Warning about {name}: {warning}."));
         if *suspended {
-            println!("  {name} is suspended; `spectramesh admin reinstate-lab {name}` lifts that.");
+            println!(
+                "  {name} is suspended; `spectramesh admin reinstate-lab {name}` ends the \
+                 suspension."
+            );
         } else if !warnings.is_empty() {
             println!("  `spectramesh admin suspend-lab {name}` leaves it out of all searches.");
         }

@@ -83,7 +83,9 @@ pub(super) async fn watch(mesh: &mut Mesh) {
     let mut children = signal(SignalKind::child()).expect("SIGCHLD can be handled");
     loop {
         for (node, status) in mesh.reap() {
-            eprintln!("{node} has ended ({status}); its `argv` in mesh.json starts it again");
+            eprintln!(
+                "{node} has ended ({status}); to start it again, run its `argv` from mesh.json"
+            );
         }
         children.recv().await;
         tokio::time::sleep(Duration::from_millis(20)).await;

@@ -30,7 +30,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // A node that is looking for deposits gives no list, and can withdraw all the same.
     if arguments.confirmation.is_needed() {
         let list = runtime.block_on(lab.deposits());
-        let list = list.context("cannot show what would be withdrawn; --yes goes on without")?;
+        let list = list.context(
+            "cannot show what would be withdrawn; pass --yes to withdraw it without this check",
+        )?;
         for number in &arguments.deposits {
             let record = list.deposits.iter().find(|record| record.deposit == *number);
             let DepositRecord { name, spectra, withdrawn, .. } = record.with_context(|| {

@@ -124,7 +124,9 @@ impl Identification {
             }
         }
         if summary.spectra != expected {
-            return Err(io::Error::other("it does not fit the files; --restart starts afresh"));
+            return Err(io::Error::other(
+                "it does not fit the files; pass --restart to search them from the beginning",
+            ));
         }
 
         let winners =

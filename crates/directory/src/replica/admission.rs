@@ -67,7 +67,7 @@ impl Core {
                     _ => sleep(LOOK_AGAIN).await,
                 }
             }
-            Err(DirectoryError::unavailable("this replica does not lead"))
+            Err(DirectoryError::unavailable("this replica is not the leader"))
         };
         let outcome = timeout(ADMISSION_PATIENCE, admitted).await;
         outcome.map_err(|_| DirectoryError::unavailable("still catching up"))?

@@ -25,7 +25,7 @@ impl IncomingSnapshot {
             *self = IncomingSnapshot { transfer, bytes: Vec::new() };
         }
         if (transfer, offset) != (self.transfer, self.bytes.len()) || offset > MAX_SNAPSHOT {
-            return Err(DirectoryError::unavailable("a snapshot's chunk is out of place"));
+            return Err(DirectoryError::unavailable("a chunk of a snapshot arrived out of order"));
         }
         self.bytes.extend_from_slice(chunk);
         Ok(())

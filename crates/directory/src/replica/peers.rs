@@ -194,7 +194,7 @@ impl Peer {
 }
 
 fn out_of_turn() -> Unreachable<Types> {
-    Unreachable::from_string("a replica answered another question")
+    Unreachable::from_string("a replica's reply does not match the request")
 }
 
 impl RaftNetworkV2<Types> for Peer {

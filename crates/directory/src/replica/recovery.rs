@@ -149,7 +149,9 @@ impl Core {
             self.log.term() < pledge.vote.leader_id.term
                 && self.log.last_log_id() <= pledge.highest_log
         };
-        let refusal = || DirectoryError::unavailable("the slot has moved on since it was asked");
+        let refusal = || {
+            DirectoryError::unavailable("the replica's state has changed since this recovery began")
+        };
         let old = self.life();
         if old.id != pledge.from || self.phase() == Phase::Leading || !outranks_us() {
             return Err(refusal());

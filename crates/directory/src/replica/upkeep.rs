@@ -74,7 +74,8 @@ impl Core {
             Ok(_) => {
                 tracing::error!(
                     slot,
-                    "another slot answers at this one's address; check the order"
+                    "another replica answers at this slot's address; check the order of \
+                     `directory` in each replica's configuration"
                 );
                 None
             }

@@ -24,7 +24,7 @@ pub enum LabChange {
 impl LabChange {
     pub(super) fn validate(&self) -> Result<(), DirectoryError> {
         let check_name = |name: &SealedName| {
-            require(name.0.len() <= MAX_SEALED_NAME, "a deposit's sealed name is too long")
+            require(name.0.len() <= MAX_SEALED_NAME, "a deposit's encrypted name is too long")
         };
         let check = |deposit: &NewDeposit| {
             require(deposit.spectra <= u64::from(u32::MAX), "a deposit has too many spectra")?;
@@ -122,7 +122,13 @@ impl State {
         for (number, deposit) in (u64::from(first)..).zip(deposits) {
             let lab = &self.labs[&id];
             let due = lab.number_of(&deposit.digest).unwrap_or(lab.count() + 1);
-            require(number == u64::from(due), format_args!("deposit {number} would now be {due}"))?;
+            require(
+                number == u64::from(due),
+                format_args!(
+                    "deposit {number} cannot be recorded again, because it would get the number \
+                     {due}"
+                ),
+            )?;
             self.record_deposit(id, deposit)?;
         }
         retired.into_iter().try_for_each(|number| self.retire_deposit(id, number))?;

@@ -111,7 +111,7 @@ impl Groups {
                     size_of::<(String, String)>() + id.len() + accession.len() + value.len();
                 let group = self.by_id.entry(id.clone()).or_default();
                 if self.bytes > MAX_GROUP_BYTES || group.len() == MAX_GROUP_PARAMETERS {
-                    return Err(Fault::Excess("the parameter groups are enormous".into()));
+                    return Err(Fault::Excess("the parameter groups are too large".into()));
                 }
                 group.push((accession.into(), value.into()));
             }

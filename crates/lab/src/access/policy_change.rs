@@ -51,8 +51,9 @@ fn apply(change: PolicyChange, policy: &mut Policy) -> Result<(), Problem> {
     for (changes, entries) in [(groups, &mut policy.groups), (researchers, &mut policy.researchers)]
     {
         for (name, permission) in changes {
-            directory::check_name(&name)
-                .map_err(|error| Problem::bad_request(format!("{name:.80} is no name: {error}")))?;
+            directory::check_name(&name).map_err(|error| {
+                Problem::bad_request(format!("{name:.80} is not a valid name: {error}"))
+            })?;
             match permission {
                 Some(permission) => entries.insert(name.into(), from_api(permission)),
                 None => entries.remove(name.as_str()),

@@ -9,7 +9,8 @@ pub enum DepositError {
     #[error("{0}")]
     Unreadable(String),
     #[error(
-        "{0}. Nothing was deposited: mend the file, or leave such entries out with --skip-invalid (skip_invalid=true)"
+        "{0}. Nothing was deposited: correct the file, or leave such entries out with \
+         --skip-invalid (skip_invalid=true)"
     )]
     FaultyEntry(String),
     #[error(
@@ -17,11 +18,13 @@ pub enum DepositError {
     )]
     Empty { name: String, decoys: u64, skipped: u64, first: String },
     #[error(
-        "these bytes are deposit {0}, which was retired for good; to deposit the spectra anew, change the file, for instance by compressing it"
+        "this file is deposit {0}, which was retired permanently; to deposit the spectra again, \
+         change the file, for instance by compressing it"
     )]
     Retired(u32),
     #[error(
-        "these bytes were withdrawn for good; to deposit the spectra anew, change the file, for instance by compressing it"
+        "this file was withdrawn permanently; to deposit the spectra again, change the file, for \
+         instance by compressing it"
     )]
     Withdrawn,
     #[error("the lab has no deposit {0}; `spectramesh deposits` lists their numbers")]
@@ -32,10 +35,12 @@ pub enum DepositError {
     PeersUntold,
     #[error("the lab has left the mesh; stop this node, and delete its `data_dir` if you wish")]
     Left,
-    #[error("this is not confirmed, but may still take effect: {0}")]
+    #[error("this is not confirmed, but may still take effect, and it is safe to try again: {0}")]
     NotRecorded(DirectoryError),
     #[error(
-        "these bytes are deposit {number} of {recorded} spectra, but this release reads {found} in them; restore it with the release that took it, or have it retired"
+        "this file is deposit {number} of {recorded} spectra, but this release reads {found} in \
+         it; restore it with the release that took it, or ask the administrator to run \
+         `spectramesh admin retire`"
     )]
     ReadDifferently { number: u32, recorded: u64, found: u64 },
     #[error(

@@ -60,7 +60,7 @@ async fn next_bytes(body: &mut BodyDataStream) -> Result<Vec<u8>, Problem> {
         && let Some(chunk) = body.next().await
     {
         bytes.extend_from_slice(&chunk.map_err(|error| {
-            let detail = format!("the upload broke off ({error}); send the file again");
+            let detail = format!("the upload was interrupted ({error}); send the file again");
             Problem::new(StatusCode::REQUEST_TIMEOUT, detail)
         })?);
     }

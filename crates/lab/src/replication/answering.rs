@@ -90,7 +90,7 @@ async fn keep(store: &Arc<DepositStore>, link: &mut Link, digest: Digest) -> Res
     }
     if !link.while_working(secure(store, digest)).await? {
         if store.state().uncommitted.len() >= 2 * MAX_UNCOMMITTED {
-            return Err(LinkError::connection("too many deposits are unsettled"));
+            return Err(LinkError::connection("too many deposits are not yet committed"));
         }
         link.send(Message::Lacking).await?;
         let first = link.receive(PATIENCE).await?;

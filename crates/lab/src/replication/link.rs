@@ -111,7 +111,7 @@ pub enum LinkError {
     Stranger(String),
     #[error("the peer speaks version {0} and this node {VERSION}; run one release on both")]
     Version(u8),
-    #[error("the peer sent a message that makes no sense here")]
+    #[error("the peer sent an unexpected message")]
     Unexpected,
     #[error("the deposit may have been withdrawn")]
     Withheld,

@@ -208,7 +208,7 @@ where
     while let Some(Ok(outcome)) = running.next().await {
         match outcome {
             Ok(()) => return Ok(()),
-            Err(error) => tracing::debug!(%error, "a peer did not help"),
+            Err(error) => tracing::debug!(%error, "a request to another node of the lab failed"),
         }
     }
     if store.peers.is_empty() { Ok(()) } else { Err(DepositError::NoPeer) }

@@ -70,9 +70,10 @@ impl Load {
         let Figures { shed_share, cores_used, cores_needed } = self.figures();
         (shed_share >= WORTH_A_WARNING).then(|| {
             format!(
-                "the lab is overloaded and sheds {:.0}% of batches. It uses {cores_used:.2} cores, \
-                 and would need {cores_needed:.2} to search them all. If that many stand ready, \
-                 raise lab.search_threads or give the lab a faster network link",
+                "the lab is overloaded and sheds {:.0}% of batches. It uses {cores_used:.2} \
+                 cores, and would need {cores_needed:.2} to search them all. If the machine has \
+                 that many idle cores, raise lab.search_threads or give the lab a faster network \
+                 link",
                 100.0 * shed_share
             )
         })

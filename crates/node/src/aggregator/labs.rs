@@ -48,7 +48,9 @@ impl LabLinks {
         let mut are_accepted = self.are_accepted.subscribe();
         if !*are_accepted.borrow() {
             self.driver.note_offence(lab, Offence::WrongTier);
-            bail!("this aggregator is no leaf; if labs should dial it, set `accepts_labs = true`");
+            bail!(
+                "this aggregator is not a leaf; if labs should dial it, set `accepts_labs = true`"
+            );
         }
 
         let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);

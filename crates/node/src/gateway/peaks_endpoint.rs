@@ -40,9 +40,10 @@ pub(super) async fn peaks(
     let peaks_reply = gateway.driver.handle(|waiters, now| waiters.fetch_peaks(fetch, now));
     match tokio::time::timeout(PeaksFetch::PATIENCE, peaks_reply).await {
         Ok(Ok(PeaksReply::Peaks(peaks))) => Ok(Json(HitPeaks::of(&peaks))),
-        Ok(Ok(PeaksReply::Withheld)) => {
-            Err(Problem::forbidden(format!("{lab} does not show the peaks of its hits")))
-        }
+        Ok(Ok(PeaksReply::Withheld)) => Err(Problem::forbidden(format!(
+            "{lab} does not show the peaks of its hits; its operator can allow that with \
+             `peaks_shown_per_hour`"
+        ))),
         Ok(Ok(PeaksReply::Declined)) => {
             let contact = Some(&*member.contact).filter(|contact| !contact.is_empty());
             Err(Problem::forbidden(format!(
@@ -52,7 +53,9 @@ pub(super) async fn peaks(
         }
         Ok(Ok(PeaksReply::OverQuota(seconds))) => {
             let minutes = seconds.div_ceil(60);
-            let detail = format!("{lab} rations its peaks; ask again in {minutes} min");
+            let detail = format!(
+                "{lab} has reached its hourly limit for showing peaks; ask again in {minutes} min"
+            );
             Err(Problem::too_many_requests(detail).with_retry_after(seconds))
         }
         Ok(Ok(PeaksReply::NotHeld)) => Err(not_held()),

@@ -48,6 +48,7 @@ fn check_length(bytes: usize) -> Result<(), Problem> {
         return Ok(());
     }
     Err(Problem::too_large(format!(
-        "a request may take {MAX_SEARCH_BODY_BYTES} bytes; send fewer spectra in each batch"
+        "a request may take {MAX_SEARCH_BODY_BYTES} bytes; send fewer spectra in each batch \
+         (--batch-size)"
     )))
 }

@@ -167,7 +167,8 @@ fn refuse_after(moment: Instant) -> Result<(), Problem> {
 
 fn too_late() -> Problem {
     Problem::unavailable(
-        "the deadline passed before the answer was ready; try again, or raise deadline_ms",
+        "the deadline passed before the answer was ready; try again, or raise deadline_ms \
+         (--deadline-ms)",
     )
 }
 

@@ -87,7 +87,8 @@ impl Waiters {
 fn explain(refusal: AdmissionError) -> Problem {
     match refusal {
         AdmissionError::Greedy => Problem::too_many_requests(
-            "the mesh is busy and you have more than your share in flight; send fewer batches at once",
+            "the mesh is busy and you have more than your share in flight; send fewer batches at \
+             once (--parallel)",
         ),
         AdmissionError::Busy => Problem::unavailable("the mesh is at its limit; try again shortly"),
     }

@@ -91,10 +91,10 @@ struct Peptide {
 /// Spares the page a ProForma parser and a copy of Unimod.
 async fn composition(Query(Peptide { proforma }): Query<Peptide>) -> Result<Json<Value>, Problem> {
     if proforma.len() > spectra::Entry::MAX_PEPTIDE_BYTES {
-        return Err(Problem::bad_request("no peptide is that long"));
+        return Err(Problem::bad_request("the peptide is too long"));
     }
     let Composition { sequence, modifications } = Composition::of(&proforma)
-        .map_err(|error| Problem::bad_request(format!("that is no peptide: {error}")))?;
+        .map_err(|error| Problem::bad_request(format!("the peptide cannot be read: {error}")))?;
     let modifications: Vec<_> = (modifications.iter())
         .map(|each| json!({"position": each.position, "name": each.name, "mass": each.mass}))
         .collect();

@@ -123,7 +123,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let outcome = identify_into_folder(&arguments, settings, access, &search, fasta);
     if outcome.is_err() {
         if folder.join(Checkpoint::FILE_NAME).exists() {
-            eprintln!("What was searched is kept. The same command goes on from there.");
+            eprintln!("The results so far are saved. Run the same command again to continue.");
         } else if is_new {
             let _ = fs::remove_dir(folder);
         }

@@ -78,7 +78,10 @@ impl RunReader {
                 }
                 Some(Err(problem)) if problem.fatal => bail!(problem),
                 Some(Err(problem)) => {
-                    ensure!(self.skips_invalid, "{problem}\n--skip-invalid goes on without it.");
+                    ensure!(
+                        self.skips_invalid,
+                        "{problem}\nPass --skip-invalid to leave it out and continue."
+                    );
                     progress.suspend(|| eprintln!("left out: {problem}"));
                     self.skipped += 1;
                 }

@@ -62,7 +62,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                         }
                         Err(error) if blames_the_file(&error) => {
                             let file = spectra.display();
-                            eprintln!("error: {error:#}\n{file} is left until it changes.");
+                            eprintln!(
+                                "error: {error:#}\n{file} is left until it changes. Correct the \
+                                 file, and it will be tried again."
+                            );
                         }
                         Err(error) => {
                             let file = spectra.display();
