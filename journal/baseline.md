@@ -14,6 +14,6 @@ decoded at every tier, and no admission beyond a fixed bound.
 | `bench mesh`, 200 labs of 20,000, `global`, 72 batches/s of mean 100, on a busy machine | 100% good, none wrong |
 | `bench lab`, 20 million spectra, on an EPYC | about 1,500 µs a query |
 
-Its highest passing rate at 200 labs of 100,000 is in [docs/evaluation/performance.md](../docs/evaluation/performance.md),
+Its highest passing rate at 200 labs of 100,000 is in [journal/performance-0.1.md](performance-0.1.md),
 beside the final one. It collapses when overloaded and stays so ([admission.md](admission.md)), which
 is why `--find-max` restarts the nodes after a failed step.

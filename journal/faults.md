@@ -5,7 +5,7 @@
 The four promises must hold through any crash, pause, partition or lost disk. Unit tests and the seeded
 simulation see only the faults that their authors thought of, one part at a time. `spectramesh chaos`
 strikes every role of a real mesh at once and judges only what clients saw.
-[docs/evaluation/chaos.md](../docs/evaluation/chaos.md) says what it does and what fails a run.
+[docs/reference/chaos.md](../docs/reference/chaos.md) says what it does and what fails a run.
 
 ## Results
 

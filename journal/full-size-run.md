@@ -1,6 +1,6 @@
 # Running the benchmark on 256 machines
 
-[docs/evaluation/bench-scale.md](../docs/evaluation/bench-scale.md) says how to run it. This is why it is built that way.
+[docs/reference/bench-scale.md](../docs/reference/bench-scale.md) says how to run it. This is why it is built that way.
 
 ## The problem
 

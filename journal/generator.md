@@ -20,7 +20,7 @@ rates, 31% and 20% against 32% and 19%.
 | Strangers in 1.5 m/z | 0.094 | 0.091 | 0.104 |
 
 Tight replicates would have favoured a kernel that bounds a peptide's spectra as a group. The cure was more company in
-the isolation window, varying from scan to scan. The strangers' tail stayed too light (`docs/evaluation/generator.md`).
+the isolation window, varying from scan to scan. The strangers' tail stayed too light (`docs/design/generator.md`).
 
 **Random access, not a stream.** A precursor costs about 150 ns and an entry about 9 us (rough: a busy machine). So an oracle
 sweeps a lab's precursors and builds only the candidates, and needs no copy of the lab.

@@ -32,7 +32,7 @@ Good share over the 24 s; each figure is one run. The machine changed speed betw
 **A was the obvious cure, and it did harm.** Thresholds were still missing two seconds after the stop. Our
 reading is that a first wave waits for a core, and not behind other work in its lab. Merged backlogs are
 large enough to be given to three threads a lab, which lengthens the queue for cores. When a run of 2,000 labs later
-failed, we suspected that A had helped there. [Taking turns](../docs/evaluation/performance.md#2000-labs-on-one-machine) showed no difference.
+failed, we suspected that A had helped there. [Taking turns](performance-0.1.md#2000-labs-on-one-machine) showed no difference.
 
 **C avoids the problem.** If most of a first wave is late, the batch is probably lost anyway. Holding it
 back lightens the load just when that is needed. A wave of under 8 labs is exempt, since one stalled lab

@@ -42,7 +42,7 @@ that is held up both ways misses its second.
 
 The second copy costs about 1% of the mesh's CPU, since a query crosses once for each region and is
 searched once for each lab. `stripes=1` and `two_copies_from_ms` bring back the first two, and
-[docs/evaluation/performance.md](../docs/evaluation/performance.md) has what was measured.
+[journal/performance-0.1.md](performance-0.1.md) has what was measured.
 
 **A trap.** Frames on a trunk overtake each other. A relay used to drop the hits of a lab that it had
 already reported. That is sound in order and not out of order: the later reply's list was cut by those

@@ -84,11 +84,11 @@ arithmetic. It ran 1.2 ms late on average in the first table's runs, which is th
 The part that took care is loss. How long a lost tail waits depends on what is sent *after* it, so a
 frame's arrival cannot be fixed when it is queued. But everything sent later is still in the queue,
 stuck behind the hole, so the head's arrival is worked out afresh from the queue whenever that changes.
-`docs/evaluation/wan.md` has the model and what it leaves out.
+`docs/design/wan.md` has the model and what it leaves out.
 
 ### How far it is from the truth
 
-[docs/evaluation/wan.md](../docs/evaluation/wan.md) has the table. We feared for the rate across 250 ms, and it held: three runs
+[docs/design/wan.md](../docs/design/wan.md) has the table. We feared for the rate across 250 ms, and it held: three runs
 of three carried 128 Mbit/s over 0.1% loss, once the send buffer could grow to 32 MB. With Linux's 4 MB it
 was 61. Our arithmetic had said 130, but a lost segment keeps its window in the buffer for a second trip.
 

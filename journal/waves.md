@@ -2,7 +2,7 @@
 
 Unless it says otherwise, a figure here is from 200 labs of 100,000 spectra on `global`, in a single
 run of 15 to 25 s on 16 cores of a machine that was busy with other work. They show directions.
-[docs/evaluation/performance.md](../docs/evaluation/performance.md) has figures from a quiet one.
+[journal/performance-0.1.md](performance-0.1.md) has figures from a quiet one.
 
 ## The problem
 

@@ -5,7 +5,7 @@
     cargo build --release && /tmp/compare/bin/python scripts/compare.py
 
 Every tool gets the same prepared peaks and the main job: the top 10 distinct peptides of the
-query's charge within 20 ppm, with fragments within 0.02 Da. See docs/evaluation/comparison.md.
+query's charge within 20 ppm, with fragments within 0.02 Da. See journal/comparison.md.
 """
 
 import argparse

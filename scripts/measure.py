@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs `spectramesh bench mesh` once, and prints its figures as a row of docs/evaluation/measurements.csv.
+"""Runs `spectramesh bench mesh` once, and prints its figures as a row of journal/measurements.csv.
 
     scripts/measure.py EXPERIMENT VARIANT [FLAG...]
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/evaluation/performance.md from docs/evaluation/measurements.csv, and prints its capacity model.
+"""Draws the plots of journal/performance-0.1.md from journal/measurements.csv, and prints its capacity model.
 
     python3 -m venv /tmp/plot && /tmp/plot/bin/pip install matplotlib && /tmp/plot/bin/python scripts/plot.py
 """
@@ -10,7 +10,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 import numpy as np
 
-DOCS = Path(__file__).parents[1] / "docs"
+JOURNAL = Path(__file__).parents[1] / "journal"
 ROLES = ("lab", "leaf", "regional", "gateway")
 TARGET_LABS, TARGET_SPECTRA_PER_S = 2000, 400 * 200
 # The target's labs, of 5 to 50 million spectra, evenly spread on a log scale: 40 billion in all.
@@ -22,7 +22,7 @@ class Runs:
     """The runs of some experiments, as a column of numbers for each figure."""
 
     def __init__(self, *experiments, by):
-        with open(DOCS / "evaluation" / "measurements.csv") as table:
+        with open(JOURNAL / "measurements.csv") as table:
             rows = [row for row in csv.DictReader(table) if row["experiment"] in experiments]
         self.rows = sorted(rows, key=lambda row: float(row[by]))
 
@@ -46,7 +46,7 @@ def save(figure, name):
         axes.grid(alpha=0.3)
         axes.legend()
     figure.tight_layout()
-    figure.savefig(DOCS / "images" / f"{name}.png", dpi=90)
+    figure.savefig(JOURNAL / "images" / f"{name}.png", dpi=90)
 
 
 def wait_against_load():

@@ -1,7 +1,7 @@
 //! Seeded, chemically real MS/MS spectra for labs that do not exist.
 //!
 //! Everything here is a pure function of seeds, so a checker on another machine can rebuild any
-//! entry of any lab without being sent it. `docs/evaluation/generator.md` describes the model and compares
+//! entry of any lab without being sent it. `docs/design/generator.md` describes the model and compares
 //! its figures with those of real spectra; [`calibration`] measures them.
 //!
 //! ```

@@ -1,7 +1,7 @@
 //! The WAN simulator: latency, jitter, bandwidth, loss and cuts between sites.
 //!
 //! The side that accepts a connection simulates both of its directions, so a lab, which only
-//! dials, needs no timers. `docs/evaluation/wan.md` states the model and its limits.
+//! dials, needs no timers. `docs/design/wan.md` states the model and its limits.
 
 mod bottleneck;
 mod faults;

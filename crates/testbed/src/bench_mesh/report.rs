@@ -1,4 +1,4 @@
-//! The figures of a run, joined from the shares of its machines. `docs/evaluation/benchmarks.md` defines them.
+//! The figures of a run, joined from the shares of its machines. `docs/reference/bench-mesh.md` defines them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 # Performance
 
-The main job of [benchmarks.md](benchmarks.md): the `global` WAN, 3,000 researchers, 1% of the labs stalled, and
-deposits flowing. [scale.md](scale.md) has it on up to 64 machines, and [kernel.md](../design/kernel.md) has one lab alone.
+The main job of [benchmarks.md](../docs/reference/bench-mesh.md): the `global` WAN, 3,000 researchers, 1% of the labs stalled, and
+deposits flowing. [scale.md](../docs/evaluation/scale.md) has it on up to 64 machines, and [kernel.md](../docs/design/kernel.md) has one lab alone.
 
 All machines were virtual, with AMD EPYC processors, and shared their hosts. **Their speed varied by a third from one
 hour to the next, and at times a host took far more.** A figure is from one run unless it says otherwise.
@@ -13,7 +13,7 @@ Commands are arguments of `scripts/experiments`, after `cargo build --release`. 
 
 The main job's number is the query spectra a second and core at the highest rate at which 99% of the batches are
 good. Here it is at 200 labs of 100,000 spectra, with batches of 100 on average, on a quiet machine of 32 cores with
-AVX2. The [baseline](../../journal/baseline.md) and 537d191 took turns on new seeds, and each rate held for 180 s:
+AVX2. The [baseline](baseline.md) and 537d191 took turns on new seeds, and each rate held for 180 s:
 `highest NAME SEED FIRST-RATE`, from 55 and 400.
 
 | Seed | Commit | **The number** | Batches/s | Good | Wait, p50 and p99 | Cores used | Messages | Between nodes | Failed over 180 s |
@@ -41,7 +41,7 @@ The final code and two earlier commits took turns with the baseline in the same 
 The same mesh on a machine of 8 cores, for 20 s a rate, at b690bf5: `load 30 70 100 120 140 260` and `greedy 50 260`.
 Two machines ran it. The plot is of the first.
 
-![The median and 99th percentile of the wait, and good batches a second, against the offered load](../images/wait-against-load.png)
+![The median and 99th percentile of the wait, and good batches a second, against the offered load](images/wait-against-load.png)
 
 | | First machine | Second |
 |---|---|---|
@@ -78,9 +78,9 @@ To tell the code from the machine, 15b7fd7 and b690bf5 took turns on one with AV
 | 15b7fd7 | 72.47%; 19% | 99.998%; none | 99.93%; none |
 | b690bf5 | 89.75%; 8% | 99.99%; none | 99.97%; none |
 
-The misses at 537d191 were our own: [all labs saved their search logs at once](../../journal/hiccups.md#a-hiccup-of-our-own), which d69c600 cures.
+The misses at 537d191 were our own: [all labs saved their search logs at once](hiccups.md#a-hiccup-of-our-own), which d69c600 cures.
 **The run still fails once the host takes anything much.** It needs two thirds of the
-machine, but its slowest batches are at the cut-off, so any [hiccup](../../journal/hiccups.md) spoils some. The run at 15b7fd7 has 1.35 times
+machine, but its slowest batches are at the cut-off, so any [hiccup](hiccups.md) spoils some. The run at 15b7fd7 has 1.35 times
 the frames of the run at 100 batches/s, but that one was disturbed. The rows of `measurements.csv` that are marked
 `disturbed` are from the same hour. Of those marked `earlier`, the failures from 300 to 800 batches/s came around the
 time that the virtual machine was paused and copied. The one at 580 is near the peak.
@@ -125,12 +125,12 @@ that it can be saturated. On 8 machines of 8 cores at 5e96639; on one machine it
 On one machine of 8 cores, at 5e96639, with no stalls: `labs 25 50 100 200 400 800` and `size 16 20000 100000 500000`,
 `size 8 2000000`.
 
-![CPU for a query spectrum against the number of labs, for each role](../images/cost-against-labs.png)
+![CPU for a query spectrum against the number of labs, for each role](images/cost-against-labs.png)
 
 Labs and leaves grow with the labs, and both are added along with them. Over 32 times the labs, regionals and
 gateways cost at most twice as much.
 
-![A lab's CPU for a query spectrum against its size](../images/cost-against-lab-size.png)
+![A lab's CPU for a query spectrum against its size](images/cost-against-lab-size.png)
 
 ## A capacity model
 
@@ -151,4 +151,4 @@ For 2,000 labs of 5 to 50 million spectra, 40 billion in all, and 400 full batch
 | Queries down to labs | 100 Mbit/s | 25 GB/s | 157 bytes a query spectrum |
 | All traffic between nodes | | 35 GB/s | Twice the run of a billion spectra |
 
-A lab with two nodes needs its memory twice. On a real network each hop is slower than here ([wan.md](wan.md)).
+A lab with two nodes needs its memory twice. On a real network each hop is slower than here ([wan.md](../docs/design/wan.md)).
