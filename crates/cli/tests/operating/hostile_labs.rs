@@ -46,7 +46,7 @@ async fn impossible_hits_reach_no_answer() {
     };
     eventually("each kind of lie is told", search, |&(covered, lies)| covered && lies >= 3).await;
     assert!(reasons.contains(&"invalid".into()), "{reasons:?}");
-    await_warning(&operator, "no honest lab").await;
+    await_warning(&operator, "no correct search could give").await;
 }
 
 #[tokio::test]
@@ -82,8 +82,8 @@ async fn a_flood_of_outlines_is_read_slowly_at_leaves_and_not_at_all_above() {
     let started = Instant::now();
     let (operator, hostile) = under(Attack::Flood).await;
     let query = operator.write_run();
-    await_warning(&operator, "is no leaf").await;
-    let status = await_warning(&operator, "more than a lab may").await;
+    await_warning(&operator, "is not a leaf").await;
+    let status = await_warning(&operator, "more data than a lab may").await;
     for _ in 0..20 {
         let answer = operator.search(&query).await;
         assert!(covers_the_honest(&answer), "{}", answer["coverage"]);
