@@ -138,7 +138,7 @@ def mgf(queries):
 
 
 def options(rng):
-    """Half the batches are the main job. The others mix every option."""
+    """Half the batches have the default options. The others mix every option."""
     if rng.random() < 0.5:
         return {}
     choices = [

@@ -32,7 +32,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 | The mesh's speed | |
 |---|---|
-| [baseline.md](baseline.md) | The commit that all is timed against |
+| [baseline.md](baseline.md) | The commit that version 0.1 was timed against |
 | [transport.md](transport.md) | TCP and TLS, and where the WAN simulator sits |
 | [waves.md](waves.md) | One wave or two, and hits as bytes |
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
@@ -53,6 +53,12 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [fuzzing.md](fuzzing.md) | Fourteen fuzz targets, and what they found |
 | [audit.md](audit.md) | What an independent audit found |
 | [review.md](review.md) | What an independent review found |
+
+| Records of runs | |
+|---|---|
+| [results-0.1.md](results-0.1.md) | Version 0.1 against each of its goals |
+| [performance-0.1.md](performance-0.1.md) | Version 0.1 on one machine, and what each technique saves |
+| [comparison.md](comparison.md) | Version 0.1 beside matchms and Flash entropy search |
 
 ## Open bottlenecks
 

@@ -23,10 +23,11 @@ The nodes keep the policy with the highest version, and a change is confirmed on
 that hears no peer stopped answering, and today one node of three keeps its lab covered. So a change with a node down is in force at the others,
 and is reported as not confirmed.
 
-**Being ruled out is an answer too.** A gateway covers a lab that has no bin in the window, and a leaf covers one whose ceiling is below
-`min_score`. A blocked researcher would see `covered` or `declined`, and so could read the lab's bins and summary one bit at a time, with no
-budget and no line in its log. So each route carries a guard with three values, and a lab that might decline is always asked. The main job
-against guarded labs is routed as before. The same bit remains for an allowed researcher whose budget is used up, since only the lab knows that.
+**Being ruled out is an answer too.** A gateway covers a lab that has no bin in the window, and a leaf covers one whose
+ceiling is below `min_score`. A blocked researcher would see `covered` or `declined`, and so could read the lab's bins
+and summary one bit at a time, with no budget and no line in its log. So each route carries a guard with three values,
+and a lab that might decline is always asked. The standard workload against guarded labs is routed as before. The same
+bit remains for an allowed researcher whose budget is used up, since only the lab knows that.
 
 ## The budget
 

@@ -7,8 +7,9 @@ python3 -m venv /tmp/compare && /tmp/compare/bin/pip install matchms==1.0.0 ms_e
 cargo build --release && /tmp/compare/bin/python scripts/compare.py    # about 7 minutes
 ```
 
-The library has 1,000,000 [generated](../docs/design/generator.md) spectra. The job is the main one with no threshold: the top 10 distinct
-peptides of the query's charge within 20 ppm, which is 108 candidates a query, with fragments within 0.02 Da.
+The library has 1,000,000 [generated](../docs/design/generator.md) spectra. The search has the default options and no
+threshold: the top 10 distinct peptides of the query's charge within 20 ppm, which is 108 candidates a query, with
+fragments within 0.02 Da.
 
 | Tool | us per query | Same best peptide | ... when it scores 0.5 or more | Scores equal to 1e-6 | Largest gap |
 |---|---|---|---|---|---|

@@ -12,8 +12,9 @@ error, and `mzcore`'s ontologies cost 205 MB in each process. No crate reads MSP
 ## What we chose
 
 Five small parsers of our own, on quick-xml, flate2 and fast-float2. Each yields a `Record`, sound or faulty, and the
-contract's rules for queries and libraries are applied in one place, `record.rs`. A reader ends only at a clean end of
-file or right after a problem. Unimod is a 116 KB table in the binary, indexed on first use.
+[API's](../docs/reference/api.md#reading) rules for queries and libraries are applied in one place, `record.rs`. A
+reader ends only at a clean end of file or right after a problem. Unimod is a 116 KB table in the binary, indexed on
+first use.
 
 Peak memory was 3.8 MB for a 5.1 GB MGF of 5.4 million entries, and 3.8 MB for a 5.2 GB mzML.
 
@@ -34,7 +35,7 @@ Peak memory was 3.8 MB for a 5.1 GB MGF of 5.4 million entries, and 3.8 MB for a
 - **"A name in Unimod's table is safe to use."** Its description "dimethylation" belongs to the heavy label
   `Dimethyl:2H(6)13C(2)`. Our aliases now come before its synonyms.
 
-## Where the contract is silent
+## What the API's rules leave open
 
 - **`MW`** is the m/z in Prosit's and MetaMorpheus's files, the ion's mass in NIST's, and the neutral mass in MS2PIP's.
   Any fixed reading is wrong for two of the three, so the peptide's own mass decides.

@@ -82,8 +82,9 @@ for 25 nodes, 9 for 200 and 19 for 2,000. Good batches, side by side under 100 b
 | 12 steps | 71% | 57% | 32% | 30% | 9% |
 | **As many as needed** | **99%** | **93%** | 83% | 44% | 16% |
 
-It cost the main job nothing. At 200 labs of 100,000 on a quiet machine, with rates held for 30 s, the two took turns: 1,346, 1,491 and
-1,456 spectra a second and core before, and 1,455, 1,538 and 1,591 after. The gain is within the noise.
+It cost the standard workload nothing. At 200 labs of 100,000 on a quiet machine, with rates held for 30 s, the two took
+turns: 1,346, 1,491 and 1,456 spectra a second and core before, and 1,455, 1,538 and 1,591 after. The gain is within the
+noise.
 
 ## What is left
 

@@ -1,7 +1,9 @@
-# Performance
+# Version 0.1 on one machine
 
-The main job of [benchmarks.md](../docs/reference/bench-mesh.md): the `global` WAN, 3,000 researchers, 1% of the labs stalled, and
-deposits flowing. [scale.md](../docs/evaluation/scale.md) has it on up to 64 machines, and [kernel.md](../docs/design/kernel.md) has one lab alone.
+These are the runs of the first release, kept as a record. [The results](../docs/evaluation/results.md) has the current
+figures. All are of [the standard workload](../docs/evaluation/measuring.md#the-standard-workload): the `global` WAN,
+3,000 researchers, 1% of the labs stalled, and deposits flowing. [scale.md](../docs/evaluation/scale.md) has it on up to
+64 machines, and [kernel.md](../docs/design/kernel.md) has one lab alone.
 
 All machines were virtual, with AMD EPYC processors, and shared their hosts. **Their speed varied by a third from one
 hour to the next, and at times a host took far more.** A figure is from one run unless it says otherwise.
@@ -11,8 +13,8 @@ Commands are arguments of `scripts/experiments`, after `cargo build --release`. 
 
 ## Against the baseline
 
-The main job's number is the query spectra a second and core at the highest rate at which 99% of the batches are
-good. Here it is at 200 labs of 100,000 spectra, with batches of 100 on average, on a quiet machine of 32 cores with
+The *number* is a mesh's throughput: the query spectra a second and core at the highest rate at which 99% of the batches
+are good. Here it is at 200 labs of 100,000 spectra, with batches of 100 on average, on a quiet machine of 32 cores with
 AVX2. The [baseline](baseline.md) and 537d191 took turns on new seeds, and each rate held for 180 s:
 `highest NAME SEED FIRST-RATE`, from 55 and 400.
 

@@ -1,24 +1,26 @@
-# Results
+# Version 0.1 against its goals
 
-Each figure that was asked of this version, the figure reached, and the command that shows it. **Misses are bold.**
-The linked pages give the machines, the commits and the worse runs. Commands are those of `spectramesh` unless they
-begin with `cargo` or a path. The final code is d69c600. It differs from 537d191 only in when a lab saves its log of searches. The checks on real files need `SPECTRAMESH_DATA`.
+This is a record of the first release; [the results](../docs/evaluation/results.md) has the current figures. It lists
+each goal, the figure reached, and the command that shows it. **Misses are bold.** The linked pages give the machines,
+the commits and the worse runs. Commands are those of `spectramesh` unless they begin with `cargo` or a path. The final
+code is d69c600. It differs from 537d191 only in when a lab saves its log of searches. The checks on real files need
+`SPECTRAMESH_DATA`.
 
 ## A right answer
 
-| Asked | Reached | Command |
+| Goal | Reached | Command |
 |---|---|---|
 | The worked scores, to the last digit | 20 of 20 | `cargo test -p spectramesh-spectra` |
 | Every real file gives its count | All do | `cargo test -p spectramesh-formats` |
 | `hek293_hcd`, known peptide first: 128 of 132 at 1.5 Da, 125 at 20 ppm | 130 and 131 | `cargo test --test federation real_data` |
 | Ceilings settle half of the routed pairs at a floor of 0.7 | 61.8%, at the [baseline](baseline.md) | `bench mesh --labs 200 --min-score 0.7 --batches-per-s 20 --seconds 10 --no-deposits --no-stalls` |
-| The same share for the main job | 0.13% at the baseline, so by default they are not computed there | The same with `--set leaf.ceilings_from=0` for the floor |
+| The same share for the standard workload | 0.13% at the baseline, so by default they are not computed there | The same with `--set leaf.ceilings_from=0` for the floor |
 | The README's commands work from a clean clone, without the real spectra | All do, at 537d191; the demo and the tests again on the final code | Those of the [README](../README.md) |
 | A summary's size | 32 bytes a spectrum; [what it reveals](../docs/reference/privacy.md) | |
 
 ## Through faults
 
-| Asked | Reached | Command |
+| Goal | Reached | Command |
 |---|---|---|
 | 500 faults over 10 seeds, no violation | 1,584 faults over 12 new seeds with none, on the final code, and 3,031 over 24 just before its last fix ([journal](faults.md)). **On a machine that is overloaded several times over, runs fail** on the floor of 90% and on time. Such runs [led to two fixes](overload.md) | `chaos --seed 9401 --seconds 90` |
 | 10,000 simulated schedules | 14,000, in the tests | `cargo test -p spectramesh-search --test simulation` |
@@ -31,7 +33,7 @@ begin with `cargo` or a path. The final code is d69c600. It differs from 537d191
 
 [kernel.md](../docs/design/kernel.md) has the whole table. Commands are flags of `bench lab --spectra 20000000`.
 
-| Asked | Reached | Command |
+| Goal | Reached | Command |
 |---|---|---|
 | 25 times the baseline's scan with a threshold, 15 without | 79 and 49 times | |
 | 12 µs a query, as a goal | **13.7 µs with a threshold, 21.9 without** | |
@@ -46,9 +48,9 @@ begin with `cargo` or a path. The final code is d69c600. It differs from 537d191
 
 ## The mesh
 
-See [performance.md](performance-0.1.md) and [scale.md](../docs/evaluation/scale.md). Commands are arguments of `scripts/experiments`.
+See [performance-0.1.md](performance-0.1.md) and [scale.md](../docs/evaluation/scale.md). Commands are arguments of `scripts/experiments`.
 
-| Asked | Reached | Command |
+| Goal | Reached | Command |
 |---|---|---|
 | The number at 200 labs of 100,000: 5 times the baseline's | 1,390 spectra a second and core against 190, or 7.3 times, with rates held for 180 s at 537d191. On the final code, held for only 30 s, 1,602 against 197 | `highest NAME SEED RATE` |
 | 2,000 labs on 32 cores, 400 batches/s of 10 | At least 99.96% good in three runs on the final code, and 97% just before its last fix. **3 to 90% while a host took 8% or more** | `thousands 400 180` |
@@ -65,7 +67,7 @@ See [performance.md](performance-0.1.md) and [scale.md](../docs/evaluation/scale
 | 128 Mbit/s over real 0.1% loss, and across 250 ms | Held, with BBR and 32 MB buffers. The simulator is [too quick](../docs/design/wan.md#against-a-real-network) at 40 ms and in its tail | `crates/net/examples/link.rs` |
 | The time for a run of 20,000 spectra | 11.7 s, nearly all round trips; 6.2 s with `--parallel 8` | [searching.md](../docs/guide/searching.md) |
 
-## What is known to be weak
+## What was known to be weak
 
 - **A gateway that loses its core just as it writes answers late.** For answers of megabytes the gap is wider, and was not
   measured. Clients must enforce the deadline too. Ours [do since 0.2](late-answers.md).
@@ -83,10 +85,10 @@ See [performance.md](performance-0.1.md) and [scale.md](../docs/evaluation/scale
 - **The directory keeps a record of every deposit for ever.**
 - **The systemd units have not run under systemd.** The deployment guide was followed in network namespaces.
 
-## What should change in the design
+## What we then thought should change
 
-1. **Drop the early stop from the main job's story.** Ceilings settle almost nothing without a score floor, and routing spares
-   no full-size lab. What pays is passing the k-th score down.
+1. **Drop the early stop from the account of a default search.** Ceilings settle almost nothing without a score floor,
+   and routing spares no full-size lab. What pays is passing the k-th score down.
 2. **Make two nodes a lab the norm.** A batch that must cover all of 2,000 labs is as slow as the slowest machine, and only a
    second copy inside the lab goes around it.
 3. **Let a researcher choose coverage against time.** Admission now refuses everyone to protect the last 1% of labs.

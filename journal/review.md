@@ -1,8 +1,8 @@
 # What an independent review found
 
-A reader who had written none of the code went through the contract line by line on a running mesh, and read
-the search path for ways to a wrong answer. Real spectra, in 135 batches under random options, matched a
-separate implementation of the score. These fell short. Each now has a test.
+A reader who had written none of the code went through the API and the promises line by line on a running mesh, and read
+the search path for ways to a wrong answer. Real spectra, in 135 batches under random options, matched a separate
+implementation of the score. These fell short. Each now has a test.
 
 | Found | How | Mended by |
 |---|---|---|

@@ -24,8 +24,8 @@ Both use an inverted table with one word for each bin and one bit for each of 64
 spectrum costs one cache miss for all of a leaf's labs. A second table of 256-bin spans keeps a
 500 Da window to a few hundred reads.
 
-Bins are 0.02 m/z wide, in three classes of charge: at most 48 KB for a lab of any size. With 200
-labs of 20,000 spectra, routing admitted 76% of the main job's pairs.
+Bins are 0.02 m/z wide, in three classes of charge: at most 48 KB for a lab of any size. With 200 labs of 20,000
+spectra, routing admitted 76% of the standard workload's pairs.
 
 ## Pins
 
@@ -66,11 +66,11 @@ On 200 labs of 20,000 spectra, at the commit before f2302e2, from the leaves' ow
 | Job | Routed pairs that a ceiling settled | Leaves' cores |
 |---|---|---|
 | `--min-score 0.7` | 61.8% | 0.92 |
-| Main job, every ceiling computed (`--set leaf.ceilings_from=0`) | 0.13% | 1.14 |
-| Main job, as it runs by default | 0% | 0.63 |
+| Standard workload, every ceiling computed (`--set leaf.ceilings_from=0`) | 0.13% | 1.14 |
+| Standard workload, as it runs by default | 0% | 0.63 |
 
-At that commit the main job had no first wave, so its threshold was 0 and only a ceiling of 0 settled
-a pair. The machine was busy, so the cores are rough.
+At that commit the standard workload had no first wave, so its threshold was 0 and only a ceiling of 0 settled a pair.
+The machine was busy, so the cores are rough.
 
 An envelope takes 67 bytes on the wire. Over 50 of those labs that came to 32 bytes for each
 spectrum, and 27% of the spectra were alone in their bin. A lab's bins took 15 KB.

@@ -4,7 +4,7 @@
     python3 -m venv /tmp/compare && /tmp/compare/bin/pip install matchms==1.0.0 ms_entropy==1.5.3
     cargo build --release && /tmp/compare/bin/python scripts/compare.py
 
-Every tool gets the same prepared peaks and the main job: the top 10 distinct peptides of the
+Every tool gets the same prepared peaks and the same search: the top 10 distinct peptides of the
 query's charge within 20 ppm, with fragments within 0.02 Da. See journal/comparison.md.
 """
 

@@ -21,7 +21,7 @@ fn check(changes: Value) -> Result<(SearchOptions, Vec<Query>), Problem> {
 }
 
 #[test]
-fn the_defaults_are_the_main_job() {
+fn the_defaults_are_as_documented() {
     let (options, queries) = check(json!({})).unwrap();
     assert_eq!(options, SearchOptions::default());
     assert_eq!((queries[0].key, queries[0].charge), (58_231_890, 2));

@@ -1,8 +1,8 @@
 //! Seeded, chemically real MS/MS spectra for labs that do not exist.
 //!
 //! Everything here is a pure function of seeds, so a checker on another machine can rebuild any
-//! entry of any lab without being sent it. `docs/design/generator.md` describes the model and compares
-//! its figures with those of real spectra; [`calibration`] measures them.
+//! entry of any lab without being sent it. `docs/design/generator.md` describes the model and
+//! compares its figures with those of real spectra; [`calibration`] measures them.
 //!
 //! ```
 //! use spectramesh_generator::{LabProfile, QueryMix, World};

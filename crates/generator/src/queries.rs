@@ -15,13 +15,13 @@ const CROWDED_BAND: Range<f64> = 500.0..710.0;
 const CROWDED_SHARE: f64 = 0.8;
 const HOT_PEPTIDES: u64 = 100;
 
-/// What a stream of queries is made of. The default is the main job.
+/// What a stream of queries is made of. The default is that of the standard workload.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct QueryMix {
     /// Streams with different numbers share no spectrum.
     pub stream: u64,
     /// The share of peptides that no lab holds. A few short ones are held by coincidence, so the
-    /// default leaves a margin over the main job's 60%.
+    /// default leaves a margin, so that at least 60% are really unheld.
     pub unheld_share: f64,
     /// The share that asks about the hundred most popular peptides, beyond their usual share.
     pub hot_share: f64,

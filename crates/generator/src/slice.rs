@@ -12,7 +12,7 @@ use crate::random::{Random, mix};
 use crate::scan::{Scan, Setup};
 use crate::{QueryMix, World};
 
-/// The main job's precursor tolerance.
+/// The default precursor tolerance.
 const WINDOW: f64 = 20e-6;
 /// No measured precursor is farther than this from its peptide's.
 const LARGEST_ERROR: f64 = 8e-6;

@@ -1,4 +1,4 @@
-//! The plain scan: every candidate gets the contract's score, and nothing is skipped.
+//! The plain scan: every candidate gets its exact score, and nothing is skipped.
 
 use spectra::{Hit, SearchOptions, TopK, score};
 

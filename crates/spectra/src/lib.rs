@@ -1,7 +1,7 @@
 //! Spectra, their preparation, the score and the order of hits. No I/O.
 //!
-//! Every machine must rank alike, so all of this is defined to the last digit: `docs/reference/api.md` is
-//! the specification, and [`round`] its one rounding rule.
+//! Every machine must rank alike, so all of this is defined to the last digit:
+//! `docs/reference/api.md` is the specification, and [`round`] its one rounding rule.
 
 pub mod bins;
 mod hit;

@@ -50,7 +50,7 @@ pub struct SearchOptions {
     pub floor: u32,
 }
 
-/// The main job.
+/// The options of a search that names none.
 impl Default for SearchOptions {
     fn default() -> Self {
         SearchOptions {

@@ -1,4 +1,4 @@
-//! Writes a run of the main job's query spectra as MGF, for a mesh that `up` filled with seed 1:
+//! Writes a run of generated query spectra as MGF, for a mesh that `up` filled with seed 1:
 //! `cargo run --release --example write_run -- 20000 > run.mgf`.
 
 use std::io::{BufWriter, Write, stdout};

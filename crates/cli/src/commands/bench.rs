@@ -14,7 +14,7 @@ pub struct Arguments {
 enum Benchmark {
     /// Time queries at one lab on one core, and check every answer against a plain scan.
     Lab(bench_lab::Arguments),
-    /// Run the main job against a whole mesh, with deposits and stalled labs, and check the answers.
+    /// Load a whole mesh with searches, deposits and stalled labs, and check the answers.
     Mesh(Box<bench_mesh::Arguments>),
     /// Join the shares of a `bench mesh` on several machines into one report.
     Merge(bench_mesh::MergeArguments),

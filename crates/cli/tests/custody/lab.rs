@@ -80,7 +80,7 @@ impl Curator {
         Http::default().delete(&url, &self.token, PATIENCE).await.unwrap().status
     }
 
-    /// Retries as the contract says.
+    /// Retries as the API's documents advise.
     pub async fn save(&self, query: &str, bytes: Vec<u8>) -> DepositReceipt {
         eventually(async || match self.post(query, bytes.clone()).await {
             Ok(Reply { status: 200 | 201, body, .. }) => Ok(serde_json::from_slice(&body).unwrap()),

@@ -53,7 +53,7 @@ fn listed_modifications_find_their_sites() {
 }
 
 #[test]
-fn the_precursor_is_taken_in_the_contracts_order() {
+fn the_precursor_is_taken_in_the_documented_order() {
     let precursor = |header| entries(msp("PEPK/2", header))[0].spectrum.precursor_mz;
     assert_eq!(precursor("MW: 1\nComment: Parent=2\nPrecursorMZ: 3"), 3.0);
     assert_eq!(precursor("MW: n/a\nComment: Protein=\"a Parent=9\" Parent=2"), 2.0);

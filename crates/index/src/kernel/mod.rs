@@ -1,4 +1,5 @@
-//! The search kernel for compact segments. `docs/design/kernel.md` explains it and gives its figures.
+//! The search kernel for compact segments. `docs/design/kernel.md` explains it and gives its
+//! figures.
 //!
 //! A *probe* is a query with its threshold. It passes through these files, in this order:
 //!

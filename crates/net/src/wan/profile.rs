@@ -131,7 +131,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn global_spans_the_contracts_ranges() {
+    fn global_spans_the_documented_ranges() {
         let profile = Profile::global();
         let ms = |one, other| profile.round_trip(one, other).as_secs_f64() * 1e3;
         for (one, other) in (0..8).flat_map(|one| (0..one).map(move |other| (one, other))) {

@@ -56,7 +56,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// The main job.
+    /// The default search options.
     pub fn new(spectra: u64) -> Options {
         Options {
             spectra,

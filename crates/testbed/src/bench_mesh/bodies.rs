@@ -14,7 +14,7 @@ const MZ_DECIMALS: usize = 5;
 const INTENSITY_DECIMALS: usize = 2;
 const BYTES_PER_SPECTRUM: usize = 3000;
 
-/// The requests of a run. They have the main job's settings, which are the defaults.
+/// The requests of a run. They have the default search options.
 #[derive(Clone)]
 pub struct Requests {
     pub queries: QuerySource,

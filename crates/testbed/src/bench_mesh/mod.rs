@@ -1,4 +1,4 @@
-//! `bench mesh`: the main job against a running mesh, open loop, with deposits and stalled labs.
+//! `bench mesh`: searches against a running mesh, open loop, with deposits and stalled labs.
 //!
 //! Each machine of a mesh does a [`run()`] against its own nodes and gets a [`Share`]; a [`Report`]
 //! joins the shares. On one machine there is one share.

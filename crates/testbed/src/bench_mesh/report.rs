@@ -1,4 +1,5 @@
-//! The figures of a run, joined from the shares of its machines. `docs/reference/bench-mesh.md` defines them.
+//! The figures of a run, joined from the shares of its machines. `docs/reference/bench-mesh.md`
+//! defines them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

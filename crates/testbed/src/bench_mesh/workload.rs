@@ -17,7 +17,7 @@ const DEPOSIT_PERIOD: Duration = Duration::from_secs(60);
 /// The researcher who offers `--greedy-batches-per-s`.
 const GREEDY_RESEARCHER: u32 = 0;
 
-/// The defaults are the main job.
+/// The defaults are the standard workload of `docs/evaluation/measuring.md`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Load")]
 pub struct Workload {

@@ -1,4 +1,5 @@
-//! The score of `docs/reference/api.md`, written a second time and as plainly as it is stated there.
+//! The score of `docs/reference/api.md`, written a second time and as plainly as it is stated
+//! there.
 
 use api::{Distinct, SearchRequest};
 

@@ -1,7 +1,8 @@
-//! Puts every directory replica back from a backup, so that the labs must record again what it lost.
+//! Puts every directory replica back from a backup, so that the labs must record again what it
+//! lost.
 //!
-//! A lab's own copy of its records is then the only one. So no lab's disk is spoilt from just before
-//! the restore until every lab has confirmed its records. All other faults go on.
+//! A lab's own copy of its records is then the only one. So no lab's disk is spoilt from just
+//! before the restore until every lab has confirmed its records. All other faults go on.
 
 use std::time::Duration;
 
@@ -54,7 +55,8 @@ impl Nemesis<'_> {
         stage.note(format_args!("the directory: {:?} for {:?}", fault.harm, fault.lasts));
         self.kill(replicas).await;
         self.copy_replicas(replicas, true).await?;
-        // As docs/design/directory.md asks: later backups belong to a history that has been given up.
+        // As docs/design/directory.md asks: later backups belong to a history that has been given
+        // up.
         self.backups.borrow_mut().retain(|node, _| !replicas.contains(node));
         sleep(fault.lasts).await;
         self.restart(replicas).await?;

@@ -84,7 +84,7 @@ pub fn judge(
         }
         search
     });
-    // Stricter than the contract: a fault on one of a lab's several nodes excuses nothing.
+    // A fault on one of a lab's several nodes excuses nothing.
     let outages = prolonged.iter().filter(|blow| blow.is_outage);
     let record = Record {
         labs: labs.iter().map(|lab| lab.0.clone()).collect(),
