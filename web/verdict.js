@@ -40,7 +40,7 @@ export function verdictOf(result, place) {
   const reason = [
     `${assessment.target.matched_ions} b and y ions, and a margin of ${assessment.target.margin.toFixed(2)}.`,
     qValues?.identified ? `Its q-value is ${qValues.q_value.toPrecision(2)}.` : "",
-    assessment.unproven_order ? `The ions do not prove the order within the brackets: ${assessment.unproven_order}.` : "",
+    assessment.unproven_order ? `\nNo strong ion proves the order within the brackets: ${assessment.unproven_order}.` : "",
   ];
   return { label: labelOf(result), reason: reason.filter(Boolean).join(" "), isBelieved: true };
 }

@@ -13,7 +13,9 @@ const COARSE_DA: f64 = 0.2;
 /// A median of fewer errors says little.
 const FEWEST_ERRORS: usize = 10;
 /// The share of the precursor tolerance by which the median error may be off centre.
-const CENTRED_SHARE: f64 = 0.25;
+const CENTRED_SHARE: f64 = 0.3;
+/// About this share of confident matches are near-isomers, whatever the q-values say.
+const LEAST_ERROR: f64 = 0.005;
 
 /// Whole sentences, each naming what to change.
 pub fn warnings(
@@ -71,6 +73,12 @@ pub fn warnings(
         warnings.push(format!(
             "Of {targets} matches {confident} are confident, and --fdr {fdr} takes about {fewest}. \
              For so few spectra, go by the column `confident` and not by the q-value."
+        ));
+    }
+    if fdr < LEAST_ERROR {
+        warnings.push(format!(
+            "--fdr {fdr} is lower than the decoys can assure. Expect about {LEAST_ERROR} of the \
+             identified spectra to be near-isomers, such as two residues in the other order."
         ));
     }
     warnings

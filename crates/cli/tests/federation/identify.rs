@@ -100,3 +100,28 @@ async fn a_run_that_a_budget_cuts_short_goes_on_where_it_stopped() {
     assert!(right.iter().all(|psm| psm["proteins"] == "all"));
     assert_eq!(rows(&work.join("out/proteins.tsv")).len(), 1);
 }
+
+#[tokio::test]
+#[ignore = "needs real spectra in SPECTRAMESH_DATA"]
+async fn real_runs_are_identified_from_other_labs_spectra() {
+    let data = Path::new(&std::env::var_os("SPECTRAMESH_DATA").unwrap()).join("federation");
+    let (federation, mut deposits) = (Federation::of_labs(1).await, 0);
+    for library in fs::read_dir(data.join("labs")).unwrap() {
+        deposits = federation.deposit(0, fs::read(library.unwrap().path()).unwrap()).await;
+    }
+    federation.search_through(&request(spectrum(500.0, &[200.0])), &[deposits]).await;
+    let work = tempfile::tempdir().unwrap();
+    fs::copy(data.join("queries.mgf.gz"), work.path().join("run.mgf.gz")).unwrap();
+    let line = "identify run.mgf.gz -o . --require-complete";
+    assert!(spectramesh(federation.mesh.folder.path(), work.path(), line).await.status.success());
+
+    let key = |row: &HashMap<String, String>| identify::peptide_key(&row["peptide"]);
+    let known = rows(&data.join("truth.tsv"));
+    let truth: HashMap<_, _> = known.iter().map(|row| (&row["title"], key(row))).collect();
+    let psms = rows(&work.path().join("psms.tsv"));
+    let identified = psms.iter().filter(|psm| psm["identified"] == "true");
+    let (right, wrong): (Vec<bool>, _) = identified
+        .filter_map(|psm| Some(*truth.get(&psm["id"])? == key(psm)))
+        .partition(|is_right| *is_right);
+    assert!(right.len() >= 200 && wrong.len() <= 2, "{} right, {} wrong", right.len(), wrong.len());
+}
