@@ -2,7 +2,7 @@
 //!
 //! Each machine fills its labs, starts its nodes, runs the steps, and writes its share after each.
 //! Nothing directs the machines: they work out the same plan and the same schedule from the same
-//! flags, and read the few figures that cannot be known beforehand from a [`Bulletin`]. A machine that
+//! flags, and read the few figures that cannot be known beforehand from a `Bulletin`. A machine that
 //! is late or dead therefore holds nobody up. [`ScaleReport`] joins the shares afterwards, anywhere.
 
 mod bulletin;
