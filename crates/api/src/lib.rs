@@ -5,6 +5,7 @@ mod answer;
 mod body;
 mod deposit;
 mod identification;
+mod lookup;
 mod mesh_file;
 mod openapi;
 mod peaks;
@@ -22,6 +23,7 @@ pub use identification::{
     Assessment, DEFAULT_FDR, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, PeptideMatch, QValues,
     QValuesAnswer, QValuesRequest, Verdict, Winner,
 };
+pub use lookup::{LabCount, LookupAnswer, LookupRequest};
 pub use mesh_file::{MeshFile, MeshFileError, MeshLab, MeshNode, MeshResearcher, NodeRole};
 pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};

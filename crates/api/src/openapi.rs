@@ -8,9 +8,9 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
-    Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, PeaksRequest,
-    PolicyChange, Problem, QValuesAnswer, QValuesRequest, SearchAnswer, SearchLog, SearchRequest,
-    Withdrawal,
+    Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, LookupAnswer,
+    LookupRequest, PeaksRequest, PolicyChange, Problem, QValuesAnswer, QValuesRequest,
+    SearchAnswer, SearchLog, SearchRequest, Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -19,7 +19,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, peaks, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
+    paths(search, identify, q_values, lookup, peaks, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -69,6 +69,18 @@ fn identify() {}
     (status = 413, description = "The body is over 32 MiB, which is about 400,000 winners.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn q_values() {}
+
+/// Ask which labs hold a peptide, and how many spectra of it.
+///
+/// At a guarded lab it costs one spectrum of the researcher's daily budget.
+#[utoipa::path(get, path = "/v1/peptides", tag = "gateway", params(LookupRequest), responses(
+    (status = 200, description = "The exact counts at the covered labs.", body = LookupAnswer),
+    (status = 400, description = "The request is wrong.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 429, description = "More than this researcher's share; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "The gateway cannot answer now; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+))]
+fn lookup() {}
 
 /// Ask a lab for the peaks of a hit.
 ///

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use api::{SearchAnswer, SearchRequest};
+use api::{LookupAnswer, LookupRequest, SearchAnswer, SearchRequest};
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 
@@ -58,6 +58,21 @@ impl Gateways {
         });
         attempt.await
     }
+
+    /// Asks which labs hold a peptide. Coverage and the deadline are as for a search.
+    pub async fn lookup(&self, request: &LookupRequest) -> Result<LookupAnswer, Error> {
+        let deadline = request.deadline()?;
+        let attempt = self.failover.call(|attempt| async move {
+            let deadline_ms = Some(shortened_ms(deadline, attempt.late_answers));
+            let get = (self.failover.http.get(format!("{}/v1/peptides", attempt.url)))
+                .query(&LookupRequest { deadline_ms, ..request.clone() })
+                .timeout(deadline + TRAVEL_TIME * (1 << attempt.timeouts.min(7)));
+            let sent = Instant::now();
+            let answer = exchange(&attempt.url, get).await?;
+            if sent.elapsed() > deadline { Err(Setback::Late) } else { Ok(answer) }
+        });
+        attempt.await
+    }
 }
 
 fn to_json(request: &SearchRequest) -> Bytes {
@@ -67,6 +82,10 @@ fn to_json(request: &SearchRequest) -> Bytes {
 /// The gateway's deadline does not count the way there and back, which may be why answers are late.
 /// So each late answer takes an eighth off the deadline that the gateway is given, down to half.
 fn leaving_time_to_travel(request: &SearchRequest, late_answers: u32) -> SearchRequest {
-    let deadline = request.deadline() * (8 - late_answers.min(4)) / 8;
-    SearchRequest { deadline_ms: Some(deadline.as_millis().max(1) as i64), ..request.clone() }
+    let deadline_ms = Some(shortened_ms(request.deadline(), late_answers));
+    SearchRequest { deadline_ms, ..request.clone() }
+}
+
+fn shortened_ms(deadline: Duration, late_answers: u32) -> i64 {
+    (deadline * (8 - late_answers.min(4)) / 8).as_millis().max(1) as i64
 }

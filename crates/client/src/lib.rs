@@ -29,3 +29,4 @@ pub use gateways::Gateways;
 pub use lab::{Lab, Upload};
 pub use run::{AnsweredBatch, Batch, RunPlan};
 pub use summary::RunSummary;
+pub use text::printable;

@@ -13,6 +13,7 @@ use crate::layer::{HeldDeposit, Layer};
 use crate::segment::{Detail, Segment};
 use crate::stored::{Place, Stored, place_of};
 use crate::window::Windows;
+use crate::{Scope, Stopped};
 
 #[derive(Default)]
 pub struct Snapshot {
@@ -218,6 +219,25 @@ impl Snapshot {
             });
             read.ok().and(peaks)
         })
+    }
+
+    /// How many spectra in `scope` have this peptide, at any charge. `keep_going` is asked before
+    /// each segment. Damage stops the count too.
+    pub fn count_peptide(
+        &self,
+        peptide: &[u8],
+        scope: Scope<'_>,
+        mut keep_going: impl FnMut() -> bool,
+    ) -> Result<u64, Stopped> {
+        let mut count = 0;
+        for (segment, places) in self.layers.iter().flat_map(Layer::ranges) {
+            if !keep_going() {
+                return Err(Stopped);
+            }
+            let add = |deposit| count += u64::from(scope.holds(deposit));
+            segment.visit_peptide(&places, peptide, add).map_err(|_| Stopped)?;
+        }
+        Ok(count)
     }
 
     /// How many spectra lie in a query's windows. `charge` is 0 when unknown.

@@ -16,7 +16,7 @@ use crate::tuning::ms;
 use crate::wave::FirstWave;
 use crate::{
     Admission, AdmissionError, Answer, Batch, CatchUpHint, Command, Down, LatencySample, ParentId,
-    PeaksFetch, PeaksReply, Permit, Relay, Tuning, Up, is_costly,
+    PeaksFetch, PeaksReply, Permit, Relay, Tuning, Up,
 };
 
 const HINT_EVERY: Duration = Duration::from_secs(1);
@@ -92,7 +92,7 @@ impl Coordinator {
         now: Instant,
     ) -> Result<BatchId, AdmissionError> {
         let permit = self.admission.admit(&batch.params.researcher, batch.packed.len(), now)?;
-        let is_sampled = cut_off >= now + MIN_SAMPLED_BUDGET && !is_costly(&batch.params.options);
+        let is_sampled = cut_off >= now + MIN_SAMPLED_BUDGET && !batch.params.is_costly();
         Ok(self.start(batch, Some(Admitted { permit, is_sampled }), cut_off, now))
     }
 

@@ -35,6 +35,9 @@ pub fn is_costly(options: &SearchOptions) -> bool {
     relative_cost(options) > ORDINARY_COST || options.k > ORDINARY_K
 }
 
+/// A look-up's size on the scale of [`batch_cost`]. It is one message to each lab of the mesh.
+pub const LOOKUP_COST: f64 = 0.5;
+
 /// A batch's size from 0 to 1, where 1 is a full batch that searches whole labs or asks for the
 /// most hits.
 pub fn batch_cost(options: &SearchOptions, spectra: usize) -> f64 {

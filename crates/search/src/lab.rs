@@ -11,7 +11,7 @@ use spectra::LabId;
 
 use crate::{
     Access, BatchParams, CatchUpHint, Decline, Down, PeaksFetch, PeaksReply, Pin, QueueDelay,
-    Reason, Reply, Request, ShedCounts, Up, is_costly,
+    Reason, Reply, Request, ShedCounts, Up,
 };
 
 /// On a machine with a core to spare, a frame waits less than this, even a long one.
@@ -210,13 +210,9 @@ impl FrameActions {
         let is_alike = |group: &&mut Vec<Request>| {
             group[0].targets[0].pin == request.targets[0].pin
                 && group[0].params.options == request.params.options
+                && group[0].params.lookup.is_none()
         };
-        match self
-            .searches
-            .iter_mut()
-            .find(is_alike)
-            .filter(|_| !is_costly(&request.params.options))
-        {
+        match self.searches.iter_mut().find(is_alike).filter(|_| !request.params.is_costly()) {
             Some(group) => group.push(request),
             None => self.searches.push(vec![request]),
         }

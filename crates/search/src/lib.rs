@@ -42,7 +42,7 @@ pub use access::{Access, Budgets, Permission, Policy, Usage};
 pub use admission::{Admission, AdmissionError, LatencySample, Permit};
 pub use catch_up_hint::CatchUpHint;
 pub use coordinator::{BatchId, Coordinator};
-pub use cost::{batch_cost, is_costly, relative_cost};
+pub use cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use fetch_peaks::{PeaksFetch, PeaksReply};
 pub use hits::Hits;
 pub use lab::{FrameActions, LabState, LeafLink, LogEntry};

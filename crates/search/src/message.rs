@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{LabId, Outline, SearchOptions};
 
-use crate::{CatchUpHint, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset};
+use crate::{CatchUpHint, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset, is_costly};
 
 /// From a parent to a child.
 #[derive(Clone, Debug)]
@@ -159,6 +159,17 @@ pub struct BatchParams {
     pub require_lease: bool,
     /// Given by the coordinator.
     pub priority: Priority,
+    /// Makes the batch a look-up: labs count their spectra of this peptide, and give no hits. Its
+    /// one query entry has no peaks, and is what budgets and limits count.
+    pub lookup: Option<CompactString>,
+}
+
+impl BatchParams {
+    /// A look-up is light work, but every lab gets it, and its first may take a lab a while. So it
+    /// is kept out of the way of ordinary batches, as a wide search is.
+    pub fn is_costly(&self) -> bool {
+        self.lookup.is_some() || is_costly(&self.options)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -183,6 +194,8 @@ pub struct Reply {
     /// At most k for each query entry, among which is the top k over the labs that this reply
     /// covers.
     pub hits: Hits,
+    /// For a look-up: the covered labs that hold the peptide, in order, with their counts of spectra.
+    pub counts: Vec<(u16, u64)>,
     /// For labs that have not been heard: the highest score that each could give each query entry.
     pub ceilings: Vec<(u16, Vec<u32>)>,
     /// How many of the covered labs read the request late. See [`crate::LeafLink::is_backed_up`].

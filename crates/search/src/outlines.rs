@@ -117,6 +117,9 @@ impl Outlines {
         params: &BatchParams,
         target: Target,
     ) -> QuerySubset {
+        if params.lookup.is_some() {
+            return QuerySubset::all(packed.clone());
+        }
         self.pairs.offered += packed.len() as u64;
         self.allowance.earn(packed.len(), 0);
         let known = self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired);
@@ -155,7 +158,8 @@ impl Outlines {
             // No threshold is above a perfect score, so the other query entries would be wasted.
             ceiling.filter(|&ceiling| ceiling < score::PERFECT)
         });
-        (known.summary_through >= target.pin.deposits && !target.requires_lease(params))
+        let must_be_heard = target.requires_lease(params) || params.lookup.is_some();
+        (known.summary_through >= target.pin.deposits && !must_be_heard)
             .then(|| ceilings.collect())?
     }
 }

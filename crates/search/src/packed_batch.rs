@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
-use spectra::{MalformedQuery, PackedQuery, Query};
+use spectra::{MalformedQuery, PackedQuery, Peaks, Query};
 
 /// A query entry's number is one byte.
 pub const MAX_QUERY_ENTRIES: usize = 256;
@@ -53,6 +53,11 @@ impl PackedBatch {
             bounds.push(bytes.len() as u32);
         }
         PackedBatch { bytes: bytes.into(), bounds }
+    }
+
+    /// The one query entry that stands for a look-up.
+    pub fn for_lookup() -> PackedBatch {
+        PackedBatch::new(&[Query { key: 0, charge: 0, peaks: Peaks::default() }])
     }
 
     pub fn parse(bytes: Bytes) -> Result<PackedBatch, MalformedQuery> {

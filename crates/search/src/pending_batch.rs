@@ -17,6 +17,8 @@ pub struct Answer {
     pub missing: BTreeMap<u16, Reason>,
     /// The exact top k over the covered labs: by spectrum, and then best first.
     pub hits: Hits,
+    /// For a look-up, by ordinal: the spectra of each covered lab that has any.
+    pub counts: BTreeMap<u16, u64>,
     /// Absent if the batch concerned too few labs to say anything about the whole mesh.
     pub latency: Option<LatencySample>,
 }
@@ -42,6 +44,7 @@ pub(crate) struct PendingBatch {
     /// Labs that gave up for want of time. They were quick about it, which says nothing good.
     out_of_time: usize,
     hits: TopKMerger,
+    counts: BTreeMap<u16, u64>,
     /// For unheard labs, by ordinal: the highest score that each could give each spectrum.
     ceilings: Vec<(u16, Vec<u32>)>,
 }
@@ -73,6 +76,7 @@ impl PendingBatch {
             lab_progress,
             awaited: batch.targets.len(),
             hits: TopKMerger::default(),
+            counts: BTreeMap::new(),
             ceilings: Vec::new(),
             batch,
         };
@@ -123,6 +127,7 @@ impl PendingBatch {
     /// Takes in a reply that a relay has vetted.
     pub fn merge(&mut self, reply: Reply, now: Instant) {
         self.hits.add(reply.hits, &self.batch.params.options);
+        self.counts.extend(reply.counts);
         for (ordinal, outcome) in reply.outcomes {
             match outcome {
                 Outcome::Covered => self.stand(ordinal, LabProgress::Covered),
@@ -220,6 +225,7 @@ impl PendingBatch {
             roster: self.batch.roster,
             missing: missing.collect(),
             hits: self.hits.take(&self.batch.params.options),
+            counts: self.counts,
             latency,
         }
     }

@@ -75,6 +75,7 @@ mod tests {
             is_confirmed: true,
         };
         Answer {
+            counts: Default::default(),
             roster: Arc::new((0..40).map(member).collect()),
             missing: (0..labs).map(|ordinal| (ordinal, reason)).collect(),
             hits: Default::default(),

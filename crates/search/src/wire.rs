@@ -140,7 +140,9 @@ fn are_sane(options: &SearchOptions) -> bool {
 
 fn rough_size(message: &Up) -> usize {
     match message {
-        Up::Reply(reply) => 32 + 4 * reply.outcomes.len() + reply.hits.byte_count(),
+        Up::Reply(reply) => {
+            32 + 4 * reply.outcomes.len() + 8 * reply.counts.len() + reply.hits.byte_count()
+        }
         _ => 16,
     }
 }

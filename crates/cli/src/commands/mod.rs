@@ -13,6 +13,7 @@ mod identify;
 mod inspect;
 mod join;
 mod leave;
+mod lookup;
 mod node;
 mod openapi;
 mod policy;
@@ -33,6 +34,8 @@ pub enum Command {
     Search(Box<search::Arguments>),
     /// Identify a run's peptides and proteins, with q-values and a report.
     Identify(Box<identify::Arguments>),
+    /// List the labs that hold a peptide, with their counts of spectra and their contacts.
+    Lookup(lookup::Arguments),
 
     // For a lab's operator.
     /// Join a mesh with an invitation, and start the lab's node.
@@ -88,6 +91,7 @@ impl Command {
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::Search(arguments) => search::run(*arguments),
             Self::Identify(arguments) => identify::run(*arguments),
+            Self::Lookup(arguments) => lookup::run(arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),

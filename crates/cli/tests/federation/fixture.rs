@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use api::{DepositReceipt, QuerySpectrum, SearchAnswer, SearchRequest, Status};
+use api::{DepositReceipt, NodeRole, QuerySpectrum, SearchAnswer, SearchRequest, Status};
 use spectra::{Entry, Spectrum};
 use tempfile::TempDir;
 use testbed::http::{Http, Reply};
@@ -69,6 +69,11 @@ impl Federation {
         let dir = tempfile::tempdir().unwrap();
         let mesh = Mesh::start(dir.path(), &options, Path::new(BINARY)).await.unwrap();
         Federation { mesh, http: Http::default(), _dir: dir }
+    }
+
+    pub fn node_of_lab(&self, lab: usize) -> String {
+        let nodes = self.mesh.file.nodes.iter();
+        nodes.filter(|node| node.role == NodeRole::Lab).nth(lab).unwrap().name.clone()
     }
 
     /// Sends the file until it is acknowledged, and returns its number.

@@ -9,6 +9,7 @@ mod exactness;
 mod fixture;
 mod identify;
 mod launcher;
+mod lookup;
 mod one_client;
 mod out_of_time;
 mod outage;

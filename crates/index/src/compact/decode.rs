@@ -42,6 +42,11 @@ impl<'a> Block<'a> {
         Ok(())
     }
 
+    /// Visits each group's peptide.
+    pub fn peptides(self, mut visit: impl FnMut(&[u8])) -> Result<(), Damaged> {
+        self.verified_labels().try_for_each(|label| label.map(|label| visit(label.peptide())))
+    }
+
     fn verified_labels(self) -> impl Iterator<Item = Result<VerifiedLabel<'a>, Damaged>> {
         (0..self.entry.groups).map(move |group| self.label(group as u8)?.verify())
     }

@@ -129,6 +129,10 @@ impl<'a> VerifiedLabel<'a> {
         self.0.lanes()
     }
 
+    pub fn peptide(&self) -> &'a [u8] {
+        self.0.peptide
+    }
+
     pub fn spectrum<'peaks>(
         &self,
         lane: usize,

@@ -94,6 +94,10 @@ impl<'a> Record<'a> {
             .ok_or(Damaged)
     }
 
+    pub fn peptide(self) -> Result<&'a [u8], Damaged> {
+        Ok(self.annotation()?.peptide)
+    }
+
     pub fn stored(self, peaks: Peaks) -> Result<Stored<'a>, Damaged> {
         let Annotation { peptide, usi } = self.annotation()?;
         let Label { precursor_mz, deposit, index, .. } = *self.label;

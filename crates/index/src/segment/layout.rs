@@ -65,6 +65,30 @@ impl Layout {
         charges
     }
 
+    pub fn block_count(&self) -> usize {
+        match self {
+            Layout::Rows(table) => table.entries().len(),
+            Layout::Compact(table) => table.entries().len(),
+        }
+    }
+
+    /// Visits each of a block's peptides at least once.
+    pub fn visit_peptides(
+        &self,
+        body: &[u8],
+        block: usize,
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<(), Damaged> {
+        match self {
+            Layout::Rows(table) => {
+                let block = table.block(block, body);
+                (0..block.rows().len())
+                    .try_for_each(|row| block.record(row).peptide().map(&mut visit))
+            }
+            Layout::Compact(table) => table.block(block, body).peptides(visit),
+        }
+    }
+
     pub fn blocks_in(&self, charge: u8, keys: &RangeInclusive<u32>) -> Range<usize> {
         match self {
             Layout::Rows(table) => table.blocks_in(charge, keys),

@@ -4,12 +4,15 @@
 //! file only saves building it again at the next start, so no damage to a file can reach an answer.
 
 mod file;
+mod fingerprints;
 mod layout;
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use file::Trailer;
+use fingerprints::{Fingerprints, fingerprint};
 pub(crate) use layout::Detail;
 use layout::Layout;
 
@@ -29,6 +32,8 @@ pub(crate) struct Segment {
     charges: Vec<u8>,
     /// The deposit of those spectra that were written before theirs had a number.
     pub own_deposit: u32,
+    /// Made by the first look-up, so that deposits and starts do not pay for them.
+    fingerprints: OnceLock<Option<Fingerprints>>,
     is_damaged: AtomicBool,
     alarm: Alarm,
 }
@@ -68,6 +73,7 @@ impl Segment {
             places,
             samples,
             own_deposit: 0,
+            fingerprints: OnceLock::new(),
             is_damaged: AtomicBool::new(false),
             alarm: alarm.clone(),
         })
@@ -145,6 +151,34 @@ impl Segment {
             let Some(keys) = keys_in(places, charge) else { continue };
             for block in self.blocks_in(charge, &keys) {
                 self.visit_block(block, &keys, detail, &mut visit)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Visits the deposit of each spectrum in `places` that has this peptide.
+    pub fn visit_peptide(
+        &self,
+        places: &Range<Place>,
+        peptide: &[u8],
+        mut visit: impl FnMut(u32),
+    ) -> Result<()> {
+        let make = || Fingerprints::of(&self.layout, self.body()).ok();
+        let Some(fingerprints) = self.fingerprints.get_or_init(make) else {
+            self.mark_damaged();
+            return Err(Error::Damaged("a spectrum fails its checksum"));
+        };
+        let wanted = fingerprint(peptide);
+        for &charge in &self.charges {
+            let Some(keys) = keys_in(places, charge) else { continue };
+            for block in
+                self.blocks_in(charge, &keys).filter(|&it| fingerprints.may_hold(it, wanted))
+            {
+                self.visit_block(block, &keys, Detail::WithoutPeaks, |spectrum| {
+                    if spectrum.peptide == peptide {
+                        visit(spectrum.deposit);
+                    }
+                })?;
             }
         }
         Ok(())

@@ -66,6 +66,12 @@ fn check_a_lab(seed: u64) {
             [(0, 4, &[][..]), (0, 4, &[]), (0, 3, &[]), (0, 4, &[3, 1]), (1, 3, &[]), (2, 4, &[3])];
         let &(after, through, without) = scopes.choose(&mut chemistry.random).unwrap();
         let scope = Scope { after, through, without };
+        for peptide in [0, 1, 2, 17, 449, 450].map(|number| format!("PEPT{number}K")) {
+            let held = (after + 1..=through).filter(|number| !without.contains(number));
+            let entries = held.flat_map(|number| &deposits[number as usize - 1]);
+            let expected = entries.filter(|entry| entry.peptide == peptide).count() as u64;
+            assert_eq!(snapshot.count_peptide(peptide.as_bytes(), scope, || true), Ok(expected));
+        }
         let (mut queries, mut expected) = (Vec::new(), Vec::new());
         for _ in 0..chemistry.random.random_range(1..max_probes) {
             let query = chemistry.query();

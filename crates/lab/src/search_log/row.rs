@@ -14,6 +14,7 @@ struct Options {
     search: SearchOptions,
     has_as_of: bool,
     has_after: bool,
+    is_lookup: bool,
 }
 
 /// Times are seconds since 1970.
@@ -55,10 +56,12 @@ impl Row {
         };
         let (search, has_as_of, has_after) =
             (&entry.params.options, entry.params.as_of, entry.has_after);
-        if search == defaults && !has_as_of && !has_after {
+        let is_lookup = entry.params.lookup.is_some();
+        if search == defaults && !has_as_of && !has_after && !is_lookup {
             row.with_defaults = 1;
         } else {
-            row.with_options = vec![(Options { search: search.clone(), has_as_of, has_after }, 1)];
+            row.with_options =
+                vec![(Options { search: search.clone(), has_as_of, has_after, is_lookup }, 1)];
         }
         row
     }
@@ -134,6 +137,7 @@ impl Options {
             (*floor != usual.floor, format!("min_score={}", f64::from(*floor) / 1e6)),
             (self.has_as_of, "as_of".to_owned()),
             (self.has_after, "after".to_owned()),
+            (self.is_lookup, "lookup".to_owned()),
         ];
         let given: Vec<_> =
             all.into_iter().filter_map(|(differs, text)| differs.then_some(text)).collect();

@@ -45,8 +45,8 @@ impl SearchJob {
         is_backed_up: bool,
         cancellations: &mut Cancellations,
     ) -> SearchJob {
-        let cancelled = search::is_costly(&requests[0].params.options)
-            .then(|| cancellations.register(requests[0].id));
+        let cancelled =
+            requests[0].params.is_costly().then(|| cancellations.register(requests[0].id));
         let entries: Vec<_> = (requests.iter().zip(0..))
             .flat_map(|(request, number)| {
                 (0..request.entries.len()).map(move |place| (number, place as u8))
@@ -87,6 +87,10 @@ impl SearchJob {
         const TYPICAL_MZ: f64 = 600.0;
         /// The band in which a window's share of the spectra is about its share of the width.
         const CROWDED_BAND: f64 = 300.0;
+        if self.requests[0].params.lookup.is_some() {
+            // As for the lab's first look-up, which reads every peptide.
+            return Duration::from_nanos(500 + 30 * self.searchable.snapshot.spectra());
+        }
         let options = self.options();
         let routes = match options.precursor {
             PrecursorTolerance::Ppm(ppm) => TYPICAL_MZ * ppm / 1e6,
@@ -131,6 +135,15 @@ impl SearchJob {
         let pin = self.requests[0].targets[0].pin;
         let without = &self.searchable.retired[..pin.retired as usize];
         let scope = Scope { after: pin.after, through: pin.deposits, without };
+        if let Some(peptide) = &self.requests[0].params.lookup {
+            let keep_going = || Instant::now() < stop_at && !self.is_cancelled();
+            match self.searchable.snapshot.count_peptide(peptide.as_bytes(), scope, keep_going) {
+                Ok(spectra) => self.reply_with_count(spectra),
+                Err(stopped) if stop_at < last_expiry => return Err(stopped),
+                Err(_) => self.refuse(Reason::Deadline),
+            }
+            return Ok(());
+        }
         let mut found = vec![Hits::default(); self.requests.len()];
         let outcome = searcher.search(
             &self.searchable.snapshot,
@@ -171,6 +184,14 @@ impl SearchJob {
 
     pub fn refuse(&self, reason: Reason) {
         self.reply(vec![Err(reason); self.requests.len()]);
+    }
+
+    fn reply_with_count(&self, spectra: u64) {
+        let (id, ordinal) = (self.requests[0].id, self.requests[0].targets[0].ordinal);
+        let outcomes = [(ordinal, Outcome::Covered)].into();
+        let counts = Vec::from_iter((spectra > 0).then_some((ordinal, spectra)));
+        let reply = Reply { id, outcomes, counts, ..Reply::default() };
+        self.replies.send_or_close(wire::encode_up(&[Up::Reply(reply)]));
     }
 
     fn reply(&self, results: Vec<Result<Hits, Reason>>) {

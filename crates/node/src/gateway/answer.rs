@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{DeclineCause, Declined, Status};
+use api::{DeclineCause, Declined, LabCount, Status};
 use search::{Answer, Decline, Member, Reason};
 use serde::{Serialize, Serializer};
 
@@ -13,6 +13,16 @@ struct SearchAnswer<'a, Coverage, Results> {
     status: Status,
     coverage: Coverage,
     results: Results,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    contacts: BTreeMap<&'a str, &'a str>,
+}
+
+#[derive(Serialize)]
+struct LookupAnswer<'a, Coverage> {
+    status: Status,
+    coverage: Coverage,
+    peptide: &'a str,
+    labs: Vec<LabCount>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     contacts: BTreeMap<&'a str, &'a str>,
 }
@@ -85,12 +95,12 @@ fn declined(answer: &Answer) -> Vec<Declined> {
     labs_by_cause.into_iter().map(|(cause, labs)| Declined::new(cause, labs)).collect()
 }
 
-pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> {
+fn coverage(answer: &Answer, stale_members: bool) -> impl Serialize {
     let member = |rank: u16| &answer.roster[usize::from(rank)];
     let members = answer.roster.iter().zip(0..=u16::MAX);
     let covered =
         members.filter(|(_, rank)| !answer.missing.contains_key(rank)).map(|(member, _)| member);
-    let coverage = Coverage {
+    Coverage {
         covered: Counts(covered.clone()),
         missing: (answer.missing.iter())
             .map(|(&rank, reason)| (&*member(rank).name, reason.to_string()))
@@ -101,7 +111,39 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
             .collect(),
         stale_members,
         declined: declined(answer),
-    };
+    }
+}
+
+fn status(answer: &Answer, stale_members: bool) -> Status {
+    if answer.missing.is_empty() && !stale_members { Status::Complete } else { Status::Partial }
+}
+
+/// Those of the labs with results, and of the labs that declined.
+fn contacts(answer: &Answer, with_results: impl Iterator<Item = u16>) -> BTreeMap<&str, &str> {
+    let mut needs_contact = vec![false; answer.roster.len()];
+    with_results.for_each(|lab| needs_contact[usize::from(lab)] = true);
+    for (&rank, reason) in &answer.missing {
+        needs_contact[usize::from(rank)] = matches!(reason, Reason::Declined(_));
+    }
+    (answer.roster.iter().zip(needs_contact))
+        .filter(|(member, needs_contact)| *needs_contact && !member.contact.is_empty())
+        .map(|(member, _)| (&*member.name, &*member.contact))
+        .collect()
+}
+
+pub fn lookup_to_json(answer: &Answer, peptide: &str, stale_members: bool) -> Vec<u8> {
+    let labs = answer.counts.iter().map(|(&lab, &spectra)| LabCount {
+        lab: answer.roster[usize::from(lab)].name.to_string(),
+        spectra,
+    });
+    let (status, coverage) = (status(answer, stale_members), coverage(answer, stale_members));
+    let contacts = contacts(answer, answer.counts.keys().copied());
+    serde_json::to_vec(&LookupAnswer { status, coverage, peptide, labs: labs.collect(), contacts })
+        .expect("an answer has only string keys")
+}
+
+pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> {
+    let member = |rank: u16| &answer.roster[usize::from(rank)];
     let hits: Vec<_> = answer.hits.iter().collect();
     let results = ids.iter().enumerate().map(|(number, id)| {
         let before = |number| hits.partition_point(|(probe, _)| usize::from(*probe) < number);
@@ -119,17 +161,8 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
         SpectrumResult { id, hits: Array(hits) }
     });
 
-    let mut needs_contact = vec![false; answer.roster.len()];
-    hits.iter().for_each(|(_, hit)| needs_contact[usize::from(hit.lab)] = true);
-    for (&rank, reason) in &answer.missing {
-        needs_contact[usize::from(rank)] = matches!(reason, Reason::Declined(_));
-    }
-    let contacts = (answer.roster.iter().zip(needs_contact))
-        .filter(|(member, needs_contact)| *needs_contact && !member.contact.is_empty())
-        .map(|(member, _)| (&*member.name, &*member.contact))
-        .collect();
-    let is_complete = answer.missing.is_empty() && !stale_members;
-    let status = if is_complete { Status::Complete } else { Status::Partial };
+    let contacts = contacts(answer, hits.iter().map(|(_, hit)| hit.lab));
+    let (status, coverage) = (status(answer, stale_members), coverage(answer, stale_members));
 
     let mut json = Vec::with_capacity(64 * ids.len() + 200 * hits.len() + 20 * answer.roster.len());
     serde_json::to_writer(

@@ -103,6 +103,7 @@ pub async fn run(
         .route("/v1/search", post(search_endpoint::search))
         .route("/v1/identify", post(identify_endpoints::identify))
         .route("/v1/q-values", post(identify_endpoints::q_values))
+        .route("/v1/peptides", get(search_endpoint::lookup))
         .route("/v1/peaks", get(peaks_endpoint::peaks))
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use api::Problem;
 use parking_lot::Mutex;
-use spectra::SearchOptions;
+use search::Batch;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
@@ -48,18 +48,28 @@ impl Quotas {
         }
     }
 
-    /// Room for a batch whose options are costly.
+    /// Room for a batch that is costly.
     pub fn admit_costly(
         &self,
         researcher: &Arc<str>,
-        options: &SearchOptions,
-        spectra: usize,
+        batch: &Batch,
         taken_back: &CancellationToken,
     ) -> Result<Claim, Problem> {
-        let parts = search::batch_cost(options, spectra) * PARTS_OF_A_BATCH as f64;
+        let cost = match batch.params.lookup {
+            Some(_) => search::LOOKUP_COST,
+            None => search::batch_cost(&batch.params.options, batch.packed.len()),
+        };
+        let parts = cost * PARTS_OF_A_BATCH as f64;
         let mut claim = self.costly.claim(researcher, taken_back);
         match claim.resize((parts.ceil() as usize).max(1)) {
             Ok(()) => Ok(claim),
+            Err(Shortage::Own) if batch.params.lookup.is_some() => Err(Problem::too_many_requests(
+                "you have as many look-ups and costly searches under way as one researcher may; \
+                 send fewer at once",
+            )),
+            Err(Shortage::Shared) if batch.params.lookup.is_some() => {
+                Err(Problem::unavailable("this gateway has no room for another look-up; try again"))
+            }
             Err(Shortage::Own) => Err(Problem::too_many_requests(
                 "you have as many costly searches under way as one researcher may; send fewer at \
                  once (--parallel), or use a narrower precursor tolerance and a k of at most 20",

@@ -1,13 +1,14 @@
-//! `POST /v1/search`, from the first byte to the last.
+//! `POST /v1/search` and `GET /v1/peptides`, from the first byte to the last.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use api::Problem;
+use api::{LookupRequest, Problem};
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use net::http::{Arrival, Charge, Disconnect, Expiry};
@@ -26,6 +27,12 @@ const USUAL_LAB_BYTES: usize = 20;
 static TOO_LATE_JSON: LazyLock<String> =
     LazyLock::new(|| serde_json::to_string(&too_late()).expect("a problem is plain data"));
 
+/// A request as it came.
+enum Question {
+    Search(Body),
+    Lookup(Result<Query<LookupRequest>, QueryRejection>),
+}
+
 /// A request, with its spectra prepared and packed.
 struct Search {
     ids: Vec<String>,
@@ -33,6 +40,8 @@ struct Search {
     options: spectra::SearchOptions,
     selection: Selection,
     deadline: Duration,
+    /// The canonical peptide, if it is a look-up.
+    lookup: Option<String>,
 }
 
 /// Who sent a request, and what it holds.
@@ -51,18 +60,38 @@ pub(super) async fn search(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
+    respond(&gateway, arrival, &disconnect, &headers, Question::Search(body)).await
+}
+
+pub(super) async fn lookup(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(Arrival(arrival)): Extension<Arrival>,
+    Extension(Disconnect(disconnect)): Extension<Disconnect>,
+    headers: HeaderMap,
+    query: Result<Query<LookupRequest>, QueryRejection>,
+) -> Response {
+    respond(&gateway, arrival, &disconnect, &headers, Question::Lookup(query)).await
+}
+
+async fn respond(
+    gateway: &Arc<Gateway>,
+    arrival: Instant,
+    disconnect: &CancellationToken,
+    headers: &HeaderMap,
+    question: Question,
+) -> Response {
     let outcome = async {
-        let researcher = authenticate(&gateway, &headers)?;
+        let researcher = authenticate(gateway, headers)?;
         let taken_back = CancellationToken::new();
         let memory = gateway.quotas.memory.claim(&researcher, &taken_back);
-        let mut caller = Caller { researcher, memory, taken_back: &taken_back, headers: &headers };
-        let answering = answer(&gateway, arrival, &mut caller, body);
+        let mut caller = Caller { researcher, memory, taken_back: &taken_back, headers };
+        let answering = answer(gateway, arrival, &mut caller, question);
         let (json, last_start) =
             taken_back.run_until_cancelled(answering).await.ok_or_else(quotas::taken_back)??;
         let mut memory = caller.memory;
         memory.resize(json.capacity()).map_err(out_of_memory)?;
         // Once an answer has been begun, only closing its connection frees it.
-        memory.redirect(&disconnect).map_err(out_of_memory)?;
+        memory.redirect(disconnect).map_err(out_of_memory)?;
         Ok::<_, Problem>((json, last_start, Charge(Arc::new(memory))))
     };
     match outcome.await {
@@ -89,10 +118,13 @@ async fn answer(
     gateway: &Arc<Gateway>,
     arrival: Instant,
     caller: &mut Caller<'_>,
-    body: Body,
+    question: Question,
 ) -> Result<(Vec<u8>, Instant), Problem> {
     let researcher = caller.researcher.clone();
-    let Search { ids, packed, options, selection, deadline } = read(gateway, caller, body).await?;
+    let Search { ids, packed, options, selection, deadline, lookup } = match question {
+        Question::Search(body) => read(gateway, caller, body).await?,
+        Question::Lookup(query) => prepare_lookup(query)?,
+    };
     let deadline = Deadline { arrival, length: deadline };
     let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
@@ -109,6 +141,7 @@ async fn answer(
             groups,
             batch,
             require_lease,
+            lookup: lookup.as_deref().map(Into::into),
             ..BatchParams::default()
         };
         directory_cache.view.route(params, packed, &selection)
@@ -121,7 +154,10 @@ async fn answer(
     lease_refresh::follow_up(gateway, &answer);
     gateway.first_hits.note(&answer);
 
-    let json = answer::to_json(&answer, &ids, is_stale);
+    let json = match lookup {
+        Some(peptide) => answer::lookup_to_json(&answer, &peptide, is_stale),
+        None => answer::to_json(&answer, &ids, is_stale),
+    };
     let last_start = deadline.last_start(json.len());
     refuse_after(last_start)?;
     Ok((json, last_start))
@@ -148,10 +184,8 @@ async fn ask_labs(
     batch: Batch,
     cut_off: Instant,
 ) -> Result<Answer, Problem> {
-    let (options, spectra) = (&batch.params.options, batch.packed.len());
-    let admit =
-        || gateway.quotas.admit_costly(&caller.researcher, options, spectra, caller.taken_back);
-    let room = search::is_costly(options).then(admit).transpose()?;
+    let admit = || gateway.quotas.admit_costly(&caller.researcher, &batch, caller.taken_back);
+    let room = batch.params.is_costly().then(admit).transpose()?;
     let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now))?;
     let answer =
         async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
@@ -191,5 +225,21 @@ fn prepare(body: &[u8]) -> Result<Search, Problem> {
     let (options, packed) = (request.options()?, PackedBatch::new(&request.queries()?));
     let (deadline, selection) = (request.deadline(), selection::take(&mut request));
     let ids = request.spectra.into_iter().map(|spectrum| spectrum.id).collect();
-    Ok(Search { ids, packed, options, selection, deadline })
+    Ok(Search { ids, packed, options, selection, deadline, lookup: None })
+}
+
+fn prepare_lookup(query: Result<Query<LookupRequest>, QueryRejection>) -> Result<Search, Problem> {
+    let Query(request) = query.map_err(|error| {
+        Problem::bad_request(format!("{error}; ask as in /v1/peptides?peptide=LVNELTEFAK"))
+    })?;
+    let peptide = formats::Peptide::parse(&request.peptide)
+        .map_err(|error| Problem::bad_request(format!("the peptide cannot be read: {error}")))?;
+    Ok(Search {
+        ids: Vec::new(),
+        packed: PackedBatch::for_lookup(),
+        options: spectra::SearchOptions::default(),
+        selection: Selection::default(),
+        deadline: request.deadline()?,
+        lookup: Some(peptide.into_proforma()),
+    })
 }

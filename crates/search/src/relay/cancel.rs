@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::fanout::Fanout;
 use super::{ChildId, ParentId, Relay};
-use crate::{Down, is_costly};
+use crate::Down;
 
 /// More than a gateway can cancel while one of its frames is held up.
 const REMEMBERED: usize = 1024;
@@ -43,7 +43,7 @@ impl Relay {
     /// Tells the children that are still at work for a fan-out that has ended. An ordinary request
     /// would be answered before the message could reach its lab.
     pub(super) fn cancel_below(&mut self, id: u64, ended: &Fanout, now: Instant) {
-        if !is_costly(&ended.params.options) {
+        if !ended.params.is_costly() {
             return;
         }
         let tries = ended.slots.iter().flat_map(|slot| &slot.tries);

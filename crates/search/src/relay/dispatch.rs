@@ -12,7 +12,7 @@ use super::ticks::Ticks;
 use crate::extra_work::ExtraWorkBudget;
 use crate::outlines::Outlines;
 use crate::priority::Demand;
-use crate::{Down, Outcome, QuerySubset, Reason, Request, Target, is_costly, relative_cost};
+use crate::{Down, Outcome, QuerySubset, Reason, Request, Target, relative_cost};
 
 /// A child that owes this many (query entry, lab) pairs is seconds behind, and gets no more.
 const MAX_LAB_LOAD: usize = 200_000;
@@ -93,8 +93,7 @@ impl Dispatch<'_> {
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
         let mut by_aggregator: Vec<(ChildId, SmallVec<[Target; 1]>)> = Vec::new();
         let (cost, mut shed) = (relative_cost(&params.options), Vec::new());
-        let may_shed =
-            !self.outlines.is_empty() && !is_costly(&params.options) && !packed.is_empty();
+        let may_shed = !self.outlines.is_empty() && !params.is_costly() && !packed.is_empty();
         let work = cost * (packed.len() * plan.len()) as f64;
         let percentile = may_shed.then(|| self.demand.add(params.priority, work, self.now));
 
@@ -149,11 +148,7 @@ impl Dispatch<'_> {
                 }
             };
             // Costly work waits behind all other work at a lab, and so must not make it look full.
-            child.add_outstanding(
-                id,
-                if is_costly(&params.options) { 1 } else { packed.len() },
-                sent,
-            );
+            child.add_outstanding(id, if params.is_costly() { 1 } else { packed.len() }, sent);
             fanout.slots[place].tries.push((child_id, true));
         }
         for (child_id, targets) in by_aggregator {

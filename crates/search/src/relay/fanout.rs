@@ -211,7 +211,12 @@ impl Fanout {
                 && hit.usi.len() <= Entry::MAX_USI_BYTES
                 && hit.precursor_mz.is_finite()
         });
+        let is_covered = |lab| covered.binary_search_by_key(&lab, |target| target.ordinal).is_ok();
+        let counts_are_plausible = (self.params.lookup.is_some() || reply.counts.is_empty())
+            && reply.counts.is_sorted_by(|one, next| one.0 < next.0)
+            && reply.counts.iter().all(|&(lab, spectra)| spectra > 0 && is_covered(lab));
         hits_are_plausible
+            && counts_are_plausible
             && reply.hits.len() <= self.packed.len() * usize::from(self.params.options.k)
             && (reply.ceilings.iter()).all(|(ordinal, ceilings)| {
                 asked(*ordinal).is_some() && ceilings.len() == self.packed.len()
@@ -242,6 +247,7 @@ impl Fanout {
         let backed_up = usize::from(reply.backed_up).min(reply.outcomes.len());
         self.unsent.backed_up = self.unsent.backed_up.saturating_add(backed_up as u16);
         self.hits.add(std::mem::take(&mut reply.hits), &self.params.options);
+        self.unsent.counts.append(&mut reply.counts);
         for (ordinal, ceilings) in reply.ceilings.drain(..) {
             if let Some(place) = self.place_of(ordinal) {
                 self.add_ceilings(place, ceilings);
@@ -255,6 +261,9 @@ impl Fanout {
         if self.unsent.outcomes.is_empty() && self.unsent.ceilings.is_empty() {
             return None;
         }
+        // A hedge's twin brings the same count again.
+        self.unsent.counts.sort_unstable();
+        self.unsent.counts.dedup_by_key(|(ordinal, _)| *ordinal);
         let id = self.unsent.id;
         let reply = std::mem::replace(&mut self.unsent, Reply { id, ..Reply::default() });
         Some(Reply { hits: self.hits.take(&self.params.options), ..reply })

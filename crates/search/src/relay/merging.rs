@@ -42,7 +42,7 @@ impl Relay {
             return self.disconnect(child_id, now);
         }
         if child.is_lab() && !child.byte_rate_limit.spend(&reply.hits, now) {
-            reply.hits = Hits::default();
+            (reply.hits, reply.counts) = (Hits::default(), Vec::new());
             reply.outcomes[0].1 = Outcome::Missing(Reason::Overloaded);
         }
         if !fanout.has_room_for(&reply.hits) {

@@ -31,9 +31,7 @@ use crate::extra_work::ExtraWorkBudget;
 use crate::outlines::{Outlines, PairCounts};
 use crate::priority::Demand;
 use crate::tuning::ms;
-use crate::{
-    BatchParams, Down, QueueDelay, Reason, Reply, Route, Tuning, Up, View, is_costly, wire,
-};
+use crate::{BatchParams, Down, QueueDelay, Reason, Reply, Route, Tuning, Up, View, wire};
 
 /// How often a node at work tells its parents that it is alive.
 pub const HEARTBEAT: Duration = ms(50);
@@ -153,7 +151,7 @@ impl Relay {
             Down::Shed(_) => {}
             Down::Cancel(request) => self.cancel(id, request, now),
             Down::Request(request)
-                if is_costly(&request.params.options) && parent.cancelled.contains(request.id) => {}
+                if request.params.is_costly() && parent.cancelled.contains(request.id) => {}
             Down::Request(request) if self.fanouts.len() >= MAX_FANOUTS => {
                 parent.outbox.push(Up::Reply(Reply::refusing(&request, Reason::Overloaded)));
             }

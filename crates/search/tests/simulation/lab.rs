@@ -152,6 +152,10 @@ impl Lab {
         hits.filter(|hit| hit.score >= options.floor).collect()
     }
 
+    pub fn count(&self, peptide: &str, pin: Pin) -> u64 {
+        self.spectra_at(pin).filter(|stored| stored.peptide == peptide).count() as u64
+    }
+
     /// Searches what a node has, as the real index does: it knows nothing of the pin's retirements,
     /// and cannot find deposits that it lacks. So only the pin check keeps the reply exact.
     pub fn answer(&self, request: &Request, held: Pin) -> Reply {
@@ -164,6 +168,11 @@ impl Lab {
         };
         let outcomes = [(target.ordinal, Outcome::Covered)].into();
         let mut reply = Reply { id: request.id, outcomes, ..Reply::default() };
+        if let Some(peptide) = &request.params.lookup {
+            let spectra = self.count(peptide, searched);
+            reply.counts.extend((spectra > 0).then_some((target.ordinal, spectra)));
+            return reply;
+        }
         for entry in request.entries.pack().iter() {
             let mut hits = self.hits(&entry.query.unpack(), options, searched, target.ordinal);
             hits.retain(|hit| hit.score >= entry.threshold);

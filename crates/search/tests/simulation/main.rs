@@ -4,6 +4,7 @@
 
 mod access;
 mod lab;
+mod lookups;
 mod mesh;
 mod shedding;
 mod slowness;

@@ -1,0 +1,76 @@
+//! `spectramesh lookup`: which labs hold a peptide.
+
+use std::cmp::Reverse;
+use std::fmt::Write;
+use std::process::ExitCode;
+
+use api::{LabCount, LookupAnswer, LookupRequest};
+use client::{Gateways, printable};
+
+use super::search::INCOMPLETE;
+use crate::connection::Connection;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// In ProForma, as in LVNELTEFAK or 'PEM[Oxidation]K'. Modifications count; the charge does not.
+    peptide: String,
+    /// Print the gateway's answer as JSON.
+    #[arg(long)]
+    json: bool,
+    /// How long to wait for slow labs [default: 1000].
+    #[arg(long, value_name = "MS")]
+    deadline_ms: Option<i64>,
+    /// Exit with 3 if a lab is not covered.
+    #[arg(long)]
+    require_complete: bool,
+    #[command(flatten)]
+    connection: Connection,
+    /// With --mesh: as which of its researchers [default: the first].
+    #[arg(long, value_name = "NAME")]
+    researcher: Option<String>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { peptide, json, deadline_ms, require_complete, connection, researcher } =
+        arguments;
+    let gateways = Gateways::new(connection.to_gateways(researcher.as_deref())?)?;
+    let answer = gateways.lookup(&LookupRequest { peptide, deadline_ms }).await?;
+    if json {
+        println!("{}", serde_json::to_string_pretty(&answer)?);
+    } else {
+        print!("{}", describe(&answer)?);
+    }
+    let falls_short = require_complete && !answer.coverage.has_all_wanted();
+    Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
+}
+
+fn describe(answer: &LookupAnswer) -> Result<String, std::fmt::Error> {
+    let LookupAnswer { status, coverage, peptide, labs, contacts } = answer;
+    let contact = |lab| printable(contacts.get(lab).map_or("", String::as_str));
+    let (covered, missing) = (coverage.covered.len(), coverage.missing.len());
+    let mut text = String::new();
+    writeln!(text, "{} is at {} of the {covered} labs covered.", printable(peptide), labs.len())?;
+    let mut labs = Vec::from_iter(labs);
+    labs.sort_by_key(|count| Reverse(count.spectra));
+    if let Some(width) = labs.iter().map(|count| count.lab.len()).max() {
+        writeln!(text, "\n{:width$}  {:>9}  contact", "lab", "spectra")?;
+        for LabCount { lab, spectra } in labs {
+            writeln!(text, "{lab:width$}  {spectra:>9}  {}", contact(lab))?;
+        }
+    }
+    writeln!(text, "\n{}: {covered} of {} labs covered.", status.as_str(), covered + missing)?;
+    for (lab, reason) in &coverage.missing {
+        writeln!(text, "{lab} is missing ({reason}), and may hold it. {}", contact(lab))?;
+    }
+    for declined in &coverage.declined {
+        writeln!(text, "{}", printable(&declined.detail))?;
+    }
+    if coverage.stale_members {
+        writeln!(
+            text,
+            "The gateway has not heard from the directory lately; a new lab may be unlisted."
+        )?;
+    }
+    Ok(text)
+}
