@@ -70,7 +70,7 @@ async fn a_gateway_that_remembers_nothing_waits_for_a_lab_that_is_down() {
     lab.restore_directory(backup);
     lab.mesh.restart(nodes[0]).unwrap();
     let first = lab.await_answer(&[3, 1, 2], |_| true).await;
-    assert!(first.coverage.missing.contains_key(LAB), "{:?}", first.coverage);
+    assert_eq!(first.coverage.missing.get(LAB).map(String::as_str), Some("unreachable"));
 
     lab.mesh.restart(NODES[1]).unwrap();
     assert_never_stale(&lab, &[3, 1, 2]).await;

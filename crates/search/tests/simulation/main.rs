@@ -164,7 +164,7 @@ fn answers_are_exact_and_on_time_under_any_faults_and_the_mesh_heals() {
     for_each_seed(0..10_000, |mut mesh| {
         mesh.loss = *[0.0, 0.02, 0.2].choose(&mut mesh.random).unwrap();
         let mut sent = Vec::new();
-        for _ in 0..20 {
+        for _ in 0..22 {
             let node = mesh.random.random_range(1..mesh.nodes.len());
             match mesh.random.random_range(0..11) {
                 0..3 => strike(&mut mesh, node),
