@@ -9,13 +9,14 @@ from pathlib import Path
 
 from . import hostile, record, spectra
 from .faults import CALM_SECONDS, Faults
+from .frailty import Frailty
 from .load import Load
 from .mesh import Mesh
-from .upkeep import Upkeep
 from .verdict import judge
 
 SCENES = ["lost_reply", "mass_pause", "starvation", "long_texts", "revocation",
-          "silent_peer", "lost_disks", "rolling_restart", "last_majority", "failover"]
+          "silent_peer", "lost_disks", "rolling_restart", "last_majority", "failover",
+          "narrowing", "access", "budget", "suspension", "withdrawal", "restored_directory", "slow_lab", "decay"]
 # A new deposit is owed to searches after 10 s.
 SETTLE_SECONDS = 11
 
@@ -44,7 +45,7 @@ def run(options):
         if options.surge:
             hostile.surge(mesh, notes)
             time.sleep(2 * CALM_SECONDS)
-        scenes = Upkeep(faults, options.seed)
+        scenes = Frailty(faults, options.seed)
         for name in options.scene:
             getattr(scenes, name)()
         for number in range(options.rounds):

@@ -28,7 +28,7 @@ class Faults:
     def __init__(self, mesh, load, record, seed):
         self.mesh, self.load, self.record = mesh, load, record
         self.rng, self.decks = random.Random(f"faults {seed}"), {}
-        self.cuts, self.resets, self.lock = [], [], threading.Lock()
+        self.cuts, self.resets, self.slow_links, self.lock = [], [], [], threading.Lock()
         for name in mesh.nodes:
             with self.paused([name]):
                 self.back_up(name)
@@ -128,6 +128,12 @@ class Faults:
         yield
 
     @contextmanager
+    def slow_link(self, nodes, mbit_per_s):
+        self.rewrite_network(lambda: self.slow_links.append((nodes, mbit_per_s)))
+        yield
+        self.rewrite_network(self.slow_links.clear)
+
+    @contextmanager
     def full(self, name):
         pid, unlimited = self.mesh.nodes[name]["pid"], resource.RLIM_INFINITY
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (64, unlimited))
@@ -154,6 +160,8 @@ class Faults:
             text = "".join(f"[[cuts]]\nfrom = {json.dumps(a)}\nto = {json.dumps(b)}\n" for a, b in self.cuts)
             text += "".join(f"[[resets]]\nnumber = {number}\nnodes = {json.dumps(nodes)}\n"
                             for number, nodes in enumerate(self.resets, 1))
+            text += "".join(f"[[slow_links]]\nnodes = {json.dumps(nodes)}\nmbit_per_s = {rate}\n"
+                            for nodes, rate in self.slow_links)
             draft = self.mesh.folder / "faults.draft"
             draft.write_text(text)
             draft.rename(self.mesh.folder / "mesh" / "faults.toml")

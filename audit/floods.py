@@ -29,6 +29,8 @@ MAX_GATEWAY_BYTES = 10 ** 9
 # How soon a lab must be idle once the clients of costly searches have gone.
 CANCEL_SECONDS = 3
 PROCESSES = multiprocessing.get_context("spawn")
+# It joins during a flood and is never started, so it alone may be missing.
+NEW_LAB = "newcomer"
 LONG_HEAD = b"POST /v1/search HTTP/1.1\r\nX-Long: " + b"x" * 15000
 
 
@@ -91,7 +93,8 @@ def research(urls, requests, answers, stop, reports):
         wait = outcome["got"] - outcome["began"]
         if outcome["status"] != 200:
             return f"status {outcome['status']}", wait
-        if outcome["body"]["status"] != "complete":
+        coverage = outcome["body"]["coverage"]
+        if outcome["body"]["status"] != "complete" and (coverage.get("stale_members") or set(coverage["missing"]) != {NEW_LAB}):
             return f"partial {sorted(set(outcome['body']['coverage']['missing'].values()))}", wait
         return "wrong" if outcome["body"]["results"] != answers[which] else "late" if wait > 1 else "good", wait
 
@@ -148,7 +151,7 @@ class Floods:
         return self.flood([Flood(url, 9000, [request], renew=True) for url in self.urls])
 
     def idle_at_nodes(self):
-        """At the registrar and at every directory replica, while nodes join through both."""
+        """At the registrar and at every directory replica, while a lab and two nodes join through both."""
         with socket.create_server(("127.0.0.1", 0)) as probe:
             registrar = f"127.0.0.1:{probe.getsockname()[1]}"
         folder, binary = self.mesh.folder, self.mesh.binary
@@ -157,10 +160,9 @@ class Floods:
 
         def join():
             problems = []
-            # They are nodes of a member: a new lab would be missing from answers until it was started.
-            for node in ("newcomer-1", "newcomer-2", "newcomer-3"):
+            for lab, node in ((NEW_LAB, NEW_LAB), ("lab-0001", "second-node"), ("lab-0001", "third-node")):
                 invitation = folder / f"{node}.invitation"
-                self.mesh.command("admin", "invite", "lab-0001", "--node", node, "--registrar", registrar, "-o", invitation)
+                self.mesh.command("admin", "invite", lab, "--node", node, "--registrar", registrar, "-o", invitation)
                 joined = subprocess.run([binary, "join", invitation, "--dir", folder / node, "--no-start"],
                                         capture_output=True, text=True, timeout=60)
                 problems += [f"{node} could not join: {joined.stderr[:200]}"] if joined.returncode else []
@@ -172,6 +174,7 @@ class Floods:
             return self.flood([Flood(f"//{each}", 9000, [b""], renew=True) for each in [registrar, *replicas]], join)
         finally:
             process.kill()
+            self.mesh.command("admin", "revoke-lab", NEW_LAB)
 
     def halves(self, token):
         """Large bodies, and then smaller and smaller ones for whatever room those leave."""
@@ -183,6 +186,9 @@ class Floods:
 
     def unfinished(self):
         return self.flood([self.halves(self.token)])
+
+    def unfinished_at_once(self):
+        return self.flood([self.halves(self.token)._replace(pause=0)])
 
     def unfinished_from_many(self):
         return self.flood([self.halves(token) for token in self.others])
@@ -218,8 +224,8 @@ class Floods:
         return self.then_idle(result, "its clients had gone")
 
     def abandoned_small(self):
-        """Those that are admitted end before their clients go, so this is about refusing the others."""
-        return self.abandoned(size=25, provoking="429")
+        """Those that are admitted end before their clients go, so this is about serving them and refusing the others."""
+        return self.needing("200", self.abandoned(size=25, provoking="429"))
 
     def nearly_costly(self):
         """The most work that does not count as costly."""
@@ -278,9 +284,9 @@ def peak_bytes(pid):
     return peak
 
 
-SCENES = ["idle", "long_heads", "idle_with_token", "idle_at_nodes", "unfinished", "unfinished_from_many", "unread",
-          "unread_small", "unread_pages",
-          "everything", "abandoned", "abandoned_small", "nearly_costly", "revoked"]
+SCENES = ["idle", "long_heads", "idle_with_token", "idle_at_nodes", "unfinished", "unfinished_at_once",
+          "unfinished_from_many", "unread", "unread_small", "unread_pages", "everything",
+          "abandoned", "abandoned_small", "nearly_costly", "revoked"]
 
 
 def main():

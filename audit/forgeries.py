@@ -185,6 +185,60 @@ def a_loss_called_too_soon(events):
     events["sight"] = [{"promise": "O1", "at": 0, "what": "forged", "saw": [1], "allowed": [None]}]
 
 
+def choose(events, key, value):
+    """Claims that something was chosen long ago."""
+    events.setdefault("choice", []).append({"key": key, "value": value, "began": 0, "due": 1})
+
+
+def leave_out(events, reason):
+    coverage = answers(events)[0]["body"]["coverage"]
+    del coverage["covered"]["lab-0005"]
+    coverage["missing"]["lab-0005"] = reason
+
+
+@breaks("A1")
+def an_answer_to_the_blocked(events):
+    choose(events, ["lab-0005", "everyone"], "blocked")
+
+
+@breaks("A1")
+def wide_options_at_a_guarded_lab(events):
+    choose(events, ["lab-0005", "everyone"], "standard")
+
+
+@breaks("A2")
+def declining_the_trusted(events):
+    choose(events, ["lab-0005", "everyone"], "trusted")
+    leave_out(events, "declined")
+
+
+@breaks("C1")
+def excluded_by_nobody(events):
+    leave_out(events, "excluded")
+
+
+@breaks("C2")
+def another_count_than_was_asked(events):
+    search = answers(events)[0]
+    search.update(event="printout", scope={"as_of": {**search["body"]["coverage"]["covered"], "lab-0005": 1}})
+
+
+@breaks("E1")
+def hits_from_before_after(events):
+    search = next(each for each in answers(events) if any(result["hits"] for result in each["body"]["results"]))
+    search.update(event="printout", scope={"after": search["body"]["coverage"]["covered"]})
+
+
+@breaks("C3")
+def searching_the_suspended(events):
+    choose(events, ["suspended", "lab-0005"], True)
+
+
+@breaks("W1")
+def searching_the_withdrawn(events):
+    events["withdrawal"] = [{"lab": "lab-0005", "deposit": receipt(events)["body"]["deposit"], "status": 200, "got": 0}]
+
+
 def main(path):
     events = record.read([path])
     # Only the last searches are kept, or each forgery would repeat the whole brute-force search.

@@ -49,14 +49,16 @@ class Load:
             self.spawn(self.search, gateway, f"{self.seed}.{rng.getrandbits(48)}", aims, due)
             due += rng.expovariate(BATCHES_PER_SECOND)
 
-    def search(self, gateway, name, aims, due):
-        request = spectra.batch(name, aims)
+    def search(self, gateway, name, aims, due, scope=None, researcher=None):
+        request = {**spectra.batch(name, aims), **(scope or {})}
         body, deadline = json.dumps(request).encode(), request.get("deadline_ms", 1000) / 1000
-        token = random.Random(name).choice(self.mesh.file["researchers"])["token"]
+        researcher = researcher or random.Random(name).choice(self.mesh.file["researchers"])
+        token = researcher["token"]
         outcome = wire.exchange(self.mesh.gateways[gateway], wire.message("POST", "/v1/search", token, body),
                                 deadline + PATIENCE, self.record.now)
         self.record.note("search", gateway=gateway, name=name, aims=aims, due=due, deadline=deadline,
-                         sha256=hashlib.sha256(body).hexdigest(), **outcome)
+                         researcher=researcher["name"], scope=scope or {}, sha256=hashlib.sha256(body).hexdigest(), **outcome)
+        return outcome
 
     def curate(self, lab):
         rng, saved = random.Random(f"{self.seed} {lab}"), []
@@ -104,5 +106,5 @@ class Load:
         gateways = list(self.mesh.gateways)
         for part, start in enumerate(range(0, len(aims) if gateways else 0, 100)):
             self.search(gateways[part % len(gateways)], f"sweep.{part}", aims[start:start + 100],
-                        self.record.now())
+                        self.record.now(), researcher=self.mesh.file["researchers"][-1])
             time.sleep(0.05)

@@ -78,9 +78,10 @@ class Oracle:
         prepared = prepare(query["precursor_mz"], zip(query["mz"], query["intensity"]))
         reach = reaches(prepared, request)
         floor = max(1, rounded(request.get("min_score", 0) * 1e6))
-        hits = []
+        hits, after = [], request.get("after", {})
         for held in self.candidates(query, request):
-            if held.deposit <= covered.get(held.lab, 0) and held.deposit not in retired.get(held.lab, ()):
+            if after.get(held.lab, 0) < held.deposit <= covered.get(held.lab, 0) \
+                    and held.deposit not in retired.get(held.lab, ()):
                 millionths, matched = score(prepared, reach, held.prepared)
                 if millionths >= floor:
                     hits.append((millionths, held.lab, held.deposit, held.index, held.peptide,

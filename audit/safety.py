@@ -6,7 +6,8 @@ import multiprocessing
 
 from . import oracle, spectra
 
-REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid"}
+REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid",
+           "declined", "excluded", "suspended"}  # consent.py says when these three are allowed.
 
 
 class History:
@@ -22,10 +23,12 @@ class History:
         self.acks = [deposit for deposit in self["deposit"] if deposit["status"] in (200, 201)]
         self.first_sent = {upload["name"]: upload["at"] for upload in reversed(self["upload"])}
         self.retired = {(each["lab"], each["deposit"]): each["at"] for each in self["retirement"]}
+        self.withdrawn = {(each["lab"], each["deposit"]) for each in self["withdrawal"]}
         self.claims = [(ack["lab"], ack["body"]["deposit"], ack["name"], ack["got"]) for ack in self.acks]
         self.claims += [(listing["lab"], each["deposit"], each["name"], listing["got"])
                         for listing in self["listing"] if listing["status"] == 200
-                        for each in listing["body"]["deposits"]]
+                        for each in listing["body"]["deposits"]
+                        if not (each.get("withdrawn") and (listing["lab"], each["deposit"]) in self.withdrawn)]
         self.names = {(lab, number): name for lab, number, name, _ in reversed(self.claims)}
 
     def __getitem__(self, kind):
@@ -56,6 +59,7 @@ def saved(history):
         if [each["deposit"] for each in listed] != list(range(1, len(listed) + 1)):
             yield "S3", at, f"{lab}'s numbers have a gap"
         held = {each["name"] for each in listed if not each.get("restore")}
+        held |= {history.names[key] for key in history.withdrawn}
         for name in {ack["name"] for ack in history.acks if ack["lab"] == lab} - held:
             yield "S1", at, f"{name} was acknowledged, and node {listing['node']} lacks it at the end"
 
@@ -93,7 +97,7 @@ def coverage(history):
             yield "E3", at, f"{who}: calls its members fresh, 8 s after the directory lost its majority"
         for lab, count in covered.items():
             owed = max((number for got, number in acked.get(lab, ()) if got + 10 <= at), default=0)
-            if count < owed:
+            if count < owed and "as_of" not in search.get("scope", {}):
                 yield "F1", at, f"{who}: covers {lab} to {count}, but {owed} was acknowledged 10 s before"
             if count and history.first_sent.get(history.names.get((lab, count)), 1e99) > search["got"] + 0.1:
                 yield "S3", at, f"{who}: covers {lab} to {count}, a deposit that nobody had sent"
@@ -103,7 +107,7 @@ def coverage(history):
 
 
 def compare(search):
-    request, body = spectra.batch(search["name"], search["aims"]), search["body"]
+    request, body = {**spectra.batch(search["name"], search["aims"]), **search.get("scope", {})}, search["body"]
     digest = hashlib.sha256(json.dumps(request).encode()).hexdigest()
     assert search["event"] == "printout" or digest == search["sha256"], "not this audit's record"
     if [result["id"] for result in body["results"]] != [query["id"] for query in request["spectra"]]:

@@ -7,6 +7,8 @@ from . import spectra
 
 GRACE = 5
 FLOOR = 0.9
+# Somebody chose these, and consent.py checks that they did.
+CHOSEN = {"declined", "excluded", "suspended"}
 RESTARTS = {"crash", "old", "empty", "corrupt", "truncated", "bad_index", "power"}
 
 
@@ -35,7 +37,7 @@ class Service:
             return f"status {search['status']}"
         down = self.down(search["due"], search["got"])
         for lab, reason in search["body"]["coverage"]["missing"].items():
-            if self.history.lab_nodes[lab] - down:
+            if self.history.lab_nodes[lab] - down and reason not in CHOSEN:
                 return f"a healthy lab {reason}"
         return "late" if search["got"] - search["due"] > search["deadline"] else None
 
@@ -76,7 +78,10 @@ class Service:
             if search["deadline"] < 1 or search["gateway"] in excused or gateways and search["gateway"] not in gateways:
                 continue
             coverage = search["body"]["coverage"] if search["status"] == 200 else None
-            yield search["began"], bool(coverage) and labs <= set(coverage["covered"]) and not (
+            chosen = {lab: reason for lab, reason in (coverage or {}).get("missing", {}).items() if reason in CHOSEN}
+            if any(chosen.get(lab) in ("excluded", "suspended") for lab in labs):
+                continue
+            yield search["began"], bool(coverage) and labs <= {*coverage["covered"], *chosen} and not (
                 fault["outage"] and coverage.get("stale_members"))
 
     def recovery(self):

@@ -77,6 +77,11 @@ def deposit_name(seed, lab, slot):
     return f"{seed}.{lab}.{slot}"
 
 
+def secret_peptide(name):
+    """One that no other deposit has, to be looked for on the disks after a withdrawal."""
+    return "".join(random.Random(f"secret {name}").choices("ADEFGHNPSTVWY", k=20)) + "K"
+
+
 def flaw(name):
     """`skip`: one faulty entry, sent with skip_invalid. `refuse`: the same without it."""
     if name.split(".")[-1].startswith("bulk"):
@@ -87,7 +92,8 @@ def flaw(name):
 def entries(name):
     """The entries in file order. None stands for a faulty one, which keeps its index."""
     rng = random.Random(f"deposit {name}")
-    found = [Entry(marker(name), "MARKERK", "MARKERK")]
+    first = secret_peptide(name) if ".secret" in name else "MARKERK"
+    found = [Entry(marker(name), first, first)]
     for _ in range(rng.choice([1, 4, 8, 12, 30])):
         spectrum, peptide = relative(rng, exact_share=0.35)
         if rng.random() < 0.2:
