@@ -67,7 +67,8 @@ class Frailty(Control):
         self.faults.strike("crash", [node], 0.2, self.rng)
         time.sleep(CALM_SECONDS)
         self.expect("I1", "rebuilds at the next start", self.metric(node, "index_rebuilds_total"), 0)
-        self.record.note("scene", kind="decay", provoked=bool(repaired), repaired=repaired, span=span,
-                         never={"lab-0007": ["behind", "damaged"]})
         self.faults.strike("bad_index", [node], 0.2, self.rng)
         time.sleep(CALM_SECONDS)
+        self.record.note("scene", kind="decay", provoked=bool(repaired), repaired=repaired, span=span,
+                         never={"lab-0007": ["behind", "damaged"]},
+                         rebuilds_after_damage_at_a_start=self.metric(node, "index_rebuilds_total"))
