@@ -159,7 +159,8 @@ and with faults that last seconds the first copy comes long after the answer has
 is merely slow. Hiccups (229838e) hold an aggregator for 200 ms and a lab for 300. Two catches in a minute is
 still thin; the seeded simulation is the stronger check here.
 
-`crates/testbed/tests/planted_bugs.rs` keeps the five, in a toy mesh, as tests of the checker.
+A toy mesh kept the five as tests of the checker until 3e3e42c. Now `scripts/plant-bugs` plants them in the real code,
+and `crates/testbed/tests/checker.rs` tests the checker.
 
 ## Where the test itself was wrong
 

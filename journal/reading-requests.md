@@ -32,3 +32,8 @@ The scanner reads only the peak arrays itself, hands other values to `serde_json
 any surprise, whereupon `serde_json` reads the whole body. So there is one property to test: whatever
 the scanner accepts, `serde_json` reads as the same request. It is checked on every one-byte edit of
 a sample request, and on 40,000 random numbers and splices. No disagreement has been found.
+
+## The scanner was removed
+
+It saved 4 to 5 us a spectrum, which is 0.4 cores at 80,000 spectra a second, in a mesh that uses hundreds. That does not pay
+for a second parser of 280 lines. `serde_json` now reads every request. The scanner and its benchmark are last found at 3e3e42c.

@@ -53,8 +53,9 @@ Variants of 10dc26e, each a change of a line or two, three alternating runs each
 Large reads and writes save 18 to 30%. aws-lc-rs is a little faster on one size and slower on the
 other, and adds two CPU-minutes to every fresh build, so ring stays; the price is that the key exchange
 is not post-quantum. BBR's pacing wakes a lab about twice for a large frame, so loopback goes without.
-The pool gains nothing measurable under glibc at a constant frame size. It stays because it held page
-faults under 0.5 a frame in every run, where they reached 11 without it.
+The pool gains nothing measurable under glibc at a constant frame size. It stayed at first because it held page
+faults under 0.5 a frame in every run, where they reached 11 without it. It is last found at 3e3e42c: the allocator is now
+mimalloc, which reuses large buffers itself. The comparison was not repeated under mimalloc.
 
 ## Wrong guesses
 

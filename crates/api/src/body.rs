@@ -1,4 +1,4 @@
-//! From a search's body to its request: the quick scanner, or serde if that declines.
+//! From a search's body to its request.
 
 use std::fmt::Display;
 
@@ -13,10 +13,6 @@ pub fn parse_search(body: &[u8]) -> Result<SearchRequest, Problem> {
             "the body is over {limit} MiB; split the batch (--batch-size)"
         )));
     }
-    crate::scanner::scan(body).map_or_else(|| parse_with_care(body), Ok)
-}
-
-fn parse_with_care(body: &[u8]) -> Result<SearchRequest, Problem> {
     let complaint = |what: &dyn Display| {
         // An error may quote the input, which may be huge.
         let what: String = what.to_string().chars().take(500).collect();
@@ -26,6 +22,10 @@ fn parse_with_care(body: &[u8]) -> Result<SearchRequest, Problem> {
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(complaint(&r#"send a JSON object such as {"spectra": [...]}"#));
     }
+    if let Ok(request) = serde_json::from_slice(body) {
+        return Ok(request);
+    }
+    // Only a second, slower reading can say in which field the error is.
     let mut json = serde_json::Deserializer::from_slice(body);
     let request = serde_path_to_error::deserialize(&mut json).map_err(|error| complaint(&error))?;
     json.end().map_err(|error| complaint(&error))?;

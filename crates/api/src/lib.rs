@@ -12,7 +12,6 @@ mod peaks;
 mod policy;
 mod problem;
 mod request;
-mod scanner;
 mod search_log;
 pub mod server;
 

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 
-use crate::pool::Buffer;
 use crate::session::{RECORD, RECORD_OVERHEAD};
 use crate::{NetError, Result};
 
@@ -19,7 +18,7 @@ pub(crate) struct Decoder {
     header: [u8; HEADER],
     header_filled: usize,
     /// The frame being received, and its full length.
-    body: Option<(Buffer, usize)>,
+    body: Option<(Vec<u8>, usize)>,
 }
 
 impl Decoder {
@@ -36,14 +35,14 @@ impl Decoder {
             let (mut body, length) = match self.body.take() {
                 Some(partial) => partial,
                 None => match self.read_header(&mut bytes)? {
-                    Some(length) => (Buffer::with_capacity(length), length),
+                    Some(length) => (Vec::with_capacity(length), length),
                     None => break,
                 },
             };
-            body.0.extend_from_slice(take_up_to(&mut bytes, length - body.0.len()));
-            if body.0.len() == length {
+            body.extend_from_slice(take_up_to(&mut bytes, length - body.len()));
+            if body.len() == length {
                 self.header_filled = 0;
-                emit(body.freeze());
+                emit(body.into());
             } else {
                 self.body = Some((body, length));
             }

@@ -20,7 +20,6 @@ pub mod http;
 mod identity;
 mod link;
 mod metrics;
-mod pool;
 mod receiver;
 mod redial;
 pub mod rpc;
