@@ -19,15 +19,20 @@ fn prepared(case: &Value) -> Peaks {
 }
 
 #[test]
-fn every_worked_case_matches_to_the_last_digit() {
-    let Some(data) = std::env::var_os("SPECTRAMESH_DATA") else {
-        use std::io::Write;
-        // Past the test harness's capture, so that it is seen.
-        writeln!(std::io::stderr(), "SKIPPED: no score vectors; set SPECTRAMESH_DATA").unwrap();
-        return;
-    };
-    let text = std::fs::read(PathBuf::from(data).join("../score-vectors.json")).unwrap();
-    let cases: Vec<Value> = serde_json::from_slice(&text).unwrap();
+fn every_made_up_case_matches_to_the_last_digit() {
+    check_cases(include_bytes!("../../../testdata/score-vectors.json"));
+}
+
+#[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
+fn every_real_case_matches_to_the_last_digit() {
+    let data =
+        std::env::var_os("SPECTRAMESH_DATA").expect("SPECTRAMESH_DATA must name the real spectra");
+    check_cases(&std::fs::read(PathBuf::from(data).join("../score-vectors.json")).unwrap());
+}
+
+fn check_cases(json: &[u8]) {
+    let cases: Vec<Value> = serde_json::from_slice(json).unwrap();
     assert!(!cases.is_empty());
     for case in cases {
         let (query, library) = (prepared(&case["query"]), prepared(&case["library"]));

@@ -1,6 +1,5 @@
 //! The oracle's own scorer against the worked cases.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use api::SearchRequest;
@@ -16,17 +15,20 @@ fn prepared(spectrum: &Value) -> Vec<(i64, i64)> {
 }
 
 #[test]
-fn the_oracle_gives_the_worked_scores() {
-    let Some(data) = std::env::var_os("SPECTRAMESH_DATA") else {
-        // Past the test harness, which would hide it.
-        return writeln!(
-            std::io::stderr(),
-            "SKIPPED: set SPECTRAMESH_DATA to check the oracle's worked scores"
-        )
-        .unwrap();
-    };
-    let file = std::fs::read(PathBuf::from(data).join("../score-vectors.json")).unwrap();
-    let cases: Vec<Value> = serde_json::from_slice(&file).unwrap();
+fn the_oracle_gives_the_made_up_scores() {
+    check_cases(include_bytes!("../../../testdata/score-vectors.json"));
+}
+
+#[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
+fn the_oracle_gives_the_scores_of_real_spectra() {
+    let data =
+        std::env::var_os("SPECTRAMESH_DATA").expect("SPECTRAMESH_DATA must name the real spectra");
+    check_cases(&std::fs::read(PathBuf::from(data).join("../score-vectors.json")).unwrap());
+}
+
+fn check_cases(json: &[u8]) {
+    let cases: Vec<Value> = serde_json::from_slice(json).unwrap();
     assert!(!cases.is_empty());
     for case in cases {
         let (query, library) = (prepared(&case["query"]), prepared(&case["library"]));

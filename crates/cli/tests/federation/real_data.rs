@@ -1,6 +1,5 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::PathBuf;
 
 use api::{QuerySpectrum, SearchRequest};
@@ -8,15 +7,10 @@ use api::{QuerySpectrum, SearchRequest};
 use crate::fixture::Federation;
 
 #[tokio::test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 async fn known_peptides_of_real_runs_rank_first() {
-    let Some(data) = std::env::var_os("SPECTRAMESH_DATA") else {
-        // Past the test harness, which would hide it.
-        return writeln!(
-            std::io::stderr(),
-            "SKIPPED: set SPECTRAMESH_DATA to search real spectra through a mesh"
-        )
-        .unwrap();
-    };
+    let data =
+        std::env::var_os("SPECTRAMESH_DATA").expect("SPECTRAMESH_DATA must name the real spectra");
     let pair = PathBuf::from(data).join("pairs/hek293_hcd");
     let table = fs::read_to_string(pair.join("truth.tsv")).unwrap();
     let rows = table.lines().skip(1).map(|row| Vec::from_iter(row.split('\t')));

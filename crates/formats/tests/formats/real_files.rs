@@ -2,32 +2,26 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
 use std::path::PathBuf;
 
 use spectramesh_formats::{Composition, Identifications, LibraryItem, inspect};
 
 use crate::{as_entry, entries, library, spectra};
 
-fn data_folder() -> Option<PathBuf> {
-    let folder = std::env::var_os("SPECTRAMESH_DATA").map(PathBuf::from);
-    if folder.is_none() {
-        // Straight to the stream, since the test harness hides `eprintln!`.
-        let _ = writeln!(
-            std::io::stderr(),
-            "WARNING: SPECTRAMESH_DATA is not set; a real-file check did NOT run"
-        );
-    }
-    folder
+fn data_folder() -> PathBuf {
+    std::env::var_os("SPECTRAMESH_DATA")
+        .expect("SPECTRAMESH_DATA must name the real spectra")
+        .into()
 }
 
-fn read(name: &str) -> Option<Vec<u8>> {
-    Some(fs::read(data_folder()?.join(name)).unwrap())
+fn read(name: &str) -> Vec<u8> {
+    fs::read(data_folder().join(name)).unwrap()
 }
 
 #[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn every_file_gives_its_count_and_only_its_known_problems() {
-    let Some(folder) = data_folder() else { return };
+    let folder = data_folder();
     let counts: serde_json::Value =
         serde_json::from_slice(&fs::read(folder.join("counts.json")).unwrap()).unwrap();
     for (name, expected) in counts.as_object().unwrap() {
@@ -51,8 +45,9 @@ fn every_file_gives_its_count_and_only_its_known_problems() {
 }
 
 #[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn every_modification_in_the_libraries_has_a_unimod_name() {
-    let Some(folder) = data_folder() else { return };
+    let folder = data_folder();
     let mut names = BTreeSet::new();
     for file in fs::read_dir(folder.join("libraries")).unwrap() {
         for item in library(fs::read(file.unwrap().path()).unwrap()) {
@@ -79,9 +74,10 @@ fn every_modification_in_the_libraries_has_a_unimod_name() {
 }
 
 #[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn one_library_reads_alike_from_msp_and_mzspeclib() {
-    let Some(msp) = read("libraries/nist_cho_hcd_head.msp") else { return };
-    let mzspeclib = read("libraries/nist_cho_hcd_head.mzspeclib.txt").unwrap();
+    let msp = read("libraries/nist_cho_hcd_head.msp");
+    let mzspeclib = read("libraries/nist_cho_hcd_head.mzspeclib.txt");
     let essence = |file| {
         let essence = |entry: spectra::Entry| {
             (entry.peptide, entry.spectrum.charge, entry.spectrum.mz, entry.spectrum.intensity)
@@ -92,9 +88,10 @@ fn one_library_reads_alike_from_msp_and_mzspeclib() {
 }
 
 #[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn one_run_reads_alike_from_plain_and_numpress_mzml() {
-    let Some(plain) = read("queries/ltqft_small.mzML.gz") else { return };
-    let packed = read("queries/ltqft_small_numpress.mzML").unwrap();
+    let plain = read("queries/ltqft_small.mzML.gz");
+    let packed = read("queries/ltqft_small_numpress.mzML");
     let close = |a: &[f64], b: &[f64], tolerance| {
         a.len() == b.len() && a.iter().zip(b).all(|(a, b)| (a - b).abs() <= tolerance)
     };
@@ -106,9 +103,10 @@ fn one_run_reads_alike_from_plain_and_numpress_mzml() {
 }
 
 #[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn a_run_and_its_table_become_a_library() {
-    let Some(table) = read("pairs/hek293_hcd/truth.tsv") else { return };
-    let run = read("pairs/hek293_hcd/queries.mgf.gz").unwrap();
+    let table = read("pairs/hek293_hcd/truth.tsv");
+    let run = read("pairs/hek293_hcd/queries.mgf.gz");
     let identifications = Identifications::read(&table[..], "truth.tsv", None).unwrap();
     let entries: Vec<_> =
         identifications.annotate(&run[..], "queries.mgf.gz").unwrap().map(as_entry).collect();
@@ -119,9 +117,10 @@ fn a_run_and_its_table_become_a_library() {
 }
 
 #[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
-    let Some(table) = read("identifications/yeast_hcd.comet.txt") else { return };
-    let run = read("queries/yeast_hcd.mzML").unwrap();
+    let table = read("identifications/yeast_hcd.comet.txt");
+    let run = read("queries/yeast_hcd.mzML");
     let identifications = Identifications::read(&table[..], "comet.txt", None).unwrap();
     let items = identifications.annotate(&run[..], "yeast_hcd.mzML").unwrap();
     let targets = items.filter(|item| !matches!(item, Ok(LibraryItem::Decoy { .. })));
@@ -130,8 +129,9 @@ fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
 }
 
 #[test]
+#[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn comets_three_outputs_give_the_same_library() {
-    let Some(run) = read("queries/yeast_hcd.mzML") else { return };
+    let run = read("queries/yeast_hcd.mzML");
     let library = |ending: &str, max_q| {
         let table = read(&format!("identifications/yeast_hcd.comet.{ending}")).unwrap();
         let passing = Identifications::read(&table[..], ending, max_q).unwrap();
