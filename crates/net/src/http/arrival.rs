@@ -71,16 +71,27 @@ impl DatedStream {
     /// How long the first unread byte has waited, if there is one. The kernel dates by the wall
     /// clock, so a jump of that clock can misdate the requests that are waiting just then.
     fn waited(&self) -> Option<Duration> {
-        let (mut byte, mut control) = ([0], nix::cmsg_space!(TimeVal));
-        let (mut buffers, socket) = ([IoSliceMut::new(&mut byte)], self.socket.as_raw_fd());
-        let peeked =
-            recvmsg::<()>(socket, &mut buffers, Some(&mut control), MsgFlags::MSG_PEEK).ok()?;
-        let ControlMessageOwned::ScmTimestamp(came) = peeked.cmsgs().ok()?.next()? else {
-            return None;
-        };
-        let came = Duration::from_micros(came.num_microseconds().try_into().ok()?);
-        (SystemTime::UNIX_EPOCH + came).elapsed().ok()
+        let (_, came) = receive_timestamped(&self.socket, &mut [0], MsgFlags::MSG_PEEK).ok()?;
+        came?.elapsed().ok()
     }
+}
+
+/// Reads without waiting. Also says when the bytes reached the machine, if the kernel noted that.
+pub fn receive_timestamped(
+    socket: &TcpStream,
+    buffer: &mut [u8],
+    flags: MsgFlags,
+) -> io::Result<(usize, Option<SystemTime>)> {
+    let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeVal));
+    let received = recvmsg::<()>(socket.as_raw_fd(), &mut buffers, Some(&mut control), flags)?;
+    let micros = match received.cmsgs()?.next() {
+        Some(ControlMessageOwned::ScmTimestamp(came)) => came.num_microseconds().try_into().ok(),
+        _ => None,
+    };
+    Ok((
+        received.bytes,
+        micros.map(|micros| SystemTime::UNIX_EPOCH + Duration::from_micros(micros)),
+    ))
 }
 
 impl AsyncRead for DatedStream {

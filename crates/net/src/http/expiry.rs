@@ -9,23 +9,28 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
+use axum::http::Response;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-/// An extension of a response. From `at` on, a 503 goes in its place and the connection is closed.
+/// An extension of a response. From `at` on, `refusal` goes in its place and the connection is
+/// closed.
 #[derive(Clone, Copy, Debug)]
 pub struct Expiry {
     pub at: Instant,
-    /// The 503's body, as RFC 9457 has it.
-    pub problem: &'static str,
+    pub refusal: &'static Response<String>,
 }
 
 impl Expiry {
-    fn refusal(self) -> Bytes {
-        let head = "HTTP/1.1 503 Service Unavailable\r\ncontent-type: application/problem+json\r\n\
-                    retry-after: 1\r\nconnection: close";
-        format!("{head}\r\ncontent-length: {}\r\n\r\n{}", self.problem.len(), self.problem).into()
+    /// The HTTP server has already encoded the late response, so this one is encoded here.
+    fn encode_refusal(self) -> Bytes {
+        let (status, body) = (self.refusal.status(), self.refusal.body());
+        let mut text = format!("HTTP/1.1 {status}\r\n");
+        for (name, value) in self.refusal.headers() {
+            text += &format!("{name}: {}\r\n", String::from_utf8_lossy(value.as_bytes()));
+        }
+        format!("{text}connection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into()
     }
 }
 
@@ -62,7 +67,8 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for PunctualStream<Stream> {
         let Self { stream, next, is_between_responses, refusal } = self.get_mut();
         if let Some(expiry) = next.lock().take_if(|expiry| expiry.at <= Instant::now()) {
             // It must not land inside an earlier response that a client has left unread.
-            *refusal = Some(if *is_between_responses { expiry.refusal() } else { Bytes::new() });
+            *refusal =
+                Some(if *is_between_responses { expiry.encode_refusal() } else { Bytes::new() });
         }
         let Some(refusal) = refusal else {
             let written = ready!(Pin::new(stream).poll_write_vectored(context, slices));

@@ -27,7 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
-pub use self::arrival::Arrival;
+pub use self::arrival::{Arrival, receive_timestamped};
 use self::arrival::{DatedStream, date_packets};
 pub use self::expiry::Expiry;
 use self::expiry::PunctualStream;
@@ -236,8 +236,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
+        let refusal = hyper::Response::builder().status(503).body("{}".to_owned()).unwrap();
+        let refusal = &*Box::leak(Box::new(refusal));
         let lasting = |time| {
-            let expiry = Expiry { at: std::time::Instant::now() + time, problem: "{}" };
+            let expiry = Expiry { at: std::time::Instant::now() + time, refusal };
             get(async move || (Extension(expiry), "the answer"))
         };
         let router = Router::new()

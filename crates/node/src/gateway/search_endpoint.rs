@@ -24,8 +24,7 @@ use super::{Gateway, answer, lease_refresh, request_body, selection};
 /// What a lab takes in an answer's coverage.
 const USUAL_LAB_BYTES: usize = 20;
 
-static TOO_LATE_JSON: LazyLock<String> =
-    LazyLock::new(|| serde_json::to_string(&too_late()).expect("a problem is plain data"));
+static TOO_LATE_RESPONSE: LazyLock<Response<String>> = LazyLock::new(|| too_late().to_http());
 
 /// A request as it came.
 enum Question {
@@ -97,7 +96,7 @@ async fn respond(
     match outcome.await {
         Ok((json, last_start, charge)) => {
             gateway.answered.fetch_add(1, Relaxed);
-            let expiry = Expiry { at: last_start, problem: &TOO_LATE_JSON };
+            let expiry = Expiry { at: last_start, refusal: &TOO_LATE_RESPONSE };
             (
                 [(header::CONTENT_TYPE, "application/json")],
                 Extension(expiry),

@@ -5,9 +5,8 @@
 //! byte. That is never less than the gateway took.
 
 use std::cell::RefCell;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
@@ -18,8 +17,8 @@ use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Method, header};
 use hyper_util::rt::TokioIo;
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
-use nix::sys::time::{TimeVal, TimeValLike};
+use net::http::receive_timestamped;
+use nix::sys::socket::{MsgFlags, setsockopt, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -118,18 +117,11 @@ struct StampedStream {
 impl StampedStream {
     /// Bytes that the kernel did not date count as having come just now.
     fn receive(&self, buffer: &mut [u8]) -> io::Result<usize> {
-        let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeVal));
-        let socket = self.socket.as_raw_fd();
-        let received = recvmsg::<()>(socket, &mut buffers, Some(&mut control), MsgFlags::empty())?;
-        if received.bytes > 0 {
-            lock(&self.stamps).last_received = Some(match received.cmsgs()?.next() {
-                Some(ControlMessageOwned::ScmTimestamp(came)) => {
-                    SystemTime::UNIX_EPOCH + Duration::from_micros(came.num_microseconds() as u64)
-                }
-                _ => SystemTime::now(),
-            });
+        let (bytes, came) = receive_timestamped(&self.socket, buffer, MsgFlags::empty())?;
+        if bytes > 0 {
+            lock(&self.stamps).last_received = Some(came.unwrap_or_else(SystemTime::now));
         }
-        Ok(received.bytes)
+        Ok(bytes)
     }
 }
 
