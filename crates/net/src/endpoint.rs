@@ -1,14 +1,13 @@
 //! A node's place on the network: it dials, listens, and turns revoked peers away.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Once, Weak};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 use crate::handshake::{Hello, Secured, Welcome};
@@ -16,7 +15,7 @@ use crate::link::Link;
 use crate::session::Session;
 use crate::tls::Tls;
 use crate::traffic::Counters;
-use crate::wan::{Faults, Route, Wan};
+use crate::wan::{Route, Wan};
 use crate::{
     Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Service, Traffic, socket,
 };
@@ -25,7 +24,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 4096;
 /// So that no member can use up a node's memory or descriptors by dialling it again and again.
 const MAX_LINKS_PER_PEER: usize = 256;
-const FAULT_POLL: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Endpoint(Arc<Shared>);
@@ -35,16 +33,14 @@ struct Shared {
     identity: Identity,
     tls: Mutex<Arc<Tls>>,
     wan: Option<Wan>,
-    watching_faults: Once,
     counters: Arc<Counters>,
-    /// One lock, so that no link slips in between a revocation or a fault and its enforcement.
+    /// One lock, so that no link slips in between a revocation and its enforcement.
     peers: Mutex<Peers>,
 }
 
 #[derive(Default)]
 struct Peers {
     revoked: Revoked,
-    faults: Faults,
     dialled: Vec<Weak<Link>>,
     accepted: Vec<Weak<Link>>,
 }
@@ -52,12 +48,12 @@ struct Peers {
 impl Endpoint {
     pub fn new(config: &NetConfig) -> Result<Self> {
         let tls = Tls::load(config)?;
+        let wan = config.wan.as_ref().map(|wan| Wan::new(wan, &tls.identity.name)).transpose()?;
         Ok(Self(Arc::new(Shared {
             config: config.clone(),
             identity: tls.identity.clone(),
             tls: Mutex::new(Arc::new(tls)),
-            wan: config.wan.as_ref().map(Wan::new).transpose()?,
-            watching_faults: Once::new(),
+            wan,
             counters: Arc::default(),
             peers: Mutex::default(),
         })))
@@ -130,11 +126,8 @@ impl Endpoint {
 
     pub async fn listen(&self, address: &str) -> Result<Listener> {
         let socket = socket::listen(address, socket::Patience::NODE).await?;
-        if let Some(path) = self.0.config.wan.as_ref().and_then(|wan| wan.faults.clone()) {
-            self.0.watching_faults.call_once(|| {
-                self.apply_faults(&path);
-                tokio::spawn(watch_faults(Arc::downgrade(&self.0), path));
-            });
+        if let Some(wan) = &self.0.wan {
+            wan.start();
         }
         let (ready, connections) = mpsc::channel(64);
         let address = socket.local_addr()?;
@@ -184,17 +177,16 @@ impl Endpoint {
                 return Err(error);
             }
         };
-        let route = self.0.wan.as_ref().zip(hello.site).and_then(|(wan, site)| wan.route_to(&site));
-        if let Some(route) = &route {
-            sleep(route.handshake_time()).await;
-        }
-        while self.0.peers.lock().faults.separates(&self.identity().name, &peer.name) {
-            sleep(FAULT_POLL).await;
-        }
+        let route = match &self.0.wan {
+            Some(wan) => wan.delay_handshake(&peer.name, hello.site).await,
+            None => None,
+        };
         secured.greet(&Welcome::Ok(())).await?;
         let connection =
             self.register(secured, peer, hello.service, route, |peers| &mut peers.accepted)?;
-        self.enforce(&self.0.peers.lock().faults, &connection.link);
+        if let Some(wan) = &self.0.wan {
+            wan.attach(&connection.link);
+        }
         Ok(connection)
     }
 
@@ -234,40 +226,6 @@ impl Endpoint {
             early_plaintext: secured.plaintext,
             route,
         })
-    }
-
-    /// Like the rest of the simulation, faults are the accepting side's job in both directions.
-    fn apply_faults(&self, path: &Path) {
-        let faults = match Faults::load(path) {
-            Ok(faults) => faults,
-            Err(error) => return tracing::warn!(%error, "keeping the previous network faults"),
-        };
-        let mut peers = self.0.peers.lock();
-        if faults == peers.faults {
-            return;
-        }
-        for link in peers.accepted.iter().filter_map(Weak::upgrade) {
-            self.enforce(&faults, &link);
-            if faults.resets_since(&peers.faults, &self.identity().name, &link.peer.name) {
-                link.broken.cancel();
-            }
-        }
-        peers.faults = faults;
-    }
-
-    fn enforce(&self, faults: &Faults, link: &Link) {
-        let (here, there) = (&self.identity().name, &link.peer.name);
-        link.outward.set_cut(faults.cuts(here, there));
-        link.inward.set_cut(faults.cuts(there, here));
-        link.bottleneck.set(faults.slowest_link(here, there));
-    }
-}
-
-async fn watch_faults(endpoint: Weak<Shared>, path: PathBuf) {
-    loop {
-        sleep(FAULT_POLL).await;
-        let Some(endpoint) = endpoint.upgrade() else { return };
-        Endpoint(endpoint).apply_faults(&path);
     }
 }
 

@@ -46,7 +46,7 @@ impl FrameReceiver {
         early_plaintext: &[u8],
     ) -> Self {
         let mut decoder = Decoder::new(max_frame);
-        let mut line = Line::new(path).through(&link.bottleneck);
+        let mut line = Line::new(path).through(&link.simulated.bottleneck);
         let outcome = decode(&mut decoder, &mut line, early_plaintext);
         let mut receiver = Self { socket, link, decoder, line, reading: true, timer: None };
         if let Err(error) = outcome {
@@ -70,7 +70,7 @@ impl FrameReceiver {
                         Ok(None)
                     }));
                 }
-                if link.inward.is_cut() {
+                if link.simulated.inward.is_cut() {
                     return Poll::Ready(None);
                 }
                 self.poll_arrival(context).map(Some)
@@ -83,7 +83,7 @@ impl FrameReceiver {
                 }
                 return arrival;
             }
-            link.closed.run_until_cancelled(link.inward.opened()).await;
+            link.closed.run_until_cancelled(link.simulated.inward.opened()).await;
             self.line.excuse_lateness(Instant::now());
         }
     }

@@ -65,7 +65,7 @@ struct Queue {
 impl FrameSender {
     pub(crate) fn start(socket: OwnedWriteHalf, link: Arc<Link>, path: Option<Path>) -> Self {
         let queue = Queue {
-            line: Line::new(path).through(&link.bottleneck),
+            line: Line::new(path).through(&link.simulated.bottleneck),
             limit: DEFAULT_QUEUE_LIMIT,
             blocked: false,
             finished: false,
@@ -200,8 +200,8 @@ impl Writer {
     async fn write_until_finished(&mut self) -> Result<()> {
         let outbox = self.outbox.clone();
         loop {
-            if outbox.link.outward.is_cut() {
-                outbox.link.outward.opened().await;
+            if outbox.link.simulated.outward.is_cut() {
+                outbox.link.simulated.outward.opened().await;
                 outbox.queue.lock().line.excuse_lateness(Instant::now());
             }
             let (next_arrival, finished) = self.take_due_frames();

@@ -2,22 +2,29 @@
 //!
 //! The side that accepts a connection simulates both of its directions, so a lab, which only
 //! dials, needs no timers. `docs/design/wan.md` states the model and its limits.
+//!
+//! An endpoint knows only its `Wan`, and has none unless its configuration asks for one.
 
 mod bottleneck;
 mod faults;
+mod impairments;
+mod injector;
 mod line;
 mod profile;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use bottleneck::Bottleneck;
+use bottleneck::Bottleneck;
 pub use faults::{Cut, Faults, Reset, SlowLink};
+pub(crate) use impairments::Impairments;
+use injector::FaultInjector;
 use line::Pipe;
 pub(crate) use line::{Line, Path};
 pub use profile::Profile;
 use serde::{Deserialize, Serialize};
 
+use crate::link::Link;
 use crate::{Result, WanConfig};
 
 /// What a dialer tells the acceptor about its place.
@@ -33,6 +40,7 @@ pub(crate) struct Wan {
     site: Site,
     uplink: Arc<Pipe>,
     downlink: Arc<Pipe>,
+    faults: Arc<FaultInjector>,
 }
 
 /// Both directions of a connection, as its acceptor sees them.
@@ -42,7 +50,7 @@ pub(crate) struct Route {
 }
 
 impl Wan {
-    pub fn new(config: &WanConfig) -> Result<Self> {
+    pub fn new(config: &WanConfig, node: &str) -> Result<Self> {
         Ok(Self {
             profile: Profile::named(&config.profile)?,
             site: Site {
@@ -50,6 +58,7 @@ impl Wan {
                 name: config.site.clone(),
                 mbit_per_s: config.mbit_per_s,
             },
+            faults: FaultInjector::new(node, config.faults.clone()),
             uplink: Arc::new(Pipe::new(bytes_per_s(config.mbit_per_s))),
             downlink: Arc::new(Pipe::new(bytes_per_s(config.mbit_per_s))),
         })
@@ -59,8 +68,28 @@ impl Wan {
         self.site.clone()
     }
 
+    /// Call it when the node starts to listen.
+    pub fn start(&self) {
+        self.faults.start();
+    }
+
+    /// Holds up a handshake for as long as the path would, and returns that path.
+    pub async fn delay_handshake(&self, peer: &str, site: Option<Site>) -> Option<Route> {
+        let route = site.and_then(|site| self.route_to(&site));
+        if let Some(route) = &route {
+            tokio::time::sleep(route.handshake_time()).await;
+        }
+        self.faults.wait_until_reachable(peer).await;
+        route
+    }
+
+    /// Subjects an accepted link to the faults, now and as they change.
+    pub fn attach(&self, link: &Arc<Link>) {
+        self.faults.add(link);
+    }
+
     /// `None` if there is nothing to simulate.
-    pub fn route_to(&self, peer: &Site) -> Option<Route> {
+    fn route_to(&self, peer: &Site) -> Option<Route> {
         if self.profile == Profile::lan() || peer.name == self.site.name {
             return None;
         }
@@ -84,7 +113,7 @@ impl Wan {
 
 impl Route {
     /// A round trip each for TCP, TLS and the greetings.
-    pub fn handshake_time(&self) -> Duration {
+    fn handshake_time(&self) -> Duration {
         3 * self.outward.round_trip
     }
 }
