@@ -29,7 +29,7 @@ starts from whatever the disk holds, which is some state that the slot once had,
 Every set of voters has one incarnation for each slot. We assume one process for a slot at a time, and
 that a majority of disks are *good*: not set back since their slot last finished catching up.
 
-**Admission** (`replica/admission.rs`) is ordinary joint consensus, one slot at a time. The entry that
+**Admission** (`directory/replica/rejoin.rs`) is ordinary joint consensus, one slot at a time. The entry that
 makes the newcomer a learner is its barrier: it was written after the newcomer's birth, and so after
 everything that the predecessor acknowledged. Each step is computed from the current membership alone and
 is conditional on it, so a crash in mid-swap leaves nothing to clean up.

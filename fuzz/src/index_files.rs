@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::LazyLock;
 
-use index::{Index, Probe, Scope, Searcher, Simd, Snapshot, Tuning};
+use index::{Index, IndexQuery, Scope, Searcher, Simd, Snapshot, Tuning};
 use search::PackedBatch;
 use spectra::{Entry, FragmentTolerance, PrecursorTolerance, Query, SearchOptions, Spectrum};
 
@@ -47,7 +47,7 @@ fn install(index: &Index, number: u32, spectra: u32) {
 fn search(snapshot: &Snapshot, options: &SearchOptions, packed: &PackedBatch) {
     let entries: Vec<_> = packed
         .iter()
-        .map(|entry| Probe { query: entry.query, threshold: entry.threshold })
+        .map(|entry| IndexQuery { query: entry.query, threshold: entry.threshold })
         .collect();
     thread_local! {
         static SEARCHERS: std::cell::RefCell<[Searcher; 4]> = [

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use directory::{LabSummary, Offence, Sighting};
+use directory::{LabSummary, LastCheckIn, Offence};
 use spectra::LabId;
 
 /// With fewer first hits in all, a share is chance.
@@ -22,10 +22,13 @@ pub(crate) struct Conduct {
 
 impl Conduct {
     /// `witnesses` are gateways and aggregators: a lab's word about other labs counts for nothing.
-    pub fn of<'a>(labs: &[LabSummary], witnesses: impl Iterator<Item = &'a Sighting>) -> Conduct {
+    pub fn of<'a>(
+        labs: &[LabSummary],
+        witnesses: impl Iterator<Item = &'a LastCheckIn>,
+    ) -> Conduct {
         let all_spectra = labs.iter().filter(|lab| !lab.revoked).map(|lab| lab.spectra).sum();
         let mut conduct = Conduct { all_spectra, ..Conduct::default() };
-        for Sighting { report, .. } in witnesses {
+        for LastCheckIn { report, .. } in witnesses {
             for &(lab, count) in &report.first_hits {
                 *conduct.first_hits.entry(lab).or_default() += count;
                 conduct.all_first_hits += count;

@@ -27,7 +27,7 @@ pub struct Invitation {
 
 /// What the invitation is good for. They stay with the administrator.
 #[derive(Serialize, Deserialize)]
-pub struct Terms {
+pub struct InvitationTerms {
     pub lab: String,
     pub node: String,
     /// Without one, a lab that is already a member keeps its own.
@@ -38,8 +38,8 @@ pub struct Terms {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Stub {
-    pub terms: Terms,
+pub(crate) struct InvitationRecord {
+    pub terms: InvitationTerms,
     made: SystemTime,
     pub redeemed: Option<Redemption>,
 }
@@ -51,7 +51,7 @@ pub(crate) struct Redemption {
     pub certificate: String,
 }
 
-impl Stub {
+impl InvitationRecord {
     pub fn has_expired(&self) -> bool {
         self.made.elapsed().is_ok_and(|age| age > Duration::from_hours(24) * self.terms.days.into())
     }
@@ -81,7 +81,7 @@ impl AdminFolder {
     /// `registrar` and `leaves` default to the settings'.
     pub fn invite(
         &self,
-        terms: Terms,
+        terms: InvitationTerms,
         registrar: Option<String>,
         leaves: Vec<String>,
     ) -> anyhow::Result<Invitation> {
@@ -100,7 +100,7 @@ impl AdminFolder {
         let (guest, lab) = (authority.issue(&identity, &[])?, terms.lab.clone());
         // Revoking the node by name then withdraws its invitation too.
         self.note_issued(&identity, &[])?;
-        let stub = Stub { terms, made: SystemTime::now(), redeemed: None };
+        let stub = InvitationRecord { terms, made: SystemTime::now(), redeemed: None };
         write_toml(&self.record("invitations", identity.serial), &stub)?;
         let directory = self.settings.directory.clone();
         Ok(Invitation { version: VERSION, lab, registrar, directory, leaves, guest })

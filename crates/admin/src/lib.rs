@@ -8,7 +8,7 @@ mod overview;
 mod registrar;
 
 pub use folder::{AdminFolder, Settings};
-pub use invitation::{Invitation, Terms};
+pub use invitation::{Invitation, InvitationTerms};
 pub use join::{Joined, Joining, Placement, join};
 pub use overview::{LabLine, NodeLine, Overview, ReplicaLine};
 pub use registrar::serve;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use directory::{DirectoryError, LabSummary, Phase, ReplicaStatus, Roster, Sighting};
+use directory::{DirectoryError, LabSummary, LastCheckIn, Phase, ReplicaStatus, Roster};
 use net::Role;
 use serde::Serialize;
 
@@ -65,18 +65,18 @@ pub struct LabLine {
 impl AdminFolder {
     pub async fn overview(&self) -> anyhow::Result<Overview> {
         let client = self.directory()?;
-        let (statuses, roster, mut sightings) =
-            tokio::join!(client.status(), client.roster(), client.sightings());
+        let (statuses, roster, mut last_check_ins) =
+            tokio::join!(client.status(), client.roster(), client.last_check_ins());
         let roster = roster.ok();
         let revoked = roster.as_ref().map_or(&[][..], |roster| &roster.revoked_certificates);
-        sightings.retain(|seen| !revoked.contains(&seen.node.serial));
+        last_check_ins.retain(|seen| !revoked.contains(&seen.node.serial));
 
         let directory: Vec<_> =
             self.settings.directory.iter().zip(statuses).map(replica_line).collect();
-        let mut nodes: Vec<_> = sightings.iter().filter_map(node_line).collect();
+        let mut nodes: Vec<_> = last_check_ins.iter().filter_map(node_line).collect();
         nodes.sort_by_key(|(rank, _)| *rank);
         let nodes: Vec<_> = nodes.into_iter().map(|(_, line)| line).collect();
-        let labs = roster.as_ref().map(|roster| lab_lines(roster, &sightings));
+        let labs = roster.as_ref().map(|roster| lab_lines(roster, &last_check_ins));
         let healthy = directory.iter().all(|line| line.trouble.is_none())
             && nodes.iter().all(|line| line.trouble.is_none())
             && labs.as_ref().is_some_and(|labs| labs.iter().all(|line| line.trouble.is_none()));
@@ -108,7 +108,7 @@ fn replica_line(
 }
 
 /// With the tier's rank from the top.
-fn node_line(seen: &Sighting) -> Option<(u8, NodeLine)> {
+fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
     let (rank, tier) = match seen.node.role {
         Role::Gateway => (0, "gateway"),
         Role::Aggregator if seen.report.is_top_tier => (1, "regional"),
@@ -116,26 +116,29 @@ fn node_line(seen: &Sighting) -> Option<(u8, NodeLine)> {
         _ => return None,
     };
     let (labs_up, trouble) = match seen.age < SILENT_AFTER {
-        true => (seen.report.labs_up.len(), seen.report.trouble.clone()),
+        true => (seen.report.labs_up.len(), seen.report.problem.clone()),
         false => (0, Some(format!("silent for {} s", seen.age.as_secs()))),
     };
     Some((rank, NodeLine { name: seen.node.name.clone(), tier, labs_up, trouble }))
 }
 
-fn lab_lines(roster: &Roster, sightings: &[Sighting]) -> Vec<LabLine> {
+fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {
     let is_live_gateway =
-        |seen: &&Sighting| seen.node.role == Role::Gateway && seen.age < SILENT_AFTER;
-    let reached: BTreeSet<_> =
-        sightings.iter().filter(is_live_gateway).flat_map(|seen| &seen.report.labs_up).collect();
-    let complaint = |seen: &Sighting| {
+        |seen: &&LastCheckIn| seen.node.role == Role::Gateway && seen.age < SILENT_AFTER;
+    let reached: BTreeSet<_> = last_check_ins
+        .iter()
+        .filter(is_live_gateway)
+        .flat_map(|seen| &seen.report.labs_up)
+        .collect();
+    let complaint = |seen: &LastCheckIn| {
         Some((
             seen.node.lab_id()?,
-            format!("{}: {}", seen.node.name, seen.report.trouble.as_ref()?),
+            format!("{}: {}", seen.node.name, seen.report.problem.as_ref()?),
         ))
     };
-    let mut complaints: BTreeMap<_, _> = sightings.iter().filter_map(complaint).collect();
-    let is_witness = |seen: &&Sighting| seen.node.role != Role::Lab && seen.age < SILENT_AFTER;
-    let conduct = Conduct::of(&roster.labs, sightings.iter().filter(is_witness));
+    let mut complaints: BTreeMap<_, _> = last_check_ins.iter().filter_map(complaint).collect();
+    let is_witness = |seen: &&LastCheckIn| seen.node.role != Role::Lab && seen.age < SILENT_AFTER;
+    let conduct = Conduct::of(&roster.labs, last_check_ins.iter().filter(is_witness));
     let line = |lab: &LabSummary| {
         let unreached = (!reached.contains(&lab.id)).then(|| "no gateway reaches it".to_owned());
         let unconfirmed = "it has not confirmed its records since the directory restarted";

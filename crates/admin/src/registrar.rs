@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 
 use crate::AdminFolder;
 use crate::folder::{read_toml, write_toml};
-use crate::invitation::{Redemption, Stub, Terms};
+use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
 const LONGEST_VISIT: Duration = Duration::from_secs(60);
@@ -77,7 +77,7 @@ impl Registrar {
         let _alone = self.joining.lock().await;
         let roster = self.roster_for(guest).await?;
         let record = self.folder.record("invitations", guest.serial);
-        let mut stub: Stub = read_toml(&record).ok().context(
+        let mut stub: InvitationRecord = read_toml(&record).ok().context(
             "the invitation is unknown to this registrar; ask the mesh's administrator for another",
         )?;
         if let Some(earlier) = stub.redeemed {
@@ -117,7 +117,7 @@ impl Registrar {
 /// A member keeps its id when another of its nodes joins; a new lab gets the next. A directory from a
 /// backup may not know all labs that were `certified`, and two labs must never share an id.
 fn seat_for(
-    terms: &Terms,
+    terms: &InvitationTerms,
     roster: &Roster,
     certified: &[(LabId, String)],
 ) -> anyhow::Result<NewLab> {
@@ -142,7 +142,7 @@ mod tests {
     fn a_lab_that_the_directory_has_forgotten_keeps_its_id_to_itself() {
         let id_of = |lab: &str| {
             let (lab, node) = (lab.to_owned(), lab.to_owned());
-            let terms = Terms { lab, node, contact: None, hosts: Vec::new(), days: 1 };
+            let terms = InvitationTerms { lab, node, contact: None, hosts: Vec::new(), days: 1 };
             seat_for(&terms, &Roster::default(), &[(LabId(0), "hill".into())]).unwrap().id
         };
         assert_eq!([id_of("hill"), id_of("dale")], [LabId(0), LabId(1)]);

@@ -70,7 +70,7 @@ impl Connection {
             (None, Some(token)) => Access::new(self.url.clone(), token),
         };
         access.authority = self.ca.clone().or(access.authority);
-        access.patience = Duration::from_secs(self.retry_for);
+        access.time_limit = Duration::from_secs(self.retry_for);
         Ok(access)
     }
 }

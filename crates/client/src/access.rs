@@ -23,7 +23,7 @@ pub struct Access {
     /// A PEM file with the mesh's certificate authority. Without it, the system's are trusted.
     pub authority: Option<PathBuf>,
     /// How long to keep trying while nothing succeeds.
-    pub patience: Duration,
+    pub time_limit: Duration,
     pub on_retry: RetryListener,
 }
 
@@ -33,7 +33,7 @@ impl Access {
             urls,
             token: token.into(),
             authority: None,
-            patience: Duration::from_secs(60),
+            time_limit: Duration::from_secs(60),
             on_retry: Arc::new(|_| {}),
         }
     }

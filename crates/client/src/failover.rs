@@ -40,7 +40,7 @@ pub(crate) struct Attempt {
 }
 
 /// Why one attempt failed.
-pub(crate) enum Setback {
+pub(crate) enum AttemptError {
     Refused(Problem),
     Unreachable(String),
     TimedOut,
@@ -58,7 +58,7 @@ impl Failover {
 
     pub async fn call<T, F>(&self, attempt: impl Fn(Attempt) -> F) -> Result<T, Error>
     where
-        F: Future<Output = Result<T, Setback>>,
+        F: Future<Output = Result<T, AttemptError>>,
     {
         let nodes = self.access.urls.len();
         let mut node = self.last_success().node;
@@ -67,31 +67,33 @@ impl Failover {
         let mut retry_after = Duration::ZERO;
         loop {
             let url = self.access.urls[node].trim_end_matches('/');
-            let setback =
+            let failure =
                 match attempt(Attempt { url: url.to_owned(), timeouts, late_answers }).await {
                     Ok(value) => {
                         *self.last_success.lock().unwrap() = Success { node, at: Instant::now() };
                         return Ok(value);
                     }
-                    Err(setback) => setback,
+                    Err(failure) => failure,
                 };
             failures += 1;
             let mut pauses = failures % nodes == 0;
             let mut next = (node + 1) % nodes;
-            let last = match setback {
-                Setback::Final(error) => return Err(error),
-                Setback::Unreachable(reason) => format!("{url} could not be reached: {reason}"),
-                Setback::TimedOut => {
+            let last = match failure {
+                AttemptError::Final(error) => return Err(error),
+                AttemptError::Unreachable(reason) => {
+                    format!("{url} could not be reached: {reason}")
+                }
+                AttemptError::TimedOut => {
                     timeouts += 1;
                     format!("{url} did not answer in time")
                 }
-                Setback::Late => {
+                AttemptError::Late => {
                     late_answers += 1;
                     format!(
                         "{url} answered after the deadline; a slow line needs a higher --deadline-ms"
                     )
                 }
-                Setback::Refused(problem) => {
+                AttemptError::Refused(problem) => {
                     let asked = Duration::from_secs(problem.retry_after.unwrap_or(0).into());
                     retry_after = retry_after.max(asked);
                     if problem.status == 429 {
@@ -105,7 +107,7 @@ impl Failover {
             // While other requests get through, this one is only queueing behind them.
             let first_failure = *first_failure.get_or_insert_with(Instant::now);
             let waited = first_failure.max(self.last_success().at).elapsed();
-            if pauses && waited >= self.access.patience {
+            if pauses && waited >= self.access.time_limit {
                 return Err(Error::GaveUp { waited, last });
             }
             (self.access.on_retry)(&last);
@@ -131,9 +133,9 @@ fn back_off(rounds: usize, retry_after: Duration) -> Duration {
 pub(crate) async fn exchange<T: DeserializeOwned>(
     url: &str,
     request: RequestBuilder,
-) -> Result<T, Setback> {
+) -> Result<T, AttemptError> {
     let unintelligible =
-        |reason: String| Setback::Final(Error::Unintelligible { url: url.to_owned(), reason });
+        |reason: String| AttemptError::Final(Error::Unintelligible { url: url.to_owned(), reason });
     let mut response = request.send().await.map_err(|error| lost(url, &error))?;
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(|error| lost(url, &error))? {
@@ -153,15 +155,15 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
     let header = response.headers().get(RETRY_AFTER);
     problem.retry_after = header.and_then(|seconds| seconds.to_str().ok()?.parse().ok());
     Err(if problem.is_transient() {
-        Setback::Refused(problem)
+        AttemptError::Refused(problem)
     } else {
-        Setback::Final(problem.into())
+        AttemptError::Final(problem.into())
     })
 }
 
-fn lost(url: &str, error: &reqwest::Error) -> Setback {
+fn lost(url: &str, error: &reqwest::Error) -> AttemptError {
     if error.is_timeout() {
-        return Setback::TimedOut;
+        return AttemptError::TimedOut;
     }
     let mut cause: &dyn std::error::Error = error;
     while let Some(deeper) = cause.source() {
@@ -170,7 +172,7 @@ fn lost(url: &str, error: &reqwest::Error) -> Setback {
     // The TLS error arrives inside an `io::Error`, which hides its type.
     let reason = cause.to_string();
     if reason.starts_with("invalid peer certificate") {
-        return Setback::Final(Error::Untrusted { url: url.to_owned(), reason });
+        return AttemptError::Final(Error::Untrusted { url: url.to_owned(), reason });
     }
-    Setback::Unreachable(reason)
+    AttemptError::Unreachable(reason)
 }

@@ -7,7 +7,7 @@ use api::{LookupAnswer, LookupRequest, SearchAnswer, SearchRequest};
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 
-use crate::failover::{Failover, Setback, exchange};
+use crate::failover::{AttemptError, Failover, exchange};
 use crate::{Access, Error};
 
 /// How long after the deadline a reply is still read, so that a refusal's reason is heard and the
@@ -48,11 +48,11 @@ impl Gateways {
             let sent = Instant::now();
             let answer: SearchAnswer = exchange(&url, post).await?;
             if sent.elapsed() > request.deadline() {
-                return Err(Setback::Late);
+                return Err(AttemptError::Late);
             }
             if answer.results.len() != request.spectra.len() {
                 let reason = "it did not return one result for each spectrum".to_owned();
-                return Err(Setback::Final(Error::Unintelligible { url, reason }));
+                return Err(AttemptError::Final(Error::Unintelligible { url, reason }));
             }
             Ok(answer)
         });

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio_util::io::ReaderStream;
 
-use crate::failover::{Attempt, Failover, Setback, exchange};
+use crate::failover::{Attempt, AttemptError, Failover, exchange};
 use crate::{Access, Error};
 
 /// A node that takes no byte and gives no answer for this long is left for the next. The time
@@ -94,8 +94,12 @@ impl Lab {
         attempt.await
     }
 
-    async fn send(&self, upload: Upload<'_>, attempt: Attempt) -> Result<DepositReceipt, Setback> {
-        let unreadable = |error| Setback::Final(Error::File(upload.path.to_owned(), error));
+    async fn send(
+        &self,
+        upload: Upload<'_>,
+        attempt: Attempt,
+    ) -> Result<DepositReceipt, AttemptError> {
+        let unreadable = |error| AttemptError::Final(Error::File(upload.path.to_owned(), error));
         let file = tokio::fs::File::open(upload.path).await.map_err(unreadable)?;
         let metadata = file.metadata().await.map_err(unreadable)?;
         if !metadata.is_file() {
@@ -116,7 +120,7 @@ impl Lab {
         }
         tokio::select! {
             receipt = exchange(&attempt.url, post) => receipt,
-            () = silence(sent, SILENCE * (1 << attempt.timeouts.min(6))) => Err(Setback::TimedOut),
+            () = silence(sent, SILENCE * (1 << attempt.timeouts.min(6))) => Err(AttemptError::TimedOut),
         }
     }
 }

@@ -150,7 +150,7 @@ async fn a_wrong_request_is_not_repeated() {
 
 #[tokio::test]
 async fn patience_runs_out() {
-    let access = Access { patience: Duration::from_millis(200), ..access(&[GONE]) };
+    let access = Access { time_limit: Duration::from_millis(200), ..access(&[GONE]) };
     let error = Gateways::new(access).unwrap().search(&request()).await.unwrap_err();
     assert!(matches!(&error, Error::GaveUp { last, .. } if last.contains(GONE)), "{error}");
 }

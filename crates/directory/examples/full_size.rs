@@ -165,7 +165,7 @@ fn start_load(bench: &Bench, labs: Vec<DirectoryClient>, from_revision: Cursor) 
         tokio::spawn(async move {
             loop {
                 if node
-                    .check_in(Report::default(), from_revision, Duration::from_secs(seconds))
+                    .check_in(NodeStatus::default(), from_revision, Duration::from_secs(seconds))
                     .await
                     .is_err()
                 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use net::{Endpoint, Revoked, Role};
 
-use crate::{Cursor, DirectoryClient, News, Report};
+use crate::{Cursor, DirectoryClient, News, NodeStatus};
 
 /// A revocation ends the wait at once. This only says how often an idle node wakes, and how long a
 /// stalled replica can go unnoticed.
@@ -13,7 +13,11 @@ const WAIT: Duration = Duration::from_secs(2);
 const WAIT_AT_A_LAB: Duration = Duration::from_secs(20);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
-pub async fn forever(endpoint: Endpoint, directory: DirectoryClient, report: impl Fn() -> Report) {
+pub async fn forever(
+    endpoint: Endpoint,
+    directory: DirectoryClient,
+    report: impl Fn() -> NodeStatus,
+) {
     forever_with_hooks(endpoint, directory, report, std::future::pending, |_| ()).await
 }
 
@@ -22,7 +26,7 @@ pub async fn forever(endpoint: Endpoint, directory: DirectoryClient, report: imp
 pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
     endpoint: Endpoint,
     directory: DirectoryClient,
-    report: impl Fn() -> Report,
+    report: impl Fn() -> NodeStatus,
     report_changed: impl Fn() -> Changed,
     on_reply: impl Fn(&News),
 ) {
@@ -32,7 +36,7 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
     loop {
         let report = report();
         // So that the end of a problem is soon told.
-        let wait = if report.trouble.is_some() { WAIT } else { wait };
+        let wait = if report.problem.is_some() { WAIT } else { wait };
         let outcome = tokio::select! {
             outcome = directory.check_in(report, cursor, jitter(wait)) => outcome,
             () = report_changed() => continue,

@@ -8,11 +8,11 @@ use futures::future::join_all;
 use net::{Endpoint, Service};
 use tokio::time::{Instant, sleep};
 
-use crate::protocol::{MAX_PAGE, MAX_REPLY, PATIENCE, Reply, Request, Response};
+use crate::protocol::{MAX_PAGE, MAX_REPLY, Reply, Request, Response, TIMEOUT};
 use crate::state::{Command, LabChange, MAX_MEMBERS_AT_ONCE, MAX_NAMES_AT_ONCE};
 use crate::{
-    Cursor, Delta, DirectoryError, Era, Ledger, NewDeposit, NewLab, NewResearcher, News,
-    ReplicaStatus, Report, Restoration, Roster, SealedName, Sighting,
+    Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, NewDeposit, NewLab,
+    NewResearcher, News, NodeStatus, ReplicaStatus, Restoration, Roster, SealedName,
 };
 use net::rpc::Client;
 
@@ -26,7 +26,7 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 /// Polls ask for small pages, which hold up no ping. Only a node that is known to be far behind
 /// asks for large ones.
 const SMALL_PAGE: u32 = 512 << 10;
-const LARGE_PAGE_PATIENCE: Duration = Duration::from_secs(10);
+const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Any replica that has caught up will do, for it relays to the leader. The client keeps to one
 /// until that fails. Every call tries for 5 to 8 s before it returns `Unavailable`.
@@ -105,10 +105,11 @@ impl DirectoryClient {
     }
 
     /// The certificate's lab's deposits numbered above `after`. Linearizable.
-    pub async fn ledger(&self, mut after: u32) -> Result<Ledger, DirectoryError> {
+    pub async fn ledger(&self, mut after: u32) -> Result<DepositPage, DirectoryError> {
         let (mut deposits, mut era) = (Vec::new(), None);
         loop {
-            let Reply::Ledger(mut page) = self.call(Request::Ledger { after }).await? else {
+            let Reply::DepositPage(mut page) = self.call(Request::DepositPage { after }).await?
+            else {
                 return Err(out_of_turn());
             };
             if era.replace(page.era).is_some_and(|earlier| earlier != page.era) {
@@ -117,7 +118,7 @@ impl DirectoryClient {
             after = page.deposits.last().map_or(page.count, |last| last.number);
             deposits.append(&mut page.deposits);
             if after >= page.count {
-                return Ok(Ledger { deposits, ..page });
+                return Ok(DepositPage { deposits, ..page });
             }
         }
     }
@@ -140,7 +141,7 @@ impl DirectoryClient {
     /// the next.
     pub async fn check_in(
         &self,
-        report: Report,
+        report: NodeStatus,
         cursor: Cursor,
         wait: Duration,
     ) -> Result<News, DirectoryError> {
@@ -151,10 +152,10 @@ impl DirectoryClient {
     }
 
     /// Each node's latest check-in at any replica that answers. For administrators.
-    pub async fn sightings(&self) -> Vec<Sighting> {
+    pub async fn last_check_ins(&self) -> Vec<LastCheckIn> {
         let mut all = Vec::new();
-        for response in self.ask_all(Request::Sightings).await {
-            if let Ok(Reply::Sightings(some)) = response {
+        for response in self.ask_all(Request::LastCheckIns).await {
+            if let Ok(Reply::LastCheckIns(some)) = response {
                 all.extend(some);
             }
         }
@@ -265,7 +266,7 @@ impl DirectoryClient {
     async fn ask(&self, slot: usize, request: &Request) -> Response {
         let replica = &self.0.replicas[slot];
         let expected_silence = match request {
-            Request::Changes { page_bytes: MAX_PAGE, .. } => LARGE_PAGE_PATIENCE,
+            Request::Changes { page_bytes: MAX_PAGE, .. } => LARGE_PAGE_TIMEOUT,
             Request::CheckIn { wait, .. } => *wait,
             _ => Duration::ZERO,
         };
@@ -280,7 +281,7 @@ impl DirectoryClient {
         };
         tokio::select! {
             biased;
-            response = replica.call(request, expected_silence + PATIENCE + TRAVEL) => response?,
+            response = replica.call(request, expected_silence + TIMEOUT + TRAVEL) => response?,
             error = silent => Err(error.into()),
         }
     }

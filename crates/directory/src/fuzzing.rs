@@ -44,7 +44,7 @@ pub fn messages(mut bytes: &[u8]) {
         let command = match request {
             Request::ForLab(era, change) => Command::ForLab { lab: LAB, era, change },
             Request::Administer(command) => command,
-            Request::Ledger { after } => {
+            Request::DepositPage { after } => {
                 let _ = state.ledger(LAB, after);
                 continue;
             }

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::{Command, LabChange};
 use crate::{
-    Cursor, Delta, DirectoryError, Era, Ledger, News, ReplicaStatus, Report, Roster, Sighting,
+    Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, News, NodeStatus, ReplicaStatus,
+    Roster,
 };
 
 /// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
@@ -17,17 +18,17 @@ pub const MAX_PAGE: u32 = 8 << 20;
 
 /// How long a busy replica tries before it answers that the directory is unavailable. One that has
 /// lost touch with the majority says so sooner.
-pub const PATIENCE: Duration = Duration::from_secs(8);
+pub const TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     ForLab(Option<Era>, LabChange),
     Rejoin,
     ReportLoss,
-    Ledger { after: u32 },
+    DepositPage { after: u32 },
     Changes { cursor: Cursor, page_bytes: u32 },
-    CheckIn { report: Report, cursor: Cursor, wait: Duration },
-    Sightings,
+    CheckIn { report: NodeStatus, cursor: Cursor, wait: Duration },
+    LastCheckIns,
     Administer(Command),
     Roster,
     Status,
@@ -38,10 +39,10 @@ pub enum Request {
 pub enum Reply {
     Done,
     Number(u32),
-    Ledger(Ledger),
+    DepositPage(DepositPage),
     Delta(Delta),
     News(News),
-    Sightings(Vec<Sighting>),
+    LastCheckIns(Vec<LastCheckIn>),
     Roster(Roster),
     Status(ReplicaStatus),
 }

@@ -57,7 +57,7 @@ pub struct RecordedDeposit {
 
 /// A lab's deposits as the directory has them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct DepositPage {
     /// How many deposits the lab has recorded in all.
     pub count: u32,
     /// Chains the digests of deposits 1 to `count`; see [`extend_running_hash`].
@@ -156,9 +156,9 @@ pub struct News {
 
 /// What a node says of itself when it checks in.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
+pub struct NodeStatus {
     /// What keeps it from doing its job, if anything.
-    pub trouble: Option<String>,
+    pub problem: Option<String>,
     /// The labs that answer through a gateway or an aggregator.
     pub labs_up: Vec<LabId>,
     /// An aggregator with none above it.
@@ -180,9 +180,9 @@ pub enum Offence {
 
 /// A node's last check-in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sighting {
+pub struct LastCheckIn {
     pub node: Identity,
-    pub report: Report,
+    pub report: NodeStatus,
     pub age: Duration,
 }
 

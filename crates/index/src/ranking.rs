@@ -1,4 +1,4 @@
-//! One probe's best hits so far: [`spectra::TopK`] for hits whose text stays in its segment.
+//! One query's best hits so far: [`spectra::TopK`] for hits whose text stays in its segment.
 
 use std::cmp::Reverse;
 

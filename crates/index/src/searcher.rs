@@ -2,20 +2,20 @@
 
 use spectra::{HitRef, SearchOptions};
 
+use crate::cancel_check::CancelCheck;
 use crate::kernel::Kernel;
 use crate::matcher::Matcher;
-use crate::pace::Pace;
 use crate::ranking::Ranking;
-use crate::scan::Scan;
+use crate::reference::Reference;
 use crate::sweep::Sweep;
-use crate::{Probe, Scope, Simd, Snapshot, Stopped};
+use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 
 /// One thread's working memory for searches. Keep it from call to call.
 pub struct Searcher(Method);
 
 #[allow(clippy::large_enum_variant, reason = "a searcher is made once")]
 enum Method {
-    Scan(Scan),
+    Reference(Reference),
     /// The kernel for compact segments, and the sweep for segments of rows.
     Fast {
         kernel: Kernel,
@@ -33,7 +33,7 @@ impl Default for Searcher {
 impl Searcher {
     /// A searcher that scores every candidate in full.
     pub fn plain() -> Searcher {
-        Searcher(Method::Scan(Scan::default()))
+        Searcher(Method::Reference(Reference::default()))
     }
 
     /// The quickest searcher that uses no wider instructions than `limit`.
@@ -42,61 +42,71 @@ impl Searcher {
         Searcher(Method::Fast { kernel, sweep })
     }
 
-    /// For each probe, emits the exact top k among the hits that score at least its threshold and
-    /// the options' floor, with `lab` 0. A probe's hits come together, best first; probes come in
+    /// For each query, emits the exact top k among the hits that score at least its threshold and
+    /// the options' floor, with `lab` 0. A query's hits come together, best first; queries come in
     /// any order.
     ///
     /// `keep_going` is asked at the start and then at least every few hundred microseconds. Once
-    /// it says no, the remaining probes emit nothing.
+    /// it says no, the remaining queries emit nothing.
     pub fn search(
         &mut self,
         snapshot: &Snapshot,
         scope: Scope<'_>,
         options: &SearchOptions,
-        probes: &[Probe<'_>],
+        index_queries: &[IndexQuery<'_>],
         keep_going: &mut dyn FnMut() -> bool,
         mut emit: impl FnMut(usize, HitRef<'_>),
     ) -> Result<(), Stopped> {
-        let mut pace = Pace::new(keep_going);
+        let mut cancel_check = CancelCheck::new(keep_going);
         match &mut self.0 {
             Method::Fast { sweep, .. } if !snapshot.has_compact() => {
-                sweep.search(snapshot, scope, options, probes, &mut pace, emit)
+                sweep.search(snapshot, scope, options, index_queries, &mut cancel_check, emit)
             }
             Method::Fast { kernel, .. } if !snapshot.has_rows() => {
                 let finish = &mut |place, hits: &mut Ranking<'_>| {
                     hits.drain().for_each(|hit| emit(place, hit));
                 };
-                kernel.search(snapshot, scope, options, probes, &mut pace, finish)
+                kernel.search(snapshot, scope, options, index_queries, &mut cancel_check, finish)
             }
             Method::Fast { kernel, sweep } => {
                 // The compact segments hold most of the lab, so their hits spare the sweep most work.
-                let mut best: Vec<_> = probes.iter().map(|_| Ranking::default()).collect();
-                let mut raised = probes.to_vec();
+                let mut best: Vec<_> = index_queries.iter().map(|_| Ranking::default()).collect();
+                let mut raised = index_queries.to_vec();
                 kernel.search(
                     snapshot,
                     scope,
                     options,
-                    probes,
-                    &mut pace,
+                    index_queries,
+                    &mut cancel_check,
                     &mut |place, hits| {
                         let threshold = &mut raised[place].threshold;
                         *threshold = hits.threshold(options.k.into()).max(*threshold);
                         best[place] = std::mem::take(hits);
                     },
                 )?;
-                sweep.search(snapshot, scope, options, &raised, &mut pace, |place, hit| {
-                    best[place].offer(hit, options);
-                })?;
+                sweep.search(
+                    snapshot,
+                    scope,
+                    options,
+                    &raised,
+                    &mut cancel_check,
+                    |place, hit| {
+                        best[place].offer(hit, options);
+                    },
+                )?;
                 for (place, hits) in best.iter_mut().enumerate() {
                     hits.drain().for_each(|hit| emit(place, hit));
                 }
                 Ok(())
             }
-            Method::Scan(scan) => probes.iter().enumerate().try_for_each(|(place, probe)| {
-                let hits = scan.search(snapshot, scope, options, probe, &mut pace)?;
-                hits.for_each(|hit| emit(place, (&hit).into()));
-                Ok(())
-            }),
+            Method::Reference(scan) => {
+                index_queries.iter().enumerate().try_for_each(|(place, index_query)| {
+                    let hits =
+                        scan.search(snapshot, scope, options, index_query, &mut cancel_check)?;
+                    hits.for_each(|hit| emit(place, (&hit).into()));
+                    Ok(())
+                })
+            }
         }
     }
 }

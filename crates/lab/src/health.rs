@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use api::server::Monitored;
-use directory::{DirectoryClient, Report, check_in};
+use directory::{DirectoryClient, NodeStatus, check_in};
 use net::Metrics;
 
 use crate::deposits::error::DepositError;
@@ -16,8 +16,10 @@ const MAX_NAMED: usize = 20;
 
 /// Checks in with the directory, and at once whenever the node's health changes.
 pub async fn report_forever(store: Arc<DepositStore>, directory: DirectoryClient) {
-    let report =
-        || Report { trouble: summary(store.health()).map(String::from), ..Report::default() };
+    let report = || NodeStatus {
+        problem: summary(store.health()).map(String::from),
+        ..NodeStatus::default()
+    };
     let report_changed = || store.wakeups.report_health.notified();
     let on_reply = |reply: &_| store.handle_check_in_reply(reply);
     check_in::forever_with_hooks(

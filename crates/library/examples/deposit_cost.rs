@@ -56,7 +56,7 @@ fn measure(name: &str, file: &[u8]) -> Result<(), Box<dyn Error>> {
     let began = Instant::now();
     let digest = blake3::hash(file).into();
     let Ok(_) = library.stage(name, digest, read(file)?.map(Ok::<_, Infallible>))?;
-    library.confirm(&digest, 1)?;
+    library.install(&digest, 1)?;
     let whole = micros_each(began);
 
     let (began, mut originals) = (Instant::now(), entries.iter());

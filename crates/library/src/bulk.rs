@@ -41,8 +41,9 @@ impl Library {
         })
     }
 
-    /// Makes these (number, digest) searchable, as [`confirm`](Self::confirm) would one by one, but
-    /// in a fraction of the time and the memory. One whose file fails is left for `confirm` to report.
+    /// Makes these (number, digest) searchable, as [`install`](Self::install) would one by one, but
+    /// in a fraction of the time and the memory. One whose file fails is left for `install` to
+    /// report.
     pub fn rebuild_all(&self, deposits: &[(u32, Digest)], threads: usize) -> Result<(), Error> {
         let is_staged = |digest: &Digest| self.staged.lock().unwrap().contains_key(digest);
         let deposits: Vec<_> = deposits.iter().filter(|(_, digest)| !is_staged(digest)).collect();

@@ -35,14 +35,14 @@ impl Disk for RealDisk {
 }
 
 /// A file on the lab's disk that is not part of the log. Dropping it, or the next boot, removes it.
-pub struct Draft {
+pub struct TempFile {
     disk: Arc<dyn Disk>,
     file: NamedTempFile,
 }
 
-impl Draft {
-    pub(crate) fn new(disk: Arc<dyn Disk>, folder: &Path) -> io::Result<Draft> {
-        Ok(Draft { disk, file: NamedTempFile::new_in(folder)? })
+impl TempFile {
+    pub(crate) fn new(disk: Arc<dyn Disk>, folder: &Path) -> io::Result<TempFile> {
+        Ok(TempFile { disk, file: NamedTempFile::new_in(folder)? })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -55,7 +55,7 @@ impl Draft {
     }
 
     /// A failed sync may have dropped the dirty pages, and a second would then succeed. So callers
-    /// never try again: they give the draft up.
+    /// never try again: they give the temporary file up.
     pub(crate) fn sync(&self) -> io::Result<()> {
         self.disk.sync_file(self.file.as_file())
     }

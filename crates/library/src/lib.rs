@@ -1,9 +1,9 @@
 //! One lab's storage: the log of its deposits, and the index derived from it. No network.
 //!
 //! A deposit enters in two steps. [`Library::stage`] makes it durable and builds its segment, all
-//! before it has a number. Once the directory has given it one, [`Library::confirm`] makes it
+//! before it has a number. Once the directory has given it one, [`Library::install`] makes it
 //! searchable, which takes no time worth measuring. Only the log is precious: whatever the index
-//! lacks, `confirm` rebuilds.
+//! lacks, `install` rebuilds.
 
 mod bulk;
 mod disk;
@@ -17,7 +17,7 @@ mod log;
 mod tests;
 
 pub use bulk::Prefilled;
-pub use disk::Draft;
+pub use disk::TempFile;
 pub use error::{Damage, Error};
 pub use library::Library;
 pub use log::file::Manifest;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use index::{Index, Staged};
 use spectra::{Bins, Entry};
 
-use crate::disk::{Disk, Draft, RealDisk};
+use crate::disk::{Disk, RealDisk, TempFile};
 use crate::log::file::{self, DepositWriter};
 use crate::log::{Condition, Log, block};
 use crate::{Damage, Digest, Error, Manifest};
@@ -21,7 +21,7 @@ pub struct Library {
     index: Index,
     /// Segments of deposits that are durable and wait for their numbers.
     pub(crate) staged: Mutex<HashMap<Digest, Staged>>,
-    /// Deposits that this process has prefilled and not yet confirmed. It need not read them back.
+    /// Deposits that this process has prefilled and not yet installed. It need not read them back.
     pub(crate) prefilled: Mutex<HashMap<Digest, Manifest>>,
 }
 
@@ -66,14 +66,14 @@ impl Library {
         Ok(Ok(manifest))
     }
 
-    /// Writes a deposit's entries to a draft, shows each to `also`, and counts them.
+    /// Writes a deposit's entries to a temporary file, shows each to `also`, and counts them.
     pub(crate) fn write<E>(
         &self,
         digest: Digest,
         entries: impl Iterator<Item = Result<Entry, E>>,
         mut also: impl FnMut(&Entry),
     ) -> Result<Result<(DepositWriter, u64), E>, Error> {
-        let mut writer = DepositWriter::new(self.log.draft()?, digest)?;
+        let mut writer = DepositWriter::new(self.log.temp_file()?, digest)?;
         let mut spectra = 0;
         for entry in entries {
             let entry = match entry {
@@ -105,7 +105,7 @@ impl Library {
     /// Like [`stage`](Self::stage), for a copy of the file that another node [`export`]ed.
     ///
     /// [`export`]: Self::export
-    pub fn adopt(&self, digest: Digest, copy: Draft) -> Result<Manifest, Error> {
+    pub fn import(&self, digest: Digest, copy: TempFile) -> Result<Manifest, Error> {
         let mut builder = self.index.builder();
         let manifest = file::replay(copy.read()?, &digest, |entry| builder.push(entry))?;
         let segment = builder.finish()?;
@@ -115,7 +115,7 @@ impl Library {
     }
 
     /// The same for the log alone. A node that lacks many deposits indexes them together afterwards.
-    pub fn restore(&self, digest: Digest, copy: Draft) -> Result<Manifest, Error> {
+    pub fn restore(&self, digest: Digest, copy: TempFile) -> Result<Manifest, Error> {
         let manifest = file::replay(copy.read()?, &digest, |_| ())?;
         self.log.commit(copy, &digest)?;
         Ok(manifest)
@@ -127,8 +127,8 @@ impl Library {
     }
 
     /// A scratch file on the library's disk.
-    pub fn draft(&self) -> Result<Draft, Error> {
-        Ok(self.log.draft()?)
+    pub fn temp_file(&self) -> Result<TempFile, Error> {
+        Ok(self.log.temp_file()?)
     }
 
     /// Reads a deposit's whole file. The library no longer [`holds`](Self::holds) one that is
@@ -139,7 +139,7 @@ impl Library {
 
     /// Makes sure that a file which was merely found in the log is whole and durable. A process that
     /// was killed may have left it named but not yet synced.
-    pub fn secure(&self, digest: &Digest) -> Result<Manifest, Error> {
+    pub fn verify_and_sync(&self, digest: &Digest) -> Result<Manifest, Error> {
         if let Some(manifest) = self.prefilled.lock().unwrap().get(digest) {
             return Ok(manifest.clone());
         }
@@ -187,7 +187,7 @@ impl Library {
         self.log.digests()
     }
 
-    /// Does the slow part of [`confirm`](Self::confirm), if it has one.
+    /// Does the slow part of [`install`](Self::install), if it has one.
     pub fn prepare(&self, digest: &Digest, number: u32) -> Result<(), Error> {
         let is_indexed = self.index.digest_of(number).is_some();
         if !is_indexed && !self.staged.lock().unwrap().contains_key(digest) {
@@ -198,7 +198,7 @@ impl Library {
     }
 
     /// Makes a deposit searchable under its number. Doing so again changes nothing.
-    pub fn confirm(&self, digest: &Digest, number: u32) -> Result<(), Error> {
+    pub fn install(&self, digest: &Digest, number: u32) -> Result<(), Error> {
         let segment = self.staged.lock().unwrap().remove(digest);
         self.prefilled.lock().unwrap().remove(digest);
         if let Some(held) = self.index.digest_of(number) {
@@ -222,7 +222,7 @@ impl Library {
         Ok(self.log.remove(digest)?)
     }
 
-    /// Drops the segment of a deposit that will never be confirmed.
+    /// Drops the segment of a deposit that will never be installed.
     pub fn unstage(&self, digest: &Digest) {
         self.staged.lock().unwrap().remove(digest);
     }
@@ -233,7 +233,7 @@ impl Library {
         Ok(builder.finish()?)
     }
 
-    /// Empties the index. Every deposit must then be confirmed again.
+    /// Empties the index. Every deposit must then be installed again.
     pub fn clear_index(&self) {
         self.index.clear();
     }

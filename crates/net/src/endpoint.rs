@@ -125,7 +125,7 @@ impl Endpoint {
     }
 
     pub async fn listen(&self, address: &str) -> Result<Listener> {
-        let socket = socket::listen(address, socket::Patience::NODE).await?;
+        let socket = socket::listen(address, socket::SocketTimeouts::NODE).await?;
         if let Some(wan) = &self.0.wan {
             wan.start();
         }

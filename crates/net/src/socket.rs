@@ -14,12 +14,12 @@ const BACKLOG: u32 = 8192;
 
 /// How soon the kernel gives up on a peer that has gone without a word, or takes nothing.
 #[derive(Clone, Copy)]
-pub(crate) struct Patience {
+pub(crate) struct SocketTimeouts {
     probe_after: Duration,
     give_up_after: Duration,
 }
 
-impl Patience {
+impl SocketTimeouts {
     /// Idle links send nothing, so this is how a node learns that it must dial again.
     pub const NODE: Self =
         Self { probe_after: Duration::from_secs(2), give_up_after: Duration::from_secs(8) };
@@ -27,10 +27,10 @@ impl Patience {
         Self { probe_after: Duration::from_secs(15), give_up_after: Duration::from_secs(60) };
 }
 
-pub(crate) async fn listen(address: &str, patience: Patience) -> Result<TcpListener> {
+pub(crate) async fn listen(address: &str, time_limit: SocketTimeouts) -> Result<TcpListener> {
     let bind = async {
         let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = socket_for(address, patience)?;
+        let socket = socket_for(address, time_limit)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
@@ -55,7 +55,7 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
     for address in lookup_host(address).await? {
-        match socket_for(address, Patience::NODE)?.connect(address).await {
+        match socket_for(address, SocketTimeouts::NODE)?.connect(address).await {
             Ok(stream) => return Ok(stream),
             Err(error) => failure = error,
         }
@@ -64,17 +64,17 @@ pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
 }
 
 /// Accepted sockets inherit all of this from their listener.
-fn socket_for(address: SocketAddr, patience: Patience) -> io::Result<TcpSocket> {
+fn socket_for(address: SocketAddr, time_limit: SocketTimeouts) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     // On dialling sockets too, or one that was given a dead node's port would keep it from restarting.
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
-    let keepalive = TcpKeepalive::new().with_time(patience.probe_after);
-    options.set_tcp_keepalive(&keepalive.with_interval(patience.probe_after / 2))?;
+    let keepalive = TcpKeepalive::new().with_time(time_limit.probe_after);
+    options.set_tcp_keepalive(&keepalive.with_interval(time_limit.probe_after / 2))?;
     #[cfg(target_os = "linux")]
     {
-        options.set_tcp_user_timeout(Some(patience.give_up_after))?;
+        options.set_tcp_user_timeout(Some(time_limit.give_up_after))?;
         // Loss-based congestion control collapses on long, lossy paths, so ask for BBR. Loopback
         // loses nothing, and there BBR's pacing only costs timers. The kernel may say no.
         let algorithm: &[u8] = if address.ip().is_loopback() { b"reno" } else { b"bbr" };

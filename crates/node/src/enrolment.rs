@@ -8,7 +8,7 @@ use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest};
 use net::{CertificateRequest, Endpoint, Service, rpc};
 use tokio::signal::unix::Signal;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for a registrar that runs only now and then.
 const RENEW_WITHIN: Duration = Duration::from_secs(90 * 24 * 3600);
 const CHECK_EVERY: Duration = Duration::from_secs(3600);
@@ -19,7 +19,7 @@ pub async fn apply(
     request: String,
 ) -> anyhow::Result<String> {
     let client = rpc::Client::new(endpoint.clone(), registrar, Service::Enrolment, MAX_MESSAGE);
-    let decision: SignReply = (client.call(&SignRequest { request }, PATIENCE).await)
+    let decision: SignReply = (client.call(&SignRequest { request }, TIMEOUT).await)
         .context("no answer from the registrar; is `spectramesh admin serve` running?")?;
     decision.map_err(|reason| anyhow!("the registrar refused: {reason}"))
 }

@@ -20,7 +20,7 @@ pub struct PeaksFetch {
 
 impl PeaksFetch {
     /// After this long nobody waits for it any more.
-    pub const PATIENCE: Duration = Duration::from_secs(3);
+    pub const TIMEOUT: Duration = Duration::from_secs(3);
 }
 
 /// What a fetch of peaks brings back.

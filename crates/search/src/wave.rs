@@ -12,7 +12,7 @@ const NEAR: Duration = ms(50);
 /// With less time than this, a second round trip is not worth the risk.
 const LEAST_BUDGET: Duration = ms(800);
 /// After this, half of the wave is enough. Nobody waits for a slow lab.
-const PATIENCE: Duration = ms(100);
+const TIMEOUT: Duration = ms(100);
 /// After this, a quarter is, and so is nothing at all of a wave too small to have quarters.
 const LIMIT: Duration = ms(250);
 /// If most of a large wave is late, the labs are busy. A batch without thresholds would cost them
@@ -69,7 +69,7 @@ impl FirstWave {
         let awaited = self.ordinals.iter().filter(|&&ordinal| is_awaited(ordinal)).count();
         let size = self.ordinals.len();
         let needed = match now - self.started {
-            waited if waited < PATIENCE => size,
+            waited if waited < TIMEOUT => size,
             waited if waited < LIMIT => size.div_ceil(2),
             waited if waited < BUSY_LIMIT && size >= LARGE_WAVE => size / 4,
             _ => 0,
@@ -79,7 +79,7 @@ impl FirstWave {
 
     /// When `is_over` may change by time alone.
     pub fn alarm(&self, now: Instant) -> Instant {
-        let next = [PATIENCE, LIMIT].into_iter().find(|&stage| now < self.started + stage);
+        let next = [TIMEOUT, LIMIT].into_iter().find(|&stage| now < self.started + stage);
         self.started + next.unwrap_or(BUSY_LIMIT)
     }
 }
@@ -101,7 +101,7 @@ mod tests {
     #[test]
     fn the_fewer_of_a_large_wave_answer_the_longer_it_is_waited_for() {
         let waits = [24, 12, 6, 5].map(|answered| over_after(24, answered));
-        assert_eq!(waits, [Duration::ZERO, PATIENCE, LIMIT, BUSY_LIMIT]);
+        assert_eq!(waits, [Duration::ZERO, TIMEOUT, LIMIT, BUSY_LIMIT]);
     }
 
     #[test]

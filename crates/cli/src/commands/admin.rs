@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use admin::{AdminFolder, Settings, Terms, Token};
+use admin::{AdminFolder, InvitationTerms, Settings, Token};
 use anyhow::{Context, ensure};
 use directory::NewResearcher;
 use net::{Identity, Role};
@@ -281,7 +281,7 @@ impl Invite {
         let Invite { lab, node, contact, leaf, host, registrar, days, out } = self;
         let node = node.unwrap_or_else(|| lab.clone());
         let out = out.unwrap_or_else(|| format!("{node}.invitation").into());
-        let terms = Terms { lab, node, contact, hosts: host, days };
+        let terms = InvitationTerms { lab, node, contact, hosts: host, days };
         folder.invite(terms, registrar, leaf)?.save(&out)?;
         println!(
             "Send {} to the lab, privately. It works once, within {days} days:",

@@ -20,7 +20,7 @@ pub const DIRECTORY: [&str; 3] = ["directory-0", "directory-1", "directory-2"];
 pub const GATEWAY: &str = "gateway-0-0";
 pub const SPECTRA: u32 = 60;
 /// Only keeps a broken mesh from hanging the tests.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub fn entries(seed: u32) -> Vec<Entry> {
     thread_local!(static WORLD: World = World::new(5));
@@ -51,7 +51,7 @@ pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) 
     loop {
         match attempt().await {
             Ok(outcome) => return outcome,
-            Err(reason) => assert!(began.elapsed() < PATIENCE, "{reason}"),
+            Err(reason) => assert!(began.elapsed() < TIMEOUT, "{reason}"),
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
@@ -67,17 +67,17 @@ pub struct Curator {
 impl Curator {
     pub async fn post(&self, query: &str, bytes: Vec<u8>) -> Result<Reply, NoReply> {
         let url = format!("{}/v1/deposits?{query}", self.url);
-        Http::default().post(&url, &self.token, bytes.into(), PATIENCE).await
+        Http::default().post(&url, &self.token, bytes.into(), TIMEOUT).await
     }
 
     pub async fn get(&self, path: &str) -> Result<Reply, NoReply> {
-        Http::default().get(&format!("{}{path}", self.url), &self.token, PATIENCE).await
+        Http::default().get(&format!("{}{path}", self.url), &self.token, TIMEOUT).await
     }
 
     /// Tries once, and returns the status.
     pub async fn delete(&self, path: &str) -> u16 {
         let url = format!("{}/v1/{path}", self.url);
-        Http::default().delete(&url, &self.token, PATIENCE).await.unwrap().status
+        Http::default().delete(&url, &self.token, TIMEOUT).await.unwrap().status
     }
 
     /// Retries as the API's documents advise.
@@ -195,7 +195,7 @@ impl Lab {
     pub async fn ask(&self, request: &SearchRequest) -> Result<SearchAnswer, String> {
         let url = format!("{}/v1/search", self.mesh.file.gateways[0]);
         let (token, body) = (&self.mesh.file.researchers[0].token, serde_json::to_vec(request));
-        let reply = Http::default().post(&url, token, body.unwrap().into(), PATIENCE).await;
+        let reply = Http::default().post(&url, token, body.unwrap().into(), TIMEOUT).await;
         let reply = reply.map_err(|error| error.to_string())?;
 
         serde_json::from_slice(&reply.body).map_err(|_| format!("{reply:?}"))

@@ -180,10 +180,10 @@ async fn a_refilling_node_never_tells_the_administrator_that_it_is_well() {
     let report = async || {
         let since_the_kill = killed.elapsed();
         let asked = std::time::Instant::now();
-        let mut sightings = directory.sightings().await.into_iter();
-        let seen = sightings
+        let mut last_check_ins = directory.last_check_ins().await.into_iter();
+        let seen = last_check_ins
             .find(|seen| seen.node.name == A && seen.age + asked.elapsed() < since_the_kill);
-        seen.map(|seen| seen.report.trouble).ok_or("it has not checked in".to_owned())
+        seen.map(|seen| seen.report.problem).ok_or("it has not checked in".to_owned())
     };
     assert!(eventually(report).await.is_some());
 

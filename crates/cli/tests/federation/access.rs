@@ -6,7 +6,7 @@ use api::{DeclineCause, SearchAnswer, SearchLog, SearchRequest, Status};
 use serde_json::json;
 use testbed::mesh::MeshOptions;
 
-use crate::fixture::{BINARY, Federation, PATIENCE, eventually, hits, library, request, spectrum};
+use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, hits, library, request, spectrum};
 
 const PEAKS: [f64; 4] = [210.1, 320.2, 430.3, 640.4];
 const LAB: &str = "lab-0000";
@@ -124,7 +124,7 @@ async fn a_policy_follows_groups_covers_peaks_and_outlasts_a_lost_disk() {
     let peaks_status = async |federation: &Federation| {
         let file = &federation.mesh.file;
         let url = format!("{}/v1/peaks?lab={LAB}&deposit=1&index=0", file.gateways[0]);
-        federation.http.get(&url, &file.researchers[0].token, PATIENCE).await.unwrap().status
+        federation.http.get(&url, &file.researchers[0].token, TIMEOUT).await.unwrap().status
     };
     assert_eq!(peaks_status(&federation).await, 403);
 

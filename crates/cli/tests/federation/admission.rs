@@ -6,7 +6,7 @@ use net::{Authority, Credentials, Endpoint, Identity, Service};
 use node::config::{NodeConfig, RoleConfig};
 use spectra::LabId;
 
-use crate::fixture::{Federation, PATIENCE, library, request, spectrum};
+use crate::fixture::{Federation, TIMEOUT, library, request, spectrum};
 
 async fn is_admitted(
     credentials: Credentials,
@@ -65,7 +65,7 @@ async fn a_client_without_the_right_token_gets_nowhere() {
         (&deposit, researcher),
         (&deposit, other_curator),
     ] {
-        let reply = federation.http.post(url, token, body.clone().into(), PATIENCE).await.unwrap();
+        let reply = federation.http.post(url, token, body.clone().into(), TIMEOUT).await.unwrap();
         assert!([401, 403].contains(&reply.status), "{url} with {token:?}: {reply:?}");
         serde_json::from_slice::<api::Problem>(&reply.body).unwrap();
     }

@@ -12,7 +12,7 @@ use testbed::oracle::Deposit;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_spectramesh");
 /// Only a hang takes this long.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// These tests' peptides are made up. An unknown modification keeps a lab from checking their mass.
 const UNWEIGHED: &str = "[Unweighed]";
@@ -53,7 +53,7 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Result<
         match attempt().await {
             Ok(value) => return value,
             Err(state) => {
-                assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}: {state}")
+                assert!(began.elapsed() < TIMEOUT, "gave up waiting for {what}: {state}")
             }
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -81,7 +81,7 @@ impl Federation {
         let lab = &self.mesh.file.labs[lab];
         let url = format!("{}/v1/deposits?name=test", lab.deposit_url);
         let receipt: DepositReceipt = eventually("a receipt", async || {
-            let reply = self.http.post(&url, &lab.token, file.clone().into(), PATIENCE).await;
+            let reply = self.http.post(&url, &lab.token, file.clone().into(), TIMEOUT).await;
             read(reply.map_err(|error| error.to_string())?)
         })
         .await;
@@ -92,7 +92,7 @@ impl Federation {
     pub async fn search(&self, request: &SearchRequest) -> Result<SearchAnswer, String> {
         let url = format!("{}/v1/search", self.mesh.file.gateways[0]);
         let (token, body) = (&self.mesh.file.researchers[0].token, serde_json::to_vec(request));
-        let reply = self.http.post(&url, token, body.unwrap().into(), PATIENCE).await;
+        let reply = self.http.post(&url, token, body.unwrap().into(), TIMEOUT).await;
         read(reply.map_err(|error| error.to_string())?)
     }
 

@@ -7,7 +7,7 @@ use api::{MeshFile, MeshNode};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-use crate::fixture::{BINARY, PATIENCE, eventually};
+use crate::fixture::{BINARY, TIMEOUT, eventually};
 
 pub fn spectramesh(words: &str) -> Command {
     let mut command = Command::new(BINARY);
@@ -86,7 +86,7 @@ async fn a_setting_that_cannot_work_is_refused_at_the_start() {
     ] {
         let dir = tempfile::tempdir().unwrap();
         let mut up = spectramesh(&format!("up --labs 1 --set {setting} --dir"));
-        let output = tokio::time::timeout(PATIENCE, up.arg(dir.path()).output()).await;
+        let output = tokio::time::timeout(TIMEOUT, up.arg(dir.path()).output()).await;
         let complaint = String::from_utf8(output.expect("it started").unwrap().stderr).unwrap();
         let key = search::Tuning::current_name(setting.split(['.', '=']).nth(1).unwrap());
         assert!(complaint.contains(&format!("`{key}` must")), "{complaint}");

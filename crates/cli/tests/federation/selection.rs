@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use api::{SearchAnswer, SearchRequest, Status};
 
-use crate::fixture::{Federation, PATIENCE, hits, library, request, spectrum};
+use crate::fixture::{Federation, TIMEOUT, hits, library, request, spectrum};
 
 const PEAKS: [f64; 4] = [210.1, 320.2, 430.3, 640.4];
 
@@ -50,6 +50,6 @@ async fn options_choose_the_labs_and_the_range_of_their_deposits() {
     let file = &federation.mesh.file;
     let (url, body) = (format!("{}/v1/search", file.gateways[0]), serde_json::to_vec(&misspelt));
     let token = &file.researchers[0].token;
-    let reply = federation.http.post(&url, token, body.unwrap().into(), PATIENCE).await.unwrap();
+    let reply = federation.http.post(&url, token, body.unwrap().into(), TIMEOUT).await.unwrap();
     assert_eq!(reply.status, 400);
 }

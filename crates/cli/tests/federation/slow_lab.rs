@@ -5,7 +5,7 @@ use std::time::Duration;
 use api::{SearchRequest, Status};
 use testbed::mesh::{MeshOptions, Stopper, Throttle};
 
-use crate::fixture::{Federation, PATIENCE, eventually, request, spectrum};
+use crate::fixture::{Federation, TIMEOUT, eventually, request, spectrum};
 
 #[tokio::test]
 async fn a_lab_that_is_short_of_cpu_sheds_batches_and_tells_its_operator() {
@@ -42,7 +42,7 @@ async fn a_lab_that_is_short_of_cpu_sheds_batches_and_tells_its_operator() {
     let watch = async {
         answer_with(Some("overloaded")).await;
         eventually("a warning", async || {
-            let reply = federation.http.get(&health, "", PATIENCE).await.unwrap();
+            let reply = federation.http.get(&health, "", TIMEOUT).await.unwrap();
             let text = String::from_utf8_lossy(&reply.body).into_owned();
             if reply.status == 200 && text.contains("sheds") { Ok(()) } else { Err(text) }
         })

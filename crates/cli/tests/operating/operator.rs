@@ -14,7 +14,7 @@ use testbed::mesh::{Mesh, MeshOptions};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_spectramesh");
 /// Only keeps a broken mesh from hanging the tests.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Looks until `is_wanted`, and says how long that took.
 pub async fn eventually<T: Debug>(
@@ -29,7 +29,7 @@ pub async fn eventually<T: Debug>(
             println!("{what}: after {:.1?}", began.elapsed());
             return seen;
         }
-        assert!(began.elapsed() < PATIENCE, "waited in vain until {what}; last saw {seen:?}");
+        assert!(began.elapsed() < TIMEOUT, "waited in vain until {what}; last saw {seen:?}");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
@@ -40,7 +40,7 @@ pub fn free_address() -> String {
 
 /// The status and the text, or 0 if nobody answers.
 pub async fn get(url: &str) -> (u16, String) {
-    let reply = Http::default().get(url, "", PATIENCE).await;
+    let reply = Http::default().get(url, "", TIMEOUT).await;
     reply.map_or((0, String::new()), |reply| {
         (reply.status, String::from_utf8_lossy(&reply.body).into_owned())
     })
@@ -150,7 +150,7 @@ impl Operator {
 
     async fn post(&self, gateway: usize, token: &str, request: Value) -> (u16, Value) {
         let url = format!("{}/v1/search", self.mesh.file.gateways[gateway]);
-        let reply = Http::default().post(&url, token, request.to_string().into(), PATIENCE).await;
+        let reply = Http::default().post(&url, token, request.to_string().into(), TIMEOUT).await;
         reply.map(|reply| (reply.status, serde_json::from_slice(&reply.body).unwrap())).unwrap()
     }
 

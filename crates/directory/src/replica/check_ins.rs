@@ -10,25 +10,25 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Core;
-use crate::{Cursor, DirectoryError, News, Report, Sighting};
+use crate::{Cursor, DirectoryError, LastCheckIn, News, NodeStatus};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
-const MAX_TROUBLE_CHARS: usize = 300;
+const MAX_PROBLEM_CHARS: usize = 300;
 
 #[derive(Default)]
 pub struct CheckIns {
     /// By certificate, so only the authority can make it grow.
-    latest: Mutex<BTreeMap<u64, (Identity, Report, Instant)>>,
+    latest: Mutex<BTreeMap<u64, (Identity, NodeStatus, Instant)>>,
     /// The era and the last revocation, or nothing while this replica is out of touch.
     news: watch::Sender<Option<Cursor>>,
 }
 
 impl CheckIns {
-    fn note(&self, node: &Identity, mut report: Report) {
-        report.trouble = report.trouble.map(|text| {
-            text.chars().filter(|each| !each.is_control()).take(MAX_TROUBLE_CHARS).collect()
+    fn note(&self, node: &Identity, mut report: NodeStatus) {
+        report.problem = report.problem.map(|text| {
+            text.chars().filter(|each| !each.is_control()).take(MAX_PROBLEM_CHARS).collect()
         });
         if node.role == Role::Lab {
             (report.labs_up, report.first_hits, report.offences) = Default::default();
@@ -37,11 +37,11 @@ impl CheckIns {
         latest.insert(node.serial, (node.clone(), report, Instant::now()));
     }
 
-    pub fn sightings(&self) -> Vec<Sighting> {
+    pub fn last_check_ins(&self) -> Vec<LastCheckIn> {
         let mut latest = self.latest.lock().expect("noting a report does not panic");
         latest.retain(|_, (_, _, at)| at.elapsed() < FORGOTTEN_AFTER);
         let all = latest.values().cloned();
-        all.map(|(node, report, at)| Sighting { node, report, age: at.elapsed() }).collect()
+        all.map(|(node, report, at)| LastCheckIn { node, report, age: at.elapsed() }).collect()
     }
 }
 
@@ -49,7 +49,7 @@ impl Core {
     pub async fn check_in(
         &self,
         node: &Identity,
-        report: Report,
+        report: NodeStatus,
         cursor: Cursor,
         wait: Duration,
     ) -> Result<News, DirectoryError> {

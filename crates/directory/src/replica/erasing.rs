@@ -33,7 +33,7 @@ impl Core {
                 erased_from_log = due;
             }
             // Raft ignores this while it builds another snapshot; the next round asks again.
-            let _ = self.life().raft.trigger().snapshot().await;
+            let _ = self.instance().raft.trigger().snapshot().await;
             while self.machine.erasures_saved() < due && began.elapsed() < LONGEST_PAUSE / 3 {
                 sleep(LOOK_EVERY / 10).await;
             }

@@ -7,8 +7,8 @@ use openraft::{LinearizerOption, ReadPolicy};
 use tokio::time::{sleep, timeout};
 
 use super::Core;
-use super::peers::{Lane, PEER_PATIENCE, PeerReply, PeerRequest, PeerResponse};
-use crate::protocol::PATIENCE;
+use super::peers::{Lane, PEER_TIMEOUT, PeerReply, PeerRequest, PeerResponse};
+use crate::protocol::TIMEOUT;
 use crate::state::{Command, LabChange, Outcome};
 use crate::{DirectoryError, Phase};
 
@@ -27,7 +27,7 @@ impl Core {
             let applied = progress.wait_for(|applied| *applied > index).await;
             applied.map(drop).map_err(DirectoryError::unavailable)
         };
-        timeout(PATIENCE, caught_up).await.map_err(|_| no_majority())?
+        timeout(TIMEOUT, caught_up).await.map_err(|_| no_majority())?
     }
 
     /// Returns once a majority has the command on disk.
@@ -40,7 +40,7 @@ impl Core {
                 _ => Err(no_majority()),
             }
         };
-        timeout(PATIENCE, written).await.map_err(|_| no_majority())?
+        timeout(TIMEOUT, written).await.map_err(|_| no_majority())?
     }
 
     /// Asks whoever leads, and again when that changes, for as long as this replica is in touch.
@@ -54,7 +54,7 @@ impl Core {
                     }
                 };
                 tokio::select! {
-                    response = self.ask(leader.slot(), lane, &request, PATIENCE) => match response {
+                    response = self.ask(leader.slot(), lane, &request, TIMEOUT) => match response {
                         Err(error) if error.is_transient() => {}
                         settled => return settled,
                     },
@@ -67,14 +67,14 @@ impl Core {
 
     /// A majority confirms the leadership anew for every read: no lease, so no trust in clocks.
     pub async fn read_index(&self) -> Result<u64, DirectoryError> {
-        let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(PEER_PATIENCE);
-        let read = self.life().raft.get_read_log_id(option).await;
+        let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(PEER_TIMEOUT);
+        let read = self.instance().raft.get_read_log_id(option).await;
         Ok(read.map_err(DirectoryError::unavailable)?.0.index())
     }
 
     pub async fn propose(&self, mut command: Command) -> Outcome {
         let turn = self.proposed.clone().acquire_many_owned(command.weight() as u32);
-        let turn = timeout(PATIENCE / 2, turn).await;
+        let turn = timeout(TIMEOUT / 2, turn).await;
         let turn = turn.map_err(|_| DirectoryError::unavailable("the leader is busy"))?;
         if let Command::ForLab { lab, era, change: LabChange::Record(deposit) } = &mut command
             && let Some(number) = self.machine.read().state.trim(*lab, *era, deposit)
@@ -85,12 +85,12 @@ impl Core {
             return Err(no_majority());
         }
         // The turn lasts until the entry is settled, even if the caller has given up by then.
-        let raft = self.life().raft;
+        let raft = self.instance().raft;
         let settled = tokio::spawn(async move {
             let _turn = turn;
             raft.client_write(command).await.map_err(DirectoryError::unavailable)?.data
         });
-        let outcome = timeout(PATIENCE, settled).await.map_err(|_| no_majority())?;
+        let outcome = timeout(TIMEOUT, settled).await.map_err(|_| no_majority())?;
         outcome.map_err(DirectoryError::unavailable)?
     }
 }

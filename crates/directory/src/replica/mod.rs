@@ -1,15 +1,15 @@
 //! One replica: openraft, and around it the rule that no boot is trusted.
 
-mod admission;
 mod check_ins;
 mod erasing;
 mod leader;
 mod listener;
+mod membership;
 mod peer_service;
 pub(crate) mod peers;
 mod recovery;
+mod rejoin;
 mod service;
-mod upkeep;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -22,9 +22,9 @@ use openraft::{Instant as _, RaftMetrics, ServerState, SnapshotPolicy};
 use tokio::sync::Semaphore;
 
 use self::check_ins::CheckIns;
+use self::membership::Notes;
 use self::peer_service::IncomingSnapshot;
 use self::peers::{Lane, PeerRequest, PeerResponse, Peers};
-use self::upkeep::Notes;
 use crate::raft::{Incarnation, Types};
 use crate::storage::{self, Driver, Log, Machine};
 use crate::{DirectoryError, Phase, ReplicaStatus};
@@ -37,7 +37,7 @@ const HEARTBEAT_MS: u64 = 150;
 const IN_TOUCH: Duration = Duration::from_millis(1500);
 /// Up to here it still holds requests, for a change of leader may be under way.
 const HOPEFUL: Duration = Duration::from_secs(3);
-const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
@@ -94,14 +94,14 @@ impl Replica {
         let id = Incarnation::fresh(config.slot);
         #[cfg(test)]
         let id = crate::tests::trusting::identity_from_disk(data_dir).unwrap_or(id);
-        let life = Life::begin(id, raft_config, &peers, &log, &machine).await?;
+        let instance = RaftInstance::begin(id, raft_config, &peers, &log, &machine).await?;
         let core = Core {
             slot: config.slot,
             peers,
             log,
             machine,
-            life: Mutex::new(life),
-            rebirth: tokio::sync::Mutex::default(),
+            instance: Mutex::new(instance),
+            restart_lock: tokio::sync::Mutex::default(),
             proposed: Arc::new(Semaphore::new(leader::BYTES_IN_FLIGHT)),
             relayed: Semaphore::new(leader::BYTES_IN_FLIGHT),
             incoming: Mutex::default(),
@@ -121,7 +121,7 @@ impl Replica {
     #[cfg(test)]
     pub(crate) fn id_reader(&self) -> impl Fn() -> Incarnation + Send + Sync + use<> {
         let core = self.core.clone();
-        move || core.life().id
+        move || core.instance().id
     }
 
     /// Serves until it fails or `stop` is ready. A leader hands over before it stops.
@@ -129,18 +129,18 @@ impl Replica {
         let Replica { core, endpoint, listener } = self;
         let stopped = async {
             stop.await;
-            let _ = tokio::time::timeout(HAND_OVER_PATIENCE, core.hand_over()).await;
+            let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, core.hand_over()).await;
         };
         let outcome = tokio::select! {
-            error = core.keep_up() => Err(error),
+            error = core.run_membership() => Err(error),
             () = core.listen(listener) => Ok(()),
             () = core.spread_revocations(&endpoint) => Ok(()),
             () = core.erase_names() => Ok(()),
             () = core.peers.keep_connected(core.slot) => Ok(()),
             () = stopped => Ok(()),
         };
-        let _no_rebirth = core.rebirth.lock().await;
-        let _ = core.life().raft.shutdown().await;
+        let _no_restart = core.restart_lock.lock().await;
+        let _ = core.instance().raft.shutdown().await;
         outcome
     }
 }
@@ -165,22 +165,25 @@ fn raft_config(snapshot_every: u64) -> openraft::Config {
 
 /// An incarnation and the Raft instance that goes by its name.
 #[derive(Clone)]
-struct Life {
+struct RaftInstance {
     id: Incarnation,
     raft: openraft::Raft<Types, Driver>,
 }
 
-impl Life {
+impl RaftInstance {
     async fn begin(
         id: Incarnation,
         config: Arc<openraft::Config>,
         peers: &Peers,
         log: &Log,
         machine: &Arc<Machine>,
-    ) -> Result<Life, ReplicaError> {
+    ) -> Result<RaftInstance, ReplicaError> {
         let driver = machine.driver().await;
         let raft = openraft::Raft::new(id, config, peers.clone(), log.clone(), driver).await;
-        Ok(Life { id, raft: raft.map_err(|error| ReplicaError::Stopped(error.to_string()))? })
+        Ok(RaftInstance {
+            id,
+            raft: raft.map_err(|error| ReplicaError::Stopped(error.to_string()))?,
+        })
     }
 }
 
@@ -189,9 +192,9 @@ struct Core {
     peers: Peers,
     log: Log,
     machine: Arc<Machine>,
-    life: Mutex<Life>,
+    instance: Mutex<RaftInstance>,
     /// Held between the end of one life and the start of the next.
-    rebirth: tokio::sync::Mutex<()>,
+    restart_lock: tokio::sync::Mutex<()>,
     proposed: Arc<Semaphore>,
     relayed: Semaphore,
     incoming: Mutex<IncomingSnapshot>,
@@ -201,8 +204,8 @@ struct Core {
 }
 
 impl Core {
-    fn life(&self) -> Life {
-        self.life.lock().expect("cloning does not panic").clone()
+    fn instance(&self) -> RaftInstance {
+        self.instance.lock().expect("cloning does not panic").clone()
     }
 
     fn notes(&self) -> MutexGuard<'_, Notes> {
@@ -210,19 +213,19 @@ impl Core {
     }
 
     fn metrics<T>(&self, read: impl FnOnce(&RaftMetrics<Types>) -> T) -> T {
-        read(&self.life().raft.metrics().borrow_watched())
+        read(&self.instance().raft.metrics().borrow_watched())
     }
 
-    async fn begin_next_life(&self) -> Result<Incarnation, ReplicaError> {
-        let (id, config) = (Incarnation::fresh(self.slot), self.life().raft.config().clone());
-        let next = Life::begin(id, config, &self.peers, &self.log, &self.machine).await?;
-        *self.life.lock().expect("cloning does not panic") = next;
+    async fn start_next_instance(&self) -> Result<Incarnation, ReplicaError> {
+        let (id, config) = (Incarnation::fresh(self.slot), self.instance().raft.config().clone());
+        let next = RaftInstance::begin(id, config, &self.peers, &self.log, &self.machine).await?;
+        *self.instance.lock().expect("cloning does not panic") = next;
         Ok(id)
     }
 
     async fn check_running(&self) -> Result<(), ReplicaError> {
-        let _not_between_lives = self.rebirth.lock().await;
-        let running = self.life().raft.is_initialized().await;
+        let _not_between_lives = self.restart_lock.lock().await;
+        let running = self.instance().raft.is_initialized().await;
         running.map(drop).map_err(|fatal| ReplicaError::Stopped(fatal.to_string()))
     }
 
@@ -232,11 +235,11 @@ impl Core {
         slot: usize,
         lane: Lane,
         request: &'a PeerRequest,
-        patience: Duration,
+        time_limit: Duration,
     ) -> BoxFuture<'a, PeerResponse> {
         match slot == self.slot {
             true => Box::pin(self.answer_peer(request.clone())),
-            false => Box::pin(self.peers.call(slot, lane, request, patience)),
+            false => Box::pin(self.peers.call(slot, lane, request, time_limit)),
         }
     }
 
@@ -255,7 +258,7 @@ impl Core {
 
     /// True once it has applied the entry that ends its admission, and so all before it.
     fn is_admitted(&self) -> bool {
-        let id = self.life().id;
+        let id = self.instance().id;
         let applied = self.machine.read();
         applied.meta.last_membership.get_joint_config().first().is_some_and(|set| set.contains(&id))
     }
@@ -311,14 +314,14 @@ impl Core {
     }
 
     async fn hand_over(&self) {
-        let life = self.life();
+        let instance = self.instance();
         let heir = self.metrics(|metrics| {
             let heard = |id: &Incarnation| metrics.heartbeat.as_ref()?.get(id).copied()?;
-            let others = metrics.membership_config.voter_ids().filter(|id| *id != life.id);
+            let others = metrics.membership_config.voter_ids().filter(|id| *id != instance.id);
             others.max_by_key(|id| heard(id).map(|then| *then))
         });
         if let Some(heir) = heir.filter(|_| self.phase() == Phase::Leading) {
-            let _ = life.raft.trigger().transfer_leader(heir).await;
+            let _ = instance.raft.trigger().transfer_leader(heir).await;
             while self.phase() != Phase::Following {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }

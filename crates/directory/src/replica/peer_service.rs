@@ -6,7 +6,7 @@ use bytes::Bytes;
 use openraft::raft::AppendError;
 
 use super::peers::{PeerReply, PeerRequest, PeerResponse, RaftMessage};
-use super::{Core, Life};
+use super::{Core, RaftInstance};
 use crate::DirectoryError;
 use crate::raft::{Incarnation, Snapshot};
 
@@ -40,8 +40,8 @@ impl Core {
     pub async fn answer_peer(self: &Arc<Core>, request: PeerRequest) -> PeerResponse {
         match request {
             PeerRequest::Raft(target, message) => self.deliver(target, message).await,
-            PeerRequest::Standing => Ok(PeerReply::Standing(self.standing())),
-            PeerRequest::Pledge(pledge) => self.pledge(pledge).await.map(PeerReply::Pledged),
+            PeerRequest::PeerStatus => Ok(PeerReply::PeerStatus(self.peer_status())),
+            PeerRequest::Prepare(promise) => self.promise(promise).await.map(PeerReply::Promised),
             PeerRequest::Admit(newcomer, cursor) => {
                 self.admit(newcomer, cursor).await.map(|()| PeerReply::Done)
             }
@@ -51,7 +51,7 @@ impl Core {
     }
 
     async fn deliver(&self, target: Incarnation, message: RaftMessage) -> PeerResponse {
-        let Life { id, raft } = self.life();
+        let RaftInstance { id, raft } = self.instance();
         if target != id {
             return Err(DirectoryError::unavailable(format_args!("{target} has ended")));
         }

@@ -23,21 +23,21 @@ use net::rpc::Client;
 
 pub const MAX_PEER_FRAME: usize = 16 << 20;
 /// Four of the longest round trips, and a sync on a busy disk.
-pub const PEER_PATIENCE: Duration = Duration::from_millis(1500);
+pub const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A link slower than this is taken for dead.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250e3;
 const SNAPSHOT_CHUNK: usize = 8 << 20;
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// Long, since a ping may queue behind a snapshot's chunk, and giving up can close the link.
-const PING_PATIENCE: Duration = Duration::from_secs(60);
-const INSTALL_PATIENCE: Duration = Duration::from_secs(60);
+const PING_TIMEOUT: Duration = Duration::from_secs(60);
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum PeerRequest {
     /// Addressed to one incarnation; its successor in the slot must not answer for it.
     Raft(Incarnation, RaftMessage),
-    Standing,
-    Pledge(Pledge),
+    PeerStatus,
+    Prepare(Prepare),
     /// To the leader, from here on.
     /// With how far the newcomer's snapshot has come.
     Admit(Incarnation, Cursor),
@@ -68,15 +68,15 @@ pub enum PeerReply {
     Voted(VoteResponse<Types>),
     Transferred(TransferLeaderResponse<Types>),
     Installed(Vote),
-    Standing(Standing),
-    Pledged(Incarnation),
+    PeerStatus(PeerStatus),
+    Promised(Incarnation),
     ReadIndex(u64),
     Number(u32),
 }
 
 /// What a replica tells the others about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
+pub struct PeerStatus {
     pub id: Incarnation,
     pub leading: bool,
     pub term: u64,
@@ -87,7 +87,7 @@ pub struct Standing {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Pledge {
+pub struct Prepare {
     pub from: Incarnation,
     pub vote: Vote,
     pub highest_log: Option<LogId>,
@@ -121,7 +121,7 @@ impl Peers {
         let others = self.0.iter().enumerate().filter(|(slot, _)| *slot != own_slot);
         let pings = others.flat_map(|(_, lanes)| lanes).map(|link| async move {
             loop {
-                let _ = link.call(&PeerRequest::Standing, PING_PATIENCE).await;
+                let _ = link.call(&PeerRequest::PeerStatus, PING_TIMEOUT).await;
                 tokio::time::sleep(PING_EVERY).await;
             }
         });
@@ -134,10 +134,10 @@ impl Peers {
         slot: usize,
         lane: Lane,
         request: &PeerRequest,
-        patience: Duration,
+        time_limit: Duration,
     ) -> PeerResponse {
         let links = self.0.get(slot).ok_or_else(|| DirectoryError::unavailable("no such slot"))?;
-        links[lane as usize].call(request, patience).await?
+        links[lane as usize].call(request, time_limit).await?
     }
 }
 
@@ -158,18 +158,18 @@ impl Peer {
     async fn send(&self, message: RaftMessage) -> Result<PeerReply, Unreachable<Types>> {
         let in_bulk = |bytes: usize| {
             let transfer = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
-            (Lane::Bulk, 2 * PEER_PATIENCE + transfer)
+            (Lane::Bulk, 2 * PEER_TIMEOUT + transfer)
         };
-        let (lane, patience) = match &message {
+        let (lane, time_limit) = match &message {
             RaftMessage::Append(append) if !append.entries.is_empty() => {
                 in_bulk(append.entries.iter().map(weight).sum())
             }
             RaftMessage::SnapshotChunk { bytes, .. } => in_bulk(bytes.len()),
-            RaftMessage::InstallSnapshot { .. } => (Lane::Bulk, INSTALL_PATIENCE),
-            _ => (Lane::Control, PEER_PATIENCE),
+            RaftMessage::InstallSnapshot { .. } => (Lane::Bulk, INSTALL_TIMEOUT),
+            _ => (Lane::Control, PEER_TIMEOUT),
         };
         let request = PeerRequest::Raft(self.target, message);
-        let response = self.peers.call(self.target.slot(), lane, &request, patience).await;
+        let response = self.peers.call(self.target.slot(), lane, &request, time_limit).await;
         response.map_err(|error| Unreachable::new(&error))
     }
 

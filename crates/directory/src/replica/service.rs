@@ -25,11 +25,11 @@ impl Core {
             }
             Request::Rejoin => self.rejoin(caller).await.map(|()| Reply::Done),
             Request::ReportLoss => self.note_loss(caller).await.map(|()| Reply::Done),
-            Request::Ledger { after } => {
+            Request::DepositPage { after } => {
                 let lab = lab_of(caller)?;
                 self.require_ready()?;
                 self.catch_up().await?;
-                self.machine.read().state.ledger(lab, after).map(Reply::Ledger)
+                self.machine.read().state.ledger(lab, after).map(Reply::DepositPage)
             }
             Request::Changes { cursor, page_bytes } => {
                 if caller.role != Role::Gateway {
@@ -41,9 +41,9 @@ impl Core {
             Request::CheckIn { report, cursor, wait } => {
                 self.check_in(caller, report, cursor, wait).await.map(Reply::News)
             }
-            Request::Sightings => {
+            Request::LastCheckIns => {
                 require_admin(caller, "list the nodes")?;
-                Ok(Reply::Sightings(self.check_ins.sightings()))
+                Ok(Reply::LastCheckIns(self.check_ins.last_check_ins()))
             }
             Request::Administer(Command::RecordDeposit { .. } | Command::ForLab { .. }) => {
                 Err(DirectoryError::Forbidden("act in a lab's name".into()))

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 use crate::{
-    Era, LabSummary, LabUpdate, Ledger, NewDeposit, RecordedDeposit, SealedName,
+    DepositPage, Era, LabSummary, LabUpdate, NewDeposit, RecordedDeposit, SealedName,
     extend_running_hash,
 };
 
@@ -139,9 +139,9 @@ impl Lab {
         }
     }
 
-    pub fn ledger_page(&self, after: u32, era: Era) -> Ledger {
+    pub fn ledger_page(&self, after: u32, era: Era) -> DepositPage {
         let later = self.deposits.get(after as usize..).unwrap_or_default();
-        Ledger {
+        DepositPage {
             count: self.count(),
             running_hash: self.running_hash,
             deposits: later.iter().take(DEPOSITS_PER_PAGE).cloned().collect(),

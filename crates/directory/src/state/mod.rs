@@ -21,7 +21,7 @@ pub use self::command::{Command, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
 use self::lab::Lab;
 pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE};
 use crate::era::Eras;
-use crate::{Cursor, DirectoryError, Era, Ledger, NewDeposit, NewLab, NewResearcher, Roster};
+use crate::{Cursor, DepositPage, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Roster};
 
 /// Bounds what one member can make every replica store: a deposit a minute for two years.
 const MAX_DEPOSITS_PER_LAB: u32 = 1 << 20;
@@ -128,7 +128,7 @@ impl State {
         number
     }
 
-    pub fn ledger(&self, id: LabId, after: u32) -> Result<Ledger, DirectoryError> {
+    pub fn ledger(&self, id: LabId, after: u32) -> Result<DepositPage, DirectoryError> {
         Ok(self.member(id)?.ledger_page(after, self.eras.current))
     }
 

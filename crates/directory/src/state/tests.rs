@@ -68,7 +68,7 @@ fn requests() -> Vec<Vec<u8>> {
         LabChange::Leave,
     ];
     let others = [
-        Request::Ledger { after: 1 },
+        Request::DepositPage { after: 1 },
         Request::Changes { cursor: Cursor { revision: 1, ..Cursor::default() }, page_bytes: 100 },
     ];
     let all = others.into_iter().chain(commands.map(Request::Administer));
@@ -80,7 +80,7 @@ fn serve(state: &mut State, request: Request) {
     let command = match request {
         Request::ForLab(era, change) => Command::ForLab { lab: LabId(1), era, change },
         Request::Administer(command) => command,
-        Request::Ledger { after } => return drop(state.ledger(LabId(1), after)),
+        Request::DepositPage { after } => return drop(state.ledger(LabId(1), after)),
         Request::Changes { cursor, page_bytes } => {
             return drop(state.changes_since(cursor.revision, page_bytes as usize));
         }

@@ -26,7 +26,7 @@ async fn a_cursor_outlives_a_restart_and_not_a_backup_whose_revision_has_caught_
     let backup = cluster.copy_disk(0);
     record(&lab, 1).await;
     let seen = persist(|| gateway.changes_since(Cursor::default())).await.cursor;
-    let check_in = || gateway.check_in(Report::default(), seen, Duration::from_secs(60));
+    let check_in = || gateway.check_in(NodeStatus::default(), seen, Duration::from_secs(60));
 
     restart(&mut cluster, None).await;
     persist(|| gateway.changes_since(seen)).await;

@@ -73,12 +73,12 @@ async fn each_role_does_only_its_own_part() {
     let cursor = persist(|| gateway.changes_since(Cursor::default())).await.cursor;
     persist(|| admin.revoke_lab("lab-0")).await;
     assert!(lab.record_deposit(deposit(1)).await.is_err());
-    let report = Report { trouble: Some("no\u{1b} parent".into()), ..Report::default() };
+    let report = NodeStatus { problem: Some("no\u{1b} parent".into()), ..NodeStatus::default() };
     let revoked =
         persist(|| aggregator.check_in(report.clone(), cursor, Duration::from_secs(60))).await;
     assert_eq!(revoked.revocations.labs, [LabId(0)]);
-    assert_eq!(admin.sightings().await[0].report.trouble.as_deref(), Some("no parent"));
-    assert_eq!(gateway.sightings().await, []);
+    assert_eq!(admin.last_check_ins().await[0].report.problem.as_deref(), Some("no parent"));
+    assert_eq!(gateway.last_check_ins().await, []);
 }
 
 #[tokio::test]

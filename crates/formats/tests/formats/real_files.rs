@@ -133,7 +133,7 @@ fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
 fn comets_three_outputs_give_the_same_library() {
     let run = read("queries/yeast_hcd.mzML");
     let library = |ending: &str, max_q| {
-        let table = read(&format!("identifications/yeast_hcd.comet.{ending}")).unwrap();
+        let table = read(&format!("identifications/yeast_hcd.comet.{ending}"));
         let passing = Identifications::read(&table[..], ending, max_q).unwrap();
         let fixed = Vec::from_iter((ending == "pin").then(|| "+57.021464@C".parse().unwrap()));
         let rules = spectramesh_formats::PeptideRules { fixed, any_mass: false };

@@ -6,7 +6,7 @@ use std::fs;
 use rand::prelude::*;
 use spectra::{Distinct, Entry, HitRef, PackedQuery, Query, SearchOptions, Spectrum};
 
-use crate::{Index, Probe, Scope, Searcher, Simd, Tuning, checksum};
+use crate::{Index, IndexQuery, Scope, Searcher, Simd, Tuning, checksum};
 
 fn entry(index: u32, random: &mut StdRng) -> Entry {
     let mz = (0..30).map(|peak| f64::from(200 + 37 * peak + random.random_range(0..2))).collect();
@@ -23,7 +23,8 @@ fn no_bytes_cause_a_panic_or_a_hit_that_was_never_deposited() {
     let entries: Vec<Entry> = (0..60).map(|index| entry(index, random)).collect();
     let mut packed = Vec::new();
     Query::prepare(&entries[30].spectrum).pack(&mut packed);
-    let probes = [Probe { query: PackedQuery::split(&packed).unwrap().0, threshold: 0 }];
+    let index_queries =
+        [IndexQuery { query: PackedQuery::split(&packed).unwrap().0, threshold: 0 }];
     let options = SearchOptions { k: 100, distinct: Distinct::Spectrum, ..Default::default() };
     let mut searchers = Vec::from(Simd::ALL.map(Searcher::up_to));
     searchers.push(Searcher::plain());
@@ -61,7 +62,7 @@ fn no_bytes_cause_a_panic_or_a_hit_that_was_never_deposited() {
                 };
                 let (snapshot, scope) = (index.snapshot(), Scope::EVERYTHING);
                 if searcher
-                    .search(&snapshot, scope, &options, &probes, &mut || true, check)
+                    .search(&snapshot, scope, &options, &index_queries, &mut || true, check)
                     .is_err()
                 {
                     assert!(snapshot.is_damaged() && index.merge_step().is_err());

@@ -60,7 +60,7 @@ impl Table {
 
     /// Asks memory for what a usual window that starts at this block will read.
     #[inline]
-    pub fn ask_for(&self, first: usize) {
+    pub fn prefetch_all(&self, first: usize) {
         let usual = first..self.entries.len().min(first + 6);
         prefetch::whole(&self.lowest_to_come[usual.clone()]);
         prefetch::whole(&self.entries[usual]);

@@ -1,4 +1,4 @@
-//! A bound for every group of a leg, from the postings that the query reaches.
+//! A bound for every group of a block group, from the postings that the query reaches.
 //!
 //! The walk lists those as pairs, and one long loop then adds up their products. A column counts
 //! for its whole group, and a single only for its lane: the bound is the sum of the columns, plus
@@ -8,11 +8,11 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::backlog::Backlog;
+use super::block_range::BlockRange;
 use super::lookups::{Lookups, MAX_LOOKUPS};
 use super::pairs::{PairVectors, Pairs, Tag, WRITER_VECTORS};
 use super::plan::{Plan, Visit};
-use super::stretch::Stretch;
+use super::prefetch_queue::PrefetchQueue;
 use super::vectors::{VECTOR, Vectors};
 use crate::compact::posting::Posting;
 use crate::compact::{GROUPS, Head, LANES};
@@ -50,33 +50,33 @@ struct Term {
 }
 
 impl Sums {
-    /// Sets the stretch's bounds, and adds its pairs to `pairs`.
+    /// Sets the block range's bounds, and adds its pairs to `pairs`.
     #[inline(always)]
     pub fn bound(
         &mut self,
         vectors: impl Vectors,
-        stretch: &mut Stretch<'_>,
+        block_range: &mut BlockRange<'_>,
         (lookups, plan): (&Lookups, &Plan),
         pairs: &mut Pairs,
-        backlog: &mut Backlog,
+        prefetch_queue: &mut PrefetchQueue,
     ) {
-        let Some(span) = stretch.span() else { return };
+        let Some(span) = block_range.span() else { return };
         let first_pair = pairs.len();
         self.set_filters(lookups, span);
-        for first in stretch.visits.clone().step_by(WRITER_VECTORS) {
-            let visits = first..stretch.visits.end.min(first + WRITER_VECTORS);
+        for first in block_range.visits.clone().step_by(WRITER_VECTORS) {
+            let visits = first..block_range.visits.end.min(first + WRITER_VECTORS);
             let start = pairs.len();
             vectors.enable(
                 #[inline(always)]
-                || self.walk(vectors, stretch, (lookups, plan), visits, pairs, backlog),
+                || self.walk(vectors, block_range, (lookups, plan), visits, pairs, prefetch_queue),
             );
             let found = start..pairs.len();
             self.multiply(pairs.vectors(found.clone()));
-            self.add_up(found.len(), backlog);
+            self.add_up(found.len(), prefetch_queue);
         }
-        stretch.pairs = first_pair..pairs.len();
-        backlog.ask::<18>();
-        self.collect(stretch, span, lookups.squared_norm);
+        block_range.pairs = first_pair..pairs.len();
+        prefetch_queue.ask::<18>();
+        self.collect(block_range, span, lookups.squared_norm);
     }
 
     #[inline(always)]
@@ -93,14 +93,14 @@ impl Sums {
     fn walk(
         &self,
         vectors: impl Vectors,
-        stretch: &Stretch<'_>,
+        block_range: &BlockRange<'_>,
         (lookups, plan): (&Lookups, &Plan),
         visits: Range<usize>,
         pairs: &mut Pairs,
-        backlog: &mut Backlog,
+        prefetch_queue: &mut PrefetchQueue,
     ) {
         const AT_ONCE: usize = 24;
-        let lines = stretch.block.lines();
+        let lines = block_range.block.lines();
         let ask_again =
             |visit: &Visit| prefetch::line(lines.as_ptr().addr() + usize::from(visit.line) * LINE);
         plan.visits[visits.start..][..LOOKAHEAD].iter().for_each(ask_again);
@@ -108,7 +108,7 @@ impl Sums {
             #[inline(always)]
             |writer| {
                 for start in visits.clone().step_by(AT_ONCE) {
-                    backlog.ask::<{ AT_ONCE / 2 }>();
+                    prefetch_queue.ask::<{ AT_ONCE / 2 }>();
                     let some = start..visits.end.min(start + AT_ONCE);
                     let later = &plan.visits[start + LOOKAHEAD..][..some.len()];
                     let now = plan.visits[some.clone()].iter().zip(&plan.lookups[some]);
@@ -140,12 +140,12 @@ impl Sums {
 
     /// This needs no vectors, so one copy serves every processor.
     #[inline(never)]
-    fn add_up(&mut self, count: usize, backlog: &mut Backlog) {
+    fn add_up(&mut self, count: usize, prefetch_queue: &mut PrefetchQueue) {
         const AT_ONCE: usize = 8;
         let terms = &mut self.terms;
         terms[count..][..AT_ONCE].fill(Term::zeroed());
         for terms in terms.as_chunks::<AT_ONCE>().0[..count.div_ceil(AT_ONCE)].chunks(16) {
-            backlog.ask::<9>();
+            prefetch_queue.ask::<9>();
             for some in terms {
                 for term in some {
                     let sum = &mut self.sums[usize::from(term.place)];
@@ -159,13 +159,18 @@ impl Sums {
     ///
     /// No sum overflows: a group has 800 postings at most, and each meets 50 query peaks at most.
     #[inline(always)]
-    fn collect(&mut self, stretch: &mut Stretch<'_>, (first, last): (u8, u8), squared_norm: u32) {
+    fn collect(
+        &mut self,
+        block_range: &mut BlockRange<'_>,
+        (first, last): (u8, u8),
+        squared_norm: u32,
+    ) {
         // Adding this leaves a float's nearest whole number in its low bits.
         const ROUNDER: f32 = (1 << 23) as f32;
         let length = (squared_norm.max(1) as f32).sqrt();
         let factor = SAFETY_FACTOR * 1e6 / BOUND_UNIT as f32 / Head::UNIT_SCALE / length;
         let (rows, _) = self.sums.as_chunks_mut::<VECTOR>();
-        let (scales, _) = stretch.block.head().scales.as_chunks::<VECTOR>();
+        let (scales, _) = block_range.block.head().scales.as_chunks::<VECTOR>();
         for part in usize::from(first) / VECTOR..usize::from(last) / VECTOR + 1 {
             let mut take = |row: usize| std::mem::take(&mut rows[row * GROUPS / VECTOR + part]);
             let mut highest = [0; VECTOR];
@@ -181,7 +186,7 @@ impl Sums {
                 let rounded = (sum * f32::from(scales[part][nth]) * factor + ROUNDER).to_bits();
                 *bound = (rounded - ROUNDER.to_bits()).min(u16::MAX.into()) as u16;
             }
-            stretch.bounds.as_chunks_mut().0[part] = bounds;
+            block_range.bounds.as_chunks_mut().0[part] = bounds;
         }
     }
 }

@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 
 use bytemuck::Zeroable;
 
-use super::backlog::Backlog;
+use super::block_range::BlockRange;
 use super::bounds::SAFETY_FACTOR;
 use super::pairs::Tag;
+use super::prefetch_queue::PrefetchQueue;
 use super::shortlist::{Part, Shortlist};
-use super::stretch::Stretch;
 use super::vectors::{Vectors, Words};
 use crate::compact::posting::Posting;
 use crate::compact::{GROUPS, LANES, Label};
@@ -51,25 +51,27 @@ impl Contenders {
     pub fn find(
         &mut self,
         vectors: impl Vectors,
-        (leg, shortlist): (&[Stretch<'_>], &Shortlist),
+        (block_group, shortlist): (&[BlockRange<'_>], &Shortlist),
         (squared_norm, threshold): (u32, u32),
-        backlog: &mut Backlog,
+        prefetch_queue: &mut PrefetchQueue,
     ) -> Result<(), Stopped> {
         self.all.clear();
         self.bounds.clear();
         let factor = SAFETY_FACTOR * 1e6 / (squared_norm.max(1) as f32).sqrt();
         for (place, part) in shortlist.parts.iter().enumerate() {
-            let stretch = &leg[part.stretch];
+            let block_range = &block_group[part.block_range];
             vectors.enable(
                 #[inline(always)]
-                || self.sums.add_up(vectors, stretch, shortlist, part, backlog),
+                || self.sums.add_up(vectors, block_range, shortlist, part, prefetch_queue),
             );
             for group in shortlist.groups_of(part) {
-                backlog.ask::<4>();
-                let label =
-                    stretch.block.label(group).map_err(|damaged| stretch.report(damaged))?;
+                prefetch_queue.ask::<4>();
+                let label = block_range
+                    .block
+                    .label(group)
+                    .map_err(|damaged| block_range.report(damaged))?;
                 let bounds =
-                    LaneBounds::new(&self.sums.0[usize::from(group)], factor, &label, stretch);
+                    LaneBounds::new(&self.sums.0[usize::from(group)], factor, &label, block_range);
                 let (highest, number) =
                     (vectors.highest_below(&bounds.0, u32::MAX), self.bounds.len() as u16);
                 self.all.push(Contender { highest, part: place as u8, group, bounds: number });
@@ -93,16 +95,16 @@ impl LaneSums {
     fn add_up(
         &mut self,
         vectors: impl Vectors,
-        stretch: &Stretch<'_>,
+        block_range: &BlockRange<'_>,
         shortlist: &Shortlist,
         part: &Part,
-        backlog: &mut Backlog,
+        prefetch_queue: &mut PrefetchQueue,
     ) {
         const AT_ONCE: usize = 32;
         /// The middle of a usual column.
         const MIDDLE: usize = 8;
         shortlist.groups_of(part).for_each(|group| self.0[usize::from(group)] = [0; LANES]);
-        let columns = stretch.block.columns();
+        let columns = block_range.block.columns();
         let some_from = |start: usize| {
             shortlist.pairs.iter(start.min(part.columns.end)..part.columns.end.min(start + AT_ONCE))
         };
@@ -112,7 +114,7 @@ impl LaneSums {
         };
         some_from(part.columns.start).for_each(ask_again);
         for start in part.columns.clone().step_by(AT_ONCE) {
-            backlog.ask::<10>();
+            prefetch_queue.ask::<10>();
             some_from(start + AT_ONCE).for_each(ask_again);
             for (posting, tag) in some_from(start) {
                 let (column, sums) =
@@ -129,13 +131,18 @@ impl LaneSums {
 
 impl LaneBounds {
     #[inline(always)]
-    fn new(sums: &Words, factor: f32, label: &Label<'_>, stretch: &Stretch<'_>) -> LaneBounds {
+    fn new(
+        sums: &Words,
+        factor: f32,
+        label: &Label<'_>,
+        block_range: &BlockRange<'_>,
+    ) -> LaneBounds {
         let (mut bounds, facts) = ([0; LANES], label.facts());
         for (lane, bound) in bounds.iter_mut().enumerate() {
             let (key, squared_norm) = label.unpack(facts[lane]);
             let sum = (sums[lane] & i32::MAX as u32) as f32;
             let millionths = sum * factor / (squared_norm.max(1) as f32).sqrt();
-            let is_candidate = ((lane as u32) < label.lanes() as u32) & stretch.holds(key);
+            let is_candidate = ((lane as u32) < label.lanes() as u32) & block_range.holds(key);
             *bound = u32::from(is_candidate) * (millionths.to_bits() & !15 | lane as u32);
         }
         LaneBounds(bounds)

@@ -1,6 +1,6 @@
-//! Which blocks each probe must search.
+//! Which blocks each query must search.
 //!
-//! For one probe that is a chain of trips to memory. So it is done for many at once, in short loops
+//! For one query that is a chain of trips to memory. So it is done for many at once, in short loops
 //! whose trips overlap.
 
 use std::ops::{Range, RangeInclusive};
@@ -9,15 +9,15 @@ use spectra::SearchOptions;
 
 use crate::segment::Segment;
 use crate::window::Windows;
-use crate::{Probe, Snapshot, prefetch};
+use crate::{IndexQuery, Snapshot, prefetch};
 
-const PROBES_AT_ONCE: usize = 32;
+const QUERIES_AT_ONCE: usize = 32;
 
-/// The blocks of one segment that one window of a probe covers.
+/// The blocks of one segment that one window of a query covers.
 #[derive(Clone)]
 pub(super) struct Cover<'a> {
     /// Counted from the first of those that were located together.
-    probe: usize,
+    index_query: usize,
     pub segment: &'a Segment,
     charge: u8,
     pub keys: RangeInclusive<u32>,
@@ -37,37 +37,38 @@ impl<'a> Locator<'a> {
         &mut self,
         snapshot: &'a Snapshot,
         options: &SearchOptions,
-        probes: &[Probe<'_>],
+        index_queries: &[IndexQuery<'_>],
         place: usize,
     ) -> &[Cover<'a>] {
-        let probe = place % PROBES_AT_ONCE;
-        if probe == 0 {
-            let some = &probes[place..probes.len().min(place + PROBES_AT_ONCE)];
+        let index_query = place % QUERIES_AT_ONCE;
+        if index_query == 0 {
+            let some = &index_queries[place..index_queries.len().min(place + QUERIES_AT_ONCE)];
             locate(snapshot, options, some, &mut self.windows, &mut self.covers);
             self.handed_out = 0;
         }
         let rest = &self.covers[self.handed_out..];
-        let count = rest.iter().take_while(|cover| cover.probe == probe).count();
+        let count = rest.iter().take_while(|cover| cover.index_query == index_query).count();
         self.handed_out += count;
         &rest[..count]
     }
 }
 
-/// Replaces `covers` with those of `probes`, in order. Within a window the largest layer is first.
+/// Replaces `covers` with those of `index_queries`, in order. Within a window the largest layer is
+/// first.
 fn locate<'a>(
     snapshot: &'a Snapshot,
     options: &SearchOptions,
-    probes: &[Probe<'_>],
+    index_queries: &[IndexQuery<'_>],
     windows: &mut Windows,
     covers: &mut Vec<Cover<'a>>,
 ) {
     covers.clear();
-    for (probe, Probe { query, .. }) in probes.iter().enumerate() {
+    for (index_query, IndexQuery { query, .. }) in index_queries.iter().enumerate() {
         prefetch::whole(query.bytes());
         for (charge, keys) in windows.of(options, query.key(), query.charge(), snapshot.charges()) {
             for (segment, keys) in snapshot.compact_segments(charge, &keys) {
                 prefetch::whole(segment);
-                covers.push(Cover { probe, segment, charge, keys, blocks: 0..0 });
+                covers.push(Cover { index_query, segment, charge, keys, blocks: 0..0 });
             }
         }
     }
@@ -83,7 +84,7 @@ fn locate<'a>(
         }
     }
     for Cover { segment, blocks, .. } in &*covers {
-        segment.compact().inspect(|(table, _)| table.ask_for(blocks.start));
+        segment.compact().inspect(|(table, _)| table.prefetch_all(blocks.start));
     }
     for Cover { segment, charge, keys, blocks, .. } in &mut *covers {
         let Some((table, _)) = segment.compact() else { continue };

@@ -1,7 +1,7 @@
 //! The search kernel for compact segments. `docs/design/kernel.md` explains it and gives its
 //! figures.
 //!
-//! A *probe* is a query with its threshold. It passes through these files, in this order:
+//! A query, with its threshold, passes through these files, in this order:
 //!
 //! 1. [`locate`] finds the blocks that its window covers, and [`lookups`] the bins that it reaches.
 //! 2. [`plan`] reads each block's directory, and lists the lines of postings to visit.
@@ -9,91 +9,98 @@
 //! 4. [`shortlist`] chooses the groups that pass, and [`lanes`] bounds each of their spectra.
 //! 5. [`rank`] has the spectra that still pass scored by [`exact`], the highest bound first.
 //!
-//! Each step waits for memory that the one before has named. So several probes are in [`flight`] at
-//! once and take turns, and every step asks for a few lines of the [`backlog`] as it works.
+//! Each step waits for memory that the one before has named. So several queries are under way
+//! at once ([`query_state`]) and take turns, and every step asks for a few lines of the
+//! [`prefetch_queue`] as it works.
 //!
 //! The steps are inlined by force into [`Vectors::enable`], which compiles them for each processor.
 
-mod backlog;
+mod block_range;
 mod bounds;
 mod exact;
-mod flight;
 mod lanes;
 mod locate;
 mod lookups;
 mod pairs;
 mod plan;
+mod prefetch_queue;
+mod query_state;
 mod rank;
 mod shortlist;
-mod stretch;
 mod vectors;
 
 use std::collections::VecDeque;
 
 use spectra::SearchOptions;
 
-use backlog::Backlog;
-use flight::{Buffers, Flight, Scratch};
 use locate::Locator;
+use prefetch_queue::PrefetchQueue;
+use query_state::{Buffers, QueryState, Scratch};
 use vectors::{Cpu, Vectors};
 
-use crate::pace::Pace;
+use crate::cancel_check::CancelCheck;
 use crate::ranking::Ranking;
-use crate::{Probe, Scope, Simd, Snapshot, Stopped};
+use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 
 /// With more, the lines that they have asked for crowd each other out of the cache.
 const MAX_FLIGHTS: usize = 5;
-/// The steps that a probe usually takes. New probes start this many turns apart, so that long and
+/// The steps that a query usually takes. New queries start this many turns apart, so that long and
 /// short steps are mixed.
 const USUAL_STEPS: usize = 4;
 
-/// What the probes of one search share.
-struct Search<'a, 'call, 'pace> {
+/// What the queries of one search share.
+struct Search<'a, 'call, 'cancel_check> {
     snapshot: &'a Snapshot,
     scope: Scope<'call>,
     options: &'call SearchOptions,
-    pace: &'call mut Pace<'pace>,
-    backlog: &'call mut Backlog,
+    cancel_check: &'call mut CancelCheck<'cancel_check>,
+    prefetch_queue: &'call mut PrefetchQueue,
     scratch: &'call mut Scratch,
 }
 
 pub(crate) struct Kernel {
     cpu: Cpu,
     buffers: Vec<Buffers>,
-    backlog: Backlog,
+    prefetch_queue: PrefetchQueue,
     /// Made at the first search, which a thin lab never has.
     scratch: Option<Scratch>,
 }
 
 impl Kernel {
     pub fn up_to(limit: Simd) -> Kernel {
-        let (buffers, backlog, scratch) = Default::default();
-        Kernel { cpu: Cpu::up_to(limit), buffers, backlog, scratch }
+        let (buffers, prefetch_queue, scratch) = Default::default();
+        Kernel { cpu: Cpu::up_to(limit), buffers, prefetch_queue, scratch }
     }
 
-    /// Hands a probe's place and hits to `finish`, which must empty the list. A probe without
+    /// Hands a query's place and hits to `finish`, which must empty the list. A query without
     /// candidates may be left out.
     pub fn search<'a>(
         &mut self,
         snapshot: &'a Snapshot,
         scope: Scope<'_>,
         options: &SearchOptions,
-        probes: &[Probe<'_>],
-        pace: &mut Pace<'_>,
+        index_queries: &[IndexQuery<'_>],
+        cancel_check: &mut CancelCheck<'_>,
         finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
     ) -> Result<(), Stopped> {
-        let Kernel { cpu, buffers, backlog, scratch } = self;
-        let seats = probes.len().min(MAX_FLIGHTS);
-        buffers.resize_with(buffers.len().max(seats), Buffers::default);
+        let Kernel { cpu, buffers, prefetch_queue, scratch } = self;
+        let slots = index_queries.len().min(MAX_FLIGHTS);
+        buffers.resize_with(buffers.len().max(slots), Buffers::default);
         let scratch = scratch.get_or_insert_default();
-        let search = &mut Search { snapshot, scope, options, pace, backlog, scratch };
-        let flights = &mut buffers[..seats].iter_mut().map(Flight::new).collect::<Vec<_>>();
+        let search =
+            &mut Search { snapshot, scope, options, cancel_check, prefetch_queue, scratch };
+        let query_states =
+            &mut buffers[..slots].iter_mut().map(QueryState::new).collect::<Vec<_>>();
         match *cpu {
-            Cpu::Portable(vectors) => take_turns(vectors, search, flights, probes, finish),
+            Cpu::Portable(vectors) => {
+                take_turns(vectors, search, query_states, index_queries, finish)
+            }
             #[cfg(target_arch = "x86_64")]
-            Cpu::Avx2(vectors) => take_turns(vectors, search, flights, probes, finish),
+            Cpu::Avx2(vectors) => take_turns(vectors, search, query_states, index_queries, finish),
             #[cfg(target_arch = "x86_64")]
-            Cpu::Avx512(vectors) => take_turns(vectors, search, flights, probes, finish),
+            Cpu::Avx512(vectors) => {
+                take_turns(vectors, search, query_states, index_queries, finish)
+            }
         }
     }
 }
@@ -102,35 +109,35 @@ impl Kernel {
 fn take_turns<'a>(
     vectors: impl Vectors,
     search: &mut Search<'a, '_, '_>,
-    flights: &mut [Flight<'a, '_>],
-    probes: &[Probe<'_>],
+    query_states: &mut [QueryState<'a, '_>],
+    index_queries: &[IndexQuery<'_>],
     finish: &mut dyn FnMut(usize, &mut Ranking<'a>),
 ) -> Result<(), Stopped> {
-    let mut flying = VecDeque::with_capacity(flights.len());
-    let mut idle: Vec<_> = flights.iter_mut().collect();
-    let mut waiting = probes.iter().enumerate();
+    let mut flying = VecDeque::with_capacity(query_states.len());
+    let mut idle: Vec<_> = query_states.iter_mut().collect();
+    let mut waiting = index_queries.iter().enumerate();
     let (mut locator, mut turns_to_next_start) = (Locator::default(), 0);
     loop {
         let may_start = waiting.len() > 0 && (turns_to_next_start == 0 || flying.is_empty());
-        if let Some(flight) = idle.pop_if(|_| may_start)
-            && let Some((place, probe)) = waiting.next()
+        if let Some(query_state) = idle.pop_if(|_| may_start)
+            && let Some((place, index_query)) = waiting.next()
         {
-            search.pace.spend(1)?;
-            let covers = locator.covers_of(search.snapshot, search.options, probes, place);
-            if !flight.start(vectors, search, probe, covers) {
-                idle.push(flight);
+            search.cancel_check.spend(1)?;
+            let covers = locator.covers_of(search.snapshot, search.options, index_queries, place);
+            if !query_state.start(vectors, search, index_query, covers) {
+                idle.push(query_state);
                 continue;
             }
             turns_to_next_start = flying.len().min(USUAL_STEPS - 1);
-            flying.push_back((place, flight, search.backlog.mark()));
-        } else if let Some((place, flight, mark)) = flying.pop_front() {
+            flying.push_back((place, query_state, search.prefetch_queue.mark()));
+        } else if let Some((place, query_state, mark)) = flying.pop_front() {
             turns_to_next_start = turns_to_next_start.saturating_sub(1);
-            search.backlog.ask_through(mark);
-            if flight.step(vectors, search)? {
-                flying.push_back((place, flight, search.backlog.mark()));
+            search.prefetch_queue.ask_through(mark);
+            if query_state.step(vectors, search)? {
+                flying.push_back((place, query_state, search.prefetch_queue.mark()));
             } else {
-                finish(place, flight.hits());
-                idle.push(flight);
+                finish(place, query_state.hits());
+                idle.push(query_state);
             }
         } else {
             return Ok(());

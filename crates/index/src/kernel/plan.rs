@@ -5,16 +5,17 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::backlog::Backlog;
+use super::block_range::BlockRange;
 use super::lookups::{Lookups, MAX_LOOKUPS};
-use super::stretch::Stretch;
+use super::prefetch_queue::PrefetchQueue;
 use super::vectors::{VECTOR, Vectors};
 use crate::compact::posting::Line;
 
 /// A block has half as many lines at most. Only peaks that crowd into one tolerance, in the query
 /// and in the library alike, need more visits than this.
 const MAX_BLOCK_VISITS: usize = 8192;
-/// With this many visits in a leg, its remaining blocks are scanned. That bounds its memory.
+/// With this many visits in a block group, its remaining blocks are scanned. That bounds its
+/// memory.
 const MAX_LEG_VISITS: usize = 4 * MAX_BLOCK_VISITS;
 
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -25,7 +26,7 @@ pub(super) struct Visit {
     pub postings: u16,
 }
 
-/// Both lists only grow. Each stretch knows its part.
+/// Both lists only grow. Each block range knows its part.
 #[derive(Default)]
 pub(super) struct Plan {
     pub visits: Vec<Visit>,
@@ -46,43 +47,44 @@ impl Plan {
     pub fn make(
         &mut self,
         vectors: impl Vectors,
-        leg: &mut [Stretch<'_>],
+        block_group: &mut [BlockRange<'_>],
         lookups: &Lookups,
         slots: &mut Slots,
-        backlog: &mut Backlog,
+        prefetch_queue: &mut PrefetchQueue,
     ) {
         let mut start = 0;
-        for stretch in leg {
-            stretch.narrow(vectors);
-            if stretch.span().is_none() {
+        for block_range in block_group {
+            block_range.narrow(vectors);
+            if block_range.span().is_none() {
                 continue;
             }
-            backlog.ask::<18>();
-            let count = slots.read(stretch, lookups);
+            prefetch_queue.ask::<18>();
+            let count = slots.read(block_range, lookups);
             if lookups.are_too_many || count > MAX_BLOCK_VISITS.min(MAX_LEG_VISITS - start) {
-                (stretch.must_be_scanned, stretch.groups) = (true, [0; _]);
+                (block_range.must_be_scanned, block_range.groups) = (true, [0; _]);
                 continue;
             }
-            backlog.ask::<18>();
-            (stretch.visits, start) = (start..start + count, start + count);
-            self.list(slots, lookups.count, stretch);
-            let (head, visits) = (stretch.block.head(), &self.visits[stretch.visits.clone()]);
-            backlog.push_lines(stretch.block.lines(), visits, |visit| visit.line.into());
-            backlog.push(&head.scales);
-            backlog.push(&head.first_groups);
+            prefetch_queue.ask::<18>();
+            (block_range.visits, start) = (start..start + count, start + count);
+            self.list(slots, lookups.count, block_range);
+            let (head, visits) =
+                (block_range.block.head(), &self.visits[block_range.visits.clone()]);
+            prefetch_queue.push_lines(block_range.block.lines(), visits, |visit| visit.line.into());
+            prefetch_queue.push(&head.scales);
+            prefetch_queue.push(&head.first_groups);
         }
     }
 
     /// Writes a whole vector of visits for each lookup, and the next overwrites the surplus.
     #[inline(always)]
-    fn list(&mut self, slots: &Slots, lookups: usize, stretch: &Stretch<'_>) {
-        let room = stretch.visits.end + VECTOR;
+    fn list(&mut self, slots: &Slots, lookups: usize, block_range: &BlockRange<'_>) {
+        let room = block_range.visits.end + VECTOR;
         if self.visits.len() < room {
             self.visits.resize(2 * room, Visit::default());
             self.lookups.resize(2 * room, 0);
         }
         let (visits, owners) = (&mut self.visits[..room], &mut self.lookups[..room]);
-        let mut next = stretch.visits.start;
+        let mut next = block_range.visits.start;
         for lookup in 0..lookups.min(MAX_LOOKUPS) {
             let (mut start, end) = (slots.starts[lookup], slots.ends[lookup]);
             let last = next + slots.lines[lookup] as usize;
@@ -119,8 +121,8 @@ fn visits_from(start: u32, end: u32) -> [u32; VECTOR] {
 impl Slots {
     /// Returns the number of lines in all.
     #[inline(always)]
-    fn read(&mut self, stretch: &Stretch<'_>, lookups: &Lookups) -> usize {
-        let (directory, count) = (stretch.block.directory(), lookups.count.min(MAX_LOOKUPS));
+    fn read(&mut self, block_range: &BlockRange<'_>, lookups: &Lookups) -> usize {
+        let (directory, count) = (block_range.block.directory(), lookups.count.min(MAX_LOOKUPS));
         let last_cell = directory.len() - 1;
         for lookup in 0..count {
             self.starts[lookup] =
@@ -128,7 +130,7 @@ impl Slots {
             self.ends[lookup] =
                 directory[(lookups.end_cells[lookup] as usize).min(last_cell)].into();
         }
-        let (all_slots, mut total) = (stretch.block.lines().len() as u32 * SLOTS, 0);
+        let (all_slots, mut total) = (block_range.block.lines().len() as u32 * SLOTS, 0);
         for lookup in 0..lookups.padded_count() {
             let (start, end) = (self.starts[lookup], self.ends[lookup].min(all_slots));
             let has_any = (start < end) & ((lookup as u32) < count as u32);

@@ -3,16 +3,16 @@
 use spectra::score::{self, Match};
 use spectra::{Distinct, HitRef, Peaks, SearchOptions};
 
+use super::block_range::BlockRange;
 use super::lanes::{Contender, lane_of, reaches};
 use super::lookups::Lookups;
 use super::shortlist::Shortlist;
-use super::stretch::Stretch;
 use super::{Search, Vectors};
 use crate::Stopped;
 use crate::compact::{Damaged, Prepared};
 use crate::ranking::Ranking;
 
-/// A probe's hits so far.
+/// A query's hits so far.
 #[derive(Default)]
 pub(super) struct Best<'a> {
     pub hits: Ranking<'a>,
@@ -26,7 +26,7 @@ impl<'a> Best<'a> {
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'a, '_, '_>,
-        (leg, shortlist): (&[Stretch<'a>], &Shortlist),
+        (block_group, shortlist): (&[BlockRange<'a>], &Shortlist),
         lookups: &Lookups,
     ) -> Result<(), Stopped> {
         for nth in 0..search.scratch.contenders.all.len() {
@@ -34,10 +34,11 @@ impl<'a> Best<'a> {
             if !reaches(contender.highest, self.threshold) {
                 break;
             }
-            let stretch = &leg[shortlist.parts[usize::from(contender.part)].stretch];
-            match self.rank_group(vectors, search, (stretch, shortlist), lookups, contender) {
-                Ok(scored) => search.pace.spend(1 + scored)?,
-                Err(damaged) => return Err(stretch.report(damaged)),
+            let block_range =
+                &block_group[shortlist.parts[usize::from(contender.part)].block_range];
+            match self.rank_group(vectors, search, (block_range, shortlist), lookups, contender) {
+                Ok(scored) => search.cancel_check.spend(1 + scored)?,
+                Err(damaged) => return Err(block_range.report(damaged)),
             }
         }
         Ok(())
@@ -49,11 +50,11 @@ impl<'a> Best<'a> {
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'a, '_, '_>,
-        (stretch, shortlist): (&Stretch<'a>, &Shortlist),
+        (block_range, shortlist): (&BlockRange<'a>, &Shortlist),
         lookups: &Lookups,
         contender: Contender,
     ) -> Result<u32, Damaged> {
-        let (block, options, scratch) = (stretch.block, search.options, &mut *search.scratch);
+        let (block, options, scratch) = (block_range.block, search.options, &mut *search.scratch);
         let label = block.label(contender.group)?;
         let mut needed = self.needed_by(label.peptide, options);
         let (mut bound, mut scored) = (contender.highest, 0);
@@ -61,14 +62,14 @@ impl<'a> Best<'a> {
             let lane = lane_of(bound);
             bound = vectors
                 .highest_below(&scratch.contenders.bounds[usize::from(contender.bounds)].0, bound);
-            if !search.scope.holds(stretch.segment.deposit_of(label.identity(lane)?.0)) {
+            if !search.scope.holds(block_range.segment.deposit_of(label.identity(lane)?.0)) {
                 continue;
             }
             if scored == 0 {
                 scratch.scorer.load(vectors, shortlist, contender);
             }
             scored += 1;
-            search.backlog.ask::<24>();
+            search.prefetch_queue.ask::<24>();
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
                 || scratch.scorer.score(block.columns(), lookups, lane),
@@ -78,7 +79,7 @@ impl<'a> Best<'a> {
             if millionths >= needed {
                 let no_peaks = &Peaks::default();
                 let spectrum = label.verify()?.spectrum(lane, block.entry.charge, no_peaks)?;
-                self.offer(stretch, spectrum, Match { millionths, matched_peaks }, options);
+                self.offer(block_range, spectrum, Match { millionths, matched_peaks }, options);
                 needed = self.needed_by(label.peptide, options);
             }
         }
@@ -90,21 +91,21 @@ impl<'a> Best<'a> {
     pub fn scan(
         &mut self,
         search: &mut Search<'a, '_, '_>,
-        stretch: &Stretch<'a>,
+        block_range: &BlockRange<'a>,
         query: &Peaks,
     ) -> Result<(), Stopped> {
         let mut outcome = Ok(());
-        let decoded = stretch.block.decode(|spectrum| {
-            outcome = outcome.and_then(|()| search.pace.spend(8));
-            let deposit = stretch.segment.deposit_of(spectrum.deposit);
-            if outcome.is_ok() && stretch.holds(spectrum.key) && search.scope.holds(deposit) {
+        let decoded = block_range.block.decode(|spectrum| {
+            outcome = outcome.and_then(|()| search.cancel_check.spend(8));
+            let deposit = block_range.segment.deposit_of(spectrum.deposit);
+            if outcome.is_ok() && block_range.holds(spectrum.key) && search.scope.holds(deposit) {
                 let found = score::cosine(query, spectrum.peaks, search.options.fragment);
                 if found.millionths >= self.threshold {
-                    self.offer(stretch, spectrum, found, search.options);
+                    self.offer(block_range, spectrum, found, search.options);
                 }
             }
         });
-        decoded.map_err(|damaged| stretch.report(damaged)).and(outcome)
+        decoded.map_err(|damaged| block_range.report(damaged)).and(outcome)
     }
 
     /// The least score with which a spectrum of this peptide could still enter.
@@ -118,14 +119,14 @@ impl<'a> Best<'a> {
 
     fn offer(
         &mut self,
-        stretch: &Stretch<'a>,
+        block_range: &BlockRange<'a>,
         spectrum: Prepared<'a, '_>,
         found: Match,
         options: &SearchOptions,
     ) {
         let Prepared { charge, precursor_mz, index, peptide, usi, .. } = spectrum;
         let Match { millionths: score, matched_peaks } = found;
-        let deposit = stretch.segment.deposit_of(spectrum.deposit);
+        let deposit = block_range.segment.deposit_of(spectrum.deposit);
         let hit = HitRef {
             score,
             lab: 0,

@@ -8,18 +8,18 @@ use std::ops::Range;
 
 use spectra::{Distinct, SearchOptions};
 
-use super::backlog::Backlog;
+use super::block_range::{BlockRange, both};
 use super::bounds::BOUND_UNIT;
 use super::pairs::{Pairs, Tag, first};
-use super::stretch::{Stretch, both};
+use super::prefetch_queue::PrefetchQueue;
 use super::vectors::{VECTOR, Vectors, Words};
 use crate::compact::posting::{Column, Posting};
 use crate::compact::{Label, ones};
 use crate::prefetch::{self, LINE};
 
-/// The groups that were chosen from one stretch.
+/// The groups that were chosen from one block range.
 pub(super) struct Part {
-    pub stretch: usize,
+    pub block_range: usize,
     pub groups: Range<usize>,
     /// Their pairs. The singles follow the columns.
     pub columns: Range<usize>,
@@ -47,38 +47,38 @@ impl Shortlist {
         self.groups[part.groups.clone()].iter().copied()
     }
 
-    /// Takes the next round's groups out of the leg, and asks for their columns. `all` has the
-    /// whole leg's pairs.
+    /// Takes the next round's groups out of the block group, and asks for their columns. `all` has
+    /// the whole block group's pairs.
     #[inline(always)]
     pub fn choose(
         &mut self,
         vectors: impl Vectors,
-        leg: &mut [Stretch<'_>],
+        block_group: &mut [BlockRange<'_>],
         (all, scratch): (&Pairs, &mut Pairs),
         (distinct, threshold): (Distinct, u32),
-        backlog: &mut Backlog,
+        prefetch_queue: &mut PrefetchQueue,
     ) {
         let least = (threshold / BOUND_UNIT).clamp(1, u16::MAX.into()) as u16;
-        let cut = self.find_cut(vectors, leg, distinct, least);
+        let cut = self.find_cut(vectors, block_group, distinct, least);
         (self.has_left_some, self.quota) = (cut > least, self.quota.saturating_mul(4));
         self.parts.clear();
         self.groups.clear();
         self.pairs.clear();
-        for (place, stretch) in leg.iter_mut().enumerate() {
-            let groups = both(stretch.groups, vectors.at_least(&stretch.bounds, cut));
+        for (place, block_range) in block_group.iter_mut().enumerate() {
+            let groups = both(block_range.groups, vectors.at_least(&block_range.bounds, cut));
             if groups == [0; _] {
                 continue;
             }
-            stretch.keep([!groups[0], !groups[1], !groups[2], !groups[3]]);
-            backlog.ask::<24>();
+            block_range.keep([!groups[0], !groups[1], !groups[2], !groups[3]]);
+            prefetch_queue.ask::<24>();
             scratch.clear();
             scratch.extend_selected(
                 vectors,
-                all.vectors(stretch.pairs.clone()),
+                all.vectors(block_range.pairs.clone()),
                 #[inline(always)]
                 |postings| vectors.of_groups(postings, &groups),
             );
-            backlog.ask::<24>();
+            prefetch_queue.ask::<24>();
             let (start, chosen) = (self.pairs.len(), scratch.vectors(0..scratch.len()));
             self.pairs.extend_selected(
                 vectors,
@@ -98,9 +98,13 @@ impl Shortlist {
             for (word, bits) in groups.into_iter().enumerate() {
                 self.groups.extend(ones(bits).map(|bit| (64 * word + bit) as u8));
             }
-            let part =
-                Part { stretch: place, groups: first_group..self.groups.len(), columns, singles };
-            self.ask_for_columns(vectors, stretch, &part, backlog);
+            let part = Part {
+                block_range: place,
+                groups: first_group..self.groups.len(),
+                columns,
+                singles,
+            };
+            self.prefetch_columns(vectors, block_range, &part, prefetch_queue);
             self.parts.push(part);
         }
     }
@@ -110,19 +114,19 @@ impl Shortlist {
     fn find_cut(
         &self,
         vectors: impl Vectors,
-        leg: &[Stretch<'_>],
+        block_group: &[BlockRange<'_>],
         distinct: Distinct,
         least: u16,
     ) -> u16 {
         let (mut low, mut high) = (least, u16::MAX);
-        let mut reaching_low = count_reaching(vectors, leg, distinct, least);
+        let mut reaching_low = count_reaching(vectors, block_group, distinct, least);
         if reaching_low / 2 <= self.quota {
             return least;
         }
         while reaching_low > self.quota + self.quota / 4 && high - low > 1 {
             // Most bounds are small.
             let middle = low + (high - low).div_ceil(3);
-            match count_reaching(vectors, leg, distinct, middle) {
+            match count_reaching(vectors, block_group, distinct, middle) {
                 reaching if reaching >= self.quota => (low, reaching_low) = (middle, reaching),
                 _ => high = middle,
             }
@@ -132,20 +136,20 @@ impl Shortlist {
 
     /// Asks too for the places of the groups' labels.
     #[inline(always)]
-    fn ask_for_columns(
+    fn prefetch_columns(
         &self,
         vectors: impl Vectors,
-        stretch: &Stretch<'_>,
+        block_range: &BlockRange<'_>,
         part: &Part,
-        backlog: &mut Backlog,
+        prefetch_queue: &mut PrefetchQueue,
     ) {
-        let starts = &stretch.block.head().labels;
-        self.groups_of(part).for_each(|group| backlog.push(&starts[group.into()..][..2]));
+        let starts = &block_range.block.head().labels;
+        self.groups_of(part).for_each(|group| prefetch_queue.push(&starts[group.into()..][..2]));
         let (pairs, columns) =
-            (self.pairs.vectors(part.columns.clone()), stretch.block.columns().0);
+            (self.pairs.vectors(part.columns.clone()), block_range.block.columns().0);
         let mut left = part.columns.len();
         for (postings, tags) in pairs.postings.iter().zip(pairs.tags) {
-            backlog.ask::<3>();
+            prefetch_queue.ask::<3>();
             let (mut first_lines, mut last_lines) = ([0; VECTOR], [0; VECTOR]);
             for nth in 0..VECTOR {
                 let start = Tag(tags[nth]).column(Posting(postings[nth]));
@@ -161,18 +165,23 @@ impl Shortlist {
             for (lines, kept) in [(first_lines, new_firsts), (last_lines, new_lasts & crosses)] {
                 let mut wanted = [0; VECTOR];
                 vectors.compress(&lines, kept, &mut wanted);
-                backlog.push_first_lines(columns, &wanted, kept.count_ones() as usize);
+                prefetch_queue.push_first_lines(columns, &wanted, kept.count_ones() as usize);
             }
             left = left.saturating_sub(VECTOR);
         }
     }
 
     #[inline(always)]
-    pub fn ask_for_labels(&self, leg: &[Stretch<'_>], backlog: &mut Backlog) {
+    pub fn prefetch_labels(
+        &self,
+        block_group: &[BlockRange<'_>],
+        prefetch_queue: &mut PrefetchQueue,
+    ) {
         for part in &self.parts {
             for group in self.groups_of(part) {
-                let bytes = leg[part.stretch].block.label_bytes(group).unwrap_or_default();
-                backlog.push_span::<4>(
+                let bytes =
+                    block_group[part.block_range].block.label_bytes(group).unwrap_or_default();
+                prefetch_queue.push_span::<4>(
                     prefetch::address_of(bytes),
                     bytes.len().max(Label::READ_BYTES),
                 );
@@ -184,15 +193,15 @@ impl Shortlist {
 #[inline(always)]
 fn count_reaching(
     vectors: impl Vectors,
-    leg: &[Stretch<'_>],
+    block_group: &[BlockRange<'_>],
     distinct: Distinct,
     bound: u16,
 ) -> u32 {
     let mut count = 0;
-    for stretch in leg.iter().filter(|stretch| stretch.groups != [0; _]) {
-        let mut reaching = both(stretch.groups, vectors.at_least(&stretch.bounds, bound));
+    for block_range in block_group.iter().filter(|block_range| block_range.groups != [0; _]) {
+        let mut reaching = both(block_range.groups, vectors.at_least(&block_range.bounds, bound));
         if distinct == Distinct::Peptide {
-            reaching = both(reaching, stretch.block.head().first_groups);
+            reaching = both(reaching, block_range.block.head().first_groups);
         }
         count += reaching.iter().map(|bits| bits.count_ones()).sum::<u32>();
     }

@@ -21,12 +21,12 @@ use crate::row::Row;
 use reach::Reach;
 pub(crate) use reach::bits;
 
-pub(crate) const SIFT_ROWS: usize = 16;
+pub(crate) const BOUND_ROWS: usize = 16;
 
 #[derive(Default)]
-pub(crate) struct Sifted {
+pub(crate) struct UpperBounds {
     /// For each row a score that it cannot exceed.
-    pub ceilings: [u32; SIFT_ROWS],
+    pub ceilings: [u32; BOUND_ROWS],
     /// A bit for each row whose ceiling is high enough.
     pub passed: u16,
 }
@@ -81,17 +81,22 @@ impl Matcher {
         self.scale = 1_000_100.0 / (self.reach.squared_norm.max(1) as f32).sqrt();
     }
 
-    /// Bounds up to [`SIFT_ROWS`] rows. `meanwhile` is called once for every two, to spread requests
-    /// to memory among the arithmetic.
+    /// Bounds up to [`BOUND_ROWS`] rows. `meanwhile` is called once for every two, to spread
+    /// requests to memory among the arithmetic.
     #[inline]
-    pub fn sift(&self, rows: &[Row], at_least: u32, meanwhile: impl FnMut()) -> Sifted {
-        assert!(rows.len() <= SIFT_ROWS);
+    pub fn upper_bounds(
+        &self,
+        rows: &[Row],
+        at_least: u32,
+        meanwhile: impl FnMut(),
+    ) -> UpperBounds {
+        assert!(rows.len() <= BOUND_ROWS);
         match &self.lookup {
-            Lookup::Portable(table) => table.sift(rows, self.scale, at_least, meanwhile),
+            Lookup::Portable(table) => table.upper_bounds(rows, self.scale, at_least, meanwhile),
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx2(tables) => tables.sift(rows, self.scale, at_least, meanwhile),
+            Lookup::Avx2(tables) => tables.upper_bounds(rows, self.scale, at_least, meanwhile),
             #[cfg(target_arch = "x86_64")]
-            Lookup::Avx512(tables) => tables.sift(rows, self.scale, at_least, meanwhile),
+            Lookup::Avx512(tables) => tables.upper_bounds(rows, self.scale, at_least, meanwhile),
         }
     }
 

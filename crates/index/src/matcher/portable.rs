@@ -3,7 +3,7 @@
 use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, MAX_PEAKS, MAX_POSITION, PackedQuery};
 
-use super::Sifted;
+use super::UpperBounds;
 use super::reach::{Reach, SLOTS};
 use crate::row::{Row, cell_of};
 
@@ -80,15 +80,15 @@ impl Table {
     }
 
     #[inline(always)]
-    pub fn sift(
+    pub fn upper_bounds(
         &self,
         rows: &[Row],
         scale: f32,
         at_least: u32,
         mut meanwhile: impl FnMut(),
-    ) -> Sifted {
-        let mut sifted = Sifted::default();
-        for (nth, (row, ceiling)) in rows.iter().zip(&mut sifted.ceilings).enumerate() {
+    ) -> UpperBounds {
+        let mut bounded = UpperBounds::default();
+        for (nth, (row, ceiling)) in rows.iter().zip(&mut bounded.ceilings).enumerate() {
             if nth % 2 == 0 {
                 meanwhile();
             }
@@ -99,9 +99,9 @@ impl Table {
             let bound =
                 (dot as f32 * scale / (row.squared_norm().max(1) as f32).sqrt() + 0.75) as u32;
             *ceiling = if row.is_outsize() { PERFECT } else { bound };
-            sifted.passed |= u16::from(*ceiling >= at_least) << nth;
+            bounded.passed |= u16::from(*ceiling >= at_least) << nth;
         }
-        sifted
+        bounded
     }
 
     /// The greedy dot product, and its number of pairs.

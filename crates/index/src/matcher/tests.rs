@@ -71,7 +71,7 @@ proptest! {
                 prop_assert_eq!(&row.peaks(), library);
                 prop_assert_eq!(matcher.score(&row), right);
                 let rows = [Row::pack(&Peaks::default()), row, row];
-                let Sifted { ceilings, passed } = matcher.sift(&rows, right.millionths, || ());
+                let UpperBounds { ceilings, passed } = matcher.upper_bounds(&rows, right.millionths, || ());
                 prop_assert!(ceilings[0] == 0 && ceilings[1] >= right.millionths);
                 prop_assert_eq!(passed >> 1, 0b11);
                 prop_assert_eq!(ceilings[1], ceilings[2]);

@@ -78,12 +78,12 @@ impl Keys {
     }
 
     #[inline]
-    pub fn ask_for_bucket(&self, key: u32) {
+    pub fn prefetch_bucket(&self, key: u32) {
         prefetch::start(self.start(key));
     }
 
     #[inline]
-    pub fn ask_for_keys(&self, key: u32) {
+    pub fn prefetch_keys(&self, key: u32) {
         prefetch::whole(self.first_stride(key).1);
     }
 

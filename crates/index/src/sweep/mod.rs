@@ -1,10 +1,10 @@
 //! The kernel for thin labs: every candidate's row is read, and read quickly.
 //!
 //! With a few dozen candidates a query, no index can skip enough to pay for its own cache misses.
-//! What matters is never to wait for memory, so a frame's probes pass through a pipeline, and each
+//! What matters is never to wait for memory, so a frame's queries pass through a pipeline, and each
 //! stage asks for what the next will read:
 //!
-//! 1. [`spans`] finds the candidates of a few hundred probes at once.
+//! 1. [`spans`] finds the candidates of a few hundred queries at once.
 //! 2. *Sift*: each row gets a ceiling, and those that reach the threshold become contenders. The
 //!    best of them are scored at once, while the query is still loaded.
 //! 3. The contenders' labels say where their peptides are.
@@ -19,16 +19,16 @@ use spectra::{HitRef, SearchOptions};
 
 use spans::{Locator, ReadAhead, Span};
 
-use crate::matcher::{Matcher, SIFT_ROWS, Sifted, bits};
-use crate::pace::Pace;
+use crate::cancel_check::CancelCheck;
+use crate::matcher::{BOUND_ROWS, Matcher, UpperBounds, bits};
 use crate::prefetch;
 use crate::ranking::Ranking;
 use crate::rows::Record;
 use crate::segment::Segment;
-use crate::{Probe, Scope, Snapshot, Stopped};
+use crate::{IndexQuery, Scope, Snapshot, Stopped};
 
-const PROBES_AT_ONCE: usize = 256;
-/// Probes between a request to memory and the stage that needs the reply.
+const QUERIES_AT_ONCE: usize = 256;
+/// Queries between a request to memory and the stage that needs the reply.
 const LAG: usize = 3;
 const IN_FLIGHT: usize = (2 * LAG + 1).next_power_of_two();
 /// A wide window settles its contenders whenever it has this many, which also raises its threshold.
@@ -40,20 +40,20 @@ pub(crate) struct Sweep {
     matcher: Box<Matcher>,
 }
 
-/// What the probes of one search share.
-struct Job<'a, 'pace> {
+/// What the queries of one search share.
+struct Job<'a, 'cancel_check> {
     scope: Scope<'a>,
     options: &'a SearchOptions,
-    probes: &'a [Probe<'a>],
-    pace: &'a mut Pace<'pace>,
+    index_queries: &'a [IndexQuery<'a>],
+    cancel_check: &'a mut CancelCheck<'cancel_check>,
     matcher: &'a mut Matcher,
-    /// The place of the probe that the matcher holds.
+    /// The place of the query that the matcher holds.
     loaded: Option<usize>,
 }
 
-/// One probe on its way through the pipeline.
+/// One query on its way through the pipeline.
 #[derive(Default)]
-struct Flight<'a> {
+struct SweepState<'a> {
     place: usize,
     threshold: u32,
     best: Ranking<'a>,
@@ -78,35 +78,42 @@ impl Sweep {
         snapshot: &'a Snapshot,
         scope: Scope<'_>,
         options: &SearchOptions,
-        probes: &[Probe<'_>],
-        pace: &mut Pace<'_>,
+        index_queries: &[IndexQuery<'_>],
+        cancel_check: &mut CancelCheck<'_>,
         mut emit: impl FnMut(usize, HitRef<'a>),
     ) -> Result<(), Stopped> {
-        let job =
-            &mut Job { scope, options, probes, pace, matcher: &mut self.matcher, loaded: None };
-        let mut flights: [Flight<'_>; IN_FLIGHT] = Default::default();
-        // Counts the probes that may have hits; the others never take a flight.
+        let job = &mut Job {
+            scope,
+            options,
+            index_queries,
+            cancel_check,
+            matcher: &mut self.matcher,
+            loaded: None,
+        };
+        let mut sweep_states: [SweepState<'_>; IN_FLIGHT] = Default::default();
+        // Counts the queries that may have hits; the others never take a state.
         let mut launched = 0;
         let mut spans = Vec::new();
-        for first in (0..probes.len()).step_by(PROBES_AT_ONCE) {
-            job.pace.spend(PROBES_AT_ONCE as u32)?;
-            let places = first..probes.len().min(first + PROBES_AT_ONCE);
-            self.locator.locate(snapshot, options, probes, places, &mut spans);
+        for first in (0..index_queries.len()).step_by(QUERIES_AT_ONCE) {
+            job.cancel_check.spend(QUERIES_AT_ONCE as u32)?;
+            let places = first..index_queries.len().min(first + QUERIES_AT_ONCE);
+            self.locator.locate(snapshot, options, index_queries, places, &mut spans);
             let mut ahead = ReadAhead::new(&spans);
-            for spans in spans.chunk_by(|a, b| a.probe == b.probe) {
-                let flight = &mut flights[launched % IN_FLIGHT];
-                flight.sift(job, spans, &mut ahead)?;
+            for spans in spans.chunk_by(|a, b| a.index_query == b.index_query) {
+                let sweep_state = &mut sweep_states[launched % IN_FLIGHT];
+                sweep_state.upper_bounds(job, spans, &mut ahead)?;
                 ahead.gain();
-                if flight.contenders.is_empty() && flight.best.len() == 0 {
+                if sweep_state.contenders.is_empty() && sweep_state.best.len() == 0 {
                     continue;
                 }
-                flights[(launched + IN_FLIGHT - LAG) % IN_FLIGHT].ask_for_peptides(options);
-                flights[(launched + IN_FLIGHT - 2 * LAG) % IN_FLIGHT].finish(job, &mut emit)?;
+                sweep_states[(launched + IN_FLIGHT - LAG) % IN_FLIGHT].prefetch_peptides(options);
+                sweep_states[(launched + IN_FLIGHT - 2 * LAG) % IN_FLIGHT]
+                    .finish(job, &mut emit)?;
                 launched += 1;
             }
         }
-        flights.iter().for_each(|flight| flight.ask_for_peptides(options));
-        flights.iter_mut().try_for_each(|flight| flight.finish(job, &mut emit))
+        sweep_states.iter().for_each(|sweep_state| sweep_state.prefetch_peptides(options));
+        sweep_states.iter_mut().try_for_each(|sweep_state| sweep_state.finish(job, &mut emit))
     }
 }
 
@@ -114,31 +121,33 @@ impl Job<'_, '_> {
     #[inline]
     fn matcher_for(&mut self, place: usize) -> &Matcher {
         if self.loaded.replace(place) != Some(place) {
-            self.matcher.load(self.probes[place].query, self.options.fragment);
+            self.matcher.load(self.index_queries[place].query, self.options.fragment);
         }
         self.matcher
     }
 }
 
-impl<'a> Flight<'a> {
-    fn sift(
+impl<'a> SweepState<'a> {
+    fn upper_bounds(
         &mut self,
         job: &mut Job<'_, '_>,
         spans: &[Span<'a>],
         ahead: &mut ReadAhead<'_>,
     ) -> Result<(), Stopped> {
-        self.place = spans[0].probe;
+        self.place = spans[0].index_query;
         ahead.gain();
-        self.threshold = job.probes[self.place].threshold.max(job.options.floor);
+        self.threshold = job.index_queries[self.place].threshold.max(job.options.floor);
         for span in spans {
             let mut left = span.places.clone();
             while !left.is_empty() {
-                let (block, rows) = span.take(&mut left, SIFT_ROWS);
-                job.pace.spend(1)?;
+                let (block, rows) = span.take(&mut left, BOUND_ROWS);
+                job.cancel_check.spend(1)?;
                 ahead.top_up();
                 let matcher = job.matcher_for(self.place);
-                let Sifted { ceilings, passed } =
-                    matcher.sift(&block.rows()[rows.clone()], self.threshold, || ahead.advance());
+                let UpperBounds { ceilings, passed } =
+                    matcher.upper_bounds(&block.rows()[rows.clone()], self.threshold, || {
+                        ahead.advance()
+                    });
                 for nth in bits(passed.into()) {
                     let found = Match { millionths: ceilings[nth], matched_peaks: 0 };
                     let record = block.record(rows.start + nth);
@@ -146,7 +155,7 @@ impl<'a> Flight<'a> {
                 }
                 if self.contenders.len() >= MAX_CONTENDERS {
                     self.score_the_best(job, ahead)?;
-                    self.ask_for_peptides(job.options);
+                    self.prefetch_peptides(job.options);
                     self.settle(job)?;
                 }
             }
@@ -164,9 +173,9 @@ impl<'a> Flight<'a> {
         if self.contenders.len() > scored {
             self.contenders.sort_unstable_by_key(|contender| Reverse(contender.found.millionths));
         }
-        job.pace.spend(self.contenders.len().min(scored) as u32)?;
-        let (favourites, matcher) = (favourites(job.options), job.matcher_for(self.place));
-        for (nth, contender) in self.contenders.iter_mut().take(favourites).enumerate() {
+        job.cancel_check.spend(self.contenders.len().min(scored) as u32)?;
+        let (prefetched, matcher) = (prefetched(job.options), job.matcher_for(self.place));
+        for (nth, contender) in self.contenders.iter_mut().take(prefetched).enumerate() {
             prefetch::whole(contender.record.label);
             if nth < scored {
                 ahead.gain();
@@ -176,8 +185,8 @@ impl<'a> Flight<'a> {
         Ok(())
     }
 
-    fn ask_for_peptides(&self, options: &SearchOptions) {
-        for Contender { record, .. } in self.contenders.iter().take(favourites(options)) {
+    fn prefetch_peptides(&self, options: &SearchOptions) {
+        for Contender { record, .. } in self.contenders.iter().take(prefetched(options)) {
             let start = record.annotations.as_ptr().addr() + record.label.annotation as usize;
             [start, start + USUAL_ANNOTATION].into_iter().for_each(prefetch::line);
         }
@@ -186,7 +195,7 @@ impl<'a> Flight<'a> {
     fn settle(&mut self, job: &mut Job<'_, '_>) -> Result<(), Stopped> {
         for Contender { mut found, segment, record } in self.contenders.drain(..) {
             if found.matched_peaks == 0 && found.millionths >= self.threshold {
-                job.pace.spend(1)?;
+                job.cancel_check.spend(1)?;
                 found = job.matcher_for(self.place).score(record.row);
             }
             if found.millionths < self.threshold {
@@ -205,7 +214,7 @@ impl<'a> Flight<'a> {
         Ok(())
     }
 
-    /// Does nothing to a flight that holds no probe.
+    /// Does nothing to a state that holds no query.
     fn finish(
         &mut self,
         job: &mut Job<'_, '_>,
@@ -217,6 +226,6 @@ impl<'a> Flight<'a> {
     }
 }
 
-fn favourites(options: &SearchOptions) -> usize {
+fn prefetched(options: &SearchOptions) -> usize {
     3 * usize::from(options.k)
 }

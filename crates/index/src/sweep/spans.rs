@@ -4,22 +4,22 @@ use std::ops::{Range, RangeInclusive};
 
 use spectra::SearchOptions;
 
-use crate::matcher::SIFT_ROWS;
+use crate::matcher::BOUND_ROWS;
 use crate::prefetch;
 use crate::row::Row;
 use crate::rows::{BLOCK_ROWS, Block, Keys, Table};
 use crate::segment::Segment;
 use crate::window::Windows;
-use crate::{Probe, Snapshot};
+use crate::{IndexQuery, Snapshot};
 
 /// Rows that have been asked for and not yet read: enough to cover one trip to memory, and at
 /// most twice this.
 const ROWS_AHEAD: usize = 40;
 const QUEUE: usize = 256;
 
-/// The rows of one segment and one charge that lie in one window of a probe.
+/// The rows of one segment and one charge that lie in one window of a query.
 pub(super) struct Span<'a> {
-    pub probe: usize,
+    pub index_query: usize,
     pub segment: &'a Segment,
     table: &'a Table,
     body: &'a [u8],
@@ -47,26 +47,34 @@ pub(super) struct Locator {
 }
 
 impl Locator {
-    /// Replaces `spans` with those of the probes at `places`, in order of probe. None is empty.
+    /// Replaces `spans` with those of the queries at `places`, in order of query. None is empty.
     pub fn locate<'a>(
         &mut self,
         snapshot: &'a Snapshot,
         options: &SearchOptions,
-        probes: &[Probe<'_>],
+        index_queries: &[IndexQuery<'_>],
         places: Range<usize>,
         spans: &mut Vec<Span<'a>>,
     ) {
         spans.clear();
         spans.reserve(places.len() * snapshot.layers().len());
-        for probe in places {
-            let query = probes[probe].query;
+        for index_query in places {
+            let query = index_queries[index_query].query;
             let mut add = |charge, keys: RangeInclusive<u32>| {
                 for (segment, keys) in snapshot.row_segments(charge, &keys) {
                     let window = [*keys.start(), keys.end().saturating_add(1)];
                     let Some((table, body)) = segment.rows() else { continue };
                     let Some(keys) = table.keys_of(charge) else { continue };
-                    window.into_iter().for_each(|key| keys.ask_for_bucket(key));
-                    spans.push(Span { probe, segment, table, body, keys, window, places: 0..0 });
+                    window.into_iter().for_each(|key| keys.prefetch_bucket(key));
+                    spans.push(Span {
+                        index_query,
+                        segment,
+                        table,
+                        body,
+                        keys,
+                        window,
+                        places: 0..0,
+                    });
                 }
             };
             let (key, charge) = (query.key(), query.charge());
@@ -79,7 +87,7 @@ impl Locator {
             }
         }
         for span in &*spans {
-            span.window.into_iter().for_each(|key| span.keys.ask_for_keys(key));
+            span.window.into_iter().for_each(|key| span.keys.prefetch_keys(key));
         }
         // Whether a span is empty is a coin's toss, so it moves a count and takes no branch.
         let mut kept = 0;
@@ -122,18 +130,18 @@ impl<'a> ReadAhead<'a> {
     /// Queues enough for one sift, so that [`Self::advance`] needs no branch.
     #[inline]
     pub fn top_up(&mut self) {
-        if self.queued < self.asked + SIFT_ROWS {
+        if self.queued < self.asked + BOUND_ROWS {
             self.refill();
         }
     }
 
     fn refill(&mut self) {
-        while self.queued + SIFT_ROWS < self.asked + QUEUE
+        while self.queued + BOUND_ROWS < self.asked + QUEUE
             && let Some(span) = self.spans.first()
         {
-            let (block, rows) = span.take(&mut self.places, SIFT_ROWS);
+            let (block, rows) = span.take(&mut self.places, BOUND_ROWS);
             let first = block.rows()[rows.start..].as_ptr().addr();
-            for nth in 0..SIFT_ROWS {
+            for nth in 0..BOUND_ROWS {
                 self.queue[(self.queued + nth) % QUEUE] = first + nth * size_of::<Row>();
             }
             // A sift takes rows in twos, and this must keep in step.

@@ -5,7 +5,7 @@ use rand::prelude::*;
 use spectra::{
     Distinct, FragmentTolerance, HitRef, PackedQuery, PrecursorTolerance, SearchOptions,
 };
-use spectramesh_index::{Index, Probe, Scope, Searcher, Simd, Stopped, Tuning};
+use spectramesh_index::{Index, IndexQuery, Scope, Searcher, Simd, Stopped, Tuning};
 
 use crate::fixture::{BruteForce, Chemistry, install, pack, search};
 
@@ -59,8 +59,8 @@ fn check_a_lab(seed: u64) {
 
     let (snapshot, brute_force, mut searchers) =
         (index.snapshot(), BruteForce::new(&deposits), searchers());
-    // The last frame may hold more probes than can be in flight at once.
-    for max_probes in [4, 4, 24] {
+    // The last frame may hold more queries than can be in flight at once.
+    for max_queries in [4, 4, 24] {
         let options = random_options(&mut chemistry.random);
         let scopes =
             [(0, 4, &[][..]), (0, 4, &[]), (0, 3, &[]), (0, 4, &[3, 1]), (1, 3, &[]), (2, 4, &[3])];
@@ -73,7 +73,7 @@ fn check_a_lab(seed: u64) {
             assert_eq!(snapshot.count_peptide(peptide.as_bytes(), scope, || true), Ok(expected));
         }
         let (mut queries, mut expected) = (Vec::new(), Vec::new());
-        for _ in 0..chemistry.random.random_range(1..max_probes) {
+        for _ in 0..chemistry.random.random_range(1..max_queries) {
             let query = chemistry.query();
             let candidates = brute_force.candidates(&options, &query).count() as u64;
             assert_eq!(snapshot.candidates(&options, query.key, query.charge), candidates);
@@ -117,12 +117,15 @@ fn a_query_with_peaks_out_of_order_does_no_harm() {
             let mut bytes = pack(&query);
             // The low halves of the positions, and the weights.
             chemistry.random.fill(&mut bytes[7..][..3 * query.peaks.len()]);
-            let probes = [Probe { query: PackedQuery::split(&bytes).unwrap().0, threshold: 0 }];
+            let index_queries =
+                [IndexQuery { query: PackedQuery::split(&bytes).unwrap().0, threshold: 0 }];
             for searcher in &mut searchers {
                 let (snapshot, mut hits) = (index.snapshot(), 0);
                 let count = |_, _: HitRef<'_>| hits += 1;
                 let scope = Scope::EVERYTHING;
-                searcher.search(&snapshot, scope, &options, &probes, &mut || true, count).unwrap();
+                searcher
+                    .search(&snapshot, scope, &options, &index_queries, &mut || true, count)
+                    .unwrap();
                 assert!(hits <= options.k);
             }
         }
@@ -144,7 +147,8 @@ fn a_costly_query_stops_when_told_and_leaves_nothing_behind() {
     let mut queries = std::iter::repeat_with(|| chemistry.query())
         .filter(|query| query.charge == 0 && query.peaks.len() > 20);
     let (packed, next_query) = (pack(&queries.next().unwrap()), queries.next().unwrap());
-    let probes = [Probe { query: PackedQuery::split(&packed).unwrap().0, threshold: 0 }];
+    let index_queries =
+        [IndexQuery { query: PackedQuery::split(&packed).unwrap().0, threshold: 0 }];
     let expected = BruteForce::new(&deposits).search(Scope::EVERYTHING, &options, &next_query);
 
     let pairings = |snapshot| searchers().into_iter().map(move |searcher| (snapshot, searcher));
@@ -152,8 +156,14 @@ fn a_costly_query_stops_when_told_and_leaves_nothing_behind() {
         let mut answers = [true, true, false].into_iter();
         let keep_going = &mut || answers.next().expect("no question after a no");
         let emit = |_, hit: HitRef<'_>| panic!("half a search emitted {hit:?}");
-        let outcome =
-            searcher.search(snapshot, Scope::EVERYTHING, &options, &probes, keep_going, emit);
+        let outcome = searcher.search(
+            snapshot,
+            Scope::EVERYTHING,
+            &options,
+            &index_queries,
+            keep_going,
+            emit,
+        );
         assert_eq!(outcome, Err(Stopped));
         let queries = [(next_query.clone(), 0)];
         let hits = search(&mut searcher, snapshot, Scope::EVERYTHING, &options, &queries);

@@ -7,7 +7,7 @@ use rand::prelude::*;
 use spectra::{
     Distinct, Entry, FragmentTolerance, HitRef, PackedQuery, Query, SearchOptions, Spectrum,
 };
-use spectramesh_index::{Index, Probe, Scope, Tuning};
+use spectramesh_index::{Index, IndexQuery, Scope, Tuning};
 
 use crate::exactness::{random_options, searchers};
 use crate::fixture::{BruteForce, Chemistry, install, pack, search};
@@ -45,15 +45,15 @@ fn assert_exact(entries: Vec<Entry>, other_query: &Spectrum) {
             let expected = brute_force.search(Scope::EVERYTHING, &options, query);
             assert!(!expected.is_empty());
             for searcher in &mut searchers() {
-                let probes = [(query.clone(), 0)];
-                let hits = search(searcher, &snapshot, Scope::EVERYTHING, &options, &probes);
+                let index_queries = [(query.clone(), 0)];
+                let hits = search(searcher, &snapshot, Scope::EVERYTHING, &options, &index_queries);
                 assert_eq!(hits[0], expected, "{options:?}");
             }
         }
     }
 }
 
-/// They fill several legs of blocks, and every one ties with every other.
+/// They fill several block groups, and every one ties with every other.
 #[test]
 fn copies_of_one_spectrum() {
     let random = &mut StdRng::seed_from_u64(1);
@@ -107,7 +107,8 @@ fn no_bytes_of_a_compact_segment_crash_a_search_or_forge_a_hit() {
         files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
 
         let (options, query) = (random_options(random), pack(&chemistry.query()));
-        let probes = [Probe { query: PackedQuery::split(&query).unwrap().0, threshold: 0 }];
+        let index_queries =
+            [IndexQuery { query: PackedQuery::split(&query).unwrap().0, threshold: 0 }];
         let snapshot = compact_index(dir.path()).snapshot();
         for searcher in &mut searchers {
             let check = |_, hit: HitRef<'_>| {
@@ -118,7 +119,10 @@ fn no_bytes_of_a_compact_segment_crash_a_search_or_forge_a_hit() {
                 hits += 1;
             };
             let scope = Scope::EVERYTHING;
-            if searcher.search(&snapshot, scope, &options, &probes, &mut || true, check).is_err() {
+            if searcher
+                .search(&snapshot, scope, &options, &index_queries, &mut || true, check)
+                .is_err()
+            {
                 assert!(snapshot.is_damaged());
                 stops += 1;
             }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use rand::prelude::*;
 use spectra::{Distinct, Entry, Hit, HitRef, PackedQuery, Query, SearchOptions, Spectrum, score};
-use spectramesh_index::{Index, Probe, Scope, Searcher, Snapshot};
+use spectramesh_index::{Index, IndexQuery, Scope, Searcher, Snapshot};
 
 /// Few peptides, in a narrow band of precursors, with fragments close enough to compete for a
 /// partner: windows are crowded, and ties are common.
@@ -107,15 +107,15 @@ pub fn search(
     queries: &[(Query, u32)],
 ) -> Vec<Vec<Hit>> {
     let packed: Vec<_> = queries.iter().map(|(query, _)| pack(query)).collect();
-    let probes: Vec<_> = (packed.iter().zip(queries))
-        .map(|(bytes, &(_, threshold))| Probe {
+    let index_queries: Vec<_> = (packed.iter().zip(queries))
+        .map(|(bytes, &(_, threshold))| IndexQuery {
             query: PackedQuery::split(bytes).unwrap().0,
             threshold,
         })
         .collect();
     let mut hits = vec![Vec::new(); queries.len()];
-    let emit = |probe: usize, hit: HitRef<'_>| hits[probe].push(hit.into());
-    searcher.search(snapshot, scope, options, &probes, &mut || true, emit).unwrap();
+    let emit = |index_query: usize, hit: HitRef<'_>| hits[index_query].push(hit.into());
+    searcher.search(snapshot, scope, options, &index_queries, &mut || true, emit).unwrap();
     hits
 }
 

@@ -1,8 +1,8 @@
-//! A probe and its options come off the wire. Whatever they hold, a search ends without harm.
+//! A query and its options come off the wire. Whatever they hold, a search ends without harm.
 
 use rand::prelude::*;
 use spectra::{FragmentTolerance, HitRef, PackedQuery, PrecursorTolerance, SearchOptions};
-use spectramesh_index::{Index, Probe, Scope, Tuning};
+use spectramesh_index::{Index, IndexQuery, Scope, Tuning};
 
 use crate::exactness::searchers;
 use crate::fixture::{Chemistry, install, pack};
@@ -25,7 +25,7 @@ fn wild_options(random: &mut StdRng) -> SearchOptions {
 }
 
 #[test]
-fn damaged_probes_and_wild_options_do_no_harm() {
+fn damaged_queries_and_wild_options_do_no_harm() {
     for seed in 0..12 {
         let mut chemistry = Chemistry::new(seed);
         let dir = tempfile::tempdir().unwrap();
@@ -46,7 +46,8 @@ fn damaged_probes_and_wild_options_do_no_harm() {
                 }
             }
             let threshold = *[0, 0, 300_000, 0xff_ffff].choose(random).unwrap();
-            let probes = [Probe { query: PackedQuery::split(&bytes).unwrap().0, threshold }];
+            let index_queries =
+                [IndexQuery { query: PackedQuery::split(&bytes).unwrap().0, threshold }];
             let options = wild_options(random);
             for searcher in &mut searchers {
                 let mut hits = 0;
@@ -58,7 +59,7 @@ fn damaged_probes_and_wild_options_do_no_harm() {
                     &snapshot,
                     Scope::EVERYTHING,
                     &options,
-                    &probes,
+                    &index_queries,
                     &mut || true,
                     emit,
                 );

@@ -32,12 +32,12 @@ pub fn read(path: &Path) -> Usage {
 
 fn write(path: &Path, usage: &Usage) -> io::Result<()> {
     let body = postcard::to_stdvec(&(VERSION, usage)).map_err(io::Error::other)?;
-    let draft = path.with_extension("draft");
-    let mut file = File::create(&draft)?;
+    let temp_file = path.with_extension("draft");
+    let mut file = File::create(&temp_file)?;
     file.write_all(&[blake3::hash(&body).as_bytes(), &body[..]].concat())?;
     // A power cut must leave the old file or the new one, and not an empty one.
     file.sync_data()?;
-    fs::rename(draft, path)
+    fs::rename(temp_file, path)
 }
 
 impl AccessStore {

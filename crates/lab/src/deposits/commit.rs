@@ -27,9 +27,9 @@ use crate::store::{DepositStore, MAX_UNCOMMITTED};
 /// How long the repair leaves a deposit to the request that brought it, on whichever node.
 const GRACE: Duration = Duration::from_secs(10);
 /// How long a deposit waits for a node that has just booted.
-const BOOT_PATIENCE: Duration = Duration::from_secs(3);
+const BOOT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long it waits for this node to check its records, after the directory has restarted.
-pub const DIRECTORY_PATIENCE: Duration = Duration::from_secs(5);
+pub const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Saved {
     pub receipt: DepositReceipt,
@@ -42,7 +42,7 @@ impl DepositStore {
     pub(crate) async fn admit(self: &Arc<Self>) -> Result<(), DepositError> {
         self.refuse_if_left()?;
         let mut is_open = self.is_open.subscribe();
-        if timeout(BOOT_PATIENCE, is_open.wait_for(|is_open| *is_open)).await.is_err() {
+        if timeout(BOOT_TIMEOUT, is_open.wait_for(|is_open| *is_open)).await.is_err() {
             return Err(DepositError::NotReconciled);
         }
         if self.state().uncommitted.len() >= MAX_UNCOMMITTED {
@@ -133,7 +133,7 @@ impl DepositStore {
         loop {
             self.refuse_if_left()?;
             let checked =
-                timeout(DIRECTORY_PATIENCE, eras.wait_for(|era| era.is_some() && *era != ended));
+                timeout(DIRECTORY_TIMEOUT, eras.wait_for(|era| era.is_some() && *era != ended));
             let era =
                 checked.await.ok().and_then(|era| *era.ok()?).ok_or(DepositError::NotReconciled)?;
             match change(self.directory.in_era(era)).await {

@@ -50,7 +50,7 @@ fn stage_by_rules(
     rules: PeptideRules,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let DepositRequest { name, skip_invalid, upload } = request;
-    let held = match library.secure(&upload.digest) {
+    let held = match library.verify_and_sync(&upload.digest) {
         Err(library::Error::Damaged(_)) => None,
         secured => Some(secured?),
     };

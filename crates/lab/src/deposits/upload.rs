@@ -10,7 +10,7 @@ use api::Problem;
 use axum::body::BodyDataStream;
 use axum::http::StatusCode;
 use futures::StreamExt;
-use library::{Digest, Draft};
+use library::{Digest, TempFile};
 
 use super::error::DepositError;
 use crate::store::DepositStore;
@@ -20,7 +20,7 @@ const WRITE_BYTES: usize = 256 << 10;
 
 pub struct Upload {
     pub digest: Digest,
-    pub file: Draft,
+    pub file: TempFile,
 }
 
 pub fn check_length(bytes: u64) -> Result<(), Problem> {
@@ -35,7 +35,8 @@ pub async fn receive(
     store: &Arc<DepositStore>,
     body: &mut BodyDataStream,
 ) -> Result<Upload, Problem> {
-    let mut file = store.blocking(|library| library.draft()).await.map_err(DepositError::from)?;
+    let mut file =
+        store.blocking(|library| library.temp_file()).await.map_err(DepositError::from)?;
     let mut hasher = Box::new(blake3::Hasher::new());
     loop {
         let bytes = next_bytes(body).await?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tokio::time::timeout;
 
-use super::commit::DIRECTORY_PATIENCE;
+use super::commit::DIRECTORY_TIMEOUT;
 use super::error::DepositError;
 use crate::store::DepositStore;
 use crate::{repair, replication};
@@ -33,7 +33,7 @@ impl DepositStore {
             }
             Ok::<_, DepositError>(())
         };
-        let Ok(outcome) = timeout(DIRECTORY_PATIENCE, is_known).await else {
+        let Ok(outcome) = timeout(DIRECTORY_TIMEOUT, is_known).await else {
             // The read may have been cut short between two steps.
             self.request_sync();
             return Err(DepositError::NotReconciled);

@@ -42,11 +42,11 @@ impl LedgerFile {
 
     pub fn replace(&mut self, facts: &[Fact]) -> io::Result<()> {
         self.is_whole = false;
-        let draft = self.path.with_extension("draft");
-        let mut file = File::create(&draft)?;
+        let temp_file = self.path.with_extension("draft");
+        let mut file = File::create(&temp_file)?;
         file.write_all(lines(facts).as_bytes())?;
         file.sync_data()?;
-        fs::rename(&draft, &self.path)?;
+        fs::rename(&temp_file, &self.path)?;
         File::open(self.path.with_file_name("."))?.sync_all()?;
         self.is_whole = true;
         Ok(())

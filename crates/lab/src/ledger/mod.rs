@@ -37,7 +37,7 @@ pub struct Extent {
 }
 
 impl Extent {
-    pub fn exceeds(&self, page: &directory::Ledger) -> bool {
+    pub fn exceeds(&self, page: &directory::DepositPage) -> bool {
         self.highest > page.count
             || !is_subset(&self.retired, &page.retired)
             || !is_subset(&self.withdrawn, &page.withdrawn)
@@ -202,7 +202,7 @@ impl Ledger {
     }
 
     /// Whether records 1 to the page's count, which must be here, are the directory's.
-    pub fn agrees_with(&self, page: &directory::Ledger) -> bool {
+    pub fn agrees_with(&self, page: &directory::DepositPage) -> bool {
         let digests = self.records.values().take(page.count as usize).map(|record| &record.digest);
         digests.fold([0; 32], |hash, digest| extend_running_hash(&hash, digest))
             == page.running_hash

@@ -59,7 +59,7 @@ async fn try_to_commit(store: &Arc<DepositStore>, digest: Digest) -> Result<(), 
     if is_moot(&store.state().ledger) {
         return Ok(());
     }
-    match store.blocking(move |library| library.secure(&digest)).await {
+    match store.blocking(move |library| library.verify_and_sync(&digest)).await {
         // If it has no record, nobody was told that it is saved. If it has, it will be found lost.
         Err(library::Error::Damaged(_)) => store.library.unstage(&digest),
         secured => {

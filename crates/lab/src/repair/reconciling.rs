@@ -165,7 +165,7 @@ async fn number_files(store: &Arc<DepositStore>, latest: &[(u32, [u8; 16])]) {
     for digest in committing::unrecorded(store) {
         if let Some(&(number, _)) = latest.iter().find(|(_, half)| digest.starts_with(half))
             && let Ok(Manifest { name, spectra, .. }) =
-                store.blocking(move |library| library.secure(&digest)).await
+                store.blocking(move |library| library.verify_and_sync(&digest)).await
         {
             let name = store.names.seal(&digest, &name);
             store.learn([RecordedDeposit { number, digest, name, spectra }]);

@@ -9,7 +9,7 @@ use spectra::Bins;
 use super::{DepositStore, committing};
 
 /// All that this node knows and `page` lacks. The two agree as far as the page goes.
-pub async fn missing_from(store: &Arc<DepositStore>, page: &directory::Ledger) -> Restoration {
+pub async fn missing_from(store: &Arc<DepositStore>, page: &directory::DepositPage) -> Restoration {
     let mut lost = Restoration { first: page.count + 1, ..Restoration::default() };
     let (highest, (retired, withdrawn)) = {
         let state = store.state();
@@ -61,7 +61,7 @@ async fn describe(store: &Arc<DepositStore>, record: RecordedDeposit) -> NewDepo
 async fn unrecorded(store: &Arc<DepositStore>) -> Vec<(Digest, Manifest)> {
     let digests = committing::unrecorded(store);
     let securing = store.blocking(move |library| {
-        let sound = |digest| Some((digest, library.secure(&digest).ok()?));
+        let sound = |digest| Some((digest, library.verify_and_sync(&digest).ok()?));
         digests.into_iter().filter_map(sound).collect::<Vec<_>>()
     });
     let mut files = securing.await;

@@ -11,7 +11,7 @@ use api::{PolicyChange, Problem};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::link::{Link, LinkError, Message, PATIENCE};
+use super::link::{Link, LinkError, Message, TIMEOUT};
 use super::{COMPARE_EVERY, Peer};
 use crate::access::{Cursor, PolicyVersion, VersionedPolicy};
 use crate::store::DepositStore;
@@ -101,7 +101,7 @@ impl DepositStore {
     ) -> Result<Vec<String>, Problem> {
         self.catch_up_on_access().await;
         let new = self.access.change(change).await?;
-        let push = |peer| timeout(PATIENCE, Peer::push_policy(peer, self, new.clone()));
+        let push = |peer| timeout(TIMEOUT, Peer::push_policy(peer, self, new.clone()));
         let saved = join_all(self.peers.iter().map(Arc::as_ref).map(push)).await;
         let saved: Vec<_> = saved.into_iter().map(|outcome| outcome.ok().flatten()).collect();
         // A later version may have been made without this change.

@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::access;
-use super::link::{Link, LinkError, Message, PATIENCE, Shared};
+use super::link::{Link, LinkError, Message, Shared, TIMEOUT};
 use crate::store::{DepositStore, MAX_UNCOMMITTED};
 
 const MAX_LINKS: usize = 128;
@@ -88,14 +88,14 @@ async fn keep(store: &Arc<DepositStore>, link: &mut Link, digest: Digest) -> Res
     if store.state().ledger.is_withdrawn(&digest) {
         return Err(LinkError::Withheld);
     }
-    if !link.while_working(secure(store, digest)).await? {
+    if !link.while_working(verify_and_sync(store, digest)).await? {
         if store.state().uncommitted.len() >= 2 * MAX_UNCOMMITTED {
             return Err(LinkError::connection("too many deposits are not yet committed"));
         }
         link.send(Message::Lacking).await?;
-        let first = link.receive(PATIENCE).await?;
+        let first = link.receive(TIMEOUT).await?;
         let copy = link.receive_file(store, first).await?;
-        link.while_working(store.adopt(digest, copy)).await?;
+        link.while_working(store.import(digest, copy)).await?;
     }
     link.send(Message::Kept).await
 }
@@ -105,19 +105,22 @@ async fn keep(store: &Arc<DepositStore>, link: &mut Link, digest: Digest) -> Res
 async fn may_send(store: &Arc<DepositStore>, digest: Digest) -> Result<bool, LinkError> {
     if store.library.holds(&digest) && !store.state().ledger.is_reconciled() {
         let mut era = store.era.subscribe();
-        let has_read = timeout(PATIENCE, era.wait_for(Option::is_some)).await.is_ok();
+        let has_read = timeout(TIMEOUT, era.wait_for(Option::is_some)).await.is_ok();
         has_read.then_some(()).ok_or(LinkError::Withheld)?;
     }
-    let is_held = secure(store, digest).await?;
+    let is_held = verify_and_sync(store, digest).await?;
     if store.state().ledger.is_withdrawn(&digest) { Err(LinkError::Withheld) } else { Ok(is_held) }
 }
 
 /// Whether the deposit is whole and durable here. The file's mere presence proves neither.
-async fn secure(store: &Arc<DepositStore>, digest: Digest) -> Result<bool, library::Error> {
+async fn verify_and_sync(
+    store: &Arc<DepositStore>,
+    digest: Digest,
+) -> Result<bool, library::Error> {
     if !store.library.holds(&digest) {
         return Ok(false);
     }
-    match store.blocking(move |library| library.secure(&digest)).await {
+    match store.blocking(move |library| library.verify_and_sync(&digest)).await {
         Err(library::Error::Damaged(_)) => {
             store.take_note_of(digest);
             Ok(false)

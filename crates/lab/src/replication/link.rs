@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use directory::RecordedDeposit;
-use library::{Digest, Draft};
+use library::{Digest, TempFile};
 use net::{Connection, FrameReceiver, FrameSender, Identity};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -23,7 +23,7 @@ const CHUNK_BYTES: u64 = 256 << 10;
 /// Room for the numbers of a lab that has withdrawn every deposit that it may record.
 const MAX_FRAME_BYTES: usize = 8 << 20;
 /// How long a peer may be silent when it owes a message.
-pub const PATIENCE: Duration = Duration::from_secs(3);
+pub const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -145,14 +145,14 @@ impl Link {
 
     pub async fn send(&self, message: Message) -> Result<(), LinkError> {
         // The receiver may be waiting for its disk.
-        let sent = timeout(PATIENCE * 4, self.sender.send(message.encode())).await;
+        let sent = timeout(TIMEOUT * 4, self.sender.send(message.encode())).await;
         sent.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)
     }
 
     /// The next message other than `Working`.
-    pub async fn receive(&mut self, patience: Duration) -> Result<Message, LinkError> {
+    pub async fn receive(&mut self, time_limit: Duration) -> Result<Message, LinkError> {
         loop {
-            let frame = timeout(patience, self.receiver.next()).await;
+            let frame = timeout(time_limit, self.receiver.next()).await;
             let frame = frame.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)?;
             match Message::decode(&frame.ok_or_else(|| LinkError::connection("it was closed"))?)? {
                 Message::Working => {}
@@ -163,14 +163,14 @@ impl Link {
 
     pub async fn request(&mut self, question: Message) -> Result<Message, LinkError> {
         self.send(question).await?;
-        self.receive(PATIENCE).await
+        self.receive(TIMEOUT).await
     }
 
     /// Keeps the peer waiting for as long as `work` takes, which for a large deposit is minutes.
     pub async fn while_working<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = std::pin::pin!(work);
         loop {
-            match timeout(PATIENCE / 3, &mut work).await {
+            match timeout(TIMEOUT / 3, &mut work).await {
                 Ok(outcome) => return outcome,
                 Err(_) => drop(self.sender.try_send(Message::Working.encode())),
             }
@@ -199,8 +199,8 @@ impl Link {
         &mut self,
         store: &Arc<DepositStore>,
         mut message: Message,
-    ) -> Result<Draft, LinkError> {
-        let mut file = store.blocking(|library| library.draft()).await?;
+    ) -> Result<TempFile, LinkError> {
+        let mut file = store.blocking(|library| library.temp_file()).await?;
         let mut length = 0;
         while let Message::Chunk(chunk) = message {
             length += chunk.len() as u64;
@@ -209,7 +209,7 @@ impl Link {
             }
             let write = store.blocking(move |_| file.append(&chunk).map(|()| file));
             file = self.while_working(write).await.map_err(library::Error::from)?;
-            message = self.receive(PATIENCE).await?;
+            message = self.receive(TIMEOUT).await?;
         }
         if message == Message::End { Ok(file) } else { Err(LinkError::Unexpected) }
     }

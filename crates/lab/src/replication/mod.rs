@@ -14,14 +14,14 @@ use std::time::Duration;
 use directory::RecordedDeposit;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use library::{Digest, Draft};
+use library::{Digest, TempFile};
 use net::{DualClockInstant, NetError, Service};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 pub use self::access::follow_access_forever;
 pub use self::answering::serve;
-use self::link::{Link, LinkError, Message, PATIENCE, Shared};
+use self::link::{Link, LinkError, Message, Shared, TIMEOUT};
 use crate::deposits::error::DepositError;
 use crate::store::DepositStore;
 
@@ -109,7 +109,7 @@ impl Peer {
         }
         if answer == Message::Lacking {
             link.send_file(store, digest).await?;
-            answer = link.receive(PATIENCE).await?;
+            answer = link.receive(TIMEOUT).await?;
         }
         (answer == Message::Kept).then(|| self.put_back(link)).ok_or(LinkError::Unexpected)
     }
@@ -129,9 +129,13 @@ impl Peer {
 }
 
 impl DepositStore {
-    async fn adopt(self: &Arc<Self>, digest: Digest, copy: Draft) -> Result<(), library::Error> {
+    async fn import(
+        self: &Arc<Self>,
+        digest: Digest,
+        copy: TempFile,
+    ) -> Result<(), library::Error> {
         let _turn = self.permits.importing.acquire().await;
-        self.blocking(move |library| library.adopt(digest, copy)).await?;
+        self.blocking(move |library| library.import(digest, copy)).await?;
         self.take_note_of(digest);
         Ok(())
     }

@@ -116,10 +116,10 @@ impl SearchLog {
         let path = self.folder.join(format!("day-{day:06}"));
         let mut rows = read_rows(&path);
         more.0.into_iter().for_each(|(researcher, row)| rows.add(&researcher, row));
-        let draft = self.folder.join("draft");
+        let temp_file = self.folder.join("draft");
         fs::create_dir_all(&self.folder)?;
-        fs::write(&draft, postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?)?;
-        fs::rename(draft, path)?;
+        fs::write(&temp_file, postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?)?;
+        fs::rename(temp_file, path)?;
         // By count and not by date, so that a jump of the clock erases nothing.
         self.latest_first().iter().skip(DAYS_KEPT as usize).try_for_each(fs::remove_file)
     }

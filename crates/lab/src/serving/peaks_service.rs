@@ -43,7 +43,7 @@ impl PeaksService {
         }
         let turn = self.turn.clone();
         tokio::spawn(async move {
-            if let Ok(_turn) = tokio::time::timeout(PeaksFetch::PATIENCE, turn.acquire()).await {
+            if let Ok(_turn) = tokio::time::timeout(PeaksFetch::TIMEOUT, turn.acquire()).await {
                 let _ = tokio::task::spawn_blocking(move || reply(show(fetch, &searchable))).await;
             }
         });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use index::{Probe, Scope, Searcher, Stopped};
+use index::{IndexQuery, Scope, Searcher, Stopped};
 use net::FrameSender;
 use parking_lot::Mutex;
 use search::{Hits, Outcome, Reason, Reply, Request, Up, wire};
@@ -108,12 +108,12 @@ impl SearchJob {
     }
 
     /// Searches some of the query entries, and sends the replies if they were the last. If
-    /// `patience` runs out first, it is as if nothing had been done.
+    /// `time_limit` runs out first, it is as if nothing had been done.
     pub fn search(
         &self,
         searcher: &mut Searcher,
         part: Range<usize>,
-        patience: Option<Duration>,
+        time_limit: Option<Duration>,
     ) -> Result<(), Stopped> {
         let started = Instant::now();
         let expiry =
@@ -127,11 +127,12 @@ impl SearchJob {
                 let entry = request.entries.pack().entry(place.into());
                 last_expiry = last_expiry.max(expiry(request));
                 owners.push((owner as usize, entry.number));
-                entries.push(Probe { query: entry.query, threshold: entry.threshold });
+                entries.push(IndexQuery { query: entry.query, threshold: entry.threshold });
             }
         }
 
-        let stop_at = patience.map_or(last_expiry, |patience| last_expiry.min(started + patience));
+        let stop_at =
+            time_limit.map_or(last_expiry, |time_limit| last_expiry.min(started + time_limit));
         let pin = self.requests[0].targets[0].pin;
         let without = &self.searchable.retired[..pin.retired as usize];
         let scope = Scope { after: pin.after, through: pin.deposits, without };

@@ -35,12 +35,12 @@ impl DepositStore {
         self.blocking(move |library| library.prepare(&digest, number)).await?;
 
         let installing = self.installing.lock().await;
-        let confirmed = self.blocking(move |library| library.confirm(&digest, number)).await;
-        if let Err(Error::Renumbered(_)) = confirmed {
+        let installed = self.blocking(move |library| library.install(&digest, number)).await;
+        if let Err(Error::Renumbered(_)) = installed {
             tracing::warn!(deposit = number, "the index disagrees with the directory; rebuilding");
             self.rebuild_index(&installing).await;
         }
-        confirmed?;
+        installed?;
         self.refresh_snapshot(&installing).await;
         let mut state = self.state();
         if self.library.holds(&digest) {

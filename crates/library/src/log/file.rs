@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, Entry};
 
 use super::block::{self, BlockEncoder};
-use crate::disk::Draft;
+use crate::disk::TempFile;
 use crate::format::VERSION;
 use crate::{Damage, Digest, Error};
 
@@ -46,19 +46,24 @@ pub fn frame(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> Vec<u8> {
 }
 
 pub struct DepositWriter {
-    draft: Draft,
+    temp_file: TempFile,
     pub digest: Digest,
     frames: u64,
     block: BlockEncoder,
 }
 
 impl DepositWriter {
-    pub fn new(draft: Draft, digest: Digest) -> io::Result<DepositWriter> {
-        DepositWriter::of_version(draft, digest, VERSION)
+    pub fn new(temp_file: TempFile, digest: Digest) -> io::Result<DepositWriter> {
+        DepositWriter::of_version(temp_file, digest, VERSION)
     }
 
-    pub fn of_version(draft: Draft, digest: Digest, version: u8) -> io::Result<DepositWriter> {
-        let mut writer = DepositWriter { draft, digest, frames: 0, block: BlockEncoder::default() };
+    pub fn of_version(
+        temp_file: TempFile,
+        digest: Digest,
+        version: u8,
+    ) -> io::Result<DepositWriter> {
+        let mut writer =
+            DepositWriter { temp_file, digest, frames: 0, block: BlockEncoder::default() };
         writer.write_frame(HEADER, &[MAGIC, &[version]].concat())?;
         Ok(writer)
     }
@@ -68,12 +73,12 @@ impl DepositWriter {
         if self.block.is_full() { self.write_block() } else { Ok(()) }
     }
 
-    pub fn finish(mut self, manifest: &Manifest) -> io::Result<Draft> {
+    pub fn finish(mut self, manifest: &Manifest) -> io::Result<TempFile> {
         if !self.block.is_empty() {
             self.write_block()?;
         }
         self.write_frame(MANIFEST, &postcard::to_stdvec(manifest).map_err(io::Error::other)?)?;
-        Ok(self.draft)
+        Ok(self.temp_file)
     }
 
     fn write_block(&mut self) -> io::Result<()> {
@@ -84,7 +89,7 @@ impl DepositWriter {
     fn write_frame(&mut self, kind: u8, payload: &[u8]) -> io::Result<()> {
         let frame = frame(&self.digest, self.frames, kind, payload);
         self.frames += 1;
-        self.draft.append(&frame)
+        self.temp_file.append(&frame)
     }
 }
 

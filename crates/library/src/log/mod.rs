@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use spectra::Entry;
 
-use crate::disk::{Disk, Draft};
+use crate::disk::{Disk, TempFile};
 use crate::{Damage, Digest, Error, Manifest, hex};
 
 const FILE_ENDING: &str = ".deposit";
@@ -63,7 +63,7 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     root: PathBuf,
     folder: PathBuf,
-    drafts: PathBuf,
+    temp_files: PathBuf,
     /// Never held during I/O, so that it may be taken on an async thread.
     files: Mutex<HashMap<Digest, Condition>>,
     /// Of the files that have been read.
@@ -75,10 +75,10 @@ pub struct Log {
 
 impl Log {
     pub fn open(disk: Arc<dyn Disk>, root: &Path) -> io::Result<Log> {
-        let (folder, drafts) = (root.join("log"), root.join("drafts"));
+        let (folder, temp_files) = (root.join("log"), root.join("drafts"));
         fs::create_dir_all(&folder)?;
-        fs::create_dir_all(&drafts)?;
-        for leftover in fs::read_dir(&drafts)? {
+        fs::create_dir_all(&temp_files)?;
+        for leftover in fs::read_dir(&temp_files)? {
             fs::remove_file(leftover?.path())?;
         }
         let mut files = HashMap::new();
@@ -88,15 +88,24 @@ impl Log {
         }
         let root = std::path::absolute(root)?;
         let (names, naming, is_rooted) = Default::default();
-        Ok(Log { disk, root, folder, drafts, files: Mutex::new(files), names, naming, is_rooted })
+        Ok(Log {
+            disk,
+            root,
+            folder,
+            temp_files,
+            files: Mutex::new(files),
+            names,
+            naming,
+            is_rooted,
+        })
     }
 
     pub fn path(&self, digest: &Digest) -> PathBuf {
         self.folder.join(hex(digest) + FILE_ENDING)
     }
 
-    pub fn draft(&self) -> io::Result<Draft> {
-        Draft::new(self.disk.clone(), &self.drafts)
+    pub fn temp_file(&self) -> io::Result<TempFile> {
+        TempFile::new(self.disk.clone(), &self.temp_files)
     }
 
     pub fn condition(&self, digest: &Digest) -> Option<Condition> {
@@ -125,12 +134,12 @@ impl Log {
         self.files.lock().unwrap().len()
     }
 
-    /// Makes a finished draft durable under its deposit's name.
-    pub fn commit(&self, draft: Draft, digest: &Digest) -> io::Result<()> {
-        draft.sync()?;
+    /// Makes a finished temporary file durable under its deposit's name.
+    pub fn commit(&self, temp_file: TempFile, digest: &Digest) -> io::Result<()> {
+        temp_file.sync()?;
         let _naming = self.naming.lock().unwrap();
         if self.condition(digest) != Some(Condition::Sound) {
-            draft.rename(&self.path(digest))?;
+            temp_file.rename(&self.path(digest))?;
         }
         // After a failure the name is not trusted: the next copy is renamed over it, and synced.
         self.sync_names()?;

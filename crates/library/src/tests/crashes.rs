@@ -68,7 +68,7 @@ fn a_full_disk_or_failed_sync_refuses_the_deposit_and_a_retry_saves_it() {
         let lab = Lab::new();
         stage(&lab.boot(), 1, SPECTRA).unwrap();
         let library = lab.boot();
-        library.confirm(&digest(1), 1).unwrap();
+        library.install(&digest(1), 1).unwrap();
         let before = searchable(&library);
 
         lab.disk.inject(Fault::FailOnce(step));
@@ -95,8 +95,8 @@ fn a_failed_second_copy_does_not_harm_the_first() {
 }
 
 #[test]
-fn a_file_that_a_killed_process_left_unsynced_is_secured_before_it_counts() {
-    for is_secured in [true, false] {
+fn a_file_that_a_killed_process_left_unsynced_is_synced_before_it_counts() {
+    for is_synced in [true, false] {
         let lab = Lab::new();
         // Just after the rename.
         lab.disk.inject(Fault::FailFrom(steps_of_a_deposit() - 3));
@@ -104,11 +104,11 @@ fn a_file_that_a_killed_process_left_unsynced_is_secured_before_it_counts() {
         lab.disk.inject(Fault::None);
         let library = lab.boot();
         assert!(library.holds(&digest(2)));
-        if is_secured {
-            library.secure(&digest(2)).unwrap();
+        if is_synced {
+            library.verify_and_sync(&digest(2)).unwrap();
         }
         drop(library);
-        assert_eq!(lab.survives_power_loss(&[2], false).is_ok(), is_secured);
+        assert_eq!(lab.survives_power_loss(&[2], false).is_ok(), is_synced);
     }
 }
 

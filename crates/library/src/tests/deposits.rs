@@ -20,14 +20,14 @@ fn every_peak_comes_back_after_a_restart() {
 }
 
 #[test]
-fn a_deposit_is_searchable_only_once_confirmed_and_only_once() {
+fn a_deposit_is_searchable_only_once_installed_and_only_once() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
     stage(&library, 1, 1).unwrap();
     assert_eq!(searchable(&library), 0);
-    library.confirm(&digest(1), 1).unwrap();
+    library.install(&digest(1), 1).unwrap();
     stage(&library, 1, 1).unwrap();
-    library.confirm(&digest(1), 1).unwrap();
+    library.install(&digest(1), 1).unwrap();
     assert_eq!(searchable(&library), 1);
 }
 
@@ -49,14 +49,14 @@ fn a_lost_index_is_rebuilt_from_the_log() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
     stage(&library, 1, 300).unwrap();
-    library.confirm(&digest(1), 1).unwrap();
+    library.install(&digest(1), 1).unwrap();
     let before = searchable(&library);
     drop(library);
 
     fs::remove_dir_all(folder.path().join("index")).unwrap();
     let library = Library::open(folder.path()).unwrap();
     assert_eq!(searchable(&library), 0);
-    library.confirm(&digest(1), 1).unwrap();
+    library.install(&digest(1), 1).unwrap();
     assert!(before > 0 && searchable(&library) == before);
 }
 
@@ -95,28 +95,28 @@ fn a_number_never_silently_changes_its_content() {
     let folder = tempdir().unwrap();
     let library = Library::open(folder.path()).unwrap();
     stage(&library, 1, 30).unwrap();
-    library.confirm(&digest(1), 1).unwrap();
+    library.install(&digest(1), 1).unwrap();
     stage(&library, 2, 1).unwrap();
-    assert!(matches!(library.confirm(&digest(2), 1), Err(Error::Renumbered(1))));
+    assert!(matches!(library.install(&digest(2), 1), Err(Error::Renumbered(1))));
     library.clear_index();
-    library.confirm(&digest(2), 1).unwrap();
+    library.install(&digest(2), 1).unwrap();
     assert_eq!(searchable(&library), 1);
 }
 
 #[test]
-fn a_copy_is_adopted_only_under_its_own_digest() {
+fn a_copy_is_imported_only_under_its_own_digest() {
     let (here, there) = (tempdir().unwrap(), tempdir().unwrap());
     let (source, library) =
         (Library::open(here.path()).unwrap(), Library::open(there.path()).unwrap());
     let manifest = stage(&source, 1, 50).unwrap();
     let copy = || {
-        let (mut bytes, mut draft) = (Vec::new(), library.draft().unwrap());
+        let (mut bytes, mut temp_file) = (Vec::new(), library.temp_file().unwrap());
         source.export(&digest(1)).unwrap().read_to_end(&mut bytes).unwrap();
-        draft.append(&bytes).unwrap();
-        draft
+        temp_file.append(&bytes).unwrap();
+        temp_file
     };
-    assert!(matches!(library.adopt(digest(2), copy()), Err(Error::Damaged(_))));
-    assert_eq!(library.adopt(digest(1), copy()).unwrap(), manifest);
+    assert!(matches!(library.import(digest(2), copy()), Err(Error::Damaged(_))));
+    assert_eq!(library.import(digest(1), copy()).unwrap(), manifest);
     assert_eq!(library.digests(), [digest(1)]);
     assert_eq!(replayed(&library, 1).unwrap(), entries(1, 50));
 }
@@ -142,6 +142,6 @@ fn a_log_of_the_first_format_is_still_read() {
     let usi = Some("mzspec:PXD000001:run:scan:17".to_owned());
     assert_eq!(entries[0], Entry { index: 0, peptide: "LVNELTEFAK".into(), usi, spectrum });
     assert_eq!((&*manifest.name, &*entries[1].peptide), ("s.mgf", "PEPTIDEK"));
-    library.confirm(&digest, 1).unwrap();
+    library.install(&digest, 1).unwrap();
     assert_eq!(searchable(&library), 2);
 }

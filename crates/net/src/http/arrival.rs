@@ -23,12 +23,12 @@ use super::unsent::{Charge, Unsent};
 pub struct Arrival(pub Instant);
 
 /// The connections that it accepts inherit this.
-pub(crate) fn date_packets(listener: &TcpListener) -> io::Result<()> {
+pub(crate) fn enable_timestamps(listener: &TcpListener) -> io::Result<()> {
     Ok(setsockopt(listener, sockopt::ReceiveTimestamp, &true)?)
 }
 
 /// Notes when each burst of bytes arrived.
-pub(crate) struct DatedStream {
+pub(crate) struct TimestampedStream {
     socket: TcpStream,
     /// The next bytes may be a new request's.
     is_between_bursts: bool,
@@ -36,12 +36,12 @@ pub(crate) struct DatedStream {
     unsent: Unsent,
 }
 
-impl DatedStream {
+impl TimestampedStream {
     /// Also returns where the latest burst's arrival can be read.
-    pub fn new(socket: TcpStream) -> (DatedStream, Arc<Mutex<Arrival>>) {
+    pub fn new(socket: TcpStream) -> (TimestampedStream, Arc<Mutex<Arrival>>) {
         let latest = Arc::new(Mutex::new(Arrival(Instant::now())));
         (
-            DatedStream {
+            TimestampedStream {
                 socket,
                 is_between_bursts: true,
                 latest: latest.clone(),
@@ -94,7 +94,7 @@ pub fn receive_timestamped(
     ))
 }
 
-impl AsyncRead for DatedStream {
+impl AsyncRead for TimestampedStream {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -112,7 +112,7 @@ impl AsyncRead for DatedStream {
     }
 }
 
-impl AsyncWrite for DatedStream {
+impl AsyncWrite for TimestampedStream {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -157,11 +157,11 @@ mod tests {
     #[tokio::test]
     async fn bytes_are_dated_by_when_they_came_and_not_by_when_they_are_read() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        date_packets(&listener).unwrap();
+        enable_timestamps(&listener).unwrap();
         // The kernel starts dating packets in the background.
         tokio::time::sleep(Duration::from_millis(500)).await;
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut stream, latest) = DatedStream::new(listener.accept().await.unwrap().0);
+        let (mut stream, latest) = TimestampedStream::new(listener.accept().await.unwrap().0);
         for _ in 0..2 {
             let before = Instant::now();
             client.write_all(b"request").await.unwrap();

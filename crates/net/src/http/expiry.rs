@@ -34,7 +34,7 @@ impl Expiry {
     }
 }
 
-pub(crate) struct PunctualStream<Stream> {
+pub(crate) struct DeadlineStream<Stream> {
     stream: Stream,
     next: Arc<Mutex<Option<Expiry>>>,
     is_between_responses: bool,
@@ -42,7 +42,7 @@ pub(crate) struct PunctualStream<Stream> {
     refusal: Option<Bytes>,
 }
 
-impl<Stream> PunctualStream<Stream> {
+impl<Stream> DeadlineStream<Stream> {
     /// Also returns where to put the expiry of the response that is about to be written.
     pub fn new(stream: Stream) -> (Self, Arc<Mutex<Option<Expiry>>>) {
         let next = Arc::<Mutex<_>>::default();
@@ -50,7 +50,7 @@ impl<Stream> PunctualStream<Stream> {
     }
 }
 
-impl<Stream: AsyncWrite + Unpin> AsyncWrite for PunctualStream<Stream> {
+impl<Stream: AsyncWrite + Unpin> AsyncWrite for DeadlineStream<Stream> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -99,7 +99,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for PunctualStream<Stream> {
     }
 }
 
-impl<Stream: AsyncRead + Unpin> AsyncRead for PunctualStream<Stream> {
+impl<Stream: AsyncRead + Unpin> AsyncRead for DeadlineStream<Stream> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

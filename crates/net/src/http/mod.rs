@@ -28,9 +28,9 @@ use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 pub use self::arrival::{Arrival, receive_timestamped};
-use self::arrival::{DatedStream, date_packets};
+use self::arrival::{TimestampedStream, enable_timestamps};
+use self::expiry::DeadlineStream;
 pub use self::expiry::Expiry;
-use self::expiry::PunctualStream;
 use self::paced_body::PacedBody;
 pub use self::unsent::Charge;
 use self::unsent::limit_unsent_bytes;
@@ -79,8 +79,8 @@ impl HttpListener {
     pub async fn bind(address: &str, endpoint: &Endpoint) -> Result<Self> {
         let config = endpoint.config();
         let files = TlsFiles { certificate: config.certificate.clone(), key: config.key.clone() };
-        let socket = socket::listen(address, socket::Patience::CLIENT).await?;
-        date_packets(&socket)?;
+        let socket = socket::listen(address, socket::SocketTimeouts::CLIENT).await?;
+        enable_timestamps(&socket)?;
         limit_unsent_bytes((&socket).into());
         let address = socket.local_addr()?;
         let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
@@ -129,7 +129,7 @@ impl HttpListener {
             let (router, stopping) = (router.clone(), stopping.child_token());
             let identify = self.identify.clone();
             tokio::spawn(async move {
-                let (mut socket, arrival) = DatedStream::new(socket);
+                let (mut socket, arrival) = TimestampedStream::new(socket);
                 let served = Served {
                     from,
                     arrival,
@@ -191,7 +191,7 @@ async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     Served { from, arrival, charges, slot, identify, router, stopping }: Served,
 ) {
-    let (stream, expiry) = PunctualStream::new(stream);
+    let (stream, expiry) = DeadlineStream::new(stream);
     let previous_arrival = Mutex::new(None);
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         if let Some(client) = identify(request.headers()) {

@@ -11,7 +11,7 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 /// A body may keep the server waiting this long, and earns the time back at [`SLOWEST_BODY`].
-const BODY_PATIENCE: Duration = Duration::from_secs(20);
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Bytes a second.
 const SLOWEST_BODY: f64 = 8192.0;
 /// How long the rest of a refused request is read and thrown away.
@@ -21,13 +21,13 @@ const LINGER: Duration = Duration::from_secs(10);
 pub(crate) struct PacedBody {
     /// `None` once it has ended or failed.
     body: Option<Incoming>,
-    patience: Duration,
+    time_limit: Duration,
     waiting: Option<Pin<Box<Sleep>>>,
 }
 
 impl PacedBody {
     pub fn new(body: Incoming) -> Self {
-        Self { body: Some(body), patience: BODY_PATIENCE, waiting: None }
+        Self { body: Some(body), time_limit: BODY_TIMEOUT, waiting: None }
     }
 }
 
@@ -57,10 +57,10 @@ impl Body for PacedBody {
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let Some(body) = &mut self.body else { return Poll::Ready(None) };
         let Poll::Ready(frame) = Pin::new(body).poll_frame(context) else {
-            let patience = self.patience;
+            let time_limit = self.time_limit;
             ready!(
                 self.waiting
-                    .get_or_insert_with(|| Box::pin(sleep(patience)))
+                    .get_or_insert_with(|| Box::pin(sleep(time_limit)))
                     .as_mut()
                     .poll(context)
             );
@@ -70,11 +70,11 @@ impl Body for PacedBody {
             return Poll::Ready(Some(Err(error)));
         };
         if let Some(waiting) = self.waiting.take() {
-            self.patience = waiting.deadline().saturating_duration_since(Instant::now());
+            self.time_limit = waiting.deadline().saturating_duration_since(Instant::now());
         }
         if let Some(data) = frame.iter().flatten().find_map(Frame::data_ref) {
             let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BODY);
-            self.patience = BODY_PATIENCE.min(self.patience + earned);
+            self.time_limit = BODY_TIMEOUT.min(self.time_limit + earned);
         }
         self.body.take_if(|_| frame.is_none());
         Poll::Ready(frame.map(|frame| frame.map_err(io::Error::other)))

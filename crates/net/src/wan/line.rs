@@ -57,7 +57,7 @@ pub(crate) struct Path {
 /// Without a path, a plain queue.
 pub(crate) struct Line<T> {
     path: Option<Path>,
-    frames: VecDeque<Flight<T>>,
+    frames: VecDeque<InTransit<T>>,
     bytes: usize,
     /// Until then frames were held up by something that is not the simulator's lateness.
     held_until: Option<Instant>,
@@ -66,7 +66,7 @@ pub(crate) struct Line<T> {
     passed_bottleneck: Option<Instant>,
 }
 
-struct Flight<T> {
+struct InTransit<T> {
     frame: T,
     size: usize,
     first_sent: Instant,
@@ -126,7 +126,7 @@ impl<T> Line<T> {
 
     fn push_with(&mut self, frame: T, length: usize, now: Instant, rng: &mut impl Rng) -> bool {
         let size = wire_size(length);
-        let mut flight = Flight {
+        let mut flight = InTransit {
             frame,
             size,
             first_sent: now,
@@ -179,7 +179,7 @@ impl<T> Line<T> {
     }
 
     /// When the copy that gets through is sent, by RFC 8985 (RACK-TLP) as Linux has it.
-    fn repair_time(&self, path: &Path, flight: &Flight<T>, hole: &Hole) -> Instant {
+    fn repair_time(&self, path: &Path, flight: &InTransit<T>, hole: &Hole) -> Instant {
         let round_trip = path.round_trip;
         let timeout = round_trip + MIN_TIMEOUT;
         let mut sent = hole.sent;
@@ -213,7 +213,7 @@ impl<T> Line<T> {
 }
 
 impl Path {
-    fn launch<T>(&self, flight: &mut Flight<T>, rng: &mut impl Rng) {
+    fn launch<T>(&self, flight: &mut InTransit<T>, rng: &mut impl Rng) {
         let segments = flight.size.div_ceil(SEGMENT);
         let bytes = flight.size + segments * SEGMENT_OVERHEAD;
         let (start, shared_end) = self.shared.reserve(bytes, flight.first_sent);

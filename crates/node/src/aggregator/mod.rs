@@ -6,7 +6,7 @@ mod labs;
 use std::sync::Arc;
 
 use api::server::Monitored;
-use directory::{DirectoryClient, Report, check_in};
+use directory::{DirectoryClient, NodeStatus, check_in};
 use net::striped::{self, PendingStripes};
 use net::{Connection, Endpoint, Metrics, Role, redial};
 use search::wire::MAX_FRAME_BYTES;
@@ -28,12 +28,12 @@ pub async fn run(
         Arc::new(Aggregator { driver: driver.clone(), is_top_tier: config.parents.is_empty() });
     api::server::serve_status(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
-        trouble: own.problem(),
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || NodeStatus {
+        problem: own.problem(),
         labs_up: own.driver.labs_up(),
         is_top_tier: own.is_top_tier,
         offences: own.driver.recent_offences(),
-        ..Report::default()
+        ..NodeStatus::default()
     }));
     for parent in &config.parents {
         let driver = driver.clone();

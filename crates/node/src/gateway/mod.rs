@@ -24,7 +24,7 @@ use api::server::Monitored;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use directory::{DirectoryClient, Report, check_in};
+use directory::{DirectoryClient, NodeStatus, check_in};
 use net::http::HttpListener;
 use net::{Endpoint, Metrics, redial, striped};
 use parking_lot::RwLock;
@@ -74,11 +74,11 @@ pub async fn run(
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || Report {
-        trouble: own.problem(),
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || NodeStatus {
+        problem: own.problem(),
         labs_up: own.driver.labs_up(),
         first_hits: own.first_hits.recent(std::time::Instant::now()),
-        ..Report::default()
+        ..NodeStatus::default()
     }));
     for aggregator in &config.aggregators {
         let driver = gateway.driver.clone();

@@ -38,7 +38,7 @@ pub(super) async fn peaks(
     let fetch =
         PeaksFetch { researcher: (*researcher).into(), groups, lab: member.id, deposit, index };
     let peaks_reply = gateway.driver.handle(|waiters, now| waiters.fetch_peaks(fetch, now));
-    match tokio::time::timeout(PeaksFetch::PATIENCE, peaks_reply).await {
+    match tokio::time::timeout(PeaksFetch::TIMEOUT, peaks_reply).await {
         Ok(Ok(PeaksReply::Peaks(peaks))) => Ok(Json(HitPeaks::of(&peaks))),
         Ok(Ok(PeaksReply::Withheld)) => Err(Problem::forbidden(format!(
             "{lab} does not show the peaks of its hits; its operator can allow that with \

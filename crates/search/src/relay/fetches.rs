@@ -20,7 +20,7 @@ pub(super) struct PendingFetches(FxHashMap<u64, (Sender, ChildId, Instant)>);
 impl PendingFetches {
     /// Returns false if too many are under way.
     fn send(&mut self, id: u64, sender: Sender, child: ChildId, now: Instant) -> bool {
-        self.0.retain(|_, (.., sent)| now < *sent + PeaksFetch::PATIENCE);
+        self.0.retain(|_, (.., sent)| now < *sent + PeaksFetch::TIMEOUT);
         self.0.len() < MAX_FETCHES && self.0.insert(id, (sender, child, now)).is_none()
     }
 

@@ -68,12 +68,16 @@ struct Sent {
 }
 
 /// Submits a random batch, on a view that may lag behind the labs.
-fn send_batch(mesh: &mut Mesh, patience: Duration) -> Sent {
-    send_batch_on_old_view(mesh, patience, false)
+fn send_batch(mesh: &mut Mesh, time_limit: Duration) -> Sent {
+    send_batch_on_old_view(mesh, time_limit, false)
 }
 
 /// A view that misses a retirement costs that lab's coverage, since its nodes cannot go back.
-fn send_batch_on_old_view(mesh: &mut Mesh, patience: Duration, may_miss_retirements: bool) -> Sent {
+fn send_batch_on_old_view(
+    mesh: &mut Mesh,
+    time_limit: Duration,
+    may_miss_retirements: bool,
+) -> Sent {
     let mut view = View::default();
     for lab in &mesh.labs {
         view.add_bins(lab.id, &lab.outline(0, Pin { retired: 0, ..lab.recorded() }).bins);
@@ -98,7 +102,7 @@ fn send_batch_on_old_view(mesh: &mut Mesh, patience: Duration, may_miss_retireme
         require_lease: random.random_bool(0.1),
         ..BatchParams::default()
     };
-    let cut_off = mesh.now + patience;
+    let cut_off = mesh.now + time_limit;
     Sent {
         fresh_counts: params
             .require_lease
@@ -173,8 +177,9 @@ fn answers_are_exact_and_on_time_under_any_faults_and_the_mesh_heals() {
                 5 => mesh.connect_all(),
                 6 => mesh.retire(node % mesh.labs.len()),
                 _ => {
-                    let patience = ms(*[30, 300, 930, 930, 3000].choose(&mut mesh.random).unwrap());
-                    sent.push(send_batch_on_old_view(&mut mesh, patience, true));
+                    let time_limit =
+                        ms(*[30, 300, 930, 930, 3000].choose(&mut mesh.random).unwrap());
+                    sent.push(send_batch_on_old_view(&mut mesh, time_limit, true));
                 }
             }
             pass_time(&mut mesh);

@@ -38,7 +38,7 @@ pub(super) fn rate(options: &Options, scratch: &Path) -> Result<f64> {
             Err(problem) => Some(Err(anyhow!("{problem}"))),
         });
         library.stage("generated.mgf", digest, entries)??;
-        library.confirm(&digest, number)?;
+        library.install(&digest, number)?;
     }
     // The wait for the disk counts too, and so does any work on other threads.
     let spent = started.elapsed().max(process::cpu_time() - cpu_before);

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use formats::mgf;
-use index::{Probe, Scope, Searcher, Snapshot};
+use index::{IndexQuery, Scope, Searcher, Snapshot};
 use rayon::prelude::*;
 use spectra::Spectrum;
 
@@ -17,7 +17,7 @@ const QUERIES: usize = 2_000;
 pub(super) fn write(
     options: &Options,
     lab: &Snapshot,
-    probes: &[Probe<'_>],
+    probes: &[IndexQuery<'_>],
     dir: &Path,
 ) -> Result<()> {
     fs::create_dir_all(dir)?;

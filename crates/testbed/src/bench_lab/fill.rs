@@ -84,7 +84,7 @@ pub(super) fn deposit(
 ) -> Result<()> {
     let entries = (0..spectra).map(|index| anyhow::Ok(source.entry(number, index)));
     library.stage(NAME, digest(number), entries)??;
-    library.confirm(&digest(number), number)?;
+    library.install(&digest(number), number)?;
 
     let (index, began) = (library.index(), Instant::now());
     let bytes_before = index.snapshot().bytes();

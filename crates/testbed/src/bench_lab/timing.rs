@@ -5,7 +5,7 @@ use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use index::{Probe, Scope, Searcher, Snapshot};
+use index::{IndexQuery, Scope, Searcher, Snapshot};
 use rayon::prelude::*;
 use spectra::{Hit, HitRef, SearchOptions};
 
@@ -20,7 +20,7 @@ pub(super) struct Stand<'a> {
 }
 
 pub(super) struct Pass<'a> {
-    probes: &'a [Probe<'a>],
+    probes: &'a [IndexQuery<'a>],
     pub elapsed: Duration,
     hits: usize,
     /// A hash of each answer, by lab and then by probe.
@@ -29,7 +29,7 @@ pub(super) struct Pass<'a> {
 
 impl Stand<'_> {
     /// Gives each frame to each lab in turn, on this thread.
-    pub fn time<'a>(&self, searcher: &mut Searcher, probes: &'a [Probe<'a>]) -> Pass<'a> {
+    pub fn time<'a>(&self, searcher: &mut Searcher, probes: &'a [IndexQuery<'a>]) -> Pass<'a> {
         let fingerprints = vec![Vec::with_capacity(probes.len()); self.labs.len()];
         let mut pass = Pass { probes, elapsed: Duration::ZERO, hits: 0, fingerprints };
         let mut hits = Vec::new();
@@ -65,7 +65,7 @@ impl Stand<'_> {
         pass.probes.par_chunks(AT_ONCE).enumerate().map(check).sum()
     }
 
-    pub fn candidates_per_query(&self, probes: &[Probe<'_>]) -> f64 {
+    pub fn candidates_per_query(&self, probes: &[IndexQuery<'_>]) -> f64 {
         let queries = probes.iter().map(|probe| probe.query);
         let counts = queries.map(|q| self.labs[0].candidates(self.search, q.key(), q.charge()));
         counts.sum::<u64>() as f64 / probes.len() as f64

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use generator::QueryMix;
-use index::Probe;
+use index::IndexQuery;
 use rayon::prelude::*;
 use spectra::{PackedQuery, Query};
 
@@ -35,12 +35,12 @@ impl Workload {
         Workload { packed, thresholds: vec![0; queries.len()] }
     }
 
-    pub fn probes(&self) -> Vec<Probe<'_>> {
+    pub fn probes(&self) -> Vec<IndexQuery<'_>> {
         let mut rest = &self.packed[..];
         let probe = |&threshold| {
             let (query, after) = PackedQuery::split(rest).expect("packed by this process");
             rest = after;
-            Probe { query, threshold }
+            IndexQuery { query, threshold }
         };
         self.thresholds.iter().map(probe).collect()
     }

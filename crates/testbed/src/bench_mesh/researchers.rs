@@ -19,7 +19,7 @@ use crate::http::{Http, NoReply, Reply};
 use crate::mesh::LocalMesh;
 
 /// A researcher gives up this long after a batch's time. It bounds the batches under way.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_VIOLATIONS_KEPT: usize = 10_000;
 
 pub struct Observations {
@@ -112,7 +112,7 @@ impl Researchers {
         let sent = clock.now();
         let mut reply = Err(NoReply::TimedOut);
         for url in &researcher.search_urls {
-            let Some(limit) = (batch.scheduled + PATIENCE).checked_sub(clock.now()) else { break };
+            let Some(limit) = (batch.scheduled + TIMEOUT).checked_sub(clock.now()) else { break };
             reply = self.http.post(url, &researcher.token, body.clone(), limit).await;
             if !matches!(reply, Err(NoReply::Broken(_))) {
                 break;

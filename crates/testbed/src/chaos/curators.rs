@@ -14,7 +14,7 @@ use crate::checker::{Promise, SentDeposit};
 use crate::http::Reply;
 use crate::oracle::Deposit;
 
-pub const PATIENCE: Duration = Duration::from_secs(10);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A lab has several, so that its deposits race, and new files come while others are in doubt.
 pub const CURATORS_PER_LAB: u64 = 2;
@@ -96,7 +96,7 @@ async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), 
     let body = tokio::task::spawn_blocking(move || content.to_mgf()).await;
     let body = Bytes::from(body.expect("generating a file does not panic"));
     let url = format!("{}/v1/deposits?name={}", lab.listed.urls()[node], file_name(file));
-    let reply = stage.http.post(&url, &lab.listed.token, body, PATIENCE).await;
+    let reply = stage.http.post(&url, &lab.listed.token, body, TIMEOUT).await;
     let Reply { status, body, .. } = reply.map_err(|error| error.to_string())?;
     let text = format!("{status} {}", String::from_utf8_lossy(&body));
     match (status, serde_json::from_slice::<DepositReceipt>(&body)) {
@@ -122,7 +122,7 @@ async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), 
 
 async fn list(stage: &Stage, lab: &Lab, node: usize) -> Option<DepositList> {
     let url = format!("{}/v1/deposits", lab.listed.urls()[node]);
-    let reply = stage.http.get(&url, &lab.listed.token, PATIENCE).await.ok()?;
+    let reply = stage.http.get(&url, &lab.listed.token, TIMEOUT).await.ok()?;
     serde_json::from_slice(&reply.body).ok()
 }
 

@@ -14,7 +14,7 @@ use crate::checker::{Outcome, Promise, SentSearch};
 use crate::http::Reply;
 
 /// Long enough to see an answer come late, after all but the longest pauses.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_UNDER_WAY: usize = 1024;
 
 /// Until the stage is closed.
@@ -86,7 +86,7 @@ pub async fn send(
     let body = serde_json::to_vec(&request).expect("a request is plain data");
     let sent = stage.now();
     let token = &stage.mesh.file.researchers[0].token;
-    let reply = gateway.timekeeper.post("/v1/search", token, body.into(), PATIENCE).await;
+    let reply = gateway.timekeeper.post("/v1/search", token, body.into(), TIMEOUT).await;
     let finished = stage.now();
     let waited = finished - sent;
     let took = reply.as_ref().map_or(waited, |(_, took)| *took);

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::curators::{PATIENCE, RETRY_PAUSE, file_name};
+use super::curators::{RETRY_PAUSE, TIMEOUT, file_name};
 use super::disks;
 use super::stage::{Lab, Stage, eventually};
 use crate::checker::{FRESHNESS, Outcome, Promise, SentSearch, Violation};
@@ -67,7 +67,7 @@ fn begin(stage: &Stage, lab: &Lab, random: &mut ChaCha8Rng) -> Option<(usize, u3
 
 async fn send(stage: &Stage, lab: &Lab, node: usize, number: u32) -> Result<(), String> {
     let url = format!("{}/v1/deposits/{number}", lab.listed.urls()[node]);
-    let reply = stage.http.delete(&url, &lab.listed.token, PATIENCE).await;
+    let reply = stage.http.delete(&url, &lab.listed.token, TIMEOUT).await;
     let Reply { status, body, .. } = reply.map_err(|error| error.to_string())?;
     let text = format!("{status} {}", String::from_utf8_lossy(&body));
     if ![200, 204, 429, 503].contains(&status) {

@@ -23,11 +23,11 @@ use super::{Folder, LaunchError, LocalMesh, MeshOptions, Plan, packing, process}
 
 const DEFAULT_PORT_ON_MANY_MACHINES: u16 = 7400;
 /// How long a starting mesh may go without progress.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// Other machines may still be filling their labs.
-const PATIENCE_WITH_OTHER_MACHINES: Duration = Duration::from_secs(1800);
+const TIMEOUT_FOR_OTHER_MACHINES: Duration = Duration::from_secs(1800);
 /// A resumed mesh may have a lab that only its operator can mend.
-const PATIENCE_WITH_OLD_LABS: Duration = Duration::from_secs(30);
+const TIMEOUT_FOR_OLD_LABS: Duration = Duration::from_secs(30);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(5);
 
 /// A running mesh. Dropping it kills its nodes. Methods that take a node's name panic if this
@@ -147,8 +147,8 @@ impl Mesh {
         Ok(())
     }
 
-    fn patience(&self) -> Duration {
-        if self.plan.machines() > 1 { PATIENCE_WITH_OTHER_MACHINES } else { PATIENCE }
+    fn time_limit(&self) -> Duration {
+        if self.plan.machines() > 1 { TIMEOUT_FOR_OTHER_MACHINES } else { TIMEOUT }
     }
 
     /// Adding a member again changes nothing, so a revoked one stays revoked.
@@ -171,7 +171,7 @@ impl Mesh {
             };
             let Err(error) = enrolment.await else { return Ok(()) };
             self.ensure_all_running()?;
-            if began.elapsed() > self.patience() {
+            if began.elapsed() > self.time_limit() {
                 return Err(LaunchError::NotReady(error.to_string()));
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -197,11 +197,11 @@ impl Mesh {
             {
                 (least, progressed) = (lack.amount, Instant::now());
             }
-            if partial_will_do && lack.answering && progressed.elapsed() > PATIENCE_WITH_OLD_LABS {
+            if partial_will_do && lack.answering && progressed.elapsed() > TIMEOUT_FOR_OLD_LABS {
                 eprintln!("Going on, though {}", lack.description);
                 break;
             }
-            if progressed.elapsed() > self.patience() {
+            if progressed.elapsed() > self.time_limit() {
                 return Err(LaunchError::NotReady(lack.description));
             }
             if told.elapsed() > Duration::from_secs(10) {

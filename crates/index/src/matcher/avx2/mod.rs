@@ -21,7 +21,7 @@ use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, PackedQuery};
 
 use super::reach::Reach;
-use super::{SIFT_ROWS, Sifted};
+use super::{BOUND_ROWS, UpperBounds};
 use crate::row::Row;
 use search::{BySlot, Split};
 
@@ -73,7 +73,13 @@ impl Tables {
     }
 
     #[inline]
-    pub fn sift(&self, rows: &[Row], scale: f32, at_least: u32, meanwhile: impl FnMut()) -> Sifted {
+    pub fn upper_bounds(
+        &self,
+        rows: &[Row],
+        scale: f32,
+        at_least: u32,
+        meanwhile: impl FnMut(),
+    ) -> UpperBounds {
         // SAFETY: `detect` found the instructions.
         unsafe { self.bound_and_compare(rows, scale, at_least, meanwhile) }
     }
@@ -113,11 +119,11 @@ impl Tables {
         scale: f32,
         at_least: u32,
         mut meanwhile: impl FnMut(),
-    ) -> Sifted {
+    ) -> UpperBounds {
         // The last two peaks of all the rows together fill one more search.
-        let (mut last_cells, mut last_weights) = ([0u32; SIFT_ROWS], [0u16; SIFT_ROWS]);
-        let (mut dots, mut facts) = ([[0; 2]; SIFT_ROWS / 2], [0; SIFT_ROWS]);
-        for (turn, two) in rows.chunks(2).take(SIFT_ROWS / 2).enumerate() {
+        let (mut last_cells, mut last_weights) = ([0u32; BOUND_ROWS], [0u16; BOUND_ROWS]);
+        let (mut dots, mut facts) = ([[0; 2]; BOUND_ROWS / 2], [0; BOUND_ROWS]);
+        for (turn, two) in rows.chunks(2).take(BOUND_ROWS / 2).enumerate() {
             meanwhile();
             // An odd row out is its own partner.
             let (a, b) = (&two[0], &two[two.len() - 1]);
@@ -140,7 +146,7 @@ impl Tables {
             let is_below = _mm256_castsi256_ps(_mm256_cmpgt_epi32(at_least, ceilings[half]));
             failed |= _mm256_movemask_ps(is_below) << (8 * half);
         }
-        Sifted { ceilings: cast(ceilings), passed: (!failed & ((1 << rows.len()) - 1)) as u16 }
+        UpperBounds { ceilings: cast(ceilings), passed: (!failed & ((1 << rows.len()) - 1)) as u16 }
     }
 }
 

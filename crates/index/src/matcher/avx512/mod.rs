@@ -19,7 +19,7 @@ use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, MAX_PEAKS, PackedQuery};
 
 use super::reach::Reach;
-use super::{SIFT_ROWS, Sifted, lanes};
+use super::{BOUND_ROWS, UpperBounds, lanes};
 use crate::row::Row;
 
 const LAST_LINE: usize = size_of::<Row>() - 64;
@@ -91,7 +91,13 @@ impl Tables {
     }
 
     #[inline]
-    pub fn sift(&self, rows: &[Row], scale: f32, at_least: u32, meanwhile: impl FnMut()) -> Sifted {
+    pub fn upper_bounds(
+        &self,
+        rows: &[Row],
+        scale: f32,
+        at_least: u32,
+        meanwhile: impl FnMut(),
+    ) -> UpperBounds {
         // SAFETY: `detect` found the instructions.
         unsafe { self.bound_and_compare(rows, scale, at_least, meanwhile) }
     }
@@ -172,12 +178,12 @@ impl Tables {
         scale: f32,
         at_least: u32,
         mut meanwhile: impl FnMut(),
-    ) -> Sifted {
+    ) -> UpperBounds {
         let tables = *self;
         // The last two peaks of all the rows together fill one more vector.
-        let (mut last_cells, mut last_weights) = ([0u32; SIFT_ROWS], [0u16; SIFT_ROWS]);
-        let (mut dots, mut facts) = ([[0; 2]; SIFT_ROWS / 2], [0; SIFT_ROWS]);
-        for (turn, two) in rows.chunks(2).take(SIFT_ROWS / 2).enumerate() {
+        let (mut last_cells, mut last_weights) = ([0u32; BOUND_ROWS], [0u16; BOUND_ROWS]);
+        let (mut dots, mut facts) = ([[0; 2]; BOUND_ROWS / 2], [0; BOUND_ROWS]);
+        for (turn, two) in rows.chunks(2).take(BOUND_ROWS / 2).enumerate() {
             meanwhile();
             // An odd row out is its own partner.
             let (a, b) = (&two[0], &two[two.len() - 1]);
@@ -204,7 +210,7 @@ impl Tables {
         let is_row = ((1u32 << rows.len()) - 1) as u16;
         let passed =
             _mm512_mask_cmpge_epu32_mask(is_row, ceilings, _mm512_set1_epi32(at_least as i32));
-        Sifted { ceilings: cast(ceilings), passed }
+        UpperBounds { ceilings: cast(ceilings), passed }
     }
 }
 

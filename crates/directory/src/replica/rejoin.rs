@@ -15,7 +15,7 @@ use crate::raft::{Incarnation, Membership};
 use crate::{Cursor, DirectoryError, Phase};
 
 /// How long one call works on an admission. The newcomer calls until it is in.
-pub const ADMISSION_PATIENCE: Duration = Duration::from_secs(2);
+pub const REJOIN_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
 #[derive(Debug, PartialEq)]
@@ -69,7 +69,7 @@ impl Core {
             }
             Err(DirectoryError::unavailable("this replica is not the leader"))
         };
-        let outcome = timeout(ADMISSION_PATIENCE, admitted).await;
+        let outcome = timeout(REJOIN_TIMEOUT, admitted).await;
         outcome.map_err(|_| DirectoryError::unavailable("still catching up"))?
     }
 
@@ -83,7 +83,7 @@ impl Core {
             // A refusal means that another change came first; the next look starts from it.
             let last_membership_log_id = *current.log_id();
             let unchanged = [Precondition::LastMembershipLogId { last_membership_log_id }];
-            let raft = self.life().raft;
+            let raft = self.instance().raft;
             let _ = raft.append_membership(next.clone(), EntryPayload::Blank, unchanged).await;
         }
         step
@@ -94,8 +94,8 @@ impl Core {
 mod tests {
     use super::*;
 
-    fn id(slot: u64, life: u64) -> Incarnation {
-        Incarnation::from(life << 8 | slot)
+    fn id(slot: u64, instance: u64) -> Incarnation {
+        Incarnation::from(instance << 8 | slot)
     }
 
     fn founders() -> Membership {

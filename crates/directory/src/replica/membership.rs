@@ -7,9 +7,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use super::admission::ADMISSION_PATIENCE;
-use super::peers::{Lane, PEER_PATIENCE, PeerReply, PeerRequest, Standing};
-use super::recovery::{Verdict, judge};
+use super::peers::{Lane, PEER_TIMEOUT, PeerReply, PeerRequest, PeerStatus};
+use super::recovery::{Action, next_action};
+use super::rejoin::REJOIN_TIMEOUT;
 use super::{Core, ReplicaError};
 use crate::{DirectoryError, Phase};
 
@@ -32,14 +32,14 @@ pub struct Notes {
 
 impl Core {
     /// Returns only when the replica cannot go on.
-    pub async fn keep_up(self: &Arc<Core>) -> ReplicaError {
+    pub async fn run_membership(self: &Arc<Core>) -> ReplicaError {
         let mut stuck_since = Instant::now();
         loop {
             if let Err(error) = self.check_running().await {
                 return error;
             }
-            let standings = self.look_around().await;
-            let leader = standings.iter().flatten().find(|one| one.leading);
+            let peer_statuses = self.poll_peers().await;
+            let leader = peer_statuses.iter().flatten().find(|one| one.leading);
             self.notes().found_no_leader = leader.is_none();
             if let Some(leader) = leader {
                 stuck_since = Instant::now();
@@ -48,13 +48,13 @@ impl Core {
             } else {
                 let lost_slots = self.lost_slots();
                 let elections_failed = stuck_since.elapsed() > TIME_FOR_ELECTIONS;
-                let verdict = judge(&standings, lost_slots.as_deref(), elections_failed);
-                if verdict != Verdict::AwaitElection || standings.iter().any(Option::is_none) {
+                let action = next_action(&peer_statuses, lost_slots.as_deref(), elections_failed);
+                if action != Action::AwaitElection || peer_statuses.iter().any(Option::is_none) {
                     stuck_since = Instant::now();
                 }
-                self.wait_for(describe(&verdict));
-                if verdict == (Verdict::Refound { by: self.slot })
-                    && let Err(error) = self.refound(&standings).await
+                self.wait_for(describe(&action));
+                if action == (Action::Recover { by: self.slot })
+                    && let Err(error) = self.recover(&peer_statuses).await
                 {
                     tracing::info!(%error, "recovery will be tried again");
                 }
@@ -68,9 +68,11 @@ impl Core {
         self.notes().lost_slots = Some((lost_slots, Instant::now()));
     }
 
-    pub async fn standing_of(self: &Arc<Core>, slot: usize) -> Option<Standing> {
-        match self.ask(slot, Lane::Control, &PeerRequest::Standing, PEER_PATIENCE).await {
-            Ok(PeerReply::Standing(standing)) if standing.id.slot() == slot => Some(standing),
+    pub async fn status_of(self: &Arc<Core>, slot: usize) -> Option<PeerStatus> {
+        match self.ask(slot, Lane::Control, &PeerRequest::PeerStatus, PEER_TIMEOUT).await {
+            Ok(PeerReply::PeerStatus(peer_status)) if peer_status.id.slot() == slot => {
+                Some(peer_status)
+            }
             Ok(_) => {
                 tracing::error!(
                     slot,
@@ -84,31 +86,31 @@ impl Core {
     }
 
     /// Each slot's standing. A replica that needs the leader stops looking once it has found it.
-    async fn look_around(self: &Arc<Core>) -> Vec<Option<Standing>> {
-        let mut standings = vec![None; self.peers.slots()];
+    async fn poll_peers(self: &Arc<Core>) -> Vec<Option<PeerStatus>> {
+        let mut peer_statuses = vec![None; self.peers.slots()];
         let mut answers: FuturesUnordered<_> =
-            (0..self.peers.slots()).map(|slot| self.standing_of(slot)).collect();
+            (0..self.peers.slots()).map(|slot| self.status_of(slot)).collect();
         while let Some(answer) = answers.next().await {
-            let Some(standing) = answer else { continue };
-            let (slot, leading) = (standing.id.slot(), standing.leading);
-            standings[slot] = Some(standing);
+            let Some(peer_status) = answer else { continue };
+            let (slot, leading) = (peer_status.id.slot(), peer_status.leading);
+            peer_statuses[slot] = Some(peer_status);
             if leading && !self.shown_phase().is_serving() {
                 break;
             }
         }
-        standings
+        peer_statuses
     }
 
-    async fn join(self: &Arc<Core>, leader: &Standing) {
+    async fn join(self: &Arc<Core>, leader: &PeerStatus) {
         if !matches!(self.phase(), Phase::Joining | Phase::Leaderless) {
             return self.wait_for(String::new());
         }
         if self.notes().waiting_for != ABANDONED {
             self.wait_for(format!("slot {} to bring it up to date", leader.id.slot()));
         }
-        let request = PeerRequest::Admit(self.life().id, self.machine.read().state.cursor());
-        let patience = ADMISSION_PATIENCE + PEER_PATIENCE;
-        match self.ask(leader.id.slot(), Lane::Control, &request, patience).await {
+        let request = PeerRequest::Admit(self.instance().id, self.machine.read().state.cursor());
+        let time_limit = REJOIN_TIMEOUT + PEER_TIMEOUT;
+        match self.ask(leader.id.slot(), Lane::Control, &request, time_limit).await {
             Ok(_) => {}
             Err(DirectoryError::Rewound) => self.wait_for(ABANDONED.to_owned()),
             Err(error) => tracing::info!(%error, "not admitted yet"),
@@ -132,16 +134,16 @@ impl Core {
     }
 }
 
-fn describe(verdict: &Verdict) -> String {
-    match verdict {
-        Verdict::AwaitElection => "an election".into(),
-        Verdict::AwaitSlots(slots) => format!(
+fn describe(action: &Action) -> String {
+    match action {
+        Action::AwaitElection => "an election".into(),
+        Action::AwaitSlots(slots) => format!(
             "slots {slots:?}, since too few members are left to elect a leader; start them, or if \
              they are gone for good see `spectramesh admin recover --help`"
         ),
-        Verdict::Refuse => "the operator, since a majority of the disks are empty; restore them, \
+        Action::Refuse => "the operator, since a majority of the disks are empty; restore them, \
                             or see `spectramesh admin recover --help`"
             .into(),
-        Verdict::Refound { by } => format!("slot {by}, which has the highest log, to recover"),
+        Action::Recover { by } => format!("slot {by}, which has the highest log, to recover"),
     }
 }

@@ -5,16 +5,16 @@
 pub struct Stopped;
 
 /// Asks whether to go on, but not so often that reading a clock would show in the cost.
-pub(crate) struct Pace<'a> {
+pub(crate) struct CancelCheck<'a> {
     keep_going: &'a mut dyn FnMut() -> bool,
     credit: u32,
 }
 
-impl<'a> Pace<'a> {
+impl<'a> CancelCheck<'a> {
     const WORK_BETWEEN_QUESTIONS: u32 = 128;
 
-    pub fn new(keep_going: &'a mut dyn FnMut() -> bool) -> Pace<'a> {
-        Pace { keep_going, credit: 0 }
+    pub fn new(keep_going: &'a mut dyn FnMut() -> bool) -> CancelCheck<'a> {
+        CancelCheck { keep_going, credit: 0 }
     }
 
     /// Accounts for `work`, in units of about one full score.

@@ -12,7 +12,7 @@ const MAX_ASKED: usize = 1024;
 
 /// A queue of addresses.
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(super) struct PrefetchQueue {
     /// It only grows. The queue is `asked..queued`.
     lines: Vec<usize>,
     asked: usize,
@@ -24,7 +24,7 @@ pub(super) struct Backlog {
 #[derive(Clone, Copy)]
 pub(super) struct Mark(usize);
 
-impl Backlog {
+impl PrefetchQueue {
     #[inline(always)]
     pub fn mark(&self) -> Mark {
         Mark(self.forgotten + self.queued)

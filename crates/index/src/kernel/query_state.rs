@@ -1,7 +1,8 @@
-//! One probe's way through the kernel. Each step reads what the step before asked for.
+//! One query's way through the kernel. Each step reads what the step before asked for.
 
 use spectra::Peaks;
 
+use super::block_range::BlockRange;
 use super::bounds::Sums;
 use super::exact::Scorer;
 use super::lanes::Contenders;
@@ -11,13 +12,13 @@ use super::pairs::Pairs;
 use super::plan::{Plan, Slots};
 use super::rank::Best;
 use super::shortlist::Shortlist;
-use super::stretch::Stretch;
 use super::{Search, Vectors};
 use crate::ranking::Ranking;
 
-use crate::{Probe, Stopped};
+use crate::{IndexQuery, Stopped};
 
-/// A wide window is searched this many blocks at a time, each *leg* with the threshold of the last.
+/// A wide window is searched this many blocks at a time, each *block group* with the threshold of
+/// the last.
 const MAX_LEG_BLOCKS: usize = 12;
 
 #[derive(Clone, Copy)]
@@ -33,7 +34,7 @@ pub(super) struct Buffers {
     query: Peaks,
     lookups: Box<Lookups>,
     plan: Plan,
-    /// All of the leg's, but only while it has rounds to come.
+    /// All of the block group's, but only while it has rounds to come.
     pairs: Pairs,
     shortlist: Shortlist,
 }
@@ -63,19 +64,19 @@ impl Default for Scratch {
     }
 }
 
-pub(super) struct Flight<'a, 'buffers> {
+pub(super) struct QueryState<'a, 'buffers> {
     next_step: Step,
-    /// The blocks that no leg has taken yet, the next ones last.
+    /// The blocks that no block group has taken yet, the next ones last.
     remaining: Vec<Cover<'a>>,
-    leg: Vec<Stretch<'a>>,
+    block_group: Vec<BlockRange<'a>>,
     best: Best<'a>,
     buffers: &'buffers mut Buffers,
 }
 
-impl<'a, 'buffers> Flight<'a, 'buffers> {
+impl<'a, 'buffers> QueryState<'a, 'buffers> {
     pub fn new(buffers: &'buffers mut Buffers) -> Self {
-        let (remaining, leg, best) = Default::default();
-        Flight { next_step: Step::Plan, remaining, leg, best, buffers }
+        let (remaining, block_group, best) = Default::default();
+        QueryState { next_step: Step::Plan, remaining, block_group, best, buffers }
     }
 
     pub fn hits(&mut self) -> &mut Ranking<'a> {
@@ -87,21 +88,21 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
         &mut self,
         vectors: impl Vectors,
         search: &mut Search<'a, '_, '_>,
-        probe: &Probe<'_>,
+        index_query: &IndexQuery<'_>,
         covers: &[Cover<'a>],
     ) -> bool {
         if covers.is_empty() {
             return false;
         }
-        self.best.threshold = probe.threshold.max(search.options.floor).max(1);
+        self.best.threshold = index_query.threshold.max(search.options.floor).max(1);
         self.remaining.extend(covers.iter().rev().cloned());
         let Buffers { query, lookups, .. } = self.buffers;
         vectors.enable(
             #[inline(always)]
             || {
-                search.backlog.ask::<24>();
-                *query = probe.query.peaks();
-                search.backlog.ask::<24>();
+                search.prefetch_queue.ask::<24>();
+                *query = index_query.query.peaks();
+                search.prefetch_queue.ask::<24>();
                 lookups.load(query, search.options.fragment);
             },
         );
@@ -115,14 +116,15 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
         vectors: impl Vectors,
         search: &mut Search<'a, '_, '_>,
     ) -> Result<bool, Stopped> {
-        let Flight { leg, best, .. } = self;
+        let QueryState { block_group, best, .. } = self;
         let Buffers { lookups, plan, shortlist, .. } = self.buffers;
         self.next_step = match self.next_step {
             Step::Plan => {
-                let (slots, backlog) = (&mut *search.scratch.slots, &mut *search.backlog);
+                let (slots, prefetch_queue) =
+                    (&mut *search.scratch.slots, &mut *search.prefetch_queue);
                 vectors.enable(
                     #[inline(always)]
-                    || plan.make(vectors, leg, lookups, slots, backlog),
+                    || plan.make(vectors, block_group, lookups, slots, prefetch_queue),
                 );
                 Step::Bound
             }
@@ -133,7 +135,7 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
             Step::FindLabels => {
                 vectors.enable(
                     #[inline(always)]
-                    || shortlist.ask_for_labels(leg, search.backlog),
+                    || shortlist.prefetch_labels(block_group, search.prefetch_queue),
                 );
                 Step::Rank
             }
@@ -142,11 +144,18 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
                     (&mut search.scratch.contenders, (lookups.squared_norm, best.threshold));
                 vectors.enable(
                     #[inline(always)]
-                    || contenders.find(vectors, (leg, shortlist), limits, search.backlog),
+                    || {
+                        contenders.find(
+                            vectors,
+                            (block_group, shortlist),
+                            limits,
+                            search.prefetch_queue,
+                        )
+                    },
                 )?;
                 vectors.enable(
                     #[inline(always)]
-                    || best.rank(vectors, search, (leg, shortlist), lookups),
+                    || best.rank(vectors, search, (block_group, shortlist), lookups),
                 )?;
                 return Ok(match shortlist.has_left_some {
                     true => self.next_round(vectors, search, false),
@@ -165,16 +174,16 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
         let Buffers { query, lookups, plan, shortlist, .. } = self.buffers;
         shortlist.start(search.options);
         search.scratch.all_pairs.clear();
-        for stretch in &mut self.leg {
-            search.pace.spend(8)?;
-            if stretch.must_be_scanned {
-                self.best.scan(search, stretch, query)?;
+        for block_range in &mut self.block_group {
+            search.cancel_check.spend(8)?;
+            if block_range.must_be_scanned {
+                self.best.scan(search, block_range, query)?;
             }
-            let (Scratch { sums, all_pairs, .. }, backlog) =
-                (&mut *search.scratch, &mut *search.backlog);
+            let (Scratch { sums, all_pairs, .. }, prefetch_queue) =
+                (&mut *search.scratch, &mut *search.prefetch_queue);
             vectors.enable(
                 #[inline(always)]
-                || sums.bound(vectors, stretch, (lookups, plan), all_pairs, backlog),
+                || sums.bound(vectors, block_range, (lookups, plan), all_pairs, prefetch_queue),
             );
         }
         Ok(())
@@ -189,10 +198,11 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
         let Buffers { pairs: kept_pairs, shortlist, .. } = self.buffers;
         let Scratch { all_pairs, chosen_pairs, .. } = search.scratch;
         let pairs = (if is_first { &*all_pairs } else { &*kept_pairs }, chosen_pairs);
-        let (leg, wanted) = (&mut self.leg, (search.options.distinct, self.best.threshold));
+        let (block_group, wanted) =
+            (&mut self.block_group, (search.options.distinct, self.best.threshold));
         vectors.enable(
             #[inline(always)]
-            || shortlist.choose(vectors, leg, pairs, wanted, search.backlog),
+            || shortlist.choose(vectors, block_group, pairs, wanted, search.prefetch_queue),
         );
         if is_first && shortlist.has_left_some {
             std::mem::swap(kept_pairs, all_pairs);
@@ -202,8 +212,8 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
     }
 
     fn next_leg(&mut self, search: &mut Search<'a, '_, '_>) -> bool {
-        self.leg.clear();
-        while self.leg.len() < MAX_LEG_BLOCKS
+        self.block_group.clear();
+        while self.block_group.len() < MAX_LEG_BLOCKS
             && let Some(Cover { segment, keys, blocks, .. }) = self.remaining.last_mut()
         {
             let Some((place, (table, body))) = blocks.next().zip(segment.compact()) else {
@@ -212,12 +222,12 @@ impl<'a, 'buffers> Flight<'a, 'buffers> {
             };
             let block = table.block(place, body);
             if block.entry.first_key <= *keys.end() && block.entry.last_key >= *keys.start() {
-                let stretch = Stretch::new(segment, block, keys);
-                stretch.ask_for_directory(&self.buffers.lookups, search.backlog);
-                self.leg.push(stretch);
+                let block_range = BlockRange::new(segment, block, keys);
+                block_range.prefetch_directory(&self.buffers.lookups, search.prefetch_queue);
+                self.block_group.push(block_range);
             }
         }
         self.next_step = Step::Plan;
-        !self.leg.is_empty()
+        !self.block_group.is_empty()
     }
 }

@@ -3,14 +3,14 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::Vectors;
-use super::backlog::Backlog;
 use super::lookups::Lookups;
+use super::prefetch_queue::PrefetchQueue;
 use crate::Stopped;
 use crate::compact::{Block, Damaged, GROUPS, GroupSet};
 
 use crate::segment::Segment;
 
-pub(super) struct Stretch<'a> {
+pub(super) struct BlockRange<'a> {
     pub segment: &'a Segment,
     pub block: Block<'a>,
     pub lowest_key: u32,
@@ -19,7 +19,7 @@ pub(super) struct Stretch<'a> {
     pub groups: GroupSet,
     /// Its part of the plan.
     pub visits: Range<usize>,
-    /// Its part of the leg's pairs.
+    /// Its part of the block group's pairs.
     pub pairs: Range<usize>,
     /// The query reaches so many postings that decoding the block takes less memory.
     pub must_be_scanned: bool,
@@ -27,11 +27,15 @@ pub(super) struct Stretch<'a> {
     pub bounds: [u16; GROUPS],
 }
 
-impl<'a> Stretch<'a> {
+impl<'a> BlockRange<'a> {
     #[inline]
-    pub fn new(segment: &'a Segment, block: Block<'a>, keys: &RangeInclusive<u32>) -> Stretch<'a> {
+    pub fn new(
+        segment: &'a Segment,
+        block: Block<'a>,
+        keys: &RangeInclusive<u32>,
+    ) -> BlockRange<'a> {
         let below = |part: usize| usize::from(block.entry.groups).saturating_sub(64 * part).min(64);
-        Stretch {
+        BlockRange {
             segment,
             block,
             lowest_key: *keys.start(),
@@ -46,16 +50,17 @@ impl<'a> Stretch<'a> {
 
     /// Asks for what [`Self::narrow`] and the plan will read.
     #[inline]
-    pub fn ask_for_directory(&self, lookups: &Lookups, backlog: &mut Backlog) {
+    pub fn prefetch_directory(&self, lookups: &Lookups, prefetch_queue: &mut PrefetchQueue) {
         let (block, head) = (self.block, self.block.head());
-        backlog.push_page_tables(block.bytes);
+        prefetch_queue.push_page_tables(block.bytes);
         if self.highest_key < block.entry.last_key {
-            backlog.push(&head.lowest_keys);
+            prefetch_queue.push(&head.lowest_keys);
         }
         if self.lowest_key > block.entry.first_key {
-            backlog.push(&head.highest_keys);
+            prefetch_queue.push(&head.highest_keys);
         }
-        backlog.push_lines(block.directory(), lookups.directory_lines(), |&line| line.into());
+        prefetch_queue
+            .push_lines(block.directory(), lookups.directory_lines(), |&line| line.into());
     }
 
     /// Drops the groups that lie wholly outside the window.

@@ -24,7 +24,7 @@ impl Scope<'_> {
 
 /// One query spectrum, and the score below which its hits are of no use.
 #[derive(Clone, Copy, Debug)]
-pub struct Probe<'a> {
+pub struct IndexQuery<'a> {
     pub query: PackedQuery<'a>,
     pub threshold: u32,
 }
