@@ -69,7 +69,7 @@ impl Gateways {
                 .timeout(deadline + TRAVEL_TIME * (1 << attempt.timeouts.min(7)));
             let sent = Instant::now();
             let answer = exchange(&attempt.url, get).await?;
-            if sent.elapsed() > deadline { Err(Setback::Late) } else { Ok(answer) }
+            if sent.elapsed() > deadline { Err(AttemptError::Late) } else { Ok(answer) }
         });
         attempt.await
     }

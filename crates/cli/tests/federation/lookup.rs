@@ -5,7 +5,7 @@ use spectra::{Entry, Spectrum};
 use testbed::mesh::MeshOptions;
 use testbed::oracle::Deposit;
 
-use crate::fixture::{BINARY, Federation, PATIENCE, eventually, request, spectrum};
+use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, request, spectrum};
 
 const OXIDISED: &str = "PEM[Oxidation]PK";
 const HIDDEN: &str = "PEK[Unheard]R";
@@ -71,7 +71,7 @@ async fn counts_are_exact_at_any_charge_and_mass_and_leave_out_what_was_withdraw
 
     let lab = &federation.mesh.file.labs[0];
     let url = format!("{}/v1/deposits/1", lab.deposit_url);
-    assert_eq!(federation.http.delete(&url, &lab.token, PATIENCE).await.unwrap().status, 200);
+    assert_eq!(federation.http.delete(&url, &lab.token, TIMEOUT).await.unwrap().status, 200);
     let knows_of_it = |it: &LookupAnswer| is_complete(it) && !it.coverage.retired.is_empty();
     let answer = lookup_until(&federation, OXIDISED, knows_of_it).await;
     assert_eq!(counts(&answer), [("lab-0000", 1), ("lab-0001", 1)]);
