@@ -16,6 +16,8 @@ services:
     restart: unless-stopped
     stop_grace_period: 15s
     read_only: true
+    # A blib library is opened from a temporary file.
+    tmpfs: [/tmp]
     cap_drop: [ALL]
     security_opt: ["no-new-privileges:true"]
     ulimits:

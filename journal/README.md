@@ -36,6 +36,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [baseline.md](baseline.md) | The commit that version 0.1 was timed against |
 | [transport.md](transport.md) | TCP and TLS, and where the WAN simulator sits |
 | [waves.md](waves.md) | One wave or two, and hits as bytes |
+| [thresholds.md](thresholds.md) | What better thresholds and fewer hits could still save |
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
 | [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |
 | [admission.md](admission.md) | Refusing early and fairly |
@@ -65,17 +66,15 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 In the order in which we would take them on.
 
-1. **A full-size lab's bounds.** Half of a query goes to summing them and waiting for their memory,
-   and no threshold shrinks that. Labs are over nine tenths of the cores at the target ([compact-index.md](compact-index.md)).
-2. **Hiccups near the peak.** A pause of 0.25 s spoils one to two seconds of batches, so on a disturbed machine
-   the highest rate that passes leaves much of the CPU idle ([hiccups.md](hiccups.md)).
-3. **The tail.** At 2,000 labs the 99th percentile is the gateway's cut-off, and a real network is slower than
+1. **A query at a full-size lab.** It takes 13 µs in the mesh, and full batches on 2,048 cores need about 9. Half of it goes to summing bounds and
+   waiting for their memory, which no threshold shrinks ([compact-index.md](compact-index.md), [thresholds.md](thresholds.md)).
+2. **Just beyond the limit, few batches are good.** Labs shed what they cannot serve, so coverage stays high, but nearly every batch lacks some lab.
+   Gateways also refuse a fifth while the machines still have a tenth of their time idle ([full-size-run.md](full-size-run.md)).
+3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and a real network is slower than
    the simulated one. The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).
-4. **The slowest machine.** With one node a lab, one saturated machine throttles everyone ([admission.md](admission.md)).
-5. **Thin labs have no single bottleneck left.** At 200 labs of 100,000, reading rows is a fifth of all CPU,
-   making and merging hits about as much again, and the rest is spread thin ([sweep.md](sweep.md), [waves.md](waves.md)).
-6. **Deposits** run at 81,000 spectra a second and core, against a goal of 100,000. A third is parsing
-   ([file-formats.md](file-formats.md)).
+4. **Thin labs have no single bottleneck left.** At 200 labs of 100,000, reading rows is a fifth of all CPU,
+   making and merging hits about as much again, and the rest is spread thin ([sweep.md](sweep.md), [thresholds.md](thresholds.md)).
+5. **The width of the tiers has a fixed price,** about 25 cores for 256 leaves and 128 regionals, whatever the load ([full-size-run.md](full-size-run.md)).
 
 One breach of a promise is open too: [the gap before a gateway's write](overload.md#the-gap-before-the-write).

@@ -137,3 +137,23 @@ Sixteen seeds of 90 s broke no promise, and 90.3% to 99.5% of their batches were
 find out how much of that is owed to the slow faults. An aggregator is hedged when it falls silent, so one that is slow but still talks may be the cause.
 A gateway's CPU is never slowed there: a stop between
 its last look at the clock and its write makes an answer late ([overload.md](overload.md#the-gap-before-the-write)).
+
+## The run itself
+
+At 4b646e7, once. [The evaluation](../docs/evaluation/full-size.md) has its figures. The runs on 16 machines there were at b6e3f60, and the
+kernel became a little quicker between the two.
+
+**Two wrong guesses, which went opposite ways.**
+
+- **We expected a mean of 100 to fail.** One machine had shown 20 µs a query and lab, which leaves nothing for a slower machine. The run took 13.0 µs,
+  the same at every load that passed. The kernel had gained about a fifth since that trial, and more of the index lay in huge pages. We cannot say how
+  much of the rest is owed to quieter hosts, so a second run may well be worse.
+- **We allowed four to five minutes for the machines to start, and they took nine,** all of it paid for. A start of 128 machines had taken five, which
+  should have warned us. With twelve minutes left we cut the hold from 180 s to 120 before anything ran. Filling then took a minute less than in the
+  rehearsal, and in the end the full hold would just have fitted.
+
+Starting the load when the labs are ready, and not at a fixed time, saved 44 s. Checking the hits afterwards saved at least half a minute. Without
+those two there would have been little hold to speak of.
+
+**With full batches** the gateways refused a fifth while the machines were 88% busy. Shedding keeps coverage at 71%, but almost no batch has every
+lab, because among 2,000 some lab is always behind. The only cure is a cheaper query: 80,000 a second on these cores need about 9 µs.

@@ -1,0 +1,56 @@
+# What better thresholds and fewer hits could still save
+
+## The problem
+
+With slow labs out of the way, we wanted 1.5 times version 0.1's highest passing rate. Four ideas were on the list: thresholds raised on the way down,
+fewer hits, a first wave that spares slow labs, and cheaper wake-ups. Before building any, we measured the most that each could give.
+
+## Thin labs: a bound from a score floor
+
+A floor of 0.45 removes nearly all hits and all the extra work of the first wave, so no scheme of thresholds can save more than it does. These are
+the cores that the nodes used at b58e5a5, for 200 labs of 100,000 at 120 batches a second, on one machine of 8 cores. The variants ran in turns, for 12 s each.
+
+| Variant | Cores | Frames to labs a second |
+|---|---|---|
+| As it was | 6.1, 6.8, 6.4 | 6,500 |
+| A floor of 0.45 | 4.8, 4.1, 4.5 | 6,500 |
+| Ticks of 80 ms, not 40 | 6.3, 5.5, 6.2 | 4,900 |
+| A first wave of 13 labs, not 25 | 5.3, 6.1, 5.6 | 5,400 |
+| No ceilings at leaves | 5.5, 6.2 | 6,400 |
+| Aggregators wake every 5 ms, not 2 | 5.2, 5.7 | 6,400 |
+
+The machine was noisy: the first row had taken 4.9 cores at 110 batches a second a few minutes earlier. So only the floor stands out. **Perfect
+thresholds would save under a third,** and real ones far less. A profile agreed. No function had a tenth of the time, and scoring, naming and merging hits had about a
+fifth together.
+
+## Full-size labs: a larger first wave does what a cascade would
+
+A lab of 20 million took 31 µs a query with no threshold, and 21.7, 20.0 and 18.3 with the thresholds of 32, 128 and all 2,000 labs
+([full-size-run.md](full-size-run.md)). From those figures, for 2,000 labs:
+
+| Design | Mean µs, calculated |
+|---|---|
+| A first wave of 32 | 21.9 |
+| **A first wave of 128** | 20.7 |
+| 32, then the rest of the gateway's region, then the nearer half of the world with the better threshold | About 21 |
+| Every lab knows the final threshold | 18.3 |
+
+The farthest regions must be asked at once, or they miss the deadline, so a cascade helps only half of the labs. A larger first wave gains as much and is
+only a setting. The full-size run used `first_wave=128`. The default stays 32, since 2,000 thin labs pay more for the extra wake-ups than they gain.
+
+## Not built: telling labs which peptides are already known
+
+This would cut a later lab's hits from 0.95 to 0.30 a query. But it tells every lab what the first wave's labs hold, even a lab that the others would not
+let search them ([access.md](access.md)). A hash does not hide a peptide, since all likely ones can be tried. Ten names would also add half to the bytes of a query.
+
+## What we did build
+
+First waves spare slow labs ([slow-labs.md](slow-labs.md)). The rest of the effort went into the kernel, where nine tenths of a large lab's time is.
+
+## The result
+
+At 128 labs of 4 million, b6e3f60 and b58e5a5 both pass at 550 batches a second and fail at 650, in each of three alternating runs
+([all runs](../docs/evaluation/full-size.md#a-smaller-mesh-128-labs-of-4-million)). **The goal of 1.5 times is missed.** Labs take over four fifths of the CPU, at 9 µs a query,
+and the compact index is smaller than the old one but hardly quicker.
+
+### At 200 labs of 100,000
