@@ -35,7 +35,8 @@ def against_load(axes, steps, figures, scale):
 
 def by_second(axes, step):
     for share, label in SHARES.items():
-        axes.plot([100 * value for value in step[f"{share}_share_by_second"]], label=label)
+        values = [100 * value for value in step[f"{share}_share_by_second"]]
+        axes.plot(values, label=label, linestyle="--" if share == "good" else "-")
     if step.get("killed"):
         axes.axvline(step["workload"]["kill_at"], color="black", linestyle=":", label="nodes killed")
     axes.set(xlabel=f"Second of the step at {load(step):g} thousand a second", ylabel="%", ylim=(-2, 102))
@@ -59,7 +60,7 @@ def main():
     figure.suptitle(f"{last['labs']:,} labs, {last['spectra'] / 1e9:.3g} billion spectra, {last['cores']:,} cores")
     for axes in figure.axes:
         axes.grid(alpha=0.3)
-        axes.legend()
+        axes.legend(loc="lower left" if axes is waits else "center left")
     figure.tight_layout()
     figure.savefig(arguments.image, dpi=90)
 
