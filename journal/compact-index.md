@@ -121,3 +121,5 @@ Of eight planted bugs the tests caught seven. The eighth skipped a second round 
 - **"The compiler will vectorise a loop over 16 words."** Inside another loop, it vectorised the outer one with gathers, which cost 2 us
   a query. The loops are flat now.
 - **"The labels' checksums cost 1 us."** Those samples were the check of the files when the lab was opened. The labels cost under 0.1.
+
+The table in [the kernel's page](../docs/design/kernel.md#figures) was measured at 1edb2e4.

@@ -108,3 +108,5 @@ A frame's length is checked before anything is allocated. Handshakes run apart f
 greeting decoders are property-tested on garbage, and a listener is sent 300 streams of it; none of that
 found a fault. One trap was avoided by design: rustls keeps offsets into a half-received handshake
 message, so the sealing path must be given those bytes too.
+
+The simulator's [comparison with a real network](../docs/design/wan.md#against-a-real-network) was made at 652f23a.

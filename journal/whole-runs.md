@@ -55,3 +55,8 @@ its first spectra, and the gateway parses no files. The Python package leans on 
 That makes three readers, so the tests hold them against each other on every real query file. This
 found that pyteomics narrows numpress m/z values to the array's declared 32 bits
 (231.3888397217 for 231.3888396973), which the score forbids. The package now keeps the doubles.
+
+## The times in the guide
+
+[The guide's run of 20,000 spectra](../docs/guide/searching.md#how-long-a-run-takes) took 11.8, 11.7 and 11.7 s at
+537d191. Its time with `--require-complete` is from 6189dd5.

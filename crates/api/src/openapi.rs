@@ -85,12 +85,12 @@ fn lookup() {}
 /// Ask a lab for the peaks of a hit.
 ///
 /// Labs show none unless they choose to. Those that do show them to trusted researchers only,
-/// ration them, and log who asked.
+/// limit how many they show an hour, and log who asked.
 #[utoipa::path(get, path = "/v1/peaks", tag = "gateway", params(PeaksRequest), responses(
     (status = 200, description = "The peaks that were scored.", body = HitPeaks),
     (status = 403, description = "The lab does not show peaks, or not to this researcher.", body = Problem, content_type = "application/problem+json"),
     (status = 404, description = "There is no such lab or spectrum.", body = Problem, content_type = "application/problem+json"),
-    (status = 429, description = "The lab's ration is used up; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+    (status = 429, description = "The lab's hourly limit is reached; see Retry-After.", body = Problem, content_type = "application/problem+json"),
     (status = 503, description = "The lab cannot be reached; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn peaks() {}

@@ -37,7 +37,7 @@ impl LabChoice {
 #[derive(clap::Args)]
 pub struct FixedModifications {
     /// A modification that the file leaves out, and its sites: Carbamidomethyl@C, TMT6plex@K,N-term
-    /// or +57.021464@C. It is added wherever the file has no other. Give each.
+    /// or +57.021464@C. It is added wherever the file has no other. Repeat the flag for several.
     #[arg(long, value_name = "NAME@SITES", allow_hyphen_values = true)]
     fixed_modification: Vec<FixedModification>,
 }

@@ -36,14 +36,14 @@ enum Task {
     Certify {
         role: OwnRole,
         name: String,
-        /// A name or IP address at which the node serves HTTPS. Give each.
+        /// A name or IP address at which the node serves HTTPS. Repeat the flag for several.
         #[arg(long)]
         host: Vec<String>,
         /// The folder to write them into.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
-    /// Run the registrar, which honours invitations and renews certificates.
+    /// Run the registrar, which certifies invited labs and renews certificates.
     Serve {
         #[arg(long, value_name = "ADDRESS")]
         listen: String,
@@ -58,7 +58,7 @@ enum Task {
     /// Give a researcher a token, which is printed once. An earlier one stops working.
     AddResearcher {
         name: String,
-        /// Also put the researcher in this group. Give each.
+        /// Also put the researcher in this group. Repeat the flag for several.
         #[arg(long, value_name = "NAME", value_delimiter = ',')]
         group: Vec<String>,
     },
@@ -72,20 +72,20 @@ enum Task {
         #[arg(long)]
         json: bool,
     },
-    /// Withdraw a researcher's token.
+    /// Revoke a researcher's token.
     RevokeResearcher { name: String },
     /// Leave a lab out of all searches until it is reinstated. Answers list it as `suspended`.
     SuspendLab { name: String },
-    /// Lift a lab's suspension.
+    /// End a lab's suspension.
     ReinstateLab { name: String },
-    /// Expel a lab, with all its nodes, for good.
+    /// Remove a lab from the mesh permanently, with all its nodes.
     RevokeLab { name: String },
-    /// Shut one node out for good, and withdraw any invitation in its name.
+    /// Shut one node out permanently, and cancel any invitation in its name.
     RevokeCertificate {
         /// The node's name, or its certificate's file or serial number.
         node: String,
     },
-    /// Give up a deposit that is lost for good. Answers then say that they are without it.
+    /// Give up a deposit that cannot be restored. Answers then list it as retired.
     Retire {
         lab: String,
         deposit: u32,
@@ -100,7 +100,8 @@ enum Task {
     /// them. Afterwards, empty a lost slot's disk before it starts again, and repeat the latest
     /// `admin` commands. The labs record their deposits again by themselves.
     Recover {
-        /// A slot to go on without. Give each; give none to accept a majority of empty disks.
+        /// A slot to continue without. Repeat the flag for several, or leave it out to accept a
+        /// majority of empty disks.
         #[arg(long, value_name = "SLOT")]
         without: Vec<usize>,
         #[arg(long, required = true)]
@@ -127,10 +128,11 @@ struct Invite {
     /// A leaf aggregator for the lab to dial. Give two, the nearer first.
     #[arg(long, value_name = "ADDRESS")]
     leaf: Vec<String>,
-    /// A name or IP address at which the lab's curators reach it from other machines. Give each.
+    /// A name or IP address at which the lab's curators reach it from other machines. Repeat the
+    /// flag for several.
     #[arg(long)]
     host: Vec<String>,
-    /// Where the lab reaches `admin serve`, if not where `admin init` was told.
+    /// The address of `admin serve` for this lab, if it differs from the one given to `admin init`.
     #[arg(long, value_name = "ADDRESS")]
     registrar: Option<String>,
     /// How long the invitation lasts.

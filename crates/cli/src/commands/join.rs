@@ -24,10 +24,10 @@ pub struct Arguments {
     /// If the lab runs several nodes: where the others reach this one.
     #[arg(long, value_name = "ADDRESS")]
     peer_listen: Option<String>,
-    /// The --peer-listen address of another of the lab's nodes. Give each.
+    /// The --peer-listen address of another of the lab's nodes. Repeat the flag for several.
     #[arg(long, value_name = "ADDRESS", requires = "peer_listen")]
     peer: Vec<String>,
-    /// Keep the lab's summary to itself, at the price of being asked more often.
+    /// Do not send aggregators the summary of the lab's peaks. The lab is then asked more often.
     #[arg(long)]
     withhold_summary: bool,
     /// Only set the node up, for a service manager to start.

@@ -52,7 +52,7 @@ pub enum Command {
     Policy(Box<policy::Arguments>),
     /// Take deposits back, and have the lab's nodes erase them.
     Withdraw(withdraw::Arguments),
-    /// Take a lab out of the mesh, for good.
+    /// Take a lab out of the mesh permanently.
     Leave(leave::Arguments),
     /// List who searched a lab.
     Searches(searches::Arguments),
@@ -68,13 +68,13 @@ pub enum Command {
     Node(node::Arguments),
     /// Show the directory, the tiers and the labs.
     Status(status::Arguments),
-    /// Found a mesh, invite labs, add researchers, and revoke any of them.
+    /// Create a mesh, invite labs, add researchers, and revoke any of them.
     Admin(admin::Arguments),
 
     // For developers.
     /// Measure one lab, or a whole mesh.
     Bench(bench::Arguments),
-    /// Strike a mesh under load with random faults, and check every promise.
+    /// Inject random faults into a mesh under load, and check every promise.
     Chaos(chaos::Arguments),
     /// Print the OpenAPI description of the HTTP API.
     Openapi(openapi::Arguments),

@@ -60,7 +60,7 @@ struct Who {
     /// Researchers, by the names that the mesh's administrator gave them.
     #[arg(value_name = "RESEARCHER", required_unless_present_any = ["group", "everyone"])]
     researchers: Vec<String>,
-    /// A group that the mesh's administrator has made. Give each.
+    /// A group that the mesh's administrator has made. Repeat the flag for several.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     group: Vec<String>,
     /// All researchers who have no entry, and none of whose groups has one.

@@ -54,7 +54,7 @@ pub struct Arguments {
     options: Options,
     #[command(flatten)]
     connection: Connection,
-    /// With --mesh: as which of its researchers [default: the first].
+    /// With --mesh: the name of the researcher who searches [default: the first].
     #[arg(long, value_name = "NAME")]
     researcher: Option<String>,
 }
