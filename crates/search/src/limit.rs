@@ -20,6 +20,12 @@ const FULL_SLACK: f64 = 0.1;
 /// The shares by which it rises in a second, far from where trouble last began, and near it.
 const FAST_RISE: f64 = 0.3;
 const SLOW_RISE: f64 = 0.01;
+/// Trouble may have been a hiccup, and no sign of the capacity. So over this range of lasting slack
+/// the rise grows by up to `CALM_RISE`, wherever the limit stands.
+const CALM: std::ops::Range<f64> = 0.09..0.14;
+const CALM_RISE: f64 = 0.12;
+/// Lasting slack is an average over about so many seconds.
+const CALM_SECONDS: f64 = 1.5;
 /// While one researcher crowds the others, the limit must not overshoot at their expense.
 const CROWDED_RISE: f64 = 0.08;
 /// What counts as near.
@@ -52,6 +58,7 @@ pub(crate) struct Limit {
     trouble_at: f64,
     /// Its rate, if the limit has risen since it last fell.
     last_rise: Option<f64>,
+    slack: f64,
     /// Until then, slow batches are those from before the last halving.
     settles: Instant,
 }
@@ -59,11 +66,12 @@ pub(crate) struct Limit {
 impl Limit {
     /// Nothing is known yet of the mesh's capacity.
     pub fn new(spectra: f64, now: Instant) -> Limit {
-        Limit { spectra, trouble_at: f64::INFINITY, last_rise: None, settles: now }
+        Limit { spectra, trouble_at: f64::INFINITY, last_rise: None, slack: 0.0, settles: now }
     }
 
     pub fn steer(&mut self, seen: &Observation, now: Instant) {
         let seconds = seen.length.as_secs_f64().min(QUEUE_DELAY_SECONDS);
+        self.slack += ((-seen.strain).max(0.0) - self.slack) * seconds / CALM_SECONDS;
         if seen.strain > 0.0 {
             self.fall(seen, seconds, now);
         } else if let Some(refused_share) = seen.refused_share {
@@ -94,11 +102,43 @@ impl Limit {
 
     fn rise(&self, refused_share: f64, is_crowded: bool) -> f64 {
         let fast = if is_crowded { CROWDED_RISE } else { FAST_RISE };
+        let calm = ((self.slack - CALM.start) / (CALM.end - CALM.start)).clamp(0.0, 1.0);
         let by_place = match self.spectra / self.trouble_at {
             place if place < NEAR.start => fast,
             // The capacity has grown, or the trouble was a passing one.
-            place => (SLOW_RISE + (place - NEAR.end).max(0.0)).min(fast),
+            place => (SLOW_RISE + calm * CALM_RISE + (place - NEAR.end).max(0.0)).min(fast),
         };
         (RISE_WHEN_HARMLESS / refused_share.powi(2)).clamp(by_place, FASTEST_RISE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How much a limit grows in six seconds at this strain, just after trouble at its level.
+    fn growth(strain: f64) -> f64 {
+        let (mut now, length) = (Instant::now(), ms(200));
+        let mut limit = Limit { trouble_at: 1000.0, ..Limit::new(900.0, now) };
+        for _ in 0..30 {
+            now += length;
+            let (demand, refused_share) = (limit.spectra, Some(0.5));
+            let seen = Observation {
+                length,
+                strain,
+                demand,
+                refused_share,
+                is_crowded: false,
+                floor: 0.0,
+            };
+            limit.steer(&seen, now);
+        }
+        limit.spectra / 900.0
+    }
+
+    #[test]
+    fn a_limit_creeps_while_labs_have_queues_and_recovers_from_a_hiccup_once_they_have_none() {
+        assert!((1.0..1.1).contains(&growth(-0.07)), "{}", growth(-0.07));
+        assert!(growth(-0.14) > 1.7, "{}", growth(-0.14));
     }
 }
