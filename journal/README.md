@@ -41,6 +41,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |
 | [admission.md](admission.md) | Refusing early and fairly |
 | [one-client.md](one-client.md) | Keeping one client from stopping the others |
+| [slow-labs.md](slow-labs.md) | Shedding by priority, and when a gateway still refuses |
 | [hiccups.md](hiccups.md) | Why a short pause cost many seconds |
 | [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
 | [full-size-run.md](full-size-run.md) | One command for each of 256 machines, an oracle that runs afterwards, and the mass slice |

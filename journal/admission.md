@@ -1,5 +1,7 @@
 # Overload and admission
 
+This is version 0.1. [slow-labs.md](slow-labs.md) tells how the signal and the controller were replaced.
+
 Figures are from 200 labs of 100,000 spectra, in single runs of 15 to 20 s.
 
 ## Overload fed itself
