@@ -117,6 +117,10 @@ impl Outlines {
         params: &BatchParams,
         target: Target,
     ) -> QuerySubset {
+        // A lab that might decline is asked even then, and must not charge for it.
+        if target.pin.after >= target.pin.deposits.max(1) {
+            return QuerySubset::some(packed.clone(), Selected::default());
+        }
         if params.lookup.is_some() {
             return QuerySubset::all(packed.clone());
         }

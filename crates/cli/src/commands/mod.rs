@@ -9,6 +9,7 @@ mod chaos;
 mod demo;
 mod deposit;
 mod deposits;
+mod follow;
 mod identify;
 mod inspect;
 mod join;
@@ -36,6 +37,8 @@ pub enum Command {
     Identify(Box<identify::Arguments>),
     /// List the labs that hold a peptide, with their counts of spectra and their contacts.
     Lookup(lookup::Arguments),
+    /// Keep searching new deposits for a file's spectra, and print each new confident match once.
+    Follow(Box<follow::Arguments>),
 
     // For a lab's operator.
     /// Join a mesh with an invitation, and start the lab's node.
@@ -92,6 +95,7 @@ impl Command {
             Self::Search(arguments) => search::run(*arguments),
             Self::Identify(arguments) => identify::run(*arguments),
             Self::Lookup(arguments) => lookup::run(arguments),
+            Self::Follow(arguments) => follow::run(*arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Deposits(arguments) => deposits::run(arguments),

@@ -7,6 +7,7 @@ mod costly;
 mod durability;
 mod exactness;
 mod fixture;
+mod follow;
 mod identify;
 mod launcher;
 mod lookup;

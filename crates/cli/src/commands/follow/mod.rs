@@ -1,0 +1,236 @@
+//! `spectramesh follow`: a standing search of new deposits.
+
+mod state;
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use api::{IdentifyAnswer, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchRequest, Verdict};
+use client::{Batch, Gateways, printable};
+use serde::Serialize;
+use serde_json::json;
+use spectra::SearchOptions;
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::state::{Progress, State};
+use super::search::INCOMPLETE;
+use crate::connection::Connection;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The spectra to look for: MGF, mzML or mzXML, gzipped or not.
+    file: PathBuf,
+    /// Where to remember what was searched and printed [default: FILE.follow.json].
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// The pause between two rounds.
+    #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
+    every: u64,
+    /// Stop after one round, and exit with 3 if it lacked a lab.
+    #[arg(long)]
+    once: bool,
+    /// Print each match as a line of JSON.
+    #[arg(long)]
+    json: bool,
+    /// The fragment tolerance in m/z, plus or minus; 0.5 for an ion trap [default: 0.02].
+    #[arg(long, value_name = "DA")]
+    fragment_da: Option<f64>,
+    /// How long each batch waits for slow labs.
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    deadline_ms: i64,
+    #[command(flatten)]
+    connection: Connection,
+    /// With --mesh: as which of its researchers [default: the first].
+    #[arg(long, value_name = "NAME")]
+    researcher: Option<String>,
+}
+
+struct Follower {
+    gateways: Gateways,
+    /// Without spectra.
+    request: SearchRequest,
+    options: SearchOptions,
+    state: State,
+    state_path: PathBuf,
+    prints_json: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { file, fragment_da, deadline_ms, .. } = &arguments;
+    let mut request = SearchRequest {
+        fragment_da: *fragment_da,
+        deadline_ms: Some(*deadline_ms),
+        ..Default::default()
+    };
+    let options =
+        identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
+    let access = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
+    let batches: Vec<_> = (read_batches(file)?.into_iter())
+        .map(|spectra| (digest(&(&access.urls, &options, &spectra)), spectra))
+        .collect();
+    let state_path =
+        arguments.state.clone().unwrap_or_else(|| file.with_added_extension("follow.json"));
+    let mut state = State::load(&state_path)?;
+    state.batches.retain(|saved, _| batches.iter().any(|(key, _)| key == saved));
+    state.save(&state_path)?;
+    let (gateways, prints_json) = (Gateways::new(access)?, arguments.json);
+    let mut follower = Follower { gateways, request, options, state, state_path, prints_json };
+
+    // A signal ends it only while it waits, and never between printing a match and saving that.
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let pause = (!arguments.once).then(|| Duration::from_secs(arguments.every));
+    tokio::select! {
+        outcome = follower.follow(&batches, pause) => outcome,
+        _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
+        _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+    }
+}
+
+fn read_batches(path: &Path) -> anyhow::Result<Vec<Vec<QuerySpectrum>>> {
+    let (mut batches, mut batch) = (Vec::new(), Batch::default());
+    for entry in formats::read_queries(formats::open(path)?, &path.to_string_lossy())? {
+        let entry = entry?;
+        let id = &entry.id[..entry.id.floor_char_boundary(api::MAX_ID_BYTES)];
+        if entry.spectrum.charge.is_none() {
+            eprintln!(
+                "warning: {} has no charge, so no match of it can be confident.",
+                printable(id)
+            );
+            continue;
+        }
+        batch.spectra.push(QuerySpectrum::new(id, entry.spectrum));
+        if batch.is_full(MAX_IDENTIFY_SPECTRA) {
+            batches.push(std::mem::take(&mut batch.spectra));
+        }
+    }
+    batches.extend((!batch.spectra.is_empty()).then_some(batch.spectra));
+    ensure!(!batches.is_empty(), "there is no MS2 spectrum with a charge to follow");
+    Ok(batches)
+}
+
+fn digest(value: &impl Serialize) -> String {
+    let json = serde_json::to_vec(value).expect("it is plain data");
+    blake3::hash(&json).to_hex()[..32].to_owned()
+}
+
+impl Follower {
+    async fn follow(
+        &mut self,
+        batches: &[(String, Vec<QuerySpectrum>)],
+        pause: Option<Duration>,
+    ) -> anyhow::Result<ExitCode> {
+        let mut last_notice = String::new();
+        loop {
+            let (notice, is_complete) = match self.round(batches).await {
+                Ok(missing) => (describe_coverage(&missing), missing.is_empty()),
+                Err(error) => match error.downcast_ref() {
+                    Some(client::Error::GaveUp { last, .. }) if pause.is_some() => {
+                        (format!("No gateway answers, and nothing is lost by that: {last}"), false)
+                    }
+                    _ => return Err(error),
+                },
+            };
+            if notice != last_notice {
+                eprintln!("{notice}");
+                last_notice = notice;
+            }
+            match pause {
+                Some(pause) => tokio::time::sleep(pause).await,
+                None if is_complete => return Ok(ExitCode::SUCCESS),
+                None => return Ok(ExitCode::from(INCOMPLETE)),
+            }
+        }
+    }
+
+    /// Returns the labs that some batch lacked, with their reasons.
+    async fn round(
+        &mut self,
+        batches: &[(String, Vec<QuerySpectrum>)],
+    ) -> anyhow::Result<BTreeMap<String, String>> {
+        let (mut missing, mut is_unsaved) = (BTreeMap::new(), false);
+        for (key, spectra) in batches {
+            let progress = self.state.batches.entry(key.clone()).or_default();
+            let mut request = SearchRequest {
+                spectra: identify::with_decoys(spectra.clone()),
+                ..self.request.clone()
+            };
+            let mut answer = loop {
+                request.after = Some(progress.searched.clone());
+                let answer = self.gateways.search(&request).await?;
+                if !progress.is_outdated(&answer.coverage) {
+                    break answer;
+                }
+                (*progress, is_unsaved) = (Progress::default(), true);
+            };
+            missing.extend(answer.coverage.missing.clone());
+            if progress.is_behind(&answer.coverage) {
+                progress.merge(&mut answer, self.options.k.into());
+                let assessed = identify::assess_batch(spectra, answer, &self.options);
+                is_unsaved = !self.report(spectra, &assessed)?;
+                if !is_unsaved {
+                    self.state.save(&self.state_path)?;
+                }
+            }
+        }
+        if is_unsaved {
+            self.state.save(&self.state_path)?;
+        }
+        Ok(missing)
+    }
+
+    /// Prints the confident matches that are new, and says whether there were any.
+    fn report(
+        &mut self,
+        spectra: &[QuerySpectrum],
+        assessed: &IdentifyAnswer,
+    ) -> anyhow::Result<bool> {
+        let reported_before = self.state.reported.len();
+        let results = assessed.search.results.iter().zip(&assessed.assessments);
+        for (spectrum, (result, assessment)) in spectra.iter().zip(results) {
+            let (Verdict::Confident, Some(found)) = (assessment.verdict, &assessment.target) else {
+                continue;
+            };
+            if !self
+                .state
+                .reported
+                .insert((digest(spectrum), identify::peptide_key(&found.peptide)))
+            {
+                continue;
+            }
+            let (id, hit) = (&spectrum.id, &result.hits[found.rank - 1]);
+            let contact = assessed.search.contacts.get(&hit.lab);
+            let line = if self.prints_json {
+                let mut line = json!(hit);
+                (line["id"], line["margin"], line["contact"]) =
+                    (json!(id), json!(found.margin), json!(contact));
+                line.to_string()
+            } else {
+                let api::Hit { peptide, charge, score, lab, deposit, .. } = hit;
+                let contact =
+                    contact.map(|contact| format!(", contact {contact}")).unwrap_or_default();
+                format!(
+                    "{id}: {peptide}/{charge}, score {score:.3}, at {lab} in deposit {deposit}{contact}"
+                )
+            };
+            writeln!(std::io::stdout(), "{}", printable(&line))?;
+        }
+        Ok(self.state.reported.len() > reported_before)
+    }
+}
+
+fn describe_coverage(missing: &BTreeMap<String, String>) -> String {
+    const MOST_NAMED: usize = 10;
+    if missing.is_empty() {
+        return "Every lab's deposits have been searched.".to_owned();
+    }
+    let named = missing.iter().take(MOST_NAMED).map(|(lab, reason)| format!("{lab} ({reason})"));
+    let more = missing.len().saturating_sub(MOST_NAMED);
+    let labs = Vec::from_iter(named.chain((more > 0).then(|| format!("and {more} more"))));
+    format!("Missing, and searched as soon as they answer again: {}.", labs.join(", "))
+}

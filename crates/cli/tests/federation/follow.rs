@@ -1,0 +1,118 @@
+//! `spectramesh follow`, across restarts, absences and withdrawals.
+
+use std::process::Stdio;
+
+use api::SearchLog;
+use spectra::{Entry, Spectrum};
+use testbed::mesh::MeshOptions;
+use testbed::oracle::Deposit;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+
+use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, request, spectrum};
+
+const WANTED: [&str; 3] = ["LVNELTEFAK", "AFTEVNALEK", "NVATEFLEVTK"];
+
+/// Every singly charged b and y ion.
+fn ions_of(peptide: &str) -> Spectrum {
+    const PROTON: f64 = 1.007276;
+    let masses =
+        [71.03711, 129.04259, 147.06841, 128.09496, 113.08406, 114.04293, 101.04768, 99.06841];
+    let sum = |part: &str| part.chars().map(|it| masses["AEFKLNTV".find(it).unwrap()]).sum::<f64>();
+    let whole = sum(peptide) + 18.01056;
+    let b_and_y = |cut| [sum(&peptide[..cut]) + PROTON, whole - sum(&peptide[..cut]) + PROTON];
+    spectrum(whole / 2.0 + PROTON, &Vec::from_iter((1..peptide.len()).flat_map(b_and_y)))
+}
+
+fn library(peptide: &str, usi: &str) -> Vec<u8> {
+    let usi = Some(format!("mzspec:PXD000001:{usi}:scan:1"));
+    let entry = Entry { index: 0, peptide: peptide.into(), usi, spectrum: ions_of(peptide) };
+    Deposit::Explicit([entry].into()).to_mgf()
+}
+
+fn command(federation: &Federation, line: &str) -> Command {
+    let (mut command, folder) = (Command::new(BINARY), federation.mesh.folder.path());
+    command.args(line.split(' ')).arg("--mesh").arg(folder).current_dir(folder).kill_on_drop(true);
+    command
+}
+
+/// The exit status of one round, and each match as its peptide and its lab.
+async fn round(federation: &Federation) -> (i32, Vec<String>) {
+    let line = "follow wanted.mgf --once --json --deadline-ms 30000";
+    let output = command(federation, line).output().await.unwrap();
+    let matches = String::from_utf8(output.stdout).unwrap();
+    let matches = matches.lines().map(|line| {
+        let found: serde_json::Value = serde_json::from_str(line).unwrap();
+        format!("{} {}", found["peptide"].as_str().unwrap(), found["lab"].as_str().unwrap())
+    });
+    (output.status.code().unwrap(), matches.collect())
+}
+
+async fn start(options: MeshOptions) -> Federation {
+    let federation = Federation::with(options).await;
+    let mut file = Vec::new();
+    for peptide in WANTED {
+        formats::mgf::write_query(&mut file, peptide, &ions_of(peptide)).unwrap();
+    }
+    std::fs::write(federation.mesh.folder.path().join("wanted.mgf"), file).unwrap();
+    federation
+}
+
+async fn await_counts(federation: &Federation, counts: &[u32]) {
+    federation.search_through(&request(spectrum(900.0, &[200.0])), counts).await;
+}
+
+#[tokio::test]
+async fn each_match_is_printed_once_and_an_absent_labs_when_it_is_back() {
+    let mut federation = start(MeshOptions { labs: 2, guarded: true, ..Default::default() }).await;
+    let policy = command(&federation, "policy block nobody --lab lab-0000").output().await.unwrap();
+    assert!(policy.status.success(), "{policy:?}");
+    federation.deposit(0, library(WANTED[0], "first")).await;
+    await_counts(&federation, &[1, 0]).await;
+    assert_eq!(round(&federation).await, (0, vec![format!("{} lab-0000", WANTED[0])]));
+    let budget_used = async |federation: &Federation| {
+        let output = command(federation, "searches --lab lab-0000 --json").output().await.unwrap();
+        serde_json::from_slice::<SearchLog>(&output.stdout).unwrap().searchers[0].budget_used
+    };
+    let used = budget_used(&federation).await;
+    assert_eq!(round(&federation).await, (0, vec![]));
+    assert_eq!(budget_used(&federation).await, used, "there was nothing new to search");
+
+    federation.deposit(0, library(WANTED[0], "again")).await;
+    federation.deposit(1, library(WANTED[1], "first")).await;
+    await_counts(&federation, &[2, 1]).await;
+    let absent = federation.node_of_lab(1);
+    federation.mesh.kill(&absent);
+    assert_eq!(round(&federation).await, (3, vec![]));
+
+    federation.mesh.restart(&absent).unwrap();
+    let mut running = command(&federation, "follow wanted.mgf --every 1");
+    let mut running = running.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(running.stdout.take().unwrap()).lines();
+    let mut next =
+        async || tokio::time::timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap();
+    assert!(next().await.starts_with(&format!("{0}: {0}/2", WANTED[1])));
+    federation.deposit(0, library(WANTED[2], "first")).await;
+    assert!(next().await.starts_with(&format!("{0}: {0}/2", WANTED[2])));
+}
+
+#[tokio::test]
+async fn a_rival_in_an_old_deposit_counts_until_it_is_withdrawn() {
+    let federation = start(MeshOptions { labs: 1, ..Default::default() }).await;
+    let swapped = "LVNELETFAK";
+    federation.deposit(0, library(WANTED[0], "first")).await;
+    await_counts(&federation, &[1]).await;
+    assert_eq!(round(&federation).await.1.len(), 1);
+    federation.deposit(0, library(swapped, "first")).await;
+    await_counts(&federation, &[2]).await;
+    assert_eq!(round(&federation).await, (0, vec![]));
+
+    let lab = &federation.mesh.file.labs[0];
+    let url = format!("{}/v1/deposits/1", lab.deposit_url);
+    assert_eq!(federation.http.delete(&url, &lab.token, TIMEOUT).await.unwrap().status, 200);
+    let matches = eventually("a match", async || {
+        let (_, matches) = round(&federation).await;
+        if matches.is_empty() { Err("none".to_owned()) } else { Ok(matches) }
+    });
+    assert_eq!(matches.await, [format!("{swapped} lab-0000")]);
+}
