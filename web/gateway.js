@@ -51,6 +51,11 @@ export async function search(token, spectra, options) {
   }
 }
 
+/** The labs that hold a peptide. A late answer is dropped. */
+export function lookUp(token, peptide, deadline_ms) {
+  return call(`v1/peptides?${new URLSearchParams({ peptide, deadline_ms })}`, token, deadline_ms);
+}
+
 /** For the winners of a whole file, in their order. */
 export async function qValuesOf(token, winners) {
   const request = { method: "POST", body: JSON.stringify({ winners }) };

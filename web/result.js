@@ -5,6 +5,7 @@ import { byId, html, markCurrent } from "./dom.js";
 import { downloadPlot } from "./download.js";
 import { compositionOf, peaksOf } from "./gateway.js";
 import { annotate, ionsOf, residuesOf } from "./ions.js";
+import { offerLookup } from "./lookup.js";
 import { Plot, showSequence } from "./plot.js";
 import { bestPlaceOf, isConfident, verdictOf } from "./verdict.js";
 
@@ -70,6 +71,7 @@ async function choose(result, place) {
   showVerdict();
   showSequence(byId("sequence"), residues, query);
   plot.show(query, null);
+  offerLookup(hit, result);
   byId("mirror-note").textContent = "";
   byId("source").textContent = hit ? sourceOf(hit, answer.contacts?.[hit.lab]) : "";
   if (hits.length === 0) {

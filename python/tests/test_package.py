@@ -95,3 +95,13 @@ def test_real_files_get_the_same_hits_as_on_the_command_line(mesh, client, real_
         found = mesh.json("search", path, "--precursor-da", 1, "--deadline-ms", PATIENT, "--skip-invalid")
         expected = [[hit["score"] for hit in result["hits"]] for result in found["results"]]
         assert [[hit.score for hit in result.hits] for result in answer] == expected, path
+
+
+def test_a_lookup_counts_a_peptide_however_it_is_spelt(client, mesh):
+    found = client.lookup("[+42.011]-SAM[+15.995]PLEWHYR", deadline_ms=PATIENT)
+    assert (found.peptide, found.labs) == (list(PEPTIDES)[1], {"lab-0001": 1})
+    assert found.coverage.complete and found.contacts["lab-0001"]
+    with mesh.guarded("lab-0001", "block"), pytest.warns(spectramesh.PartialAnswerWarning):
+        assert client.lookup(found.peptide, deadline_ms=PATIENT).labs == {}
+    with pytest.raises(spectramesh.Rejected, match="brackets"):
+        client.lookup("PEP[K")

@@ -82,6 +82,18 @@ def test_a_wrong_token_and_a_truncated_file_are_explained(page, queries, tmp_pat
     expect(page.locator("#error")).to_contain_text("token")
 
 
+def test_one_click_on_a_hit_lists_the_labs_that_hold_its_peptide(page, mesh, queries):
+    page.set_input_files("#file", queries)
+    page.locator("#spectra button").nth(1).click()
+    ask = page.get_by_role("button", name=f"Which labs hold {list(PEPTIDES)[1]}?")
+    ask.click()
+    expect(page.locator("#lookup")).to_contain_text("Complete: it is at 1 of the 4 labs covered.")
+    assert page.locator("#lookup td").all_inner_texts()[:2] == ["lab-0001", "1"]
+    with mesh.guarded("lab-0001", "block"):
+        ask.click()
+        expect(page.locator("#lookup")).to_contain_text("may hold it too: lab-0001 (declined)")
+
+
 def test_two_thousand_labs_fit_on_the_screen_and_their_text_stays_text(page, queries):
     def enlarge(route):
         answer = route.fetch().json()

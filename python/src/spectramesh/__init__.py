@@ -4,6 +4,7 @@ from .answer import Answer, Coverage, Hit, Result
 from .client import Client
 from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable
 from .identification import Identifications, Match
+from .lookup import Lookup
 from .spectra import Spectrum
 
 __all__ = [
@@ -12,6 +13,7 @@ __all__ = [
     "Coverage",
     "Hit",
     "Identifications",
+    "Lookup",
     "Match",
     "MeshError",
     "PartialAnswerWarning",

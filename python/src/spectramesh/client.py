@@ -15,6 +15,7 @@ from .answer import Answer
 from .errors import PartialAnswerWarning, SpectrumError
 from .gateways import Gateways
 from .identification import Identifications
+from .lookup import Lookup
 from .spectra import entries_of
 
 BATCH_SPECTRA = 200
@@ -137,6 +138,13 @@ class Client:
         winners = [assessment["winner"] for assessment in assessments if assessment["winner"]]
         counted = self._gateways.post("q-values", {"winners": winners, "fdr": fdr}, Q_VALUES_TIMEOUT_MS)
         return Identifications._of(answer, assessments, counted["results"])
+
+    def lookup(self, peptide: str, *, deadline_ms: int = 1000) -> Lookup:
+        """Asks which labs hold a peptide, given in ProForma. The answer may be partial: see its `coverage`."""
+        found = Lookup._of(self._gateways.get("peptides", {"peptide": peptide, "deadline_ms": deadline_ms}))
+        if not found.coverage.has_all_wanted:
+            warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=2)
+        return found
 
     def _search_all(
         self, endpoint: str, spectra: Any, batch_size: int, options: Mapping[str, Any], skip_invalid: bool

@@ -8,14 +8,17 @@ import json
 import random
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
-from urllib.parse import SplitResult, urlsplit
+from urllib.parse import SplitResult, urlencode, urlsplit
 
 from .errors import MeshError, Rejected, Unavailable
 
 #: Seconds after the deadline for which a reply is still awaited; doubled after each time-out.
 TRAVEL_TIME = 1.0
+
+#: The method, the path after /v1/, and the body.
+_Message = tuple[str, str, "bytes | None"]
 
 
 class Gateways:
@@ -34,13 +37,19 @@ class Gateways:
 
         `timeout_ms` is for a request that has no deadline.
         """
-        body, late_answers = _to_json(request), 0
+        return self._call(lambda fields: ("POST", endpoint, _to_json(fields)), request, timeout_ms)
+
+    def get(self, endpoint: str, request: dict[str, Any]) -> Any:
+        return self._call(lambda fields: ("GET", f"{endpoint}?{urlencode(fields)}", None), request, None)
+
+    def _call(self, encode: Callable[[dict[str, Any]], _Message], request: dict[str, Any], timeout_ms: int | None) -> Any:
+        message, late_answers = encode(request), 0
         deadline, travel_time = (timeout_ms or request.get("deadline_ms", 1000)) / 1000, TRAVEL_TIME
         gateway, failures, started = self._preferred, 0, time.monotonic()
         while True:
             url, status, retry_after = self._urls[gateway], None, 0.0
             try:
-                status, retry_after, reply, taken = self._post(url, endpoint, body, max(0, deadline) + travel_time)
+                status, retry_after, reply, taken = self._send(url, message, max(0, deadline) + travel_time)
             except ssl.SSLCertVerificationError as error:
                 raise MeshError(f"cannot trust {url.geturl()}; pass the mesh's authority as ca=") from error
             except (OSError, http.client.HTTPException) as error:
@@ -56,7 +65,7 @@ class Gateways:
                     reason = "it answered after the deadline; a slow line needs a higher deadline_ms"
                     # The gateway does not count the way there and back, so it is given less time.
                     late_answers = min(late_answers + 1, 4)
-                    body = _to_json({**request, "deadline_ms": max(1, int(deadline * 125 * (8 - late_answers)))})
+                    message = encode({**request, "deadline_ms": max(1, int(deadline * 125 * (8 - late_answers)))})
                 elif status not in (408, 429) and status < 500:
                     raise Rejected(status, reason)
 
@@ -71,8 +80,9 @@ class Gateways:
             if status != 429:
                 gateway = (gateway + 1) % len(self._urls)
 
-    def _post(self, url: SplitResult, endpoint: str, body: bytes, timeout: float) -> tuple[int, float, bytes, float]:
+    def _send(self, url: SplitResult, message: _Message, timeout: float) -> tuple[int, float, bytes, float]:
         """The status, the pause that it asks for, the body, and the seconds from sending to its end."""
+        method, endpoint, body = message
         connection = (
             http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._tls)
             if url.scheme == "https"
@@ -81,7 +91,7 @@ class Gateways:
         try:
             connection.connect()
             sent = time.monotonic()
-            connection.request("POST", f"{url.path.rstrip('/')}/v1/{endpoint}", body, self._headers)
+            connection.request(method, f"{url.path.rstrip('/')}/v1/{endpoint}", body, self._headers)
             response = connection.getresponse()
             retry_after, reply = response.getheader("Retry-After", ""), response.read()
             return response.status, int(retry_after) if retry_after.isdigit() else 0, reply, time.monotonic() - sent

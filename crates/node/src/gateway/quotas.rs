@@ -128,3 +128,22 @@ pub fn taken_back() -> Problem {
          send fewer batches at once (--parallel)",
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use search::{BatchParams, PackedBatch, Selection, View};
+
+    use super::*;
+
+    #[test]
+    fn one_researchers_lookups_are_limited_and_leave_room_for_anothers() {
+        let params = BatchParams { lookup: Some("PEPTIDEK".into()), ..BatchParams::default() };
+        let batch = View::default().route(params, PackedBatch::for_lookup(), &Selection::default());
+        assert!(batch.params.is_costly());
+        let (quotas, taken_back) = (Quotas::new(1), CancellationToken::new());
+        let admit = |researcher: &str| quotas.admit_costly(&researcher.into(), &batch, &taken_back);
+        let under_way = Vec::from_iter((0..100).map_while(|_| admit("greedy").ok()));
+        assert_eq!(under_way.len(), 16);
+        assert!(admit("other").is_ok());
+    }
+}

@@ -38,6 +38,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
         "files.js",
         "gateway.js",
         "ions.js",
+        "lookup.js",
         "mzml.js",
         "numbers.js",
         "numpress.js",
