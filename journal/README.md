@@ -62,6 +62,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 |---|---|
 | [results-0.1.md](results-0.1.md) | Version 0.1 against each of its goals |
 | [performance-0.1.md](performance-0.1.md) | Version 0.1 on one machine, and what each technique saves |
+| [scale.md](scale.md) | Runs on up to 128 machines, with their commands |
 | [comparison.md](comparison.md) | Version 0.1 beside matchms and Flash entropy search |
 
 ## Open bottlenecks

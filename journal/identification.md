@@ -32,11 +32,12 @@ Three per decoy would identify 5% more, with no slack under 1%, and with nothing
 
 ## One place for the arithmetic
 
-The Python package has no binary, and the page has no Rust. Copies in three languages would drift, and WebAssembly would add a
-toolchain to every build. So gateways serve the crate. `/v1/identify` adds the decoys and hands the batch to the ordinary search
-endpoint, as JSON. That parses it twice, but the main job's code is untouched, and admission, budgets and deadlines apply as they are.
-`/v1/q-values` is separate because a run spans batches and gateways, which keep nothing. The command links the crate, and so can join
-partial answers before it judges them. A test requires the same q-values from all three.
+The Python package has no binary, and the page has no Rust. Copies in three languages would drift, and WebAssembly would
+add a toolchain to every build. So gateways serve the crate. `/v1/identify` adds the decoys and hands the batch to the
+ordinary search endpoint, as JSON. That parses it twice, but the code of an ordinary search is untouched, and admission,
+budgets and deadlines apply as they are. `/v1/q-values` is separate because a run spans batches and gateways, which keep
+nothing. The command links the crate, and so can join partial answers before it judges them. A test requires the same
+q-values from all three.
 
 Margins are rounded to six decimals, so that no client's JSON can reorder them. Options that hide a rival are refused: with `k` of 1,
 every margin would be the whole evidence.

@@ -2,7 +2,7 @@
 
 All runs are on virtual machines of 8 cores, at 400 batches a second on `global`, with stalls and
 deposits, once each. No answer was wrong in any run of the second and third tables.
-[docs/evaluation/scale.md](../docs/evaluation/scale.md) has the commands.
+[journal/scale.md](scale.md) has the commands.
 
 ## The problem
 

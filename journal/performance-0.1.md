@@ -2,7 +2,7 @@
 
 These are the runs of the first release, kept as a record. [The results](../docs/evaluation/results.md) has the current
 figures. All are of [the standard workload](../docs/evaluation/measuring.md#the-standard-workload): the `global` WAN,
-3,000 researchers, 1% of the labs stalled, and deposits flowing. [scale.md](../docs/evaluation/scale.md) has it on up to
+3,000 researchers, 1% of the labs stalled, and deposits flowing. [scale.md](scale.md) has it on up to
 64 machines, and [kernel.md](../docs/design/kernel.md) has one lab alone.
 
 All machines were virtual, with AMD EPYC processors, and shared their hosts. **Their speed varied by a third from one

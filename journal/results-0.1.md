@@ -48,7 +48,7 @@ code is d69c600. It differs from 537d191 only in when a lab saves its log of sea
 
 ## The mesh
 
-See [performance-0.1.md](performance-0.1.md) and [scale.md](../docs/evaluation/scale.md). Commands are arguments of `scripts/experiments`.
+See [performance-0.1.md](performance-0.1.md) and [scale.md](scale.md). Commands are arguments of `scripts/experiments`.
 
 | Goal | Reached | Command |
 |---|---|---|
@@ -57,7 +57,7 @@ See [performance-0.1.md](performance-0.1.md) and [scale.md](../docs/evaluation/s
 | At most 100,000 messages a second to labs, and 1.5 times those at 100/s | 30,300; 1.35 times, against a disturbed run | `thousands 100 15` |
 | At twice the load, 80% of the peak stays good, and the rest are refused at once | 113% and 82%, and 109% over 180 s on 32 cores. **From 3% to a tenth are let in and miss a lab** | `load 140 260`, on 8 cores |
 | The others stay 99% good beside a greedy researcher | 99.2% and 99.6%, and 99.97% over 180 s on 32 cores | `greedy 50 260`, on 8 cores |
-| 2,000 labs, 200 million spectra, 400 batches/s of 100, within 512 cores | 99.59% good on 384, of which 102 were used. On disturbed machines it had been 44 to 76% | [scale.md](../docs/evaluation/scale.md#reproducing-it) |
+| 2,000 labs, 200 million spectra, 400 batches/s of 100, within 512 cores | 99.59% good on 384, of which 102 were used. On disturbed machines it had been 44 to 76% | [scale.md](scale.md#reproducing-it) |
 | Kills at the peak: no violation, and good again within 5 s | None; every batch of the next 5 s was good | The same |
 | Toward full batches and a billion spectra | Each alone, with two nodes a lab: 99.84% and 99.92%. **Both together: 47%** | The same |
 | 6 labs of 20 million on average, 80,000 query spectra a second | 99.95% good on 11.9 cores; the largest lab held 40 million | The same |

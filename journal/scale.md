@@ -1,9 +1,11 @@
-# Many machines
+# Runs on many machines, before the one at full size
 
-The main job of [benchmarks.md](../reference/bench-mesh.md), on virtual machines of 8 cores and 32 GiB: the `global`
-WAN, 3,000 researchers, 400 batches a second, 1% of the labs stalled, and deposits flowing. Each figure is
-from one run. [journal/many-machines.md](../../journal/many-machines.md) has every run, the failed ones too,
-with its commit.
+This is a record of earlier runs; [the results](../docs/evaluation/results.md) has the current figures. All but those of
+the first section are of version 0.1. They offered
+[the standard workload](../docs/evaluation/measuring.md#the-standard-workload), on virtual machines of 8 cores and 32
+GiB: the `global` WAN, 3,000 researchers, 400 batches a second, 1% of the labs stalled, and deposits flowing. Each
+figure is from one run. [journal/many-machines.md](many-machines.md) has every run, the failed ones too, with its
+commit.
 
 The machines share their hosts with strangers. They differ twofold in speed, and a host sometimes takes
 a third of one for a while. We did not pick them, but one that kept losing a tenth of its time was
@@ -12,8 +14,8 @@ lists, machines were much more disturbed than in these.
 
 ## On the way to full size
 
-Three smaller runs came before the one at full size. [bench-scale.md](../reference/bench-scale.md) has the commands, and
-[journal/full-size-run.md](../../journal/full-size-run.md) all the figures. No answer was wrong in any.
+Three smaller runs came before the one at full size. [bench-scale.md](../docs/reference/bench-scale.md) has the commands, and
+[journal/full-size-run.md](full-size-run.md) all the figures. No answer was wrong in any.
 
 | What it tried | Where | Result |
 |---|---|---|
@@ -72,7 +74,7 @@ each worked for 150 of the 180 s, and the second row allows for that. The run is
 which made large labs quicker.
 
 A lab of 50 million did not fit a machine's 32 GiB of disk, because its first merge needs room for the
-index twice. [kernel.md](../design/kernel.md) measures large labs on their own.
+index twice. [kernel.md](../docs/design/kernel.md) measures large labs on their own.
 
 ## Reproducing it
 
