@@ -26,7 +26,7 @@ A look-up is a batch with one empty query entry and the peptide among its parame
 the budget and the lab's log therefore needed no second version. What had to be switched off is all that covers a lab without
 hearing it: bins and ceilings. An empty query has a ceiling of 0, which would have covered a stalled lab with a count of none.
 Counts travel in the reply that covers their lab, so they are merged whole or not at all, as hits are. The seeded simulation checks
-them against a plain count under 2,000 schedules of faults.
+them against a plain count under 2,000 schedules of faults, and fails if ceilings are switched on again.
 
 Look-ups are treated as costly searches. That gives them a bounded share of each gateway, and a lab's threads of low priority.
 

@@ -12,7 +12,7 @@ use crate::connection::Connection;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// In ProForma, as in LVNELTEFAK or 'PEM[Oxidation]K'. Modifications count; the charge does not.
+    /// In ProForma, as in LVNELTEFAK or `PEM[Oxidation]K`. Modifications count; the charge does not.
     peptide: String,
     /// Print the gateway's answer as JSON.
     #[arg(long)]
