@@ -120,3 +120,35 @@ fn only_an_answer_ends_a_labs_probation() {
         assert_eq!(leaf.relay.routes().contains(&Route::new(LabId(0), 0)), is_offered);
     }
 }
+
+#[test]
+fn a_silent_lab_of_two_nodes_is_given_up_as_soon_as_one_of_one_node() {
+    let mut leaf = Leaf::new(0);
+    let second_node = leaf.relay.add_child(ChildKind::Lab(LabId(0)), leaf.now);
+    let routes = vec![Route::new(LabId(0), 1)];
+    leaf.relay.handle_child_message(second_node, Up::Routes { version: 0, routes }, leaf.now);
+    let start = leaf.now;
+    for command in leaf.relay.poll(start) {
+        if let Command::SendDown(child, _) = command {
+            leaf.relay.handle_child_message(child, Up::Pong(0), start);
+        }
+    }
+    leaf.request(Pin { deposits: 3, retired: 0, after: 0 }).unwrap();
+
+    let mut given_up_at = [None; 2];
+    for elapsed_ms in (5..900).step_by(5) {
+        for command in leaf.relay.poll(start + Duration::from_millis(elapsed_ms)) {
+            let Command::SendUp(_, messages) = command else { continue };
+            for message in messages {
+                let Up::Reply(reply) = message else { continue };
+                for (lab, outcome) in reply.outcomes {
+                    if outcome == Outcome::Missing(Reason::Stalled) {
+                        given_up_at[usize::from(lab)] = Some(elapsed_ms);
+                    }
+                }
+            }
+        }
+    }
+    assert!(given_up_at[1].is_some());
+    assert_eq!(given_up_at[0], given_up_at[1]);
+}

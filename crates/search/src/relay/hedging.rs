@@ -128,7 +128,13 @@ impl Relay {
 
             for place in owed {
                 let tries = &mut fanout.slots[place].tries;
-                let has_other = tries.iter().any(|&(tried, awaited)| tried != child && awaited);
+                // A lab's other node that has fallen silent too is no reason to wait any longer.
+                let may_answer = |other: ChildId| {
+                    let other = dispatch.children.by_id.get(&other);
+                    other.is_none_or(|other| !other.is_lab() || other.health == Health::Live)
+                };
+                let has_other = (tries.iter())
+                    .any(|&(tried, awaited)| tried != child && awaited && may_answer(tried));
                 if verdict.is_some() {
                     tries.iter_mut().for_each(|(tried, awaited)| *awaited &= *tried != child);
                     dispatch
