@@ -12,7 +12,7 @@ use crate::depositor::LabChoice;
 const NOT_EVERYWHERE: u8 = 3;
 
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true)]
+#[command(mut_args(|flag| flag.global(true)))]
 #[command(after_help = "\
 A researcher's own entry counts first, then those of their groups, and then the one for everyone.
 To open the lab to one group alone:
@@ -22,14 +22,17 @@ To open the lab to one group alone:
 pub struct Arguments {
     #[command(subcommand)]
     task: Option<Task>,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
-    common: Common,
+    lab: LabChoice,
 }
 
 #[derive(clap::Subcommand)]
 enum Task {
     /// Show the policy. This is the default.
-    Show(Common),
+    Show,
     /// Answer their standard searches, within the daily budget.
     Allow(Who),
     /// Answer their searches with any options, and with no budget.
@@ -39,20 +42,7 @@ enum Task {
     /// Remove their entries, so that their groups or the entry for everyone decide.
     Remove(Who),
     /// Set how many spectra a researcher who is not trusted may send the lab in a day.
-    Budget {
-        spectra: u64,
-        #[command(flatten)]
-        common: Common,
-    },
-}
-
-#[derive(clap::Args)]
-struct Common {
-    /// Print one JSON object.
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    lab: LabChoice,
+    Budget { spectra: u64 },
 }
 
 #[derive(clap::Args)]
@@ -66,47 +56,44 @@ struct Who {
     /// All researchers who have no entry, and none of whose groups has one.
     #[arg(long)]
     everyone: bool,
-    #[command(flatten)]
-    common: Common,
 }
 
 impl Who {
-    fn get(self, permission: Option<Permission>) -> (Option<PolicyChange>, Common) {
+    fn get(self, permission: Option<Permission>) -> PolicyChange {
         let entries =
             |names: Vec<String>| names.into_iter().map(|name| (name, permission)).collect();
-        let change = PolicyChange {
+        PolicyChange {
             everyone: permission.filter(|_| self.everyone),
             groups: entries(self.group),
             researchers: entries(self.researchers),
             daily_budget: None,
-        };
-        (Some(change), self.common)
+        }
     }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (change, common) = match arguments.task.unwrap_or(Task::Show(arguments.common)) {
-        Task::Show(common) => (None, common),
-        Task::Allow(who) => who.get(Some(Permission::Standard)),
-        Task::Trust(who) => who.get(Some(Permission::Trusted)),
-        Task::Block(who) => who.get(Some(Permission::Blocked)),
+    let change = match arguments.task.unwrap_or(Task::Show) {
+        Task::Show => None,
+        Task::Allow(who) => Some(who.get(Some(Permission::Standard))),
+        Task::Trust(who) => Some(who.get(Some(Permission::Trusted))),
+        Task::Block(who) => Some(who.get(Some(Permission::Blocked))),
         Task::Remove(who) => {
             ensure!(
                 !who.everyone,
                 "there is always an entry for everyone; use allow, trust or block"
             );
-            who.get(None)
+            Some(who.get(None))
         }
-        Task::Budget { spectra, common } => {
-            (Some(PolicyChange { daily_budget: Some(spectra), ..Default::default() }), common)
+        Task::Budget { spectra } => {
+            Some(PolicyChange { daily_budget: Some(spectra), ..Default::default() })
         }
     };
-    let (runtime, lab) = common.lab.connect()?;
+    let (runtime, lab) = arguments.lab.connect()?;
     let policy = match &change {
         Some(change) => runtime.block_on(lab.change_policy(change))?,
         None => runtime.block_on(lab.policy())?,
     };
-    if common.json {
+    if arguments.json {
         println!("{}", serde_json::to_string(&policy)?);
     } else {
         print(&policy);
