@@ -52,6 +52,21 @@ impl LabSelection {
     }
 }
 
+/// An answer lists only members, so it can be complete without a lab that `as_of` names.
+pub fn warn_of_former_members(request: &SearchRequest, coverage: &Coverage) {
+    let named = request.as_of.iter().flat_map(BTreeMap::keys).map(String::as_str);
+    let former: Vec<_> = named
+        .filter(|lab| !coverage.covered.contains_key(*lab) && !coverage.missing.contains_key(*lab))
+        .collect();
+    if !former.is_empty() {
+        eprintln!(
+            "warning: the hits may differ from the earlier search's, because --as-of names labs \
+             that are no longer members: {}",
+            former.join(", ")
+        );
+    }
+}
+
 fn counts_to_repeat(path: &Path) -> anyhow::Result<BTreeMap<String, u32>> {
     let EarlierSearch { coverage: Coverage { covered, .. }, batches } = read(path)?;
     ensure!(!covered.is_empty(), "the search in {} covered no lab", path.display());

@@ -17,7 +17,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 
 use crate::connection::Connection;
-use crate::lab_selection::LabSelection;
+use crate::lab_selection::{LabSelection, warn_of_former_members};
 
 /// The exit status when --require-complete was not met. The results are written all the same.
 pub(super) const INCOMPLETE: u8 = 3;
@@ -205,6 +205,7 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
     })?;
     progress.finish_and_clear();
     ensure!(report.run.summary.spectra > 0, "there is no MS2 spectrum to search");
+    warn_of_former_members(&plan.options, &report.run.summary.coverage);
     Ok(report)
 }
 

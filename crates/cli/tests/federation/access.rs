@@ -114,6 +114,14 @@ async fn a_guarded_lab_answers_standard_searches_and_declines_any_other() {
     run(&federation, "search run.mgf --exclude-labs lab-0001 --require-complete -o first.json");
     assert!(run(&federation, "search run.mgf --as-of first.json").contains("PEPTIDEK"));
     assert!(!run(&federation, "search run.mgf --after first.json --json").contains("PEPTIDEK"));
+
+    run(&federation, "leave --yes --lab lab-0000");
+    eventually("the warning", async || {
+        let output = try_to_run(&federation, "search run.mgf --as-of first.json");
+        let said = String::from_utf8_lossy(&output.stderr).into_owned();
+        if said.contains("no longer members: lab-0000") { Ok(()) } else { Err(said) }
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -129,7 +137,7 @@ async fn a_policy_follows_groups_covers_peaks_and_outlasts_a_lost_disk() {
     assert_eq!(peaks_status(&federation).await, 403);
 
     run(&federation, "policy trust --group core --lab lab-0000");
-    run(&federation, "policy block --everyone --lab lab-0000");
+    run(&federation, "policy --lab lab-0000 block --everyone");
     assert_eq!(verdict(&federation, &plain).await, Some(DeclineCause::Access));
     await_verdict(&federation, &elsewhere, Some(DeclineCause::Access)).await;
 

@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use self::reading::{RunReader, open_fasta};
 use super::search::{INCOMPLETE, progress_bar};
 use crate::connection::Connection;
-use crate::lab_selection::LabSelection;
+use crate::lab_selection::{LabSelection, warn_of_former_members};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -170,6 +170,7 @@ fn identify_into_folder(
         search_files(arguments, &settings, access, &mut checkpoint)?;
     ensure!(!scans.is_empty(), "there is no MS2 spectrum to search");
 
+    let request = settings.request.clone();
     let mut run = Identification::new(settings, scans, checkpoint.batches())
         .with_context(|| format!("cannot use {}", folder.join(Checkpoint::FILE_NAME).display()))?;
     run.summary.skipped = skipped;
@@ -177,6 +178,7 @@ fn identify_into_folder(
         run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
     }
     run.write(folder).with_context(cannot_write)?;
+    warn_of_former_members(&request, &run.summary.coverage);
     sum_up(arguments, &run);
     if falls_short(&run.summary.coverage) {
         eprintln!(
