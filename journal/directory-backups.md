@@ -45,6 +45,7 @@ covers a lab that gateways can reach and the directory cannot.
 
 At 9315833 it broke no promise, with those seeds or with 3, 20, 35 and 37 on `lan`, but two runs missed the floor. We had overlooked that a lab deposits again
 as soon as it has confirmed, while gateways still doubt it. [faults.md](faults.md#three-seeds-under-the-floor) has the causes and their fixes.
+With those, at 12f3c94, seed 7 had 97.8% good batches, seed 9 had 98.0% and seed 38 had 95.5%.
 
 A lab that the registrar admits for the first time counts as confirmed, since it can have no records. One that is added in any other
 way does not: `up` also adds labs to a directory that was emptied.

@@ -137,7 +137,19 @@ for overloaded. Nobody asks an overloaded lab by its other leaf, and the leaf we
 Reading the shedder showed one more. It counted a declined request as offered and never as served, so a slow lab that declined four
 requests in five worked only 69% of the time in a model, while its leaf shed the rest. It now works over 90% (77be1b4).
 
-**What is left** is mostly `deadline`, about 2% of seed 9's batches. An aggregator that is slow but never silent is not hedged, and a lab's first
+At 12f3c94, with these fixes, each run alone on a machine of 8 cores. These are all the runs that were made:
+
+| Seeds | Network | Seconds each | Faults | Good batches, % | Violations |
+|---|---|---|---|---|---|
+| 9, 7 | `global` | 120 | 308 | 98.0, 97.8 | 0 |
+| 38 | `global` | 60 | 75 | 95.5 | 0 |
+| 39, once on each of two machines | `lan` | 60 | 207 | 96.4, 95.1 | 0 |
+| 101, 102, 107, 108, 110, new | `global` | 60 | 388 | 98.5, 95.6, 98.5, 98.9, 97.1 | 0 |
+| 103-106, 112, new | `lan` | 60 | 466 | 99.3, 99.8, 98.0, 96.9, 99.3 | 0 |
+
+At least 98.4% of the deposits to a healthy lab were acknowledged at once. Nothing in `chaos` was changed for them.
+
+**What is left** is mostly `deadline`: 178 of the 336 batches that were not good in seeds 9, 38, 39 and 102. An aggregator that is slow but never silent is not hedged, and a lab's first
 leaf is preferred however slow it is. Its leaf may also blame the lab, and shed for it. A late pong would show that the aggregator is the cause, but
 moving work on that sign could make a saturated mesh swing, and we have not measured it.
 
