@@ -155,5 +155,7 @@ kernel became a little quicker between the two.
 Starting the load when the labs are ready, and not at a fixed time, saved 44 s. Checking the hits afterwards saved at least half a minute. Without
 those two there would have been little hold to speak of.
 
+The check of 2,039 spectra took 5.5 core-hours on another machine, twice our estimate.
+
 **With full batches** the gateways refused a fifth while the machines were 88% busy. Shedding keeps coverage at 71%, but almost no batch has every
 lab, because among 2,000 some lab is always behind. The only cure is a cheaper query: 80,000 a second on these cores need about 9 µs.
