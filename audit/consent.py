@@ -51,10 +51,14 @@ class Choices:
 
 def access(history):
     choices = Choices(history)
-    for search in history.answers if choices.by_key else ():
+    for search in history.answers + history.lookups if choices.by_key else ():
         body, at, who = search["body"], search["began"], search["researcher"]
-        allowing = {"trusted", "standard"} if is_standard(spectra.batch(search["name"], search["aims"])) else {"trusted"}
-        hit_labs = {hit["lab"] for result in body["results"] for hit in result["hits"]}
+        if search["event"] == "lookup":
+            request, hit_labs = {}, {each["lab"] for each in body["labs"]}
+        else:
+            request = spectra.batch(search["name"], search["aims"])
+            hit_labs = {hit["lab"] for result in body["results"] for hit in result["hits"]}
+        allowing = {"trusted", "standard"} if is_standard(request) else {"trusted"}
         for lab in history.members:
             what, reason = f"{search['gateway']} {search['name']} by {who}: {lab}", body["coverage"]["missing"].get(lab)
             now, lately = (choices.permissions(lab, who, start, search["got"]) for start in (at, at - 10))
@@ -79,7 +83,7 @@ def may_be_unheard(history, lab, at):
 
 def scope(history):
     choices = Choices(history)
-    for search in history.answers:
+    for search in history.answers + history.lookups:
         coverage, at, asked = search["body"]["coverage"], search["began"], search.get("scope", {})
         for lab in history.members:
             what, reason = f"{search['gateway']} {search['name']} with {asked}: {lab}", coverage["missing"].get(lab)
@@ -97,7 +101,7 @@ def scope(history):
 def withdrawals(history):
     for withdrawal in history["withdrawal"]:
         lab, number = withdrawal["lab"], withdrawal["deposit"]
-        for search in history.answers if withdrawal["status"] in (200, 204) else ():
+        for search in history.answers + history.lookups if withdrawal["status"] in (200, 204) else ():
             coverage = search["body"]["coverage"]
             # E1 then forbids its hits.
             if search["began"] >= withdrawal["got"] + 10 and number <= coverage["covered"].get(lab, 0) \

@@ -64,6 +64,15 @@ class Control(Upkeep):
 
         self.load.spawn(work)
 
+    def lookups(self):
+        """From now on, researchers also ask which labs hold a peptide."""
+        def work():
+            rng = random.Random(f"lookups {self.seed}")
+            while not self.load.stopping.wait(rng.expovariate(3)):
+                self.load.spawn(self.load.look_up, rng.choice(list(self.mesh.gateways)), f"lookup.{rng.getrandbits(48)}")
+
+        self.load.spawn(work)
+
     def access(self):
         """Three labs set policies, restart on old and empty disks, and change them. They stay in force afterwards."""
         names = [each["name"] for each in self.mesh.file["researchers"]]

@@ -4,7 +4,7 @@ import copy
 import sys
 from collections import Counter
 
-from . import record
+from . import record, spectra
 from .verdict import judge
 
 FORGERIES = []
@@ -227,6 +227,14 @@ def another_count_than_was_asked(events):
 def hits_from_before_after(events):
     search = next(each for each in answers(events) if any(result["hits"] for result in each["body"]["results"]))
     search.update(event="printout", scope={"after": search["body"]["coverage"]["covered"]})
+
+
+@breaks("E5")
+def a_holder_left_out(events):
+    search = answers(events)[0]
+    names = (f"lookup.{number}" for number in range(999))
+    name = next(name for name in names if spectra.sought(name)[1].startswith("MARKERK"))
+    events["lookup"] = [{**search, "event": "lookup", "name": name, "body": {**search["body"], "labs": []}}]
 
 
 @breaks("C3")

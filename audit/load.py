@@ -5,6 +5,7 @@ import json
 import random
 import threading
 import time
+from urllib.parse import quote
 
 from . import spectra, wire
 
@@ -59,6 +60,12 @@ class Load:
         self.record.note("search", gateway=gateway, name=name, aims=aims, due=due, deadline=deadline,
                          researcher=researcher["name"], scope=scope or {}, sha256=hashlib.sha256(body).hexdigest(), **outcome)
         return outcome
+
+    def look_up(self, gateway, name):
+        researcher = random.Random(name).choice(self.mesh.file["researchers"])
+        request = wire.message("GET", f"/v1/peptides?peptide={quote(spectra.sought(name)[0])}", researcher["token"])
+        outcome = wire.exchange(self.mesh.gateways[gateway], request, 1 + PATIENCE, self.record.now)
+        self.record.note("lookup", gateway=gateway, name=name, deadline=1, researcher=researcher["name"], **outcome)
 
     def curate(self, lab):
         rng, saved = random.Random(f"{self.seed} {lab}"), []

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import multiprocessing
+from collections import Counter, defaultdict
 
 from . import oracle, spectra
 
@@ -20,6 +21,7 @@ class History:
         self.lab_nodes = {lab: {name for name, node in self.nodes.items() if node["lab"] == lab}
                           for lab in self.members}
         self.answers = [search for search in self["search"] if search["status"] == 200]
+        self.lookups = [lookup for lookup in self["lookup"] if lookup["status"] == 200]
         self.acks = [deposit for deposit in self["deposit"] if deposit["status"] in (200, 201)]
         self.first_sent = {upload["name"]: upload["at"] for upload in reversed(self["upload"])}
         self.retired = {(each["lab"], each["deposit"]): each["at"] for each in self["retirement"]}
@@ -84,7 +86,7 @@ def receipts(history):
 def coverage(history):
     acked = {lab: [(ack["got"], ack["body"]["deposit"]) for ack in history.acks if ack["lab"] == lab]
              for lab in history.members}
-    for search in history.answers:
+    for search in history.answers + history.lookups:
         body, at, who = search["body"], search["began"], f"{search['gateway']} {search['name']}"
         covered, missing = body["coverage"]["covered"], body["coverage"]["missing"]
         is_stale = body["coverage"].get("stale_members", False)
@@ -134,8 +136,22 @@ def exact(history):
                 yield "E1", search["began"], f"{search['gateway']} {search['name']}: {wrong}"
 
 
+def counts(history):
+    holders = defaultdict(Counter)
+    for held in ORACLE.held if history.lookups else ():
+        holders[held.peptide][held.lab, held.deposit] += 1
+    for lookup in history.lookups:
+        coverage, right = lookup["body"]["coverage"], Counter()
+        for (lab, deposit), count in holders[spectra.sought(lookup["name"])[1]].items():
+            if deposit <= coverage["covered"].get(lab, 0) and deposit not in coverage.get("retired", {}).get(lab, ()):
+                right[lab] += count
+        given = sorted((each["lab"], each["spectra"]) for each in lookup["body"]["labs"])
+        if given != sorted(right.items()):
+            yield "E5", lookup["began"], f"{lookup['gateway']} {lookup['name']}: {given}, not {sorted(right.items())}"
+
+
 def on_time(history):
-    for search in history.answers + [each for each in history["surge"] if each["status"] == 200]:
+    for search in history.answers + history.lookups + [each for each in history["surge"] if each["status"] == 200]:
         late = search["got"] - search["sent"] - search["deadline"]
         if late > 0:
             yield "T1", search["got"], (f"{search['gateway']} {search['name']}: answered {late * 1000:.1f} ms "
@@ -147,7 +163,7 @@ def is_problem(reply):
 
 
 def refusals(history):
-    for reply in history["search"] + history["surge"] + history["deposit"]:
+    for reply in history["search"] + history["lookup"] + history["surge"] + history["deposit"]:
         status, allowed = reply["status"], [None, 200, 429, 503]
         if reply["event"] == "deposit":
             allowed += [400] if spectra.flaw(reply["name"]) == "refuse" else [201]
@@ -166,4 +182,4 @@ def sights(history):
             yield sight["promise"], sight["at"], f"{sight['what']}: {sight['saw']}, not {sight['allowed']}"
 
 
-CHECKS = [numbers, saved, receipts, coverage, exact, on_time, refusals, sights]
+CHECKS = [numbers, saved, receipts, coverage, exact, counts, on_time, refusals, sights]

@@ -52,6 +52,14 @@ class Service:
         if outcomes["good"] < FLOOR * len(owed) or not owed:
             yield "L1", None, f"too few good batches: {dict(outcomes)}"
 
+    def lookups(self):
+        owed = [{**lookup, "due": lookup["began"]} for lookup in self.history["lookup"]
+                if lookup["gateway"] not in self.down(lookup["began"], lookup["got"])]
+        outcomes = Counter(self.shortfall(lookup) or "good" for lookup in owed)
+        self.figures["owed_lookups"] = dict(outcomes)
+        if outcomes["good"] < FLOOR * len(owed):
+            yield "L1", None, f"too few good look-ups: {dict(outcomes)}"
+
     def deposits(self):
         history, outcomes = self.history, Counter()
         acked = {ack["name"] for ack in history.acks}
@@ -135,4 +143,4 @@ class Service:
                 yield "L4", search["began"], f"at rest, {search['gateway']} says {said}"
 
     def checks(self):
-        return [self.batches, self.deposits, self.recovery, self.scenes, self.healed]
+        return [self.batches, self.lookups, self.deposits, self.recovery, self.scenes, self.healed]

@@ -143,6 +143,13 @@ def mgf(queries):
     return "\n".join(lines) + "\n"
 
 
+def sought(name):
+    """A look-up's peptide, as it is spelt and as it is known."""
+    rng = random.Random(f"lookup {name}")
+    peptide = rng.choice([relative(rng, 1)[1]] * 8 + ["MARKERK", "AWAYK"]) + UNWEIGHED
+    return (rng.choice(OXIDATION) + peptide, OXIDATION[0] + peptide) if rng.random() < 0.2 else (peptide, peptide)
+
+
 def options(rng):
     """Half the batches have the default options. The others mix every option."""
     if rng.random() < 0.5:
