@@ -59,16 +59,19 @@ class Frailty(Control):
                     file.truncate(len(whole) // 10)
                 else:
                     path.unlink()
-            # A merge may replace the file instead, which a start without a rebuild then proves.
+            # A merge may replace the file instead. The next start shows whether all is there.
             time.sleep(6)
             self.expect("I1", f"an index file that was {harm} is mended",
                         not path.exists() or path.read_bytes() == whole, True)
         repaired, span = self.metric(node, "index_files_repaired_total"), [start, self.record.now()]
-        self.faults.strike("crash", [node], 0.2, self.rng)
+        self.expect("I1", "the next start finds damage", self.starts_with_damage(node, "crash"), False)
+        would_tell = self.starts_with_damage(node, "bad_index")
+        self.record.note("scene", kind="decay", provoked=bool(repaired) and would_tell, repaired=repaired, span=span,
+                         never={"lab-0007": ["behind", "damaged"]})
+
+    def starts_with_damage(self, node, fault):
+        log = self.mesh.folder / f"{node}.log"
+        seen = log.stat().st_size if log.exists() else 0
+        self.faults.strike(fault, [node], 0.2, self.rng)
         time.sleep(CALM_SECONDS)
-        self.expect("I1", "rebuilds at the next start", self.metric(node, "index_rebuilds_total"), 0)
-        self.faults.strike("bad_index", [node], 0.2, self.rng)
-        time.sleep(CALM_SECONDS)
-        self.record.note("scene", kind="decay", provoked=bool(repaired), repaired=repaired, span=span,
-                         never={"lab-0007": ["behind", "damaged"]},
-                         rebuilds_after_damage_at_a_start=self.metric(node, "index_rebuilds_total"))
+        return any(b'"WARN"' in line and b"index" in line for line in log.read_bytes()[seen:].splitlines())

@@ -224,6 +224,16 @@ class Upkeep(Scenes):
 
         is_saved = self.within(10, lambda: wire.exchange(url, upload, 10, self.record.now)["status"] in (200, 201))
         self.expect("O6", "the new lab's deposit is saved", is_saved, True)
+        time.sleep(10)
+        gateway = next(iter(self.mesh.gateways))
+        self.expect("A1", "a lab that has just joined, for a search that is not standard",
+                    self.ask(gateway, query)["body"]["coverage"]["missing"].get("newcomer"), "declined")
+        standard = wire.message("POST", "/v1/search", researcher["token"], json.dumps({"spectra": [query]}).encode())
+        for name, address in self.mesh.gateways.items():
+            hits = wire.exchange(address, standard, 10, self.record.now)["body"]["results"][0]["hits"]
+            self.expect("O6", f"a standard search of the new lab, at {name}", any(hit["lab"] == "newcomer" for hit in hits), True)
+        trust = json.dumps({"researchers": {researcher["name"]: "trusted"}}).encode()
+        wire.exchange(url, wire.message("PATCH", "/v1/policy", token, trust), 10, self.record.now)
         after_10_s("a new lab", ["covered"], True)
         peaks = self.get(next(iter(self.mesh.gateways.values())), "/v1/peaks?lab=newcomer&deposit=1&index=0", researcher["token"])
         self.expect("O7", "peaks of a lab that has not opted in", peaks["status"], 403)
