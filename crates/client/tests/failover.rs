@@ -170,6 +170,7 @@ async fn a_batch_that_waits_for_a_lab_does_not_hold_up_the_next() {
     assert!(batches.iter().all(|batch| batch.answer.status == Status::Complete));
     let asked = [0, 1, 2].map(|number| node.request(number).spectra.remove(0).id);
     assert_eq!(asked, ["0", "1", "0"]);
+    assert_eq!(node.request(0).spectra, node.request(2).spectra);
 }
 
 /// As `covering`, with these labs and reasons as the missing ones.
