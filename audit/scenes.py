@@ -113,6 +113,25 @@ class Scenes:
                              never={lab: ["deadline"] for lab in labs})
             time.sleep(CALM_SECONDS)
 
+    def unasked_pause(self):
+        """All nodes of the replicated labs freeze, and batches need them only 2 s later, from every gateway in turn."""
+        labs = self.labs(False)
+        nodes = [node for lab in labs for node in self.mesh.named("lab", lab)]
+        aims = [f"{self.seed}.{lab}.bulk1" for lab in labs]
+        for lab, aim in zip(labs, aims):
+            self.load.deposit_until_saved(lab, aim, [])
+        for gateway in self.mesh.gateways:
+            time.sleep(CALM_SECONDS)
+            start = self.record.now()
+            with self.faults.paused(nodes):
+                time.sleep(2)
+                outcome = self.load.search(gateway, f"client.{gateway}", aims, self.record.now())
+                firm = [start + 0.3, self.record.now()]
+            self.note_fault("pause", start, nodes, firm)
+            self.record.note("scene", kind="unasked_pause", span=[start + 1.5, firm[1]], never={lab: ["deadline"] for lab in labs},
+                             provoked=outcome["status"] == 200 and set(labs) <= set(outcome["body"]["coverage"]["missing"]))
+        time.sleep(CALM_SECONDS)
+
     def ran_and_waited(self, node):
         """Seconds that a node's threads have spent on a core, and in the queue for one."""
         stats = [path.read_text().split() for path in Path(f"/proc/{self.mesh.nodes[node]['pid']}").glob("task/*/schedstat")]
