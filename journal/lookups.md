@@ -17,8 +17,16 @@ Only the last option was built. The others were ruled out by argument, and have 
 The first look-up after a start reads every peptide once, and later ones do so only for new segments. If that outlasts the deadline, the
 lab is missing, and the segments that were done stay done. The hourly scrub does not check the fingerprints.
 
-**Not yet timed:** the goal is under a second at a full-size lab and at 2,000 labs. `scripts/time_lookups.py` times the first and the later
-look-ups on a running mesh.
+The goal was under a second, at a full-size lab and at 2,000 labs. These are 40 look-ups in a row at c0b879d, by `scripts/time_lookups.py`, on an
+otherwise idle guarded mesh on one machine of 8 cores, with the `global` WAN. Each mesh was run once, and every answer was complete.
+
+| Mesh | The first | Median of the rest | Longest of the rest |
+|---|---|---|---|
+| One lab of 20 million | 205 ms | 106 ms | 108 ms |
+| One lab of 50 million | 302 ms | 89 ms | 93 ms |
+| 2,000 labs of 5,000 | 529 ms | 475 ms | 530 ms |
+
+We have not timed them under load, or at 2,000 full-size labs.
 
 ## Carrying it
 
