@@ -114,6 +114,8 @@ shed the batch. A query at 20 µs a lab already costs 40 ms, so 25 was out of re
 cost at a hundredth of the target's rate: each is woken for a few dozen queries at a time, and takes its whole deposits. We did not
 measure those apart. Of 130 spectra checked, none was wrong.
 
+One more run, at 860c5fc with the final kernel and a first wave of 128, missed in the same way: at most 15% good, 8.5% refused, and 53 ms at the labs.
+
 ## The mass slice
 
 `--mass-slice` must not change a query's candidates. Two things did.

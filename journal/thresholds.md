@@ -54,3 +54,21 @@ At 128 labs of 4 million, b6e3f60 and b58e5a5 both pass at 550 batches a second 
 and the compact index is smaller than the old one but hardly quicker.
 
 ### At 200 labs of 100,000
+
+On a quiet machine of 32 cores, b58e5a5 and 860c5fc took turns on new seeds, with
+`bench mesh --find-max --batches-per-s 450 --step-seconds 6 --seconds 30 --check 300`. Each rate was held for only 30 s, which flatters both.
+
+| Seed | Commit | Spectra a second and core | Batches/s | Good | Wait, p50 and p99 | Cores used | Rates that failed |
+|---|---|---|---|---|---|---|---|
+| 9411 | b58e5a5 | 1,302 | 416.7 | 99.99% | 592, 890 ms | 24.5 | 562.5, 503.1, 475.8, and 450 over 30 s |
+| | 860c5fc | 1,485 | 475.8 | 99.87% | 618, 946 | 26.8 | 562.5, 503.1 |
+| 9412 | b58e5a5 | 1,573 | 506.6 | 99.41% | 634, 917 | 28.1 | 570.4, 537.6 |
+| | 860c5fc | 1,346 | 430.9 | 99.96% | 608, 898 | 26.3 | 450 |
+| 9413 | b58e5a5 | 1,499 | 481.8 | 99.61% | 605, 939 | 25.9 | 591.2, 515.8 |
+| | 860c5fc | 1,406 | 450.0 | 99.97% | 615, 893 | 26.8 | 562.5, 503.1, 475.8 |
+
+**There is no gain, and perhaps a small loss.** The new median is 0.94 of the old, and lies inside the old range. The nodes used 56 to 61 ms of CPU
+for a batch, against 54 to 59. The new labs are guarded, and their leaves check every hit; we did not time these apart. No answer was wrong.
+
+Three of the new code's short steps failed almost wholly, with 2% to 13% good before they were given up, at rates within a tenth of one that passed.
+The old code's worst failed step had 71%. We did not find out why.
