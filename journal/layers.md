@@ -90,3 +90,9 @@ Against version 0.1, alternating, with 24 labs on one core:
 So a lab of 20,000 is still up to 0.04 µs slower, which misses "no slower". We suspect the step from a window to its segment, and have not shown it.
 `bench lab` also shows thin labs 5 to 8 bytes larger. That is mostly the table of keys, of about 6 bytes, which version 0.1 built at the first search, after the benchmark had measured it.
 The segments themselves have the same size to within 0.3 bytes.
+
+## Deposits and merges at 50 million
+
+One run at c0b879d, with the final rule for merging: `bench lab --spectra 50000000 --deposit-size 100000 --grown-by 20`. The last 2 million spectra
+came as 20 deposits, and 1.2 million of them were merged into the large layer, which rewrote all of it. The process peaked at 9.4 GB, filling included.
+Merges took 105 s in all and at most 0.5% of extra room, and none of 4,000 checked answers was wrong.
