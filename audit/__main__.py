@@ -17,7 +17,7 @@ from .verdict import judge
 SCENES = ["lost_reply", "mass_pause", "starvation", "long_texts", "revocation",
           "silent_peer", "lost_disks", "rolling_restart", "last_majority", "failover",
           "narrowing", "lookups", "access", "budget", "suspension", "withdrawal", "restored_directory", "slow_lab", "decay",
-          "unasked_pause"]
+          "unasked_pause", "blind_gateways"]
 # A new deposit is owed to searches after 10 s.
 SETTLE_SECONDS = 11
 

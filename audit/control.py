@@ -226,6 +226,33 @@ class Control(Upkeep):
                          provoked=all(any("/index/" in file for file in files) for files in had))
         time.sleep(CALM_SECONDS)
 
+    def blind_gateways(self):
+        """Gateways alone lose the directory, while labs deposit and withdraw. Then a node that has slept is its lab's only one."""
+        gateways, replicas = list(self.mesh.gateways), self.mesh.named("directory")
+        lone, replicated = self.rng.choice(self.labs(True)), self.rng.choice(self.labs(False))
+        sleeper, *others = self.mesh.named("lab", replicated)
+        name, entry = self.deposit_secret(lone, 3)
+        start = self.record.now()
+        with self.faults.cut((gateways, replicas), (replicas, gateways)):
+            time.sleep(NOTICE_SECONDS)
+            self.withdraw(lone, entry["deposit"])
+            self.look_for([name], 20)
+            is_blind = self.search("client", [])["body"]["coverage"].get("stale_members", False)
+            self.record.note("scene", kind="blind_gateways", provoked=is_blind, span=[start, self.record.now()])
+            for seconds in (3, 7, 11):
+                start, unseen = self.record.now(), f"{self.seed}.{replicated}.bulk{seconds + 20}"
+                with self.faults.cut(([sleeper], replicas), (replicas, [sleeper])):
+                    with self.faults.paused([sleeper]):
+                        self.load.deposit(replicated, unseen, node=1)
+                        time.sleep(seconds)
+                        for node in others:
+                            self.mesh.kill(node)
+                    with self.faults.crashed(others, "crash", self.rng):
+                        self.look_for([unseen], 14 - seconds)
+                self.note_fault("blind", start, [sleeper, *others])
+                time.sleep(CALM_SECONDS)
+        time.sleep(CALM_SECONDS)
+
     def restored_directory(self):
         """Every replica goes back to a backup that lacks deposits and a withdrawal. The second time, a lab and a gateway forget too."""
         replicas, backups = self.mesh.named("directory"), self.mesh.folder / "directory-backup"
