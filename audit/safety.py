@@ -4,6 +4,7 @@ import hashlib
 import json
 import multiprocessing
 from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
 
 from . import oracle, spectra
 
@@ -130,8 +131,9 @@ def compare(search):
 def exact(history):
     global ORACLE  # Forked workers share it.
     ORACLE, answers = oracle.Oracle(history.names), history.answers + history["printout"]
-    with multiprocessing.get_context("fork").Pool(min(6, multiprocessing.cpu_count())) as pool:
-        for search, wrong in zip(answers, pool.map(compare, answers, 10)):
+    # Unlike multiprocessing's pool, this one fails when a worker is killed, and does not wait for ever.
+    with ProcessPoolExecutor(min(6, multiprocessing.cpu_count()), multiprocessing.get_context("fork")) as pool:
+        for search, wrong in zip(answers, pool.map(compare, answers, chunksize=10)):
             if wrong:
                 yield "E1", search["began"], f"{search['gateway']} {search['name']}: {wrong}"
 
