@@ -11,6 +11,9 @@ in 567 faults on one machine, nor in 13 power losses and 10 partitions on seven.
 the last fix, d69c600, and gave none either. **One breach remains, finding 7:** a gateway that
 is stopped just as it writes answers late. Two runs [built to hit that instant](#the-gap-before-the-write) got 7 late answers in 890,000.
 
+That was version 0.1, as is all that follows up to [the audit of version 0.2](#version-02). That one added policies, withdrawals, restored
+backups and slow labs. It made one more finding, which is fixed, and its repeat on the final code gave no violation.
+
 ## Findings
 
 1. **A false all-clear** (fixed, c0d78ea). Just after a start on an empty or old disk, a lab listed all
@@ -201,3 +204,65 @@ Each change was checked by someone who did not write it.
 - The lost reply took three forms. In the first, labs were deaf only to the directory, and most had the new count, presumably from a
   gateway, before the scene took its proof. In the second they were deaf to all, so a replicated lab's deposit never got its second
   disk. In the final one they hear their own nodes and nobody else. No limit or check changed.
+
+## Version 0.2
+
+The new promises were again listed from the documents alone, by someone who wrote none of the code. The runs were on four machines of
+8 cores, with up to ten meshes on one, and the floods on a machine of their own. `audit.brink` and the run with power losses were not repeated,
+so finding 7 stands.
+
+| Code | What ran | Faults | Spectra checked | Look-ups | Good batches, worst run | Failures |
+|---|---|---|---|---|---|---|
+| bb4d339 | Seeds 1 to 4, 11 to 16, 18, 31, 32 and 41 to 46; the floods | 759 | 526,876 | | 99.7% | **Seed 14: finding 10.** Seeds 31 and 45: [the audit's own](#where-this-audit-was-wrong) |
+| 900dbbb | Seeds 31 and 41 to 47, with look-ups and those two mended | 203 | 225,902 | 2,990 | 100% | None |
+| 5af919b | Seeds 14 and 19, after the fix | 52 | 63,648 | | 100% | None |
+| **c0b879d, the final code** | All 23 runs of the three scripts; the floods | 777 | 592,216 | 3,668 | 99.8% | None. Seed 16's [checker was killed](#where-this-audit-was-wrong) |
+
+Look-ups are counted only at working gateways. On the final code, every deposit to a healthy lab was saved, and the slowest recovery took 3.8 s. Labs put back
+101 to 113 deposits after each of four restores. Seeds 15, 16 and 46 have labs of 900,000 or 1.1 million spectra, and so the compact index; seed 46
+withdraws from one and damages its files. All 15 floods passed both times, with at most 668 MB at a gateway. All 35 forgeries were caught.
+The new scenes were also tried once each on a small mesh while they were written, apart from `unasked_pause` and `blind_gateways`, and none failed.
+The forgery of T4 was missed in one of those records, since it needs most answers to be complete.
+
+10. **A batch waited out its deadline for a long-silent lab of two nodes** (seen at bb4d339; fixed, a63b010). In seed 14 both nodes were paused. For 3.1 s
+    no batch needed the lab. The first that did took 931 ms and listed it as `deadline`, where 20 other paused labs were `stalled`. The two nodes
+    were timed out one after the other. Seed 14 has passed twice since, but it met the case by luck. `unasked_pause` (seed 19) was written to stage it,
+    and **passes on bb4d339 too**, so it shows nothing of this finding. The evidence for the fix is its own test, which failed first.
+
+Within the promises: in meshes on `global`, a healthy lab was `behind` or `deadline` in up to 6 batches of a run. `index_rebuilds_total` stays 0 when
+a start finds a damaged file and builds that part again, so only the log tells of that.
+
+### Where this audit was wrong
+
+The first two changes were checked by someone who did not write them.
+
+- Seed 31 sent a search that is not standard to a lab that had just joined, and expected it to be covered. Such a lab is now guarded. The scene
+  expects that search to be declined and a standard one answered, has the lab trust the researcher, and then checks all that it did before.
+- In seed 45, `decay` provoked nothing: a lab of 3,000 spectra merged its damaged files away before any scrub. It now has a larger lab, as seed 47.
+  Its check of the next start relied on the metric above, and could not fail. It now reads the log, and proves that the log would tell.
+- On the final code, the machine ran out of memory while seed 16's record was being judged, and a worker of the checker was killed. The checker then waited
+  for ever, which is mended. The mesh was not run again: the same record was judged again.
+
+### Tests that changed in this version
+
+Each was read for whether it is as strict as before.
+
+| Test | Verdict |
+|---|---|
+| Made-up peptides end in `[Unweighed]`, in the audit and the federation tests | As strict about searches. They now avoid the check of a peptide's mass, which has a probe of its own |
+| The audit's bad deposits have a true precursor | Stricter: with the old one, each would be refused for its mass alone |
+| Joining uses a standard search | As strict. A new lab is guarded, and O6 now checks both kinds of search |
+| The flood at the registrar joined no new lab | **Loosened, and restored:** a new lab joins again |
+| The flood of unfinished bodies was slowed down | **Loosened, and restored** as `unfinished_at_once` |
+| `abandoned_small` asks for refusals, and no longer for batches that outlast their clients | **Weaker.** It now also needs answers. Cancelling is shown only for large batches, by `abandoned` and `revoked` |
+| `chaos` searches for a lab's oldest live deposit | Stricter: a withdrawn one checked nothing |
+| `chaos` accepts 409 | As strict: only for a file whose withdrawal was sent. It never requires it, and W3 does |
+| `chaos` has restores and slow faults | The rule that excuses deposits is unchanged, but more faults meet it. A slowed lab is excused, though the benchmark counts it as healthy. The new faults also take time from the others, and no lab's disk is spoilt during a restore |
+| `chaos` shares the server's decoding of timestamps | The same arithmetic. A mistake in it could now cancel out, but T1 has its own |
+| The directory no longer refuses control characters in a file's name | It now sees only encrypted names. The lab refuses them, and a test says so |
+| A lab that is down after a restore could be missing for any reason | **Loosened, and restored:** it must be `unreachable` |
+| The index's crash and damage tests, and the log's test of a later format | Stricter, but that a large deposit spills to the disk is no longer asserted |
+| The merge policy may write a row 45 times, where it was 30 | **Looser,** for a [deliberate trade](layers.md). The policy gives 45, so there is no slack |
+| The seeded simulation gained retirements | Stricter checks, but 9% fewer faults and batches in each schedule. **Restored** with 22 steps for 20 |
+| The client's retry was compared by ids alone | **Loosened, and restored:** its spectra must be equal |
+| Three warnings about a hostile lab were reworded | As strict |
