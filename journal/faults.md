@@ -205,3 +205,6 @@ Under such load `chaos` [failed again](overload.md) at b690bf5.
 Two things in the client made it worse, and were mended without touching a limit: it wrote files on the task that
 times answers (22b23de), and once behind it sent only one batch each time it was scheduled (7134a1c). It now
 reports its own lag, which excuses nothing: at most 27 ms in the runs of the first table.
+
+At c0b879d, twelve new seeds ran for 60 s each, alone on 8 cores: 2710 to 2721, the odd ones on `global`. There was no violation in 1,006 faults. In order of
+seed, 99.1, 98.5, 99.5, 97.4, 98.6, 96.6, 97.2, 98.3, 99.4, 97.6, 99.6 and 96.0% of the batches were good.

@@ -18,6 +18,9 @@ The third avoids the larger half of the problem. A file is verified on its way i
 A lab that did not fit in memory was too slow to be of use anyway. The same choice gives huge pages on any file system, and
 an index with no files at all (`index_in_memory`) is then the same code with nowhere to write.
 
+We timed only the arithmetic of the second option, in a throwaway loop on a Xeon. CRC-32C over the 830 lines that the compact kernel reads for a query took
+2.25 to 2.27 µs in three runs, with every line in the cache. That is a sixth of a query at a full-size lab.
+
 What is left is faulty memory, which can as well strike the heap that holds a query or a reply. Checking every line would close
 the window only for the index, so we did not pay for it, and [the promises](../docs/reference/promises.md) state the window.
 What a hit *says* is worth more than its score, and is read only for a few hits, so that part is checked on every use: a group's
