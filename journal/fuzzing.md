@@ -37,3 +37,5 @@ and aborted the leaf that looked up its ceilings. Only a faulty or hostile gatew
 Most targets were still finding new coverage when they stopped, so longer runs are worth having. Those that write a folder for each input manage
 about 1,000 inputs a second. Raft's messages are decoded and not acted on. The readers for mzXML, pepXML, mzIdentML and blib came after these runs.
 `spectrum_files` and `search_down` then ran for 12 more core-minutes each, and found nothing. The first started from XML samples out of the tests, but from no blib.
+
+At c0b879d all 14 targets ran again, each on two cores for 311 s, and found nothing.
