@@ -64,13 +64,29 @@ before it was read. Gateways steer by the share of labs that say so, shed the ba
 table shows. One that falls fast and creeps near the last trouble (f246b82) gave 89. With 15 ms in place of 30 it gave 88, so we kept the value that is safer on real networks.
 
 **Then it crept too slowly.** In a run of 180 s at twice the peak, one hiccup held the limit low for most of a minute. On a disturbed machine, 2,000 labs with no slow one
-among them refused 26% for 20 s, perhaps for the same reason. The limit now also rises by up to 12% a second while the labs have no queues. That last change has a test
-and has not been timed.
+among them refused 26% for 20 s, perhaps for the same reason. The limit now also rises by up to 12% a second while the labs have no queues. The next section times that last change.
+
+## Timed again, with the quicker recovery
+
+These are single runs on a quiet machine, and no answer was wrong. The two commits ran on different machines and differ in more than the limit, so a gain
+cannot be credited to that change alone.
+
+| Command | Before (a6348f1) | After (1c20e29) |
+|---|---|---|
+| `thousands 400`, no lab slowed | 26% refused in 20 s, on a disturbed machine | None refused in 30 s, 99.53% good, median wait 668 ms |
+| `thousands 400 180 --slow-cpu 0.25` | 9.0% refused, all other labs covered in 91.0%, 800 ms, on a disturbed machine | **2.5% refused, all other labs covered in 94.5%, 800 ms** |
+| `overload 2500 180` | 178 good a second | **196 good a second** |
+| `overload 500 180` | 225 good a second | 286 good a second |
+| The highest rate that passed a short run | 230 | 240, all good for 20 s. No higher rate was tried |
+
+Both misses remain. The run with slow CPUs misses all three goals: 1% refused, 99% covered, and a median wait within 15%, where it rose by 20%. So the disturbed
+machine was not the whole cause. The slow labs were covered in 17% of the batches. The peak is still unknown and may be near 286 or above,
+so these runs do not prove that twice the load keeps 90% of it.
 
 ## What is left
 
-- **Ten times the load** gave 178 good batches a second, and twice the load 225, where 230 had passed. Gateways read the bodies of the 2,300 batches a second that they refuse, on the mesh's own cores.
-- **The median wait with 200 labs short of CPU** missed its goal of 15%, and has not been measured on a quiet machine since the last change.
+- **Ten times the load** gave 196 good batches a second, which is 69% of the 286 at twice the load. Gateways read the bodies of the 2,300 batches a second that they refuse, on the mesh's own cores.
+- **With 200 labs short of CPU,** the median wait rises by 20%, gateways refuse 2.5% of the batches, and another 3% lack one of the other labs. We have not found out why.
 - **Labs that share a core do not share it evenly.** Each of the three was covered in 32% of the batches on average, and all three in 25%. Waking no more threads than a lab has cores
   (a6348f1) raised the chance of coinciding from 0.79 to 0.85, in one run each.
 - A lab serves its own backlog oldest first. Ordering it by priority was not needed: a stop of 250 ms at 70% of the peak is over before shedding begins.
