@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use testbed::hostile_lab::{Attack, HostileLab};
 
 use crate::operator::*;
@@ -47,6 +47,32 @@ async fn impossible_hits_reach_no_answer() {
     eventually("each kind of lie is told", search, |&(covered, lies)| covered && lies >= 3).await;
     assert!(reasons.contains(&"invalid".into()), "{reasons:?}");
     await_warning(&operator, "no correct search could give").await;
+}
+
+#[tokio::test]
+async fn a_researcher_who_narrows_a_search_cannot_frame_an_honest_lab() {
+    let operator = Operator::of_labs(4).await;
+    let (query, token) = (operator.write_run(), &operator.mesh.file.researchers[0].token);
+    let winner_with = async |option: &str, value: Value| {
+        let mut request =
+            json!({"spectra": vec![&query; 100], "precursor_da": 500, "deadline_ms": 10000});
+        request[option] = value;
+        let search = async || operator.post(0, token, request.clone()).await.1;
+        let is_whole = |answer: &Value| answer["status"] == "complete";
+        eventually("an answer", search, is_whole).await["results"][0]["hits"][0]["lab"].clone()
+    };
+    // The query is an entry of the first lab, which therefore wins unless it is held back.
+    let after = json!({"lab-0000": 1000, "lab-0002": 1000, "lab-0003": 1000});
+    let as_of = json!({"lab-0000": 0, "lab-0001": 1, "lab-0002": 0, "lab-0003": 0});
+    let round = async || {
+        assert_eq!(winner_with("after", after.clone()).await, "lab-0001");
+        assert_eq!(winner_with("as_of", as_of.clone()).await, "lab-0001");
+        assert_eq!(winner_with("k", json!(10)).await, "lab-0000");
+        operator.status()["labs"][0]["first_hit_share"].as_f64()
+    };
+    // If either narrowed search counted, the share would tend to a half at most. It is not quite
+    // 1, because the launcher has searched too.
+    eventually("the true winner has nearly all", round, |share| *share > Some(0.9)).await;
 }
 
 #[tokio::test]

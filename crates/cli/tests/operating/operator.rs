@@ -148,7 +148,7 @@ impl Operator {
         self.post(0, &self.mesh.file.researchers[0].token, request).await.1
     }
 
-    async fn post(&self, gateway: usize, token: &str, request: Value) -> (u16, Value) {
+    pub async fn post(&self, gateway: usize, token: &str, request: Value) -> (u16, Value) {
         let url = format!("{}/v1/search", self.mesh.file.gateways[gateway]);
         let reply = Http::default().post(&url, token, request.to_string().into(), TIMEOUT).await;
         reply.map(|reply| (reply.status, serde_json::from_slice(&reply.body).unwrap())).unwrap()

@@ -145,13 +145,17 @@ async fn answer(
         };
         directory_cache.view.route(params, packed, &selection)
     };
+    // A researcher who narrows a search also chooses which lab wins it.
+    let is_even_contest = selection == Selection::default();
     // It can be as large as the body, whose memory is about to be given back.
     drop(selection);
     let is_stale = batch.params.require_lease;
     caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
     let answer = ask_labs(gateway, caller, batch, cut_off).await?;
     lease_refresh::follow_up(gateway, &answer);
-    gateway.first_hits.note(&answer);
+    if is_even_contest {
+        gateway.first_hits.note(&answer);
+    }
 
     let json = match lookup {
         Some(peptide) => answer::lookup_to_json(&answer, &peptide, is_stale),
