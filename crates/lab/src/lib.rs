@@ -13,6 +13,7 @@ mod replication;
 mod search_log;
 mod serving;
 mod store;
+mod synced_file;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //!
 //! A lab sees every batch of the mesh, hundreds a second, so a line for each would cover minutes
 //! before it reached any sensible bound. A batch only adds to its row in memory. The rows are
-//! saved once a minute and never synced: a crash costs the last minute.
+//! saved and synced once a minute, and no search waits for that: a crash costs the last minute.
 
 mod row;
 
@@ -20,6 +20,7 @@ use spectra::SearchOptions;
 use tokio::sync::Notify;
 
 use self::row::{Row, RowOfFormat1};
+use crate::synced_file;
 
 const VERSION: u8 = 2;
 const DAYS_KEPT: u32 = 90;
@@ -116,10 +117,9 @@ impl SearchLog {
         let path = self.folder.join(format!("day-{day:06}"));
         let mut rows = read_rows(&path);
         more.0.into_iter().for_each(|(researcher, row)| rows.add(&researcher, row));
-        let temp_file = self.folder.join("draft");
+        let bytes = postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?;
         fs::create_dir_all(&self.folder)?;
-        fs::write(&temp_file, postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?)?;
-        fs::rename(temp_file, path)?;
+        synced_file::replace(&path, &self.folder.join("draft"), &bytes)?;
         // By count and not by date, so that a jump of the clock erases nothing.
         self.latest_first().iter().skip(DAYS_KEPT as usize).try_for_each(fs::remove_file)
     }
@@ -194,6 +194,19 @@ mod tests {
         let rows: Vec<_> =
             log.read(7).iter().map(|row| (row.first, row.last, row.batches, row.spectra)).collect();
         assert_eq!(rows, [(SECONDS_PER_DAY, SECONDS_PER_DAY, 1, 1), (100, 160, 2, 205)]);
+    }
+
+    /// `/dev/null` takes every write and keeps none, as a disk's cache does when the power is cut.
+    /// Only a sync shows the difference.
+    #[test]
+    fn a_day_is_not_replaced_by_a_draft_that_is_not_on_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = SearchLog::in_folder(folder.path().into());
+        note(&log, 100, "ada", 200);
+        log.save();
+        std::os::unix::fs::symlink("/dev/null", folder.path().join("draft")).unwrap();
+        note(&log, 160, "ada", 5);
+        assert_eq!(log.read(1).iter().map(|row| row.spectra).sum::<u64>(), 200);
     }
 
     #[test]

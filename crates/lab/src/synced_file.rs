@@ -1,0 +1,13 @@
+//! Replacing a small file that a node saves now and then.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+/// A power cut leaves the old file or the new one, and never an empty one. Blocks.
+pub fn replace(path: &Path, draft: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(draft)?;
+    file.write_all(bytes)?;
+    file.sync_data()?;
+    fs::rename(draft, path)
+}
