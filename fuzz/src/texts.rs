@@ -38,6 +38,8 @@ pub fn settings_seeds() -> Vec<Vec<u8>> {
          [guest]\nauthority = 'a'\ncertificate = 'c'\nkey = 'k'\n",
         "[version]\nchanged_at_ms = 1\nnode = 2\n[policy]\neveryone = 'trusted'\n\
          [policy.groups]\na = 'trusted'\n[policy.researchers]\nb = 'trusted'\n",
+        "format = 2\n[decisions]\neveryone = []\ndaily_budget = []\ngroups = {}\nseen = { a = 1 }\n\
+         [[decisions.researchers.b]]\nauthor = 'a'\nnumber = 1\nvalue = 'blocked'\n",
         "[[cuts]]\nfrom = ['a']\nto = ['b']\n",
         &profile,
     ])

@@ -43,5 +43,6 @@ pub fn lab_files(folder: &Path) {
 }
 
 pub fn policy_file(path: &Path) {
-    let _ = policy_file::read(path).map(|read| read.map(|read| read.policy.guard()));
+    let _ =
+        policy_file::read(path).map(|read| read.merged(&read).policy(Default::default()).guard());
 }

@@ -38,7 +38,9 @@ mod view;
 mod wave;
 pub mod wire;
 
-pub use access::{Access, Budgets, Permission, Policy, Usage};
+pub use access::{
+    Access, Budgets, Decisions, Permission, Policy, PolicyEdit, Usage, UsageOfOneDay,
+};
 pub use admission::{Admission, AdmissionError, LatencySample, Permit};
 pub use catch_up_hint::CatchUpHint;
 pub use coordinator::{BatchId, Coordinator};

@@ -28,6 +28,43 @@ fn a_budget_can_be_used_to_the_last_spectrum_and_starts_again_the_next_day() {
 }
 
 #[test]
+fn a_clock_that_steps_to_other_days_and_back_gives_no_new_budget() {
+    for steps in [&[8][..], &[0], &[8, 9000]] {
+        let mut budgets = Budgets::new(500, 0, 1);
+        for day in 1..=7 {
+            budgets.set_day(day);
+            assert_eq!(budgets.charge(&ADA, day, 400), Ok(400));
+        }
+        for &day in steps {
+            budgets.set_day(day);
+            budgets.charge(&"bo".into(), 100 + day, 1).unwrap();
+        }
+        // A node may also restart while its clock is wrong, or after it has been put right.
+        let restarted = [steps[0], 7].map(|day| {
+            let mut restarted = Budgets::new(500, 0, day);
+            restarted.merge(budgets.usage_since(0, usize::MAX));
+            restarted
+        });
+        for mut budgets in restarted.into_iter().chain([budgets]) {
+            budgets.set_day(7);
+            assert_eq!(budgets.charge(&ADA, 50, 101), Err(Decline::Budget), "{steps:?}");
+            assert_eq!(budgets.charge(&ADA, 51, 100), Ok(500));
+        }
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_wrong_still_learns_the_right_days_use() {
+    let mut nodes = [0, 1].map(|node| Budgets::new(500, node, 7));
+    nodes[1].set_day(8);
+    nodes[0].charge(&ADA, 1, 400).unwrap();
+    share(&mut nodes, 0, 1);
+    assert_eq!(nodes[1].used(&ADA), 0);
+    nodes[1].set_day(7);
+    assert_eq!(nodes[1].used(&ADA), 400);
+}
+
+#[test]
 fn less_than_a_hundredth_of_a_budget_is_ever_left_to_wait() {
     let mut budgets = Budgets::new(100_000, 0, 0);
     let (mut saved, mut saves) = (budgets.usage_since(0, usize::MAX), 0);

@@ -193,3 +193,35 @@ async fn a_budget_and_a_policy_hold_across_restarts_and_a_labs_nodes() {
     assert_eq!(verdict(&federation, &two).await, Some(DeclineCause::Budget));
     assert_eq!(verdict(&federation, &one).await, None);
 }
+
+#[tokio::test]
+async fn a_block_outlasts_an_unrelated_change_at_a_node_that_missed_it() {
+    let options = MeshOptions { labs: 1, lab_replicas: 2, ..Default::default() };
+    let (mut federation, search) = guarded(options).await;
+    let nodes =
+        Vec::from_iter(federation.mesh.plan.nodes_of(0).iter().map(|node| node.name.clone()));
+    let await_exit = async |federation: &Federation, line: &str, code| {
+        eventually(line, async || {
+            let output = try_to_run(federation, &format!("policy {line} --lab {LAB}"));
+            (output.status.code() == Some(code)).then_some(()).ok_or(format!("{output:?}"))
+        })
+        .await;
+    };
+    federation.mesh.kill(&nodes[1]);
+    await_exit(&federation, "block researcher-0000", 3).await;
+    federation.mesh.kill(&nodes[0]);
+    federation.mesh.restart(&nodes[1]).unwrap();
+    await_exit(&federation, "budget 500", 3).await;
+    federation.mesh.restart(&nodes[0]).unwrap();
+    await_exit(&federation, "trust somebody-else", 0).await;
+
+    for node in &nodes {
+        nodes.iter().for_each(|node| federation.mesh.kill(node));
+        federation.mesh.restart(node).unwrap();
+        assert_eq!(verdict(&federation, &search).await, Some(DeclineCause::Access), "{node}");
+        assert!(run(&federation, "policy --lab lab-0000").contains("500"), "{node}");
+    }
+    federation.mesh.restart(&nodes[0]).unwrap();
+    await_exit(&federation, "remove researcher-0000", 0).await;
+    assert_eq!(verdict(&federation, &search).await, None);
+}

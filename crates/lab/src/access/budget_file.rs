@@ -3,17 +3,17 @@
 //! A search never waits for it. It is written at once when some researcher has spent another
 //! hundredth of a budget, and otherwise within a minute, so a crash forgets less than that.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
-use search::Usage;
+use search::{Usage, UsageOfOneDay};
 
 use super::AccessStore;
+use crate::synced_file;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const LONGEST_DELAY: Duration = Duration::from_secs(60);
 
 /// A file that is absent or damaged gives no usage. The lab's other nodes may still have it.
@@ -21,23 +21,21 @@ pub fn read(path: &Path) -> Usage {
     let Ok(bytes) = fs::read(path) else { return Usage::default() };
     let body = (bytes.split_first_chunk::<32>())
         .and_then(|(checksum, body)| (blake3::hash(body) == *checksum).then_some(body));
-    match body.map(postcard::from_bytes) {
-        Some(Ok((VERSION, usage))) => usage,
-        _ => {
-            tracing::warn!(?path, "the day's budgets are corrupt or not of format {VERSION}");
-            Usage::default()
-        }
-    }
+    let usage = match body.and_then(<[u8]>::split_first) {
+        Some((&VERSION, usage)) => postcard::from_bytes(usage).ok(),
+        Some((1, usage)) => postcard::from_bytes::<UsageOfOneDay>(usage).ok().map(Usage::from),
+        _ => None,
+    };
+    usage.unwrap_or_else(|| {
+        tracing::warn!(?path, "the day's budgets are corrupt or of a later format");
+        Usage::default()
+    })
 }
 
 fn write(path: &Path, usage: &Usage) -> io::Result<()> {
     let body = postcard::to_stdvec(&(VERSION, usage)).map_err(io::Error::other)?;
-    let temp_file = path.with_extension("draft");
-    let mut file = File::create(&temp_file)?;
-    file.write_all(&[blake3::hash(&body).as_bytes(), &body[..]].concat())?;
-    // A power cut must leave the old file or the new one, and not an empty one.
-    file.sync_data()?;
-    fs::rename(temp_file, path)
+    let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
+    synced_file::replace(path, &path.with_extension("draft"), &bytes)
 }
 
 impl AccessStore {
@@ -64,6 +62,28 @@ impl AccessStore {
         match write(&self.budget_path, &usage) {
             Ok(()) => *saved = usage.revision,
             Err(error) => tracing::warn!(%error, "cannot save the day's budgets"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use search::Budgets;
+
+    use super::*;
+
+    #[test]
+    fn a_file_of_format_1_is_read_and_saved_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("budgets");
+        // On day 7, node 2 has charged ada for 40 spectra.
+        let body = b"\x01\x01\x00\x02\x07\x01\x03ada\x01\x02\x28\x00\x00";
+        fs::write(&path, [blake3::hash(body).as_bytes(), &body[..]].concat()).unwrap();
+        for _ in 0..2 {
+            let mut budgets = Budgets::new(100, 2, 7);
+            budgets.merge(read(&path));
+            assert_eq!(budgets.used("ada"), 40);
+            write(&path, &budgets.usage_since(0, usize::MAX)).unwrap();
         }
     }
 }

@@ -2,7 +2,7 @@
 
 pub mod budget_file;
 pub mod endpoint;
-mod policy_change;
+pub mod policy_change;
 pub mod policy_file;
 
 use std::path::{Path, PathBuf};
@@ -11,11 +11,10 @@ use std::time::SystemTime;
 
 use net::Endpoint;
 use parking_lot::Mutex;
-use search::{Access, Budgets, Permission, Policy, Usage};
+use search::{Access, Budgets, Decisions, Guard, Permission, Usage};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
-pub use self::policy_file::{PolicyVersion, VersionedPolicy};
 use crate::config::LabConfig;
 
 const DEFAULT_DAILY_BUDGET: u64 = 1_000_000;
@@ -29,14 +28,15 @@ pub struct Cursor {
     /// The other node's revisions start again when it does.
     boot: u64,
     revision: u64,
-    policy: PolicyVersion,
+    policy_revision: u64,
 }
 
 /// What a node knows beyond a [`Cursor`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AccessNews {
     boot: u64,
-    policy: Option<VersionedPolicy>,
+    policy_revision: u64,
+    decisions: Option<Decisions>,
     usage: Usage,
 }
 
@@ -46,16 +46,24 @@ impl AccessNews {
     }
 }
 
+/// The decisions that are in the node's file and in force.
+pub struct SavedPolicy {
+    /// Rises with every change, from 0 at the node's start.
+    revision: u64,
+    decisions: Decisions,
+    pub guard: Guard,
+}
+
 pub struct AccessStore {
-    /// Stands for this node's name.
-    node: u64,
+    /// Stands for this start of the node, and so is the author of its edits.
     boot: u64,
     configured_budget: u64,
+    configured_everyone: Permission,
     policy_path: PathBuf,
     budget_path: PathBuf,
     access: Mutex<Access>,
     /// The policy in `access`, which is in the file first.
-    policy: watch::Sender<VersionedPolicy>,
+    policy: watch::Sender<SavedPolicy>,
     saving_policy: tokio::sync::Mutex<()>,
     /// As [`Budgets::urgent_revision`].
     urgent_revision: watch::Sender<u64>,
@@ -73,29 +81,31 @@ impl AccessStore {
         let policy_path = (lab.policy_file.clone())
             .unwrap_or_else(|| endpoint.config().certificate.with_file_name("policy.toml"));
         let everyone = if lab.trust_everyone { Permission::Trusted } else { Permission::Standard };
-        let policy = policy_file::read(&policy_path)?.unwrap_or_else(|| VersionedPolicy {
-            version: PolicyVersion::default(),
-            policy: Policy::for_everyone(everyone),
-        });
+        let decisions = policy_file::read(&policy_path)?;
+        let policy = decisions.policy(everyone);
 
         let hash = *blake3::hash(endpoint.identity().name.as_bytes()).as_bytes();
-        // TOML has no larger integers.
+        // The file of budgets knows the node by this number.
         let number = u64::from_le_bytes(std::array::from_fn(|place| hash[place])) >> 1;
         let configured_budget = lab.daily_budget.unwrap_or(DEFAULT_DAILY_BUDGET);
-        let limit = policy.policy.daily_budget.unwrap_or(configured_budget);
+        let limit = policy.daily_budget.unwrap_or(configured_budget);
         let mut budgets = Budgets::new(limit, number, today());
         let budget_path = data_dir.join("budgets");
         budgets.merge(budget_file::read(&budget_path));
         Ok(Arc::new(AccessStore {
-            node: number,
             boot: rand::random(),
             configured_budget,
+            configured_everyone: everyone,
             policy_path,
             budget_path,
             saved_revision: Mutex::new(budgets.revision()),
             urgent_revision: watch::Sender::new(budgets.urgent_revision()),
-            access: Mutex::new(Access { policy: policy.policy.clone(), budgets }),
-            policy: watch::Sender::new(policy),
+            policy: watch::Sender::new(SavedPolicy {
+                revision: 0,
+                decisions,
+                guard: policy.guard(),
+            }),
+            access: Mutex::new(Access { policy, budgets }),
             saving_policy: tokio::sync::Mutex::default(),
             has_unsaved_usage: Notify::new(),
         }))
@@ -125,39 +135,34 @@ impl AccessStore {
         }
     }
 
-    pub fn watch_policy(&self) -> watch::Receiver<VersionedPolicy> {
+    pub fn watch_policy(&self) -> watch::Receiver<SavedPolicy> {
         self.policy.subscribe()
     }
 
-    pub fn policy_version(&self) -> PolicyVersion {
-        self.policy.borrow().version
+    pub fn decisions(&self) -> Decisions {
+        self.policy.borrow().decisions.clone()
     }
 
-    /// Saves a policy and puts it in force, unless the node has a later one.
-    pub async fn adopt(&self, new: VersionedPolicy) -> anyhow::Result<()> {
+    /// Merges a peer's decisions with this node's, saves the outcome and puts it in force.
+    pub async fn adopt(&self, theirs: &Decisions) -> anyhow::Result<()> {
         let _turn = self.saving_policy.lock().await;
-        if new.version > self.policy_version() {
-            self.install(new).await?;
-        }
-        Ok(())
+        let own = self.decisions();
+        if own.includes(theirs) { Ok(()) } else { self.install(own.merged(theirs)).await }
     }
 
     /// Only while `saving_policy` is held.
-    async fn install(&self, new: VersionedPolicy) -> anyhow::Result<()> {
-        let (path, copy) = (self.policy_path.clone(), new.clone());
-        tokio::task::spawn_blocking(move || policy_file::write(&path, &copy)).await??;
+    async fn install(&self, decisions: Decisions) -> anyhow::Result<()> {
+        let (path, copy) = (self.policy_path.clone(), decisions.clone());
+        tokio::task::spawn_blocking(move || policy_file::write(&path, copy)).await??;
+        let policy = decisions.policy(self.configured_everyone);
+        tracing::info!(?policy, "the lab's policy has changed");
+        let (revision, guard) = (self.policy.borrow().revision + 1, policy.guard());
         self.with(|access| {
-            access.budgets.limit = new.policy.daily_budget.unwrap_or(self.configured_budget);
-            access.policy = new.policy.clone();
+            access.budgets.limit = policy.daily_budget.unwrap_or(self.configured_budget);
+            access.policy = policy;
         });
-        tracing::info!(policy = ?new.policy, "the lab's policy has changed");
-        self.policy.send_replace(new);
+        self.policy.send_replace(SavedPolicy { revision, decisions, guard });
         Ok(())
-    }
-
-    /// The cursor of a node that has heard nothing from a peer yet.
-    pub fn first_cursor(&self) -> Cursor {
-        Cursor { policy: self.policy_version(), ..Cursor::default() }
     }
 
     /// Returns once there is news beyond `cursor` that should not wait.
@@ -167,7 +172,7 @@ impl AccessStore {
         }
         let (mut policy, mut urgent) = (self.policy.subscribe(), self.urgent_revision.subscribe());
         tokio::select! {
-            _ = policy.wait_for(|policy| policy.version > cursor.policy) => {}
+            _ = policy.wait_for(|policy| policy.revision > cursor.policy_revision) => {}
             _ = urgent.wait_for(|revision| *revision > cursor.revision) => {}
         }
     }
@@ -176,26 +181,23 @@ impl AccessStore {
         let revision = if cursor.boot == self.boot { cursor.revision } else { 0 };
         let usage = self.with(|access| access.budgets.usage_since(revision, ACCOUNTS_PER_PAGE));
         let policy = self.policy.borrow();
-        let policy = (policy.version > cursor.policy).then(|| policy.clone());
-        AccessNews { boot: self.boot, policy, usage }
+        let is_new = cursor.boot != self.boot || policy.revision > cursor.policy_revision;
+        let decisions = is_new.then(|| policy.decisions.clone());
+        AccessNews { boot: self.boot, policy_revision: policy.revision, decisions, usage }
     }
 
     /// Takes in a peer's news, and returns the cursor to ask it with next.
     pub async fn learn(&self, news: AccessNews) -> anyhow::Result<Cursor> {
-        let AccessNews { boot, policy, usage } = news;
+        let AccessNews { boot, policy_revision, decisions, usage } = news;
         let revision = usage.revision;
         self.with(|access| access.budgets.merge(usage));
-        if let Some(policy) = policy {
-            self.adopt(policy).await?;
+        if let Some(decisions) = decisions {
+            self.adopt(&decisions).await?;
         }
-        Ok(Cursor { boot, revision, policy: self.policy_version() })
+        Ok(Cursor { boot, revision, policy_revision })
     }
 }
 
-fn since_1970() -> std::time::Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
 fn today() -> u64 {
-    since_1970().as_secs() / SECONDS_PER_DAY
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / SECONDS_PER_DAY
 }

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use api::{LabPolicy, PolicyChange, Problem};
 use compact_str::CompactString;
-use search::{Permission, Policy};
+use search::{Decisions, Permission, PolicyEdit};
 
-use super::{AccessStore, PolicyVersion, VersionedPolicy, since_1970};
+use super::AccessStore;
 
-/// Keeps a policy within one frame between the lab's nodes.
 const MAX_ENTRIES: usize = 3000;
+/// Removed entries are remembered too, and all must fit one frame between the lab's nodes.
+const MAX_NAMES: usize = 10 * MAX_ENTRIES;
 /// The largest that a TOML file can hold.
 const MAX_BUDGET: u64 = i64::MAX as u64;
 
@@ -28,14 +29,12 @@ impl AccessStore {
         })
     }
 
-    /// Returns the new policy once it is saved and in force at this node.
-    pub async fn change(&self, change: PolicyChange) -> Result<VersionedPolicy, Problem> {
+    /// Returns this node's decisions, once the edit is among them, saved and in force.
+    pub async fn change(&self, edit: &PolicyEdit) -> Result<Decisions, Problem> {
         let _turn = self.saving_policy.lock().await;
-        let VersionedPolicy { version, mut policy } = self.policy.borrow().clone();
-        apply(change, &mut policy)?;
-        let changed_at_ms = (since_1970().as_millis() as u64).max(version.changed_at_ms + 1);
-        let version = PolicyVersion { changed_at_ms, node: self.node };
-        let new = VersionedPolicy { version, policy };
+        let old = self.decisions();
+        let new = old.edited(edit, &format!("{:016x}", self.boot));
+        check_size(&old, &new)?;
         self.install(new.clone()).await.map_err(|error| {
             Problem::unavailable(format!(
                 "the node cannot save the policy ({error:#}); set `policy_file` to a path that it \
@@ -46,28 +45,34 @@ impl AccessStore {
     }
 }
 
-fn apply(change: PolicyChange, policy: &mut Policy) -> Result<(), Problem> {
-    let PolicyChange { everyone, groups, researchers, daily_budget } = change;
-    for (changes, entries) in [(groups, &mut policy.groups), (researchers, &mut policy.researchers)]
-    {
-        for (name, permission) in changes {
-            directory::check_name(&name).map_err(|error| {
-                Problem::bad_request(format!("{name:.80} is not a valid name: {error}"))
-            })?;
-            match permission {
-                Some(permission) => entries.insert(name.into(), from_api(permission)),
-                None => entries.remove(name.as_str()),
-            };
-        }
-    }
-    if policy.groups.len() + policy.researchers.len() > MAX_ENTRIES {
+/// Fails on a name that no researcher or group could have.
+pub fn to_edit(change: PolicyChange) -> Result<PolicyEdit, Problem> {
+    let entry = |(name, permission): (String, Option<api::Permission>)| {
+        directory::check_name(&name).map_err(|error| {
+            Problem::bad_request(format!("{name:.80} is not a valid name: {error}"))
+        })?;
+        Ok((name.into(), permission.map(from_api)))
+    };
+    Ok(PolicyEdit {
+        everyone: change.everyone.map(from_api),
+        daily_budget: change.daily_budget.map(|budget| budget.min(MAX_BUDGET)),
+        groups: change.groups.into_iter().map(entry).collect::<Result<_, Problem>>()?,
+        researchers: change.researchers.into_iter().map(entry).collect::<Result<_, Problem>>()?,
+    })
+}
+
+/// A merge can pass the limits, and must not stand in the way of an edit that adds nothing.
+fn check_size(old: &Decisions, new: &Decisions) -> Result<(), Problem> {
+    let entries = |decisions: &Decisions| {
+        let policy = decisions.policy(Permission::default());
+        policy.groups.len() + policy.researchers.len()
+    };
+    if entries(new) > entries(old).max(MAX_ENTRIES) || new.names() > old.names().max(MAX_NAMES) {
         return Err(Problem::bad_request(format!(
-            "a policy may name {MAX_ENTRIES} researchers and groups; ask the mesh's administrator \
-             to put the researchers in a group"
+            "a policy may name {MAX_ENTRIES} researchers and groups, and {MAX_NAMES} with those \
+             that were removed; ask the mesh's administrator to put the researchers in a group"
         )));
     }
-    policy.everyone = everyone.map_or(policy.everyone, from_api);
-    policy.daily_budget = daily_budget.map(|budget| budget.min(MAX_BUDGET)).or(policy.daily_budget);
     Ok(())
 }
 

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use api::{PolicyChange, Problem};
 use futures::future::join_all;
+use search::Decisions;
 use tokio::time::{sleep, timeout};
 
 use super::link::{Link, LinkError, Message, TIMEOUT};
 use super::{COMPARE_EVERY, Peer};
-use crate::access::{Cursor, PolicyVersion, VersionedPolicy};
+use crate::access::{Cursor, policy_change};
 use crate::store::DepositStore;
 
 /// For how long a node that starts, or changes the policy, waits to hear from its peers first.
@@ -36,21 +37,17 @@ impl Peer {
         }
     }
 
-    /// Returns the version that the peer has saved, which may be a later one.
-    async fn push_policy(
-        &self,
-        store: &DepositStore,
-        new: VersionedPolicy,
-    ) -> Option<PolicyVersion> {
-        let (link, answer) = self.request(store, Message::SetPolicy(new)).await.ok()?;
-        let Message::PolicySaved(version) = answer else { return None };
+    /// Returns the decisions that the peer has saved, which may include some of its own.
+    async fn push_policy(&self, store: &DepositStore, own: Decisions) -> Option<Decisions> {
+        let (link, answer) = self.request(store, Message::MergePolicy(Box::new(own))).await.ok()?;
+        let Message::PolicySaved(theirs) = answer else { return None };
         self.put_back(link);
-        Some(version)
+        Some(*theirs)
     }
 }
 
 pub async fn follow_access_forever(store: Arc<DepositStore>, peer: Arc<Peer>) {
-    let mut cursor = store.access.first_cursor();
+    let mut cursor = Cursor::default();
     loop {
         if let Err(error) = peer.pull_access(&store, &mut cursor).await {
             tracing::debug!(peer = peer.address, %error, "cannot take in a peer's policy");
@@ -74,12 +71,12 @@ pub(super) async fn answer_question(
 pub(super) async fn save_policy(
     store: &DepositStore,
     link: &Link,
-    policy: VersionedPolicy,
+    theirs: &Decisions,
 ) -> Result<(), LinkError> {
-    if let Err(error) = link.while_working(store.access.adopt(policy)).await {
+    if let Err(error) = link.while_working(store.access.adopt(theirs)).await {
         tracing::error!(%error, "cannot save the lab's new policy, so the old one stays in force");
     }
-    link.send(Message::PolicySaved(store.access.policy_version())).await
+    link.send(Message::PolicySaved(Box::new(store.access.decisions()))).await
 }
 
 impl DepositStore {
@@ -87,8 +84,7 @@ impl DepositStore {
     pub async fn catch_up_on_access(self: &Arc<Self>) {
         // Tasks of their own, so that the timeout cannot stop one while it saves a policy.
         let pulls = self.peers.iter().map(|peer| {
-            let (store, peer, mut cursor) =
-                (self.clone(), peer.clone(), self.access.first_cursor());
+            let (store, peer, mut cursor) = (self.clone(), peer.clone(), Cursor::default());
             tokio::spawn(async move { peer.pull_access(&store, &mut cursor).await })
         });
         let _ = timeout(CATCH_UP_TIMEOUT, join_all(pulls)).await;
@@ -99,18 +95,22 @@ impl DepositStore {
         self: &Arc<Self>,
         change: PolicyChange,
     ) -> Result<Vec<String>, Problem> {
+        let edit = policy_change::to_edit(change)?;
         self.catch_up_on_access().await;
-        let new = self.access.change(change).await?;
+        let new = self.access.change(&edit).await?;
         let push = |peer| timeout(TIMEOUT, Peer::push_policy(peer, self, new.clone()));
         let saved = join_all(self.peers.iter().map(Arc::as_ref).map(push)).await;
         let saved: Vec<_> = saved.into_iter().map(|outcome| outcome.ok().flatten()).collect();
-        // A later version may have been made without this change.
-        if saved.iter().any(|version| *version > Some(new.version)) {
+        let all = saved.iter().flatten().fold(self.access.decisions(), |all, one| all.merged(one));
+        // A stricter decision that this one had not seen outweighs it.
+        if !edit.holds_in(&all.policy(Default::default())) {
             return Err(Problem::unavailable(
-                "another node of the lab changed the policy at the same moment; try again",
+                "another node of the lab changed the same setting at the same moment; try again",
             ));
         }
-        let unreached = self.peers.iter().zip(saved).filter(|(_, has)| *has != Some(new.version));
+        let has_it =
+            |theirs: &Option<Decisions>| theirs.as_ref().is_some_and(|it| it.includes(&new));
+        let unreached = self.peers.iter().zip(saved).filter(|(_, theirs)| !has_it(theirs));
         Ok(unreached.map(|(peer, _)| peer.address.clone()).collect())
     }
 }

@@ -61,7 +61,7 @@ async fn answer(store: &Arc<DepositStore>, link: &mut Link) -> Result<(), LinkEr
         Message::AskAccess { cursor, waits } => {
             access::answer_question(store, link, cursor, waits).await
         }
-        Message::SetPolicy(policy) => access::save_policy(store, link, policy).await,
+        Message::MergePolicy(theirs) => access::save_policy(store, link, &theirs).await,
         _ => Err(LinkError::Unexpected),
     }
 }

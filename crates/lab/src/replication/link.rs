@@ -10,15 +10,16 @@ use bytes::Bytes;
 use directory::RecordedDeposit;
 use library::{Digest, TempFile};
 use net::{Connection, FrameReceiver, FrameSender, Identity};
+use search::Decisions;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::access::{AccessNews, Cursor, PolicyVersion, VersionedPolicy};
+use crate::access::{AccessNews, Cursor};
 use crate::deposits::names::NameKey;
 use crate::deposits::upload;
 use crate::store::DepositStore;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Room for the numbers of a lab that has withdrawn every deposit that it may record.
 const MAX_FRAME_BYTES: usize = 8 << 20;
@@ -58,9 +59,9 @@ pub enum Message {
         waits: bool,
     },
     Access(Box<AccessNews>),
-    /// Answered by `PolicySaved`, with the version that the peer then has.
-    SetPolicy(VersionedPolicy),
-    PolicySaved(PolicyVersion),
+    /// Answered by `PolicySaved`, with the decisions that the peer then has.
+    MergePolicy(Box<Decisions>),
+    PolicySaved(Box<Decisions>),
 }
 
 /// What each node tells the other whenever they compare their records.

@@ -60,7 +60,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             drop(snapshot);
         }
         let cost = Route::cost_of(choice.cost(), is_catching_up);
-        let guard = policy.borrow_and_update().policy.guard();
+        let guard = policy.borrow_and_update().guard;
         let route = Route { lab: lab.id, cost, guard };
         if offered.replace(route) != Some(route) {
             let routes = vec![route];

@@ -6,6 +6,8 @@
 //! A hedge brings a batch a second time, to the same node or to another. The same node remembers
 //! the batch. Two nodes tell each other which batches they charged for, and if both did, the one
 //! with the higher number refunds it.
+//!
+//! A clock can step to another day and back, so a day's counts are kept for a while after it ends.
 
 use std::collections::VecDeque;
 
@@ -21,6 +23,8 @@ const RECENT_BATCHES: usize = 2048;
 /// A change is urgent once a researcher has spent one part in this many of the budget since the
 /// last. That bounds what a crash can forget, and what another node can be unaware of.
 const URGENT_PARTS: u64 = 100;
+/// Today, and the days with any use that the clock showed last.
+const DAYS_KEPT: usize = 3;
 
 /// One node's counts for one researcher, in spectra.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +57,18 @@ impl Account {
     }
 }
 
+struct Day {
+    /// Since 1970.
+    number: u64,
+    accounts: FxHashMap<CompactString, Account>,
+}
+
+impl Day {
+    fn new(number: u64) -> Day {
+        Day { number, accounts: FxHashMap::default() }
+    }
+}
+
 /// A batch that this node has charged for, and not refunded.
 struct Charge {
     researcher: CompactString,
@@ -60,7 +76,7 @@ struct Charge {
     revision: u64,
 }
 
-/// What one node knows of the day's use, or of its changes after some revision.
+/// What one node knows of the budgets' use, or of its changes after some revision.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     /// It has every change up to this one.
@@ -68,10 +84,31 @@ pub struct Usage {
     /// More changes follow.
     pub is_partial: bool,
     node: u64,
-    day: u64,
-    accounts: Vec<(CompactString, SmallVec<[Count; 1]>)>,
+    /// That node's today, and then the other days that it keeps.
+    days: Vec<u64>,
+    /// Each with its day.
+    accounts: Vec<(u64, CompactString, SmallVec<[Count; 1]>)>,
     /// Those that `node` has charged for.
     batches: Vec<u64>,
+}
+
+/// A [`Usage`] as the first format of its file has it.
+#[derive(Deserialize)]
+pub struct UsageOfOneDay {
+    revision: u64,
+    is_partial: bool,
+    node: u64,
+    day: u64,
+    accounts: Vec<(CompactString, SmallVec<[Count; 1]>)>,
+    batches: Vec<u64>,
+}
+
+impl From<UsageOfOneDay> for Usage {
+    fn from(usage: UsageOfOneDay) -> Usage {
+        let UsageOfOneDay { revision, is_partial, node, day, accounts, batches } = usage;
+        let accounts = accounts.into_iter().map(|(name, counts)| (day, name, counts)).collect();
+        Usage { revision, is_partial, node, days: vec![day], accounts, batches }
+    }
 }
 
 pub struct Budgets {
@@ -79,8 +116,8 @@ pub struct Budgets {
     pub limit: u64,
     /// Differs between the nodes of a lab, and stays the same over restarts.
     node: u64,
-    day: u64,
-    accounts: FxHashMap<CompactString, Account>,
+    /// Today comes first, and then the day that the clock showed before it.
+    days: Vec<Day>,
     /// The batches that are paid for: here, or else at another node.
     paid: FxHashMap<u64, Option<Charge>>,
     /// Their order of arrival.
@@ -91,20 +128,32 @@ pub struct Budgets {
 
 impl Budgets {
     pub fn new(limit: u64, node: u64, day: u64) -> Budgets {
-        let (accounts, paid, recent) = Default::default();
-        Budgets { limit, node, day, accounts, paid, recent, revision: 0, urgent_revision: 0 }
+        let (days, (paid, recent)) = (vec![Day::new(day)], Default::default());
+        Budgets { limit, node, days, paid, recent, revision: 0, urgent_revision: 0 }
     }
 
-    /// Every budget starts again if `day` is not the current one.
+    /// Every budget starts again on a new day, and goes on where it was on a day that comes back.
     pub fn set_day(&mut self, day: u64) {
-        if std::mem::replace(&mut self.day, day) != day {
-            self.accounts.clear();
-            self.paid.values_mut().for_each(|charge| *charge = None);
+        if self.today() == day {
+            return;
         }
+        let today = self.place_of(day).map_or(Day::new(day), |place| self.days.remove(place));
+        self.days.retain(|day| !day.accounts.is_empty());
+        self.days.insert(0, today);
+        self.days.truncate(DAYS_KEPT);
+        self.paid.values_mut().for_each(|charge| *charge = None);
+    }
+
+    fn today(&self) -> u64 {
+        self.days[0].number
+    }
+
+    fn place_of(&self, day: u64) -> Option<usize> {
+        self.days.iter().position(|kept| kept.number == day)
     }
 
     pub fn used(&self, researcher: &str) -> u64 {
-        self.accounts.get(researcher).map_or(0, Account::used)
+        self.days[0].accounts.get(researcher).map_or(0, Account::used)
     }
 
     /// Rises with every change.
@@ -134,7 +183,7 @@ impl Budgets {
             return Err(Decline::Budget);
         }
         let own = self.node;
-        self.change(researcher, |account| account.count_of(own).charged += u64::from(spectra));
+        self.change(0, researcher, |all| all.count_of(own).charged += u64::from(spectra));
         let charge = Charge { researcher: researcher.clone(), spectra, revision: self.revision };
         self.remember(batch, Some(charge));
         Ok(used)
@@ -142,19 +191,21 @@ impl Budgets {
 
     /// The changes after `revision`, oldest first, for at most `most_accounts` researchers.
     pub fn usage_since(&self, revision: u64, most_accounts: usize) -> Usage {
-        let mut changed: Vec<_> =
-            self.accounts.iter().filter(|(_, account)| account.revision > revision).collect();
-        changed.sort_unstable_by_key(|(_, account)| account.revision);
-        let first_left = changed.get(most_accounts).map(|(_, account)| account.revision);
+        let accounts = self.days.iter().flat_map(|day| {
+            day.accounts.iter().map(|(researcher, account)| (day.number, researcher, account))
+        });
+        let mut changed: Vec<_> = accounts.filter(|(.., one)| one.revision > revision).collect();
+        changed.sort_unstable_by_key(|(.., account)| account.revision);
+        let first_left = changed.get(most_accounts).map(|(.., account)| account.revision);
         let is_new = |charge: &Charge| charge.revision > revision;
         let batches = self.paid.iter().filter(|(_, charge)| charge.as_ref().is_some_and(is_new));
         Usage {
             revision: first_left.map_or(self.revision, |left| left - 1),
             is_partial: first_left.is_some(),
             node: self.node,
-            day: self.day,
+            days: self.days.iter().map(|day| day.number).collect(),
             accounts: (changed.into_iter().take(most_accounts))
-                .map(|(researcher, account)| (researcher.clone(), account.counts.clone()))
+                .map(|(day, researcher, account)| (day, researcher.clone(), account.counts.clone()))
                 .collect(),
             batches: batches.map(|(batch, _)| *batch).collect(),
         }
@@ -162,11 +213,18 @@ impl Budgets {
 
     /// Takes in what another node knows, or what this one saved before a restart.
     pub fn merge(&mut self, usage: Usage) {
-        if usage.day != self.day {
-            return;
+        // Only this node's clock makes it forget a day, so a peer's wrong clock costs it nothing.
+        for &day in &usage.days {
+            if self.days.len() < DAYS_KEPT && self.place_of(day).is_none() {
+                self.days.push(Day::new(day));
+            }
         }
-        for (researcher, counts) in usage.accounts {
-            counts.into_iter().for_each(|count| self.merge_count(&researcher, count));
+        for (day, researcher, counts) in usage.accounts {
+            let Some(place) = self.place_of(day) else { continue };
+            counts.into_iter().for_each(|count| self.merge_count(place, &researcher, count));
+        }
+        if usage.days.first() != Some(&self.today()) {
+            return;
         }
         let own = self.node;
         for batch in usage.batches {
@@ -175,17 +233,18 @@ impl Budgets {
                 continue;
             };
             if let Some(Charge { researcher, spectra, .. }) = charge.take_if(|_| own > usage.node) {
-                self.change(&researcher, |all| all.count_of(own).refunded += u64::from(spectra));
+                self.change(0, &researcher, |all| all.count_of(own).refunded += u64::from(spectra));
             }
         }
     }
 
-    fn merge_count(&mut self, researcher: &CompactString, new: Count) {
+    fn merge_count(&mut self, place: usize, researcher: &CompactString, new: Count) {
         let has_it = |old: &Count| {
             old.node == new.node && old.charged >= new.charged && old.refunded >= new.refunded
         };
-        if !self.accounts.get(researcher).is_some_and(|account| account.counts.iter().any(has_it)) {
-            self.change(researcher, |account| {
+        let account = self.days[place].accounts.get(researcher);
+        if !account.is_some_and(|account| account.counts.iter().any(has_it)) {
+            self.change(place, researcher, |account| {
                 let old = account.count_of(new.node);
                 old.charged = old.charged.max(new.charged);
                 old.refunded = old.refunded.max(new.refunded);
@@ -193,8 +252,14 @@ impl Budgets {
         }
     }
 
-    fn change(&mut self, researcher: &CompactString, change: impl FnOnce(&mut Account)) {
-        let account = self.accounts.entry(researcher.clone()).or_default();
+    /// `place` is that of the day.
+    fn change(
+        &mut self,
+        place: usize,
+        researcher: &CompactString,
+        change: impl FnOnce(&mut Account),
+    ) {
+        let account = self.days[place].accounts.entry(researcher.clone()).or_default();
         let before = account.used();
         change(account);
         self.revision += 1;

@@ -1,9 +1,11 @@
 //! What a lab allows each researcher: its policy, and the daily budgets.
 
 mod budget;
+mod decisions;
 mod policy;
 
-pub use budget::{Budgets, Usage};
+pub use budget::{Budgets, Usage, UsageOfOneDay};
+pub use decisions::{Decisions, PolicyEdit};
 pub use policy::{Permission, Policy};
 
 use crate::{BatchParams, Decline, PeaksFetch};

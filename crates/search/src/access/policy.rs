@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Guard;
 
 /// What a lab allows a researcher.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Permission {
     /// No search at all.

@@ -1,0 +1,166 @@
+//! The curators' decisions, from which a lab's policy follows, and how its nodes merge them.
+//!
+//! Each setting is a multi-value register. A decision replaces those on the same setting that its
+//! node had seen, and no others. Where that leaves several, the strictest counts. No clock is read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+
+use super::{Permission, Policy};
+
+/// What a curator asks for. A name with `None` loses its entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PolicyEdit {
+    pub everyone: Option<Permission>,
+    pub daily_budget: Option<u64>,
+    pub groups: BTreeMap<CompactString, Option<Permission>>,
+    pub researchers: BTreeMap<CompactString, Option<Permission>>,
+}
+
+impl PolicyEdit {
+    /// Whether `policy` says all that this edit asks for.
+    pub fn holds_in(&self, policy: &Policy) -> bool {
+        let lists = [(&self.groups, &policy.groups), (&self.researchers, &policy.researchers)];
+        self.everyone.is_none_or(|everyone| everyone == policy.everyone)
+            && self.daily_budget.is_none_or(|budget| Some(budget) == policy.daily_budget)
+            && lists.iter().all(|(asked, entries)| {
+                asked.iter().all(|(name, given)| entries.get(name) == given.as_ref())
+            })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Decision<T> {
+    author: CompactString,
+    number: u64,
+    /// `None` for an entry that was removed.
+    value: Option<T>,
+}
+
+/// The decisions on one setting that nothing has replaced.
+type Setting<T> = BTreeSet<Decision<T>>;
+type List = BTreeMap<CompactString, Setting<Permission>>;
+
+/// All that one node knows of its curators' decisions. Nodes that have merged the same edits have
+/// the same policy, whatever the order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Decisions {
+    /// The number of each author's latest edit. A decision that is within these and is not held has
+    /// been replaced.
+    seen: BTreeMap<CompactString, u64>,
+    everyone: Setting<Permission>,
+    daily_budget: Setting<u64>,
+    groups: List,
+    researchers: List,
+}
+
+impl Decisions {
+    /// A whole policy as one edit. It replaces any other by that author with a lower number.
+    pub fn of_whole(policy: Policy, author: &str, number: u64) -> Decisions {
+        let Policy { everyone, daily_budget, groups, researchers } = policy;
+        let [groups, researchers] = [groups, researchers]
+            .map(|list| list.into_iter().map(|(name, given)| (name, Some(given))).collect());
+        let edit = PolicyEdit { everyone: Some(everyone), daily_budget, groups, researchers };
+        Decisions::default().with_edit(&edit, author, number)
+    }
+
+    /// These decisions, and then `edit`. An author must never forget its own edits, so a node takes
+    /// a new name whenever it starts: its file may have come from a backup.
+    pub fn edited(&self, edit: &PolicyEdit, author: &str) -> Decisions {
+        self.clone().with_edit(edit, author, self.latest_of(author).saturating_add(1))
+    }
+
+    fn with_edit(mut self, edit: &PolicyEdit, author: &str, number: u64) -> Decisions {
+        fn only<T: Ord>(author: &str, number: u64, value: Option<T>) -> Setting<T> {
+            [Decision { author: author.into(), number, value }].into()
+        }
+        self.seen.insert(author.into(), number);
+        if edit.everyone.is_some() {
+            self.everyone = only(author, number, edit.everyone);
+        }
+        if edit.daily_budget.is_some() {
+            self.daily_budget = only(author, number, edit.daily_budget);
+        }
+        let decide = |(name, given): (&CompactString, &Option<Permission>)| {
+            (name.clone(), only(author, number, *given))
+        };
+        self.groups.extend(edit.groups.iter().map(decide));
+        self.researchers.extend(edit.researchers.iter().map(decide));
+        self
+    }
+
+    /// What two nodes know together. It is commutative, associative and idempotent.
+    pub fn merged(&self, other: &Decisions) -> Decisions {
+        let both = [self, other];
+        let list = |lists: [&List; 2]| -> List {
+            let none = Setting::new();
+            let names: BTreeSet<_> = lists.into_iter().flat_map(List::keys).collect();
+            let of = |name| standing(both, lists.map(|list| list.get(name).unwrap_or(&none)));
+            let merged = names.into_iter().map(|name| (name.clone(), of(name)));
+            merged.filter(|(_, setting)| !setting.is_empty()).collect()
+        };
+        let latest = |author| self.latest_of(author).max(other.latest_of(author));
+        let authors = self.seen.keys().chain(other.seen.keys());
+        Decisions {
+            seen: authors.map(|author| (author.clone(), latest(author))).collect(),
+            everyone: standing(both, both.map(|one| &one.everyone)),
+            daily_budget: standing(both, both.map(|one| &one.daily_budget)),
+            groups: list(both.map(|one| &one.groups)),
+            researchers: list(both.map(|one| &one.researchers)),
+        }
+    }
+
+    /// Whether every edit of `other` is among these.
+    pub fn includes(&self, other: &Decisions) -> bool {
+        other.seen.iter().all(|(author, number)| self.latest_of(author) >= *number)
+    }
+
+    /// How many researchers and groups have been named, whether or not they still have an entry.
+    pub fn names(&self) -> usize {
+        self.groups.len() + self.researchers.len()
+    }
+
+    /// The policy that follows, with `everyone` unless a curator has decided otherwise.
+    pub fn policy(&self, everyone: Permission) -> Policy {
+        let entries = |list: &List| {
+            let given =
+                list.iter().map(|(name, setting)| Some((name.clone(), strictest(setting)?)));
+            given.flatten().collect()
+        };
+        Policy {
+            everyone: strictest(&self.everyone).unwrap_or(everyone),
+            daily_budget: self.daily_budget.iter().filter_map(|decision| decision.value).min(),
+            groups: entries(&self.groups),
+            researchers: entries(&self.researchers),
+        }
+    }
+
+    fn latest_of(&self, author: &str) -> u64 {
+        self.seen.get(author).copied().unwrap_or(0)
+    }
+}
+
+/// The decisions on one setting that neither of two nodes has seen replaced.
+fn standing<T: Clone + Ord>(nodes: [&Decisions; 2], settings: [&Setting<T>; 2]) -> Setting<T> {
+    let stands = |decision: &&Decision<T>| {
+        nodes.iter().zip(settings).all(|(node, setting)| {
+            setting.contains(decision) || node.latest_of(&decision.author) < decision.number
+        })
+    };
+    settings[0].union(settings[1]).filter(stands).cloned().collect()
+}
+
+fn strictest(setting: &Setting<Permission>) -> Option<Permission> {
+    let values = setting.iter().map(|decision| decision.value);
+    values.min_by_key(|value| match value {
+        Some(Permission::Blocked) => 0,
+        // To remove an entry is to take back what it allowed.
+        None => 1,
+        Some(Permission::Standard) => 2,
+        Some(Permission::Trusted) => 3,
+    })?
+}
