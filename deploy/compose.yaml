@@ -16,7 +16,7 @@ services:
     restart: unless-stopped
     stop_grace_period: 15s
     read_only: true
-    # A blib library is opened from a temporary file.
+    # SQLite may need room to sort when it reads a large blib library.
     tmpfs: [/tmp]
     cap_drop: [ALL]
     security_opt: ["no-new-privileges:true"]

@@ -1,16 +1,17 @@
 //! BiblioSpec's libraries, which Skyline builds: an SQLite database.
 //!
-//! SQLite needs a file that it can seek in, so the stream is first copied to a temporary folder.
+//! SQLite needs a file that it can seek in, so the stream is first copied to a temporary file.
 //! The file may be hostile: only plain columns of plain tables are read, so none of its SQL runs.
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::path::Path;
 
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OptionalExtension, Row};
-use tempfile::TempDir;
+use tempfile::{TempDir, TempPath};
 
 use crate::fields::{self, Charge};
 use crate::input::Input;
@@ -28,22 +29,45 @@ pub(crate) struct Blib {
     lists_modifications: bool,
     last_row: i64,
     /// Declared after the database, so that it is deleted after that is closed.
-    _folder: TempDir,
+    _copy: Location,
+}
+
+/// Where the copy is. It must not outlast a crash, because no withdrawal would erase it.
+enum Location {
+    /// In a folder that its owner empties at each start.
+    Named { _path: TempPath },
+    /// Under TMPDIR, which nobody empties, so its name is removed before it has any content. The
+    /// private folder keeps others from putting a journal where SQLite looks for one.
+    Unnamed { _folder: TempDir },
+}
+
+/// Makes an empty file, and opens it both for writing and as a database.
+fn empty_database(scratch: Option<&Path>) -> io::Result<(File, Connection, Location)> {
+    let open_in = |folder: &Path| {
+        let (file, path) =
+            tempfile::Builder::new().suffix(".blib").tempfile_in(folder)?.into_parts();
+        io::Result::Ok((file, Connection::open(&path).map_err(io::Error::other)?, path))
+    };
+    if let Some(scratch) = scratch {
+        let (file, database, path) = open_in(scratch)?;
+        return Ok((file, database, Location::Named { _path: path }));
+    }
+    let folder = TempDir::new()?;
+    let (file, database, path) = open_in(folder.path())?;
+    path.close()?;
+    Ok((file, database, Location::Unnamed { _folder: folder }))
 }
 
 impl Blib {
-    pub fn open(input: Input<'_>, file: &str) -> Result<Self, FileError> {
+    pub fn open(input: Input<'_>, file: &str, scratch: Option<&Path>) -> Result<Self, FileError> {
         let no_room = |error| {
-            let reason = format!("it cannot be copied to the folder that TMPDIR names: {error}");
-            FileError::unreadable(file, reason)
+            let folder = scratch.map_or("the folder that TMPDIR names", |_| "a temporary file");
+            FileError::unreadable(file, format!("it cannot be copied to {folder}: {error}"))
         };
-        let folder = TempDir::new().map_err(no_room)?;
-        let path = folder.path().join("library.blib");
-        let copy = File::create(&path).map_err(no_room)?;
-        copy_whole(input, copy).map_err(|fault| FileError::unreadable(file, fault))?;
+        let (copy, database, location) = empty_database(scratch).map_err(no_room)?;
+        copy_whole(input, &copy).map_err(|fault| FileError::unreadable(file, fault))?;
 
         let unreadable = |error| FileError::unreadable(file, damaged(error));
-        let database = Connection::open(&path).map_err(unreadable)?;
         distrust(&database).map_err(unreadable)?;
         let has = |table| is_plain_table(&database, table).map_err(unreadable);
         if !(has("RefSpectra")? && has("RefSpectraPeaks")?) {
@@ -55,7 +79,7 @@ impl Blib {
             let index = format!("CREATE INDEX by_spectrum_{table} ON {table} (RefSpectraID)");
             database.execute_batch(&index).map_err(unreadable)?;
         }
-        Ok(Self { database, lists_modifications, last_row: i64::MIN, _folder: folder })
+        Ok(Self { database, lists_modifications, last_row: i64::MIN, _copy: location })
     }
 
     fn read_record(&mut self, index: u32) -> rusqlite::Result<Option<Record>> {
@@ -131,12 +155,14 @@ fn damaged(error: rusqlite::Error) -> Fault {
 }
 
 /// The header gives the size of a page and the number of pages, so any cut is caught.
-fn copy_whole(mut input: Input<'_>, mut copy: File) -> Result<(), Fault> {
+fn copy_whole(mut input: Input<'_>, mut copy: &File) -> Result<(), Fault> {
     let mut header = [0; 100];
     input.read_exact(&mut header).map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => Fault::CutOff,
         _ => Fault::from_io(&error),
     })?;
+    // A database that asks for a write-ahead log would have SQLite make a second file.
+    header[18..20].fill(1);
     let mut whole = (&header[..]).chain(input).take(MAX_FILE_BYTES + 1);
     let length = io::copy(&mut whole, &mut copy).map_err(|error| Fault::from_io(&error))?;
     let field = |bytes: &[u8]| bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
@@ -160,7 +186,7 @@ fn distrust(database: &Connection) -> rusqlite::Result<()> {
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES)?;
     database.execute_batch(
         "PRAGMA cell_size_check = ON; PRAGMA synchronous = OFF; PRAGMA cache_size = -2000;
-         PRAGMA locking_mode = EXCLUSIVE",
+         PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = MEMORY",
     )
 }
 

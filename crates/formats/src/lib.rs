@@ -50,5 +50,5 @@ pub use peptide::{
     PlacedModification,
 };
 pub use problem::{FileError, Problem};
-pub use reader::{LibraryReader, QueryReader, open, read_library, read_queries};
+pub use reader::{LibraryReader, QueryReader, open, read_library, read_library_in, read_queries};
 pub use record::{LibraryItem, NamedSpectrum, PeptideRules};

@@ -37,6 +37,16 @@ pub fn read_library<'a>(
     Records::open(source, file_name).map(LibraryReader)
 }
 
+/// Like [`read_library`], for a server. A blib library is copied to `scratch` and not to TMPDIR.
+/// A crash leaves that copy behind, so the caller must empty the folder whenever it starts.
+pub fn read_library_in<'a>(
+    scratch: &Path,
+    source: impl Read + Send + 'a,
+    file_name: &str,
+) -> Result<LibraryReader<'a>, FileError> {
+    Records::open_in(Some(scratch), source, file_name).map(LibraryReader)
+}
+
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
 pub struct QueryReader<'a>(Records<'a>);
 
@@ -92,13 +102,21 @@ pub(crate) struct Records<'a> {
 
 impl<'a> Records<'a> {
     pub fn open(source: impl Read + Send + 'a, file: &str) -> Result<Self, FileError> {
+        Self::open_in(None, source, file)
+    }
+
+    fn open_in(
+        scratch: Option<&Path>,
+        source: impl Read + Send + 'a,
+        file: &str,
+    ) -> Result<Self, FileError> {
         let mut lines = Lines::open(source, file)?;
         let format = Format::detect(&mut lines, file)?;
         let parser: Box<dyn Parser + 'a> = match format {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines.into_input())),
             Format::MzXml => Box::new(mzxml::MzXml::new(lines.into_input())),
-            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file)?),
+            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch)?),
             Format::Msp | Format::Sptxt => Box::new(msp::Msp::new(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };

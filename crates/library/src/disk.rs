@@ -49,6 +49,11 @@ impl TempFile {
         self.disk.append(self.file.as_file(), bytes)
     }
 
+    /// Its folder, from which every boot removes all files.
+    pub fn folder(&self) -> &Path {
+        self.file.path().parent().expect("it was made in a folder")
+    }
+
     /// Opens what was appended, from its start.
     pub fn read(&self) -> io::Result<File> {
         self.file.reopen()

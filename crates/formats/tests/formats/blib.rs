@@ -1,4 +1,7 @@
-use spectramesh_formats::read_library;
+use std::fs;
+use std::process::Command;
+
+use spectramesh_formats::{read_library, read_library_in};
 
 use crate::more_samples::blib;
 use crate::samples::gzip;
@@ -51,5 +54,34 @@ fn none_of_the_files_own_sql_is_run() {
         "ALTER TABLE RefSpectra DROP numPeaks; ALTER TABLE RefSpectra ADD numPeaks AS (id)";
     for change in [endless, computed] {
         assert!(refusal(&blib(change)).contains("not a blib library"));
+    }
+}
+
+#[test]
+fn a_library_with_a_write_ahead_log_is_read_from_one_copy_in_the_callers_folder() {
+    let (file, scratch) = (blib("PRAGMA journal_mode = WAL"), tempfile::tempdir().unwrap());
+    let copies = || fs::read_dir(&scratch).unwrap().count();
+    let reader = read_library_in(scratch.path(), &file[..], "file").unwrap();
+    assert_eq!(copies(), 1);
+    assert_eq!(reader.map(as_entry).count(), 2);
+    assert_eq!(copies(), 0);
+    assert_eq!(entries(file).len(), 2);
+}
+
+/// Runs itself as a second process, which ends in the middle of reading.
+#[test]
+fn a_crash_leaves_no_copy_in_the_temporary_folder() {
+    const CRASH: &str = "SPECTRAMESH_TEST_CRASH";
+    if std::env::var_os(CRASH).is_some() {
+        let file = blib("");
+        let _reader = read_library(&file[..], "file").unwrap();
+        std::process::exit(9);
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    child.arg("a_crash_leaves_no_copy").env(CRASH, "1").env("TMPDIR", folder.path());
+    assert_eq!(child.output().unwrap().status.code(), Some(9));
+    for left in fs::read_dir(&folder).unwrap() {
+        fs::remove_dir(left.unwrap().path()).expect("only an empty folder may be left");
     }
 }

@@ -56,7 +56,7 @@ fn stage_by_rules(
     };
     let file = upload.file.read().map_err(library::Error::from)?;
     let mut entries = Entries {
-        reader: formats::read_library(file, name)
+        reader: formats::read_library_in(upload.file.folder(), file, name)
             .map_err(|error| DepositError::Unreadable(error.to_string()))?
             .with_rules(rules),
         // Bytes that were taken once are taken again, so nobody need recall the flags of old.
