@@ -12,7 +12,8 @@ use spectra::LabId;
 use crate::AdminFolder;
 use crate::folder::{read_toml, write_toml};
 
-const VERSION: u32 = 1;
+/// Version 1 had no `hosts`.
+const VERSION: u32 = 2;
 
 /// What the administrator sends to the lab.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub struct Invitation {
     pub registrar: String,
     pub directory: Vec<String>,
     pub leaves: Vec<String>,
+    /// The names for which the node will be certified. An invitation of version 1 does not say.
+    pub hosts: Option<Vec<String>>,
     pub guest: Credentials,
 }
 
@@ -65,8 +68,8 @@ impl Invitation {
         }
         let Versioned { version } = read_toml(path)?;
         ensure!(
-            version == VERSION,
-            "the invitation is in format {version}, but this release reads format {VERSION}; \
+            (1..=VERSION).contains(&version),
+            "the invitation is in format {version}, but this release reads up to {VERSION}; \
              install the release that the mesh's administrator runs"
         );
         read_toml(path)
@@ -100,9 +103,10 @@ impl AdminFolder {
         let (guest, lab) = (authority.issue(&identity, &[])?, terms.lab.clone());
         // Revoking the node by name then withdraws its invitation too.
         self.note_issued(&identity, &[])?;
+        let hosts = Some(terms.hosts.clone());
         let stub = InvitationRecord { terms, made: SystemTime::now(), redeemed: None };
         write_toml(&self.record("invitations", identity.serial), &stub)?;
         let directory = self.settings.directory.clone();
-        Ok(Invitation { version: VERSION, lab, registrar, directory, leaves, guest })
+        Ok(Invitation { version: VERSION, lab, registrar, directory, leaves, hosts, guest })
     }
 }

@@ -1,5 +1,6 @@
 //! The lab's side of an invitation.
 
+use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -48,6 +49,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
         let outcome = join_again(&invitation, &guest, &application, &config).await?;
         return Ok(Joined { config, outcome });
     }
+    check_reachable(&invitation, &placement.lab.http_listen)?;
     let credentials = application.submit(&invitation, &guest).await?;
 
     let token = Token::generate();
@@ -72,6 +74,21 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     Ok(Joined { config, outcome: Joining::New(token) })
 }
 
+/// Off loopback the node serves HTTPS, and no curator accepts a certificate that names no host.
+fn check_reachable(invitation: &Invitation, listen: &str) -> anyhow::Result<()> {
+    let mut addresses = listen.to_socket_addrs().with_context(|| {
+        format!("cannot listen on {listen}; give --listen an address such as 127.0.0.1:7500")
+    })?;
+    let names_no_host = invitation.hosts.as_ref().is_some_and(Vec::is_empty);
+    ensure!(
+        !names_no_host || addresses.all(|address| address.ip().is_loopback()),
+        "no curator could connect to {listen}, because this invitation names no host for the \
+         node's certificate. Ask the administrator for an invitation with `--host NAME`, or have \
+         the node listen on 127.0.0.1. Nothing was sent to the registrar."
+    );
+    Ok(())
+}
+
 /// The old key is not certified again: it may have been revoked because it was stolen.
 async fn join_again(
     invitation: &Invitation,
@@ -79,7 +96,7 @@ async fn join_again(
     application: &Application,
     config: &Path,
 ) -> anyhow::Result<Joining> {
-    let files = NodeConfig::load(config)?.net;
+    let NodeConfig { net: files, role, .. } = NodeConfig::load(config)?;
     // A try that was cut short has passed this check, and may have left half a pair of files.
     if !application.key.exists() {
         let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
@@ -88,6 +105,9 @@ async fn join_again(
         ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
         if application.request.exists() {
             return Ok(Joining::Repeated);
+        }
+        if let RoleConfig::Lab(lab) = &role {
+            check_reachable(invitation, &lab.http_listen)?;
         }
     }
     let credentials = match application.submit(invitation, guest).await {

@@ -120,3 +120,30 @@ async fn a_revoked_node_says_so_and_a_new_invitation_gives_it_a_new_key() {
     eventually("its deposit is searched again", covered, |count| *count == 1).await;
     operator.run(&format!("deposits --url http://{listen} --token {token}"));
 }
+
+#[tokio::test]
+async fn an_invitation_is_not_spent_on_a_node_that_no_curator_could_reach() {
+    let operator = Operator::of_labs(1).await;
+    let address = free_address();
+    let _registrar = operator.registrar(&address, 365).await;
+    let invite = |terms| operator.run(&format!("admin invite {terms} --registrar {address}"));
+    let join =
+        |lab, listen| format!("join {lab}.invitation --dir {lab} --listen {listen} --no-start");
+
+    invite("hill");
+    assert!(operator.fail(&join("hill", "0.0.0.0:7500")).contains("--host"));
+    assert!(operator.fail(&join("hill", "7500")).contains("--listen"));
+    operator.run("join hill.invitation --dir elsewhere --no-start");
+
+    invite("dale --host dale.example");
+    operator.run(&join("dale", "0.0.0.0:7500"));
+    // A new key would come with a certificate that has lost the host.
+    invite("dale");
+    assert!(operator.fail("join dale.invitation --dir dale --no-start").contains("--host"));
+
+    invite("moor");
+    let path = operator.path("moor.invitation");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("version = 2", "version = 1").replace("hosts = []", "")).unwrap();
+    operator.run(&join("moor", "127.0.0.1:7500"));
+}
