@@ -3,6 +3,7 @@
 //! `main` starts no runtime and no thread pool. Thousands of labs may share a machine, so each
 //! command starts only the threads that it needs.
 
+mod closed_pipe;
 mod commands;
 mod confirmation;
 mod connection;
@@ -28,6 +29,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    closed_pipe::exit_quietly();
     Arguments::parse().command.run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         if std::env::args_os().any(|argument| argument == "--json") {
