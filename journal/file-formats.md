@@ -136,3 +136,18 @@ seeds of the new formats, but libFuzzer has not been run on them.
 
 **Not proven.** No blib that Skyline wrote has been read: ours were made with SQLite from the published schema. The other engines'
 files were read by eye, and their tests are written by hand.
+
+## Copies and runs that outlived a withdrawal
+
+**`watch` brought a withdrawn run back.** A lab refuses the digest of a withdrawn deposit, but a better table or another
+`--max-q` gives the same run other bytes. We weighed three cures, and built only the last.
+
+- Compare file names with the lab's list. A withdrawal erases the name, on purpose.
+- Record the run's digest with the deposit. That would cover `deposit` too, and survive the loss of the folder. But it changes
+  the directory's records and the lab's files, and it leaves one more trace of a withdrawn run with the directory.
+- Let `watch` write down, before it sends, which deposit it makes of which run. It knows a run by the digest of its name
+  and by that of its file. A new run under an old name is then left too, which is the safe mistake, and `watch` says so.
+
+**A crash left a whole blib under `TMPDIR`.** A lab now copies it to the folder that it empties at each start. A command has no
+such folder, so it lets SQLite open an empty file, removes the name, and only then fills it. The MGF that `deposit` makes of a run
+had the same fault, and now has no name either.

@@ -1,7 +1,7 @@
 //! Depositing one file and saying how it went, for `deposit` and `watch` alike.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{BufWriter, Seek, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -73,17 +73,12 @@ impl Selection {
     }
 
     /// `path` is a library, or a run if there are `identifications`.
-    pub async fn deposit(
-        &self,
-        lab: &Lab,
-        path: &Path,
-        identifications: Option<&Path>,
-    ) -> anyhow::Result<DepositReceipt> {
+    pub fn prepare(&self, path: &Path, identifications: Option<&Path>) -> anyhow::Result<Prepared> {
         let name = path.file_name().with_context(|| format!("{} is no file", path.display()))?;
-        let name = &name.to_string_lossy();
+        let name = name.to_string_lossy().into_owned();
         // A vendor's file has gigabytes, and need not be sent to be refused. A pipe is read only once.
         if path.is_file() || path.is_dir() {
-            let format = Format::of(open(path)?, name)?;
+            let format = Format::of(open(path)?, &name)?;
             ensure!(
                 identifications.is_some() || !matches!(format, Format::MzMl | Format::MzXml),
                 "{name} is a run, which names no peptides; give its search engine's output with \
@@ -91,24 +86,21 @@ impl Selection {
             );
         }
         if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
-            return Ok(lab.deposit(Upload { path, name, skip_invalid: self.skip_invalid }).await?);
+            let (file, skip_invalid) = (open(path)?, self.skip_invalid);
+            return Ok(Prepared { file, name, skip_invalid, left_out: None });
         }
         // A deposit is its bytes, so whatever changes its content is done before they are sent.
         // The same files and flags give the same bytes, so that depositing them again adds nothing.
-        let library = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
-        let mut rewritten = Rewritten::to(library.as_file(), self.skip_invalid);
+        // The file has no name, so that no copy of the spectra outlasts this process.
+        let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
+        let mut rewritten = Rewritten::to(&file, self.skip_invalid);
         match identifications {
-            Some(table) => self.join(path, name, table, &mut rewritten)?,
-            None => self.modify(path, name, &mut rewritten)?,
+            Some(table) => self.join(path, &name, table, &mut rewritten)?,
+            None => self.modify(path, &name, &mut rewritten)?,
         }
-        let left_out = rewritten.finish()?;
-        let saved = lab.deposit(Upload { path: library.path(), name, skip_invalid: false }).await?;
-        Ok(DepositReceipt {
-            decoys: left_out.decoys,
-            skipped: left_out.skipped,
-            problems: left_out.problems,
-            ..saved
-        })
+        let left_out = Some(rewritten.finish()?);
+        file.rewind()?;
+        Ok(Prepared { file, name, skip_invalid: false, left_out })
     }
 
     /// Writes the run's identified spectra.
@@ -148,6 +140,27 @@ impl Selection {
         }
         ensure!(out.receipt.spectra > 0, "{name} has no entry that can be deposited");
         Ok(())
+    }
+}
+
+/// A deposit that is ready to be sent.
+pub struct Prepared {
+    /// The very bytes that the lab will get.
+    pub file: File,
+    name: String,
+    skip_invalid: bool,
+    /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
+    left_out: Option<DepositReceipt>,
+}
+
+impl Prepared {
+    pub async fn send(self, lab: &Lab) -> anyhow::Result<DepositReceipt> {
+        let Self { file, name, skip_invalid, left_out } = self;
+        let saved = lab.deposit(Upload { file: &file, name: &name, skip_invalid }).await?;
+        let Some(DepositReceipt { decoys, skipped, problems, .. }) = left_out else {
+            return Ok(saved);
+        };
+        Ok(DepositReceipt { decoys, skipped, problems, ..saved })
     }
 }
 

@@ -1,15 +1,16 @@
 //! Depositing at any of a lab's nodes.
 
-use std::path::Path;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use api::{Departure, DepositList, DepositReceipt, LabPolicy, PolicyChange, SearchLog, Withdrawal};
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt};
 use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
-use tokio_util::io::ReaderStream;
 
 use crate::failover::{Attempt, AttemptError, Failover, exchange};
 use crate::{Access, Error};
@@ -19,6 +20,7 @@ use crate::{Access, Error};
 const SILENCE: Duration = Duration::from_secs(15);
 /// After the last byte, a lab may still have all of the file to read, index and copy to its peers.
 const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
+const CHUNK_BYTES: usize = 256 << 10;
 
 /// A curator's connection to their lab.
 pub struct Lab {
@@ -28,7 +30,8 @@ pub struct Lab {
 /// A spectral library on this machine, to be deposited.
 #[derive(Clone, Copy)]
 pub struct Upload<'a> {
-    pub path: &'a Path,
+    /// It is sent from its start, wherever its cursor is.
+    pub file: &'a File,
     /// What the lab will call it.
     pub name: &'a str,
     /// Leave faulty entries out instead of refusing the file.
@@ -99,16 +102,16 @@ impl Lab {
         upload: Upload<'_>,
         attempt: Attempt,
     ) -> Result<DepositReceipt, AttemptError> {
-        let unreadable = |error| AttemptError::Final(Error::File(upload.path.to_owned(), error));
-        let file = tokio::fs::File::open(upload.path).await.map_err(unreadable)?;
-        let metadata = file.metadata().await.map_err(unreadable)?;
+        let unreadable = |error| AttemptError::Final(Error::File(upload.name.into(), error));
+        let file = upload.file.try_clone().map_err(unreadable)?;
+        let metadata = file.metadata().map_err(unreadable)?;
         if !metadata.is_file() {
             let reason = "it is not a regular file, so it could not be sent a second time";
-            return Err(unreadable(std::io::Error::other(reason)));
+            return Err(unreadable(io::Error::other(reason)));
         }
 
         let (progress, sent) = watch::channel(0);
-        let chunks = ReaderStream::with_capacity(file, 256 << 10)
+        let chunks = chunks_of(file)
             .inspect_ok(move |chunk| progress.send_modify(|sent| *sent += chunk.len() as u64));
         let mut post = (self.failover.http.post(format!("{}/v1/deposits", attempt.url)))
             .query(&[("name", upload.name)])
@@ -123,6 +126,19 @@ impl Lab {
             () = silence(sent, SILENCE * (1 << attempt.timeouts.min(6))) => Err(AttemptError::TimedOut),
         }
     }
+}
+
+/// Reads by position, because an attempt that was given up shares the file's cursor with the next.
+fn chunks_of(file: File) -> impl Stream<Item = io::Result<Vec<u8>>> {
+    futures::stream::try_unfold((file, 0), |(file, offset)| async move {
+        let read = move || {
+            let mut chunk = vec![0; CHUNK_BYTES];
+            let length = file.read_at(&mut chunk, offset)?;
+            chunk.truncate(length);
+            Ok((length > 0).then_some((chunk, (file, offset + length as u64))))
+        };
+        tokio::task::spawn_blocking(read).await?
+    })
 }
 
 /// Ends when the upload has stalled, or is over and the answer is overdue.

@@ -32,11 +32,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut files = arguments.files.iter();
     for file in files.by_ref() {
         let name = file.to_string_lossy();
-        match runtime.block_on(arguments.selection.deposit(
-            &lab,
-            file,
-            arguments.identifications.as_deref(),
-        )) {
+        let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
+        match prepared.and_then(|prepared| runtime.block_on(prepared.send(&lab))) {
             Ok(receipt) => {
                 announce(file, &receipt);
                 let mut described = json!(receipt);

@@ -1,6 +1,7 @@
 //! The files that curators and researchers hand to the commands, and those that they get back.
 
 use std::fs;
+use std::io::pipe;
 
 use crate::operator::*;
 
@@ -65,4 +66,77 @@ async fn watch_pairs_a_run_with_sages_table_and_names_what_it_leaves() {
     assert!(said.contains("X.mgf: saved at lab-0000") && said.contains("Agilent"), "{said}");
     assert!(operator.fail("search new/Y.d --mesh mesh").contains("Agilent"));
     assert!(operator.run("inspect new/results.sage.tsv --json").contains("\"passing\":1"));
+}
+
+#[tokio::test]
+async fn watch_never_brings_a_withdrawn_run_back() {
+    let operator = Operator::of_labs(1).await;
+    let write = |name, text: &str| fs::write(operator.path("new").join(name), text).unwrap();
+    let remove = |name| fs::remove_file(operator.path("new").join(name)).unwrap();
+    let table = |q| format!("scan\tpeptide\tq-value\n1\tPEPK\t0\n2\tPEPK\t{q}\n");
+    let spectrum = |scan| {
+        format!("BEGIN IONS\nSCANS={scan}\nPEPMASS=235.634\nCHARGE=2+\n200.{scan} 5\nEND IONS\n")
+    };
+    let (run, lab) = (spectrum(1) + &spectrum(2), "--mesh mesh --lab lab-0000");
+    let watch = |flags| operator.start("watch", &format!("watch new --settle 1 {lab}{flags}"));
+    let is_left = async |name: &str| {
+        let read = async || fs::read_to_string(operator.path("watch.out")).unwrap();
+        let (left, saved) = (format!("{name} is left: a deposit"), "as deposit 3");
+        let said =
+            eventually("it decides", read, |it| it.contains(&left) || it.contains(saved)).await;
+        assert!(!said.contains(saved), "{said}");
+    };
+    fs::create_dir(operator.path("new")).unwrap();
+    write("x.mgf", &run);
+    write("x.tsv", &table(0.03));
+    let watcher = watch("");
+    operator.await_text("watch.out", "as deposit 2").await;
+    operator.run(&format!("withdraw 2 --yes {lab}"));
+
+    write("x.tsv", &table(0.0));
+    is_left("x.mgf").await;
+    drop(watcher);
+
+    write("x.tsv", &table(0.03));
+    write("x.mgf", &(run.clone() + &spectrum(3)));
+    let _watcher = watch(" --max-q 0.05");
+    is_left("x.mgf").await;
+
+    remove("x.mgf");
+    write("renamed.tsv", &table(0.0));
+    write("renamed.mgf", &run);
+    is_left("renamed.mgf").await;
+
+    write("other.tsv", &table(0.0));
+    write("other.mgf", &run.replace("200.", "300."));
+    operator.await_text("watch.out", "other.mgf: saved at lab-0000 as deposit 3").await;
+    operator.run(&format!("deposit new/renamed.mgf --identifications new/renamed.tsv {lab}"));
+}
+
+#[tokio::test]
+async fn a_deposit_that_is_killed_leaves_no_copy_of_its_spectra() {
+    let operator = Operator::of_labs(1).await;
+    fs::write(operator.path("library.mgf"), LIBRARY).unwrap();
+    fs::create_dir(operator.path("tmp")).unwrap();
+    let silent_lab = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let lab = format!("--url http://{} --token any", silent_lab.local_addr().unwrap());
+    let line = format!("deposit library.mgf --fixed-modification Carbamidomethyl@C {lab}");
+    let deposit = operator.command(&line).env("TMPDIR", operator.path("tmp")).spawn().unwrap();
+    let _connection = silent_lab.accept().await.unwrap();
+    drop(Background(deposit));
+    assert!(!operator.any_file_holds("tmp", "PEPK"));
+}
+
+#[tokio::test]
+async fn a_command_ends_quietly_when_nobody_reads_its_output() {
+    let operator = Operator::of_labs(1).await;
+    operator.write_run();
+    let closed_pipe = || pipe().unwrap().1;
+    for line in ["status", "openapi", "inspect run.mgf", "deposits --mesh mesh --lab lab-0000"] {
+        let output = operator.command(line).stdout(closed_pipe()).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert_eq!((output.status.code(), &*complaint), (Some(141), ""), "{line}");
+    }
+    let complaining = operator.command("inspect absent.mgf").stderr(closed_pipe()).status();
+    assert_eq!(complaining.unwrap().code(), Some(141));
 }

@@ -73,7 +73,7 @@ impl Operator {
         self.folder.path().join(name)
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
         command
             .args(line.split(' '))

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use formats::{FileError, Format, Identifications, Summary};
 
+use super::state::FILE_PREFIX;
+
 /// A name with another ending, such as `.mgf.part`, may be a copy that has stalled.
 const SPECTRA_ENDINGS: [&str; 8] =
     [".mzml", ".mzxml", ".mgf", ".msp", ".sptxt", ".mzspeclib.txt", ".mzlib.txt", ".blib"];
@@ -56,6 +58,9 @@ impl Folder {
         let mut stamps = BTreeMap::new();
         for entry in folder.read_dir()? {
             let path = entry?.path();
+            if plain_name(&path).starts_with(FILE_PREFIX) {
+                continue;
+            }
             // It may have been renamed since it was listed, or be a link that leads nowhere.
             let Ok(metadata) = path.metadata().or_else(|_| path.symlink_metadata()) else {
                 continue;
