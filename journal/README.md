@@ -1,5 +1,7 @@
 # The journal
 
+No outside party has audited or reviewed SpectraMesh. Every "independent" audit or review in these pages was made within the project.
+
 One file for each key decision: the problem and how we knew, the options with their numbers and commits,
 what failed, and our wrong guesses. Designs that lost are in the history, at the commits named.
 

@@ -67,6 +67,9 @@ and weight together. That alone gave 117. Looking for unpredicted peaks at 0.5 D
 it work in a large lab, for 79% of entries in place of 12%, by removing the entries that would push the target out of the top ten.
 [docs/reference/privacy.md](../docs/reference/privacy.md#what-a-permitted-researcher-can-learn) has the table.
 
+**We were wrong to read that 12% as protection.** It was a weakness of our attack. A query that also carries four peaks which were found
+already keeps the target in the top ten. With no special option, that rebuilt 66% of the chosen entries in a lab of 20 million within 300 queries.
+
 We first tried expectation propagation over all likely peaks, on scores computed offline. It was unstable, and the best of 14 settings took
 90 queries in the median of nine entries. We did not try to read several entries of a window at once, which could divide the cost by up to ten.
 

@@ -1,5 +1,7 @@
 # An independent audit
 
+No outside party has audited or reviewed SpectraMesh. This audit was made within the project, and is independent only of the mesh's code.
+
 **The problem.** `spectramesh chaos` shares its authors, its scorer and its assumptions with the mesh.
 So [audit/](../audit) was written from the documents and public interfaces alone, with its own spectra,
 scorer, faults and checker. [audit/promises.md](../audit/promises.md) lists the promises, and those

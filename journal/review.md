@@ -1,5 +1,7 @@
 # What an independent review found
 
+No outside party has audited or reviewed SpectraMesh. This review was made within the project.
+
 A reader who had written none of the code went through the API and the promises line by line on a running mesh, and read
 the search path for ways to a wrong answer. Real spectra, in 135 batches under random options, matched a separate
 implementation of the score. These fell short. Each now has a test.
