@@ -6,6 +6,7 @@
 const DOUBTS = {
   weak: "The best match has too few b and y ions, or another peptide fits almost as well.",
   decoy_won: "A decoy made from this spectrum found as good a match, so these hits may be chance.",
+  mass_mismatch: "The best match does not have this precursor's mass. The spectrum may be of a modified form of it.",
   unknown_charge: "Without a charge there is no decoy to compare the hits with.",
   no_hit: "There is no hit.",
 };

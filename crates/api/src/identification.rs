@@ -30,18 +30,21 @@ pub struct Assessment {
     /// Null if they prove all of it.
     #[schema(example = "(?LV)NELTEFAK")]
     pub unproven_order: Option<String>,
-    /// What the spectrum adds to its run's q-values. Null without a hit or a charge.
+    /// What the spectrum adds to its run's q-values. Null without a hit or a charge, and if the
+    /// better match does not have its precursor's mass.
     pub winner: Option<Winner>,
 }
 
 /// Only a `confident` match should be believed. A `weak` one beats its decoy, but has too little
-/// evidence, or a rival with almost as much. A spectrum of `unknown_charge` has no decoy.
+/// evidence, or a rival with almost as much. A spectrum of `unknown_charge` has no decoy. With
+/// `mass_mismatch` the peptide does not have the precursor's mass, so it may lack a modification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Confident,
     Weak,
     DecoyWon,
+    MassMismatch,
     UnknownCharge,
     NoHit,
 }
@@ -52,6 +55,7 @@ impl Verdict {
             Self::Confident => "confident",
             Self::Weak => "weak",
             Self::DecoyWon => "decoy_won",
+            Self::MassMismatch => "mass_mismatch",
             Self::UnknownCharge => "unknown_charge",
             Self::NoHit => "no_hit",
         }

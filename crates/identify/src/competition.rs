@@ -7,7 +7,7 @@ use api::{
 use spectra::SearchOptions;
 
 use crate::evidence::best_match;
-use crate::{decoy_of, residue_order};
+use crate::{decoy_of, precursor, residue_order};
 
 /// Below this margin near-isomers abound, which decoys do not model. The value is empirical.
 pub const CONFIDENT_MARGIN: f64 = 0.3;
@@ -45,12 +45,12 @@ pub fn assess_batch(
 /// Each side is a spectrum with its hits. The one with more evidence wins, and a tie is the decoy's.
 pub fn assess(
     (query, hits): (&QuerySpectrum, &[Hit]),
-    decoy: Option<(&QuerySpectrum, &[Hit])>,
+    rival: Option<(&QuerySpectrum, &[Hit])>,
     options: &SearchOptions,
 ) -> Assessment {
-    let has_decoy = decoy.is_some();
+    let has_decoy = rival.is_some();
     let target = best_match(query, hits, options);
-    let decoy = decoy.and_then(|(decoy, hits)| best_match(decoy, hits, options));
+    let decoy = rival.and_then(|(decoy, hits)| best_match(decoy, hits, options));
     let as_winner = |found: &PeptideMatch, decoy| Winner {
         peptide: found.peptide.clone(),
         margin: found.margin,
@@ -59,17 +59,26 @@ pub fn assess(
     let beats_decoy = |target: &&PeptideMatch| {
         has_decoy && decoy.as_ref().is_none_or(|decoy| target.evidence > decoy.evidence)
     };
-    let winner = match target.as_ref().filter(beats_decoy) {
-        Some(target) => Some(as_winner(target, false)),
-        None => decoy.as_ref().map(|decoy| as_winner(decoy, true)),
+    let explains_precursor = |query: &QuerySpectrum, hits: &[Hit], found: &PeptideMatch| {
+        let (found, isotopes) = ((found, &hits[found.rank - 1]), &options.isotope_errors);
+        precursor::is_explained(query.precursor_mz, found, options.fragment, isotopes)
     };
-    let verdict = match &winner {
-        _ if target.is_none() => Verdict::NoHit,
-        None => Verdict::UnknownCharge,
-        Some(winner) if winner.decoy => Verdict::DecoyWon,
-        Some(winner) if is_confident(winner) => Verdict::Confident,
-        Some(_) => Verdict::Weak,
+    // Both sides lose their place in the q-values by the same rule, so neither is favoured.
+    let (verdict, winner) = match (target.as_ref().filter(beats_decoy), decoy.as_ref().zip(rival)) {
+        (Some(target), _) if !explains_precursor(query, hits, target) => {
+            (Verdict::MassMismatch, None)
+        }
+        (Some(target), _) => {
+            let winner = as_winner(target, false);
+            (if is_confident(&winner) { Verdict::Confident } else { Verdict::Weak }, Some(winner))
+        }
+        (None, Some((found, (query, hits)))) => {
+            let winner = explains_precursor(query, hits, found).then(|| as_winner(found, true));
+            (Verdict::DecoyWon, winner)
+        }
+        (None, None) => (Verdict::UnknownCharge, None),
     };
+    let verdict = if target.is_some() { verdict } else { Verdict::NoHit };
     let unproven_order =
         target.as_ref().and_then(|target| residue_order::unproven(query, target, options.fragment));
     Assessment { verdict, target, decoy, unproven_order, winner }

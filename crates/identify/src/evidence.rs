@@ -13,7 +13,7 @@ use crate::{ions, peptide_key};
 const ENOUGH_IONS: u32 = 12;
 /// The share of the best rival's evidence that counts against a match.
 const RIVAL_WEIGHT: f64 = 0.75;
-const ISOTOPE_STEP: f64 = 1.00335;
+pub(crate) const ISOTOPE_STEP: f64 = 1.00335;
 
 struct WeighedHit<'a> {
     rank: usize,

@@ -12,6 +12,7 @@ mod competition;
 mod decoy;
 mod evidence;
 mod ions;
+mod precursor;
 mod proteins;
 mod q_value;
 mod residue_order;

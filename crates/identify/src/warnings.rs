@@ -2,14 +2,12 @@
 
 use api::{Assessment, Verdict};
 use formats::Acquisition;
-use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
+use spectra::{PrecursorTolerance, SearchOptions};
 
-use crate::fewest_targets;
+use crate::{fewest_targets, precursor};
 
 /// Data-dependent methods isolate at most this much of the m/z range.
 const WIDEST_DDA_WINDOW: f64 = 4.5;
-/// An ion trap needs a tolerance above this, and other analysers one below it.
-const COARSE_DA: f64 = 0.2;
 /// A median of fewer errors says little.
 const FEWEST_ERRORS: usize = 10;
 /// The share of the precursor tolerance by which the median error may be off centre.
@@ -25,7 +23,7 @@ pub fn warnings(
 ) -> Vec<String> {
     let measured = |how: fn(&Acquisition) -> bool| run.iter().filter(|each| how(each.0)).count();
     let judged = |verdict| run.iter().filter(|each| each.1.verdict == verdict).count();
-    let is_coarse = matches!(options.fragment, FragmentTolerance::Da(da) if da > COARSE_DA);
+    let is_coarse = precursor::is_coarse(options.fragment);
     let (in_trap, not_in_trap) =
         (measured(|how| how.ion_trap == Some(true)), measured(|how| how.ion_trap == Some(false)));
     let counted = [
@@ -46,8 +44,12 @@ pub fn warnings(
         (
             measured(|how| how.isolation_width.is_some_and(|width| width > WIDEST_DDA_WINDOW)),
             "have a wide isolation window, as in DIA, so their precursor is not a peptide's. \
-             Deconvolute the run first, for example with DIA-Umpire. --precursor-da can widen the \
-             search to the window, but then the q-values do not hold.",
+             Deconvolute the run first, for example with DIA-Umpire.",
+        ),
+        (
+            judged(Verdict::MassMismatch),
+            "resemble a peptide of another mass, and are not identified. They may be modified forms \
+             of it: see `mass_error_ppm` in the rows whose verdict is `mass_mismatch`.",
         ),
         (
             judged(Verdict::UnknownCharge),

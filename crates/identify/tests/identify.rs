@@ -90,6 +90,27 @@ fn the_mass_error_allows_for_the_isotope_peak() {
 }
 
 #[test]
+fn a_wide_window_does_not_identify_a_peptide_of_another_mass() {
+    let judge = |extra_da: f64, fragment_da: f64, decoy_hits: &[Hit]| {
+        let (precursor_da, fragment_da) = (Some(100.0), Some(fragment_da));
+        let mut request = SearchRequest { precursor_da, fragment_da, ..Default::default() };
+        let options = search_options(&mut request).unwrap();
+        let query = QuerySpectrum { precursor_mz: 582.31897 + extra_da / 2.0, ..query(&IONS) };
+        let found =
+            assess((&query, &[hit("LVNELTEFAK", 0.9)]), Some((&query, decoy_hits)), &options);
+        (found.verdict, found.winner.is_some())
+    };
+    let (oxygen, water) = (15.9949, 18.0106);
+    assert_eq!(judge(oxygen, 0.02, &[]), (Verdict::MassMismatch, false));
+    assert_eq!(judge(-water, 0.5, &[]), (Verdict::MassMismatch, false));
+    assert_eq!(judge(oxygen, 0.02, &[hit("LVNELTEFAK", 0.95)]), (Verdict::DecoyWon, false));
+    assert_eq!(judge(1.05, 0.02, &[]), (Verdict::Confident, true));
+    // Only an ion trap errs by so much.
+    assert_eq!(judge(-1.4, 0.02, &[]), (Verdict::MassMismatch, false));
+    assert_eq!(judge(-1.4, 0.5, &[]), (Verdict::Confident, true));
+}
+
+#[test]
 fn options_that_hide_rivals_are_refused() {
     assert!(search_options(&mut SearchRequest { k: Some(1), ..Default::default() }).is_err());
     assert!(

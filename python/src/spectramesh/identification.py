@@ -27,7 +27,7 @@ class Match:
     identified: bool
     #: It beat its decoy and its rivals clearly. This holds for any number of spectra.
     confident: bool
-    verdict: Literal["confident", "weak", "decoy_won", "unknown_charge"]
+    verdict: Literal["confident", "weak", "decoy_won", "mass_mismatch", "unknown_charge"]
     #: The residues, with `(?..)` around those whose order the ions do not prove, if there are any.
     unproven_order: str | None
     peptide_q_value: float

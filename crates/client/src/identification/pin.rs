@@ -4,7 +4,7 @@
 
 use std::io::{self, Write};
 
-use api::{PeptideMatch, Verdict};
+use api::PeptideMatch;
 use formats::Composition;
 use identify::neutral_mass;
 
@@ -31,7 +31,8 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
     for (spectrum, number) in run.spectra.iter().zip(1..) {
         let assessment = &spectrum.assessment;
         // Without a decoy to compete with, it would lower the estimated error.
-        if assessment.verdict == Verdict::UnknownCharge {
+        // A match of another mass has good features, and would be accepted although it is wrong.
+        if assessment.winner.is_none() {
             continue;
         }
         let (id, precursor_mz) = (spectrum.id.as_str(), spectrum.scan.precursor_mz);
