@@ -7,7 +7,8 @@ use api::{
 use spectra::SearchOptions;
 
 use crate::evidence::best_match;
-use crate::{decoy_of, precursor, residue_order};
+use crate::prepared::{PreparedBatch, PreparedPair, PreparedSpectrum};
+use crate::{precursor, residue_order};
 
 /// Below this margin near-isomers abound, which decoys do not model. The value is empirical.
 pub const CONFIDENT_MARGIN: f64 = 0.3;
@@ -28,15 +29,23 @@ pub fn search_options(request: &mut SearchRequest) -> Result<SearchOptions, Prob
 /// `answer` is that to `with_decoys(spectra)`. The decoys' hits are taken out of it.
 pub fn assess_batch(
     spectra: &[QuerySpectrum],
+    answer: SearchAnswer,
+    options: &SearchOptions,
+) -> IdentifyAnswer {
+    assess_prepared(&PreparedBatch::new(spectra), answer, options)
+}
+
+/// [`assess_batch`], for spectra that were prepared before their search.
+pub fn assess_prepared(
+    PreparedBatch(pairs): &PreparedBatch,
     mut answer: SearchAnswer,
     options: &SearchOptions,
 ) -> IdentifyAnswer {
-    let mut decoy_results = answer.results.split_off(spectra.len()).into_iter();
-    let assessments = (spectra.iter().zip(&answer.results))
-        .map(|(query, result)| {
-            let decoy = decoy_of(query).and_then(|decoy| Some((decoy, decoy_results.next()?.hits)));
-            let decoy = decoy.as_ref().map(|(decoy, hits)| (decoy, hits.as_slice()));
-            assess((query, &result.hits), decoy, options)
+    let mut decoy_results = answer.results.split_off(pairs.len()).into_iter();
+    let assessments = (pairs.iter().zip(&answer.results))
+        .map(|(pair, result)| {
+            let of_decoy = pair.decoy.as_ref().and_then(|_| decoy_results.next());
+            compete(pair, &result.hits, of_decoy.as_ref().map(|it| &it.hits[..]), options)
         })
         .collect();
     IdentifyAnswer { search: answer, assessments }
@@ -45,9 +54,20 @@ pub fn assess_batch(
 /// Each side is a spectrum with its hits. The one with more evidence wins, and a tie is the decoy's.
 pub fn assess(
     (query, hits): (&QuerySpectrum, &[Hit]),
-    rival: Option<(&QuerySpectrum, &[Hit])>,
+    decoy: Option<(&QuerySpectrum, &[Hit])>,
     options: &SearchOptions,
 ) -> Assessment {
+    let (decoy, decoy_hits) = decoy.unzip();
+    compete(&PreparedPair::new(query, decoy.cloned()), hits, decoy_hits, options)
+}
+
+fn compete(
+    pair: &PreparedPair,
+    hits: &[Hit],
+    decoy_hits: Option<&[Hit]>,
+    options: &SearchOptions,
+) -> Assessment {
+    let (query, rival) = (&pair.target, pair.decoy.as_ref().zip(decoy_hits));
     let has_decoy = rival.is_some();
     let target = best_match(query, hits, options);
     let decoy = rival.and_then(|(decoy, hits)| best_match(decoy, hits, options));
@@ -59,7 +79,7 @@ pub fn assess(
     let beats_decoy = |target: &&PeptideMatch| {
         has_decoy && decoy.as_ref().is_none_or(|decoy| target.evidence > decoy.evidence)
     };
-    let explains_precursor = |query: &QuerySpectrum, hits: &[Hit], found: &PeptideMatch| {
+    let explains_precursor = |query: &PreparedSpectrum, hits: &[Hit], found: &PeptideMatch| {
         let (found, isotopes) = ((found, &hits[found.rank - 1]), &options.isotope_errors);
         precursor::is_explained(query.precursor_mz, found, options.fragment, isotopes)
     };
@@ -79,8 +99,9 @@ pub fn assess(
         (None, None) => (Verdict::UnknownCharge, None),
     };
     let verdict = if target.is_some() { verdict } else { Verdict::NoHit };
-    let unproven_order =
-        target.as_ref().and_then(|target| residue_order::unproven(query, target, options.fragment));
+    let unproven_order = target
+        .as_ref()
+        .and_then(|target| residue_order::unproven(&pair.trusted_peaks, target, options.fragment));
     Assessment { verdict, target, decoy, unproven_order, winner }
 }
 

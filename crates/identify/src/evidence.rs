@@ -3,10 +3,11 @@
 //! A cosine says that two spectra are alike, and trusts the library's label. Counting the label's
 //! ions in the query checks the label too, and discounts a high cosine that rests on a few peaks.
 
-use api::{Hit, PeptideMatch, QuerySpectrum};
+use api::{Hit, PeptideMatch};
 use formats::Composition;
-use spectra::{Peaks, SearchOptions, Spectrum};
+use spectra::{Peaks, SearchOptions};
 
+use crate::prepared::PreparedSpectrum;
 use crate::{ions, peptide_key};
 
 /// More ions than these add no evidence.
@@ -25,13 +26,13 @@ struct WeighedHit<'a> {
 
 /// On a tie, the hit that was ranked first.
 pub(crate) fn best_match(
-    query: &QuerySpectrum,
+    query: &PreparedSpectrum,
     hits: &[Hit],
     options: &SearchOptions,
 ) -> Option<PeptideMatch> {
-    let peaks = prepare(query);
+    let peaks = &query.query.peaks;
     let mut weighed: Vec<_> =
-        hits.iter().zip(1..).map(|(hit, rank)| weigh(hit, rank, &peaks, options)).collect();
+        hits.iter().zip(1..).map(|(hit, rank)| weigh(hit, rank, peaks, options)).collect();
     weighed.sort_by(|a, b| b.evidence.total_cmp(&a.evidence));
     let WeighedHit { rank, hit, composition, ions, evidence } = weighed.first()?;
     let key = peptide_key(&hit.peptide);
@@ -76,9 +77,4 @@ fn weigh<'a>(hit: &'a Hit, rank: usize, peaks: &Peaks, options: &SearchOptions) 
 /// Six decimals survive any client's JSON, so q-values do not depend on who asks for them.
 fn to_millionths(value: f64) -> f64 {
     spectra::round(value * 1e6) / 1e6
-}
-
-fn prepare(query: &QuerySpectrum) -> Peaks {
-    let (mz, intensity) = (query.mz.clone(), query.intensity.clone());
-    Peaks::prepare(&Spectrum { precursor_mz: query.precursor_mz, charge: None, mz, intensity })
 }

@@ -13,14 +13,16 @@ mod decoy;
 mod evidence;
 mod ions;
 mod precursor;
+mod prepared;
 mod proteins;
 mod q_value;
 mod residue_order;
 mod warnings;
 
-pub use competition::{CONFIDENT_MARGIN, assess, assess_batch, search_options};
+pub use competition::{CONFIDENT_MARGIN, assess, assess_batch, assess_prepared, search_options};
 pub use decoy::{decoy_of, with_decoys};
 pub use ions::neutral_mass;
+pub use prepared::PreparedBatch;
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins};
 pub use q_value::{fewest_targets, q_values};
 pub use warnings::warnings;

@@ -17,12 +17,12 @@ const LEAST_SHARE_OF_BASE: f64 = 0.01;
 /// The bare sequence in ProForma's notation for an unknown order, as in `(?LV)NELTEFAK`.
 /// `None` if every order is proven.
 pub(crate) fn unproven(
-    query: &QuerySpectrum,
+    trusted_peaks: &[u32],
     found: &PeptideMatch,
     tolerance: FragmentTolerance,
 ) -> Option<String> {
     let peptide = Composition::of(&found.peptide).ok()?;
-    let bonds = ions::found_at_each_bond(&peptide, found.charge, &trusted_peaks(query), tolerance);
+    let bonds = ions::found_at_each_bond(&peptide, found.charge, trusted_peaks, tolerance);
     let masses = peptide.residue_masses();
     let ends = (1..=masses.len()).filter(|end| bonds.get(end - 1) != Some(&0));
     let (mut text, mut start) = (String::new(), 0);
@@ -38,7 +38,8 @@ pub(crate) fn unproven(
     (text != peptide.sequence).then_some(text)
 }
 
-fn trusted_peaks(query: &QuerySpectrum) -> Vec<u32> {
+/// The positions of the peaks that can prove a bond, in order.
+pub(crate) fn trusted_peaks(query: &QuerySpectrum) -> Vec<u32> {
     let mut peaks: Vec<_> = (query.mz.iter().zip(&query.intensity))
         .filter(|(mz, intensity)| **intensity > 0.0 && (*mz - query.precursor_mz).abs() > 1.5)
         .collect();

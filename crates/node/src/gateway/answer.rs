@@ -59,6 +59,32 @@ struct Hit<'a> {
     usi: Cow<'a, str>,
 }
 
+impl<'a> Hit<'a> {
+    fn of(hit: &spectra::HitRef<'a>, answer: &'a Answer) -> Hit<'a> {
+        Hit {
+            score: f64::from(hit.score) / 1e6,
+            peptide: String::from_utf8_lossy(hit.peptide),
+            charge: hit.charge,
+            precursor_mz: hit.precursor_mz,
+            matched_peaks: hit.matched_peaks,
+            lab: &answer.roster[usize::from(hit.lab)].name,
+            deposit: hit.deposit,
+            index: hit.index,
+            usi: String::from_utf8_lossy(hit.usi),
+        }
+    }
+}
+
+impl From<Hit<'_>> for api::Hit {
+    fn from(hit: Hit<'_>) -> api::Hit {
+        let Hit { score, peptide, charge, precursor_mz, matched_peaks, lab, deposit, index, usi } =
+            hit;
+        let usi = (!usi.is_empty()).then(|| usi.into());
+        let (peptide, matched_peaks, lab) = (peptide.into(), matched_peaks.into(), lab.into());
+        api::Hit { score, peptide, charge, precursor_mz, matched_peaks, lab, deposit, index, usi }
+    }
+}
+
 struct Array<Items>(Items);
 
 impl<Items: Iterator<Item: Serialize> + Clone> Serialize for Array<Items> {
@@ -95,7 +121,10 @@ fn declined(answer: &Answer) -> Vec<Declined> {
     labs_by_cause.into_iter().map(|(cause, labs)| Declined::new(cause, labs)).collect()
 }
 
-fn coverage(answer: &Answer, stale_members: bool) -> impl Serialize {
+fn coverage(
+    answer: &Answer,
+    stale_members: bool,
+) -> Coverage<'_, Counts<impl Iterator<Item = &Member> + Clone>> {
     let member = |rank: u16| &answer.roster[usize::from(rank)];
     let members = answer.roster.iter().zip(0..=u16::MAX);
     let covered =
@@ -143,21 +172,11 @@ pub fn lookup_to_json(answer: &Answer, peptide: &str, stale_members: bool) -> Ve
 }
 
 pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> {
-    let member = |rank: u16| &answer.roster[usize::from(rank)];
     let hits: Vec<_> = answer.hits.iter().collect();
     let results = ids.iter().enumerate().map(|(number, id)| {
         let before = |number| hits.partition_point(|(probe, _)| usize::from(*probe) < number);
-        let hits = hits[before(number)..before(number + 1)].iter().map(|(_, hit)| Hit {
-            score: f64::from(hit.score) / 1e6,
-            peptide: String::from_utf8_lossy(hit.peptide),
-            charge: hit.charge,
-            precursor_mz: hit.precursor_mz,
-            matched_peaks: hit.matched_peaks,
-            lab: &member(hit.lab).name,
-            deposit: hit.deposit,
-            index: hit.index,
-            usi: String::from_utf8_lossy(hit.usi),
-        });
+        let hits =
+            hits[before(number)..before(number + 1)].iter().map(|(_, hit)| Hit::of(hit, answer));
         SpectrumResult { id, hits: Array(hits) }
     });
 
@@ -171,4 +190,32 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
     )
     .expect("an answer has only string keys");
     json
+}
+
+/// What [`to_json`] writes, for an endpoint that has more to do with it.
+pub fn to_api(answer: &Answer, ids: Vec<String>, stale_members: bool) -> api::SearchAnswer {
+    let mut results =
+        Vec::from_iter(ids.into_iter().map(|id| api::SpectrumResult { id, hits: Vec::new() }));
+    for (number, hit) in answer.hits.iter() {
+        if let Some(result) = results.get_mut(usize::from(number)) {
+            result.hits.push(Hit::of(&hit, answer).into());
+        }
+    }
+    let Coverage { covered: Counts(covered), missing, retired, stale_members, declined } =
+        coverage(answer, stale_members);
+    let coverage = api::Coverage {
+        covered: owned(covered.map(|member| (&*member.name, member.deposits))),
+        missing: owned(missing),
+        retired: owned(retired),
+        stale_members,
+        declined,
+    };
+    let contacts = owned(contacts(answer, answer.hits.iter().map(|(_, hit)| hit.lab)));
+    api::SearchAnswer { status: status(answer, stale_members), coverage, results, contacts }
+}
+
+fn owned<'a, Borrowed: Into<Owned>, Owned>(
+    by_lab: impl IntoIterator<Item = (&'a str, Borrowed)>,
+) -> BTreeMap<String, Owned> {
+    by_lab.into_iter().map(|(lab, value)| (lab.to_owned(), value.into())).collect()
 }

@@ -9,8 +9,8 @@ use search::{Answer, BatchId};
 use tokio::time::sleep;
 
 use super::Gateway;
+use super::caller::authenticate;
 use super::fair_share::Claim;
-use super::search_endpoint::authenticate;
 
 const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(500);
 /// A cancelled batch keeps its room while its labs may still be at work. Otherwise a client could

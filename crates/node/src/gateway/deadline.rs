@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use api::Problem;
+
 /// An answer is not begun with less than this left: the scheduler alone may take as much.
 const WRITING: Duration = Duration::from_millis(10);
 /// A socket takes about this much at once. The rest of an answer waits for its reader,
@@ -34,6 +36,17 @@ impl Deadline {
         let usual = self.length * 7 / 100;
         usual.clamp(Duration::from_millis(20), Duration::from_millis(300)).min(self.length / 2)
     }
+}
+
+pub(super) fn refuse_after(moment: Instant) -> Result<(), Problem> {
+    if Instant::now() < moment { Ok(()) } else { Err(too_late()) }
+}
+
+pub(super) fn too_late() -> Problem {
+    Problem::unavailable(
+        "the deadline passed before the answer was ready; try again, or raise deadline_ms \
+         (--deadline-ms)",
+    )
 }
 
 fn sending(bytes: usize) -> Duration {

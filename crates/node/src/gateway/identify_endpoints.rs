@@ -1,78 +1,50 @@
 //! `POST /v1/identify` and `POST /v1/q-values`: the `identify` crate, for clients that cannot link it.
 //!
-//! An identification is an ordinary search of the spectra and their decoys, and goes through that
-//! endpoint, so it has the same admission, budgets, coverage and deadline.
+//! An identification is an ordinary search of the spectra and their decoys, so it has the same
+//! admission, budgets, coverage and deadline.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{MAX_IDENTIFY_SPECTRA, Problem, QValuesAnswer, QValuesRequest, SearchRequest};
-use axum::Extension;
-use axum::body::{Body, to_bytes};
-use axum::extract::State;
-use axum::http::{HeaderMap, header};
-use axum::response::{IntoResponse, Response};
-use net::http::{Arrival, Charge, Disconnect, Expiry};
-use spectra::SearchOptions;
-use tokio_util::sync::CancellationToken;
+use api::{MAX_IDENTIFY_SPECTRA, Problem, QValuesAnswer, QValuesRequest};
+use axum::extract::{Request, State};
+use axum::response::Response;
+use identify::PreparedBatch;
 
-use super::fair_share::Claim;
-use super::quotas::{self, out_of_memory};
-use super::search_endpoint::{self, authenticate};
-use super::{Gateway, request_body};
+use super::batch_search::{self, Search, Searched};
+use super::deadline::Deadline;
+use super::{Gateway, answer, caller};
 
 /// The search ends this much sooner, or a tenth of the deadline, so that its hits can be weighed.
 const WEIGHING: Duration = Duration::from_millis(50);
-/// Each peak is two doubles.
-const PEAK_BYTES: usize = 16;
 
-pub(super) async fn identify(
-    State(gateway): State<Arc<Gateway>>,
-    Extension(Arrival(arrival)): Extension<Arrival>,
-    disconnect: Extension<Disconnect>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Response, Problem> {
-    let researcher = authenticate(&gateway, &headers)?;
-    let taken_back = CancellationToken::new();
-    let mut memory = gateway.quotas.memory.claim(&researcher, &taken_back);
-    let answering = async {
-        let bytes = request_body::receive(body, &mut memory).await?;
-        let prepare = || with_decoys(&bytes, &mut memory);
-        let (request, options, json) =
-            gateway.quotas.parse(&researcher, bytes.len(), prepare).await?;
-        drop(bytes);
-
-        let weighing = WEIGHING.min(request.deadline() / 10);
-        let earlier = Extension(Arrival(arrival.checked_sub(weighing).unwrap_or(arrival)));
-        let (state, size) = (State(gateway.clone()), json.len());
-        let searched =
-            search_endpoint::search(state, earlier, disconnect, headers, json.into()).await;
-        if !searched.status().is_success() {
-            return Ok(searched);
-        }
-
-        // The search's claim on memory stays with the response, which is smaller than its own was.
-        let (mut head, body) = searched.into_parts();
-        let body = to_bytes(body, usize::MAX).await.expect("the answer is in memory");
-        let assess = || {
-            let answer = serde_json::from_slice(&body).expect("the gateway wrote this answer");
-            to_json(&identify::assess_batch(&request.spectra, answer, &options))
+pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
+    let gateway = &gateway;
+    let answering = caller::serve(gateway, request, |mut caller, body| async move {
+        let parse = |researcher: &str, body: &[u8]| {
+            gateway.driver.handle(|waiters, now| waiters.check(researcher, now))?;
+            prepare_with_decoys(body)
         };
-        let json = gateway.quotas.parse(&researcher, size, assess).await;
-        if let Some(expiry) = head.extensions.get_mut::<Expiry>() {
-            expiry.at += weighing;
-        }
-        Ok(Response::from_parts(head, json.into()))
-    };
-    taken_back.run_until_cancelled(answering).await.ok_or_else(quotas::taken_back)?
+        let (search, prepared, length) = caller.read(gateway, body, parse).await?;
+        let (options, deadline) =
+            (search.options.clone(), Deadline { arrival: caller.arrival, length });
+        let for_search = Deadline { length: length - WEIGHING.min(length / 10), ..deadline };
+        let Searched { answer, ids, is_stale } =
+            batch_search::search(gateway, &mut caller, search, for_search).await?;
+        let assess = || {
+            let answer = answer::to_api(&answer, ids, is_stale);
+            to_json(&identify::assess_prepared(&prepared, answer, &options))
+        };
+        // The hits are few, so this is like parsing a small body.
+        let json = gateway.quotas.parse(&caller.researcher, 0, assess).await;
+        caller.reply_by(deadline, json)
+    });
+    gateway.count_batch(answering.await)
 }
 
-/// The request as it came, its options, and the body of the search that includes its decoys.
-fn with_decoys(
-    body: &[u8],
-    memory: &mut Claim,
-) -> Result<(SearchRequest, SearchOptions, Vec<u8>), Problem> {
+/// The search of the spectra and their decoys, what is needed to assess it, and its deadline.
+/// No raw spectrum outlives this, so any body that a search accepts fits in memory here too.
+fn prepare_with_decoys(body: &[u8]) -> Result<(Search, PreparedBatch, Duration), Problem> {
     let mut request = api::parse_search(body)?;
     let options = identify::search_options(&mut request)?;
     let spectra = request.spectra.len();
@@ -82,35 +54,24 @@ fn with_decoys(
              most {MAX_IDENTIFY_SPECTRA}"
         )));
     }
-    request.queries()?;
-    // A body of short numbers takes several times its size here: as peaks, as decoys, and as JSON.
-    let peaks: usize = request.spectra.iter().map(|spectrum| spectrum.mz.len()).sum();
-    memory.resize(2 * body.len() + 4 * PEAK_BYTES * peaks).map_err(out_of_memory)?;
-    request.spectra = identify::with_decoys(request.spectra);
-    let json = to_json(&request);
-    request.spectra.truncate(spectra);
-    memory.resize(json.capacity() + PEAK_BYTES * peaks).map_err(out_of_memory)?;
-    Ok((request, options, json))
+    let (mut queries, deadline) = (request.queries()?, request.deadline());
+    let prepared = PreparedBatch::new(&request.spectra);
+    queries.extend(prepared.decoys().cloned());
+    let mut search = Search::of(request, options, &queries);
+    search.ids.resize(queries.len(), String::new());
+    Ok((search, prepared, deadline))
 }
 
 pub(super) async fn q_values(
     State(gateway): State<Arc<Gateway>>,
-    Extension(Disconnect(disconnect)): Extension<Disconnect>,
-    headers: HeaderMap,
-    body: Body,
+    request: Request,
 ) -> Result<Response, Problem> {
-    let researcher = authenticate(&gateway, &headers)?;
-    let taken_back = CancellationToken::new();
-    let mut memory = gateway.quotas.memory.claim(&researcher, &taken_back);
-    let answering = async {
-        let bytes = request_body::receive(body, &mut memory).await?;
-        gateway.quotas.parse(&researcher, bytes.len(), || count_decoys(&bytes)).await
-    };
-    let json = taken_back.run_until_cancelled(answering).await.ok_or_else(quotas::taken_back)??;
-    memory.resize(json.len()).map_err(out_of_memory)?;
-    memory.redirect(&disconnect).map_err(out_of_memory)?;
-    let charge = Extension(Charge(Arc::new(memory)));
-    Ok(([(header::CONTENT_TYPE, "application/json")], charge, json).into_response())
+    let gateway = &gateway;
+    let answering = caller::serve(gateway, request, |mut caller, body| async move {
+        let json = caller.read(gateway, body, |_, body| count_decoys(body)).await?;
+        caller.reply(json)
+    });
+    answering.await
 }
 
 fn count_decoys(body: &[u8]) -> Result<Vec<u8>, Problem> {

@@ -1,6 +1,8 @@
 //! A gateway: authenticates, prepares, admits or refuses, owns the deadline, and merges last.
 
 mod answer;
+mod batch_search;
+mod caller;
 mod costly;
 mod deadline;
 mod directory_cache;
@@ -22,6 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use api::Problem;
 use api::server::Monitored;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use directory::{DirectoryClient, NodeStatus, check_in};
@@ -115,6 +118,17 @@ pub async fn run(
         .fallback(async || Problem::not_found("there is no such path; see /openapi.json"));
     listener.serve_until(router, shutdown).await;
     Ok(())
+}
+
+impl Gateway {
+    /// The response to a batch, counted as answered or refused.
+    fn count_batch(&self, outcome: Result<Response, Problem>) -> Response {
+        match &outcome {
+            Ok(_) => self.answered.fetch_add(1, Relaxed),
+            Err(problem) => self.refused.fetch_add(problem.is_transient().into(), Relaxed),
+        };
+        outcome.into_response()
+    }
 }
 
 impl Monitored for Gateway {

@@ -10,7 +10,7 @@ use axum::http::HeaderMap;
 use search::{PeaksFetch, PeaksReply};
 
 use super::Gateway;
-use super::search_endpoint::authenticate;
+use super::caller::authenticate;
 
 pub(super) async fn peaks(
     State(gateway): State<Arc<Gateway>>,

@@ -1,0 +1,56 @@
+//! What is kept of a spectrum between its search and its assessment.
+//!
+//! A raw spectrum may take megabytes, and this takes about one kilobyte.
+
+use api::QuerySpectrum;
+use spectra::{Query, Spectrum};
+
+use crate::{decoy_of, residue_order};
+
+/// All that is needed to search a spectrum and to weigh its hits.
+pub(crate) struct PreparedSpectrum {
+    pub precursor_mz: f64,
+    pub query: Query,
+}
+
+impl PreparedSpectrum {
+    fn new(spectrum: QuerySpectrum) -> PreparedSpectrum {
+        let QuerySpectrum { precursor_mz, charge, mz, intensity, .. } = spectrum;
+        let charge = charge.and_then(|charge| charge.try_into().ok()).filter(|&charge| charge > 0);
+        let query = Query::prepare(&Spectrum { precursor_mz, charge, mz, intensity });
+        PreparedSpectrum { precursor_mz, query }
+    }
+}
+
+/// A spectrum and its decoy, if it has one.
+pub(crate) struct PreparedPair {
+    pub target: PreparedSpectrum,
+    pub decoy: Option<PreparedSpectrum>,
+    /// The positions of the target's peaks that can prove the order of residues.
+    pub trusted_peaks: Vec<u32>,
+}
+
+impl PreparedPair {
+    pub fn new(target: &QuerySpectrum, decoy: Option<QuerySpectrum>) -> PreparedPair {
+        PreparedPair {
+            target: PreparedSpectrum::new(target.clone()),
+            decoy: decoy.map(PreparedSpectrum::new),
+            trusted_peaks: residue_order::trusted_peaks(target),
+        }
+    }
+}
+
+/// A batch's spectra with their decoys, for a caller that cannot keep the raw spectra.
+pub struct PreparedBatch(pub(crate) Vec<PreparedPair>);
+
+impl PreparedBatch {
+    /// The spectra must have passed the checks of a search.
+    pub fn new(spectra: &[QuerySpectrum]) -> PreparedBatch {
+        PreparedBatch(spectra.iter().map(|each| PreparedPair::new(each, decoy_of(each))).collect())
+    }
+
+    /// The decoys to search after the spectra, in the order of [`crate::with_decoys`].
+    pub fn decoys(&self) -> impl Iterator<Item = &Query> {
+        self.0.iter().filter_map(|pair| Some(&pair.decoy.as_ref()?.query))
+    }
+}

@@ -1,0 +1,109 @@
+//! The one search behind every endpoint: a prepared batch goes in, and the labs' answer comes out.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use api::{Problem, SearchRequest};
+use search::{Answer, Batch, BatchParams, PackedBatch, Selection};
+use spectra::{Query, SearchOptions};
+
+use super::caller::Caller;
+use super::costly::CostlyBatch;
+use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
+use super::quotas::out_of_memory;
+use super::{Gateway, lease_refresh, selection};
+
+/// What a lab takes in an answer's coverage.
+const USUAL_LAB_BYTES: usize = 20;
+
+/// A request, with its spectra prepared and packed.
+pub(super) struct Search {
+    pub ids: Vec<String>,
+    pub packed: PackedBatch,
+    pub options: SearchOptions,
+    pub selection: Selection,
+    /// The canonical peptide, if it is a look-up.
+    pub lookup: Option<String>,
+}
+
+/// What the labs answered.
+pub(super) struct Searched {
+    pub answer: Answer,
+    /// One for each spectrum.
+    pub ids: Vec<String>,
+    /// The gateway's list of members was not fresh.
+    pub is_stale: bool,
+}
+
+impl Search {
+    /// `options` and `queries` are those of `request`, once it has been checked.
+    pub fn of(mut request: SearchRequest, options: SearchOptions, queries: &[Query]) -> Search {
+        let selection = selection::take(&mut request);
+        let ids = request.spectra.into_iter().map(|spectrum| spectrum.id).collect();
+        Search { ids, packed: PackedBatch::new(queries), options, selection, lookup: None }
+    }
+}
+
+/// Routes the batch, has it admitted, and waits for the labs as long as the deadline allows.
+pub(super) async fn search(
+    gateway: &Arc<Gateway>,
+    caller: &mut Caller,
+    Search { ids, packed, options, selection, lookup }: Search,
+    deadline: Deadline,
+) -> Result<Searched, Problem> {
+    let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
+    refuse_after(deadline.last_start(0))?;
+
+    let batch = {
+        let directory_cache = gateway.directory_cache.read();
+        let require_lease = !directory_cache.is_fresh();
+        selection::check(&selection, &directory_cache.view)?;
+        let groups = directory_cache.groups_of(&caller.researcher);
+        let (researcher, batch) = ((*caller.researcher).into(), rand::random());
+        let params = BatchParams {
+            options,
+            researcher,
+            groups,
+            batch,
+            require_lease,
+            lookup: lookup.map(Into::into),
+            ..BatchParams::default()
+        };
+        directory_cache.view.route(params, packed, &selection)
+    };
+    // A researcher who narrows a search also chooses which lab wins it.
+    let is_even_contest = selection == Selection::default();
+    // It can be as large as the body, whose memory is about to be given back.
+    drop(selection);
+    let is_stale = batch.params.require_lease;
+    caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
+    let answer = ask_labs(gateway, caller, batch, cut_off).await?;
+    lease_refresh::follow_up(gateway, &answer);
+    if is_even_contest {
+        gateway.first_hits.note(&answer);
+    }
+    Ok(Searched { answer, ids, is_stale })
+}
+
+fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
+    let hits = batch.packed.len() * usize::from(batch.params.options.k);
+    let id_bytes: usize = ids.iter().map(String::len).sum();
+    hits * USUAL_HIT_BYTES + id_bytes + batch.roster.len() * USUAL_LAB_BYTES
+}
+
+async fn ask_labs(
+    gateway: &Arc<Gateway>,
+    caller: &Caller,
+    batch: Batch,
+    cut_off: Instant,
+) -> Result<Answer, Problem> {
+    let admit = || gateway.quotas.admit_costly(&caller.researcher, &batch, &caller.taken_back);
+    let room = batch.params.is_costly().then(admit).transpose()?;
+    let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now))?;
+    let answer =
+        async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
+    match room {
+        Some(room) => CostlyBatch::new(gateway, id, room).wait(answer, &caller.headers).await,
+        None => answer.await,
+    }
+}

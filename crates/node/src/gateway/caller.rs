@@ -1,0 +1,100 @@
+//! What all of a researcher's requests share: the token, and memory from the body to the answer.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
+
+use api::Problem;
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use net::http::{Arrival, Charge, Disconnect, Expiry};
+use tokio_util::sync::CancellationToken;
+
+use super::deadline::{Deadline, refuse_after, too_late};
+use super::fair_share::Claim;
+use super::quotas::{self, out_of_memory};
+use super::{Gateway, request_body};
+
+static TOO_LATE_RESPONSE: LazyLock<Response<String>> = LazyLock::new(|| too_late().to_http());
+
+/// Who sent a request, and what it holds.
+pub(super) struct Caller {
+    pub researcher: Arc<str>,
+    pub headers: HeaderMap,
+    pub arrival: Instant,
+    pub memory: Claim,
+    /// Cancelled when one of the request's claims goes to another researcher.
+    pub taken_back: CancellationToken,
+    disconnect: CancellationToken,
+}
+
+/// Checks the token, and runs `answer` for as long as the request keeps its claims.
+pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>(
+    gateway: &Gateway,
+    request: Request,
+    answer: impl FnOnce(Caller, Body) -> Answering,
+) -> Result<Response, Problem> {
+    let (mut head, body) = request.into_parts();
+    let Arrival(arrival) = head.extensions.remove().expect("the server notes every arrival");
+    let Disconnect(disconnect) = head.extensions.remove().expect("the server can close it");
+    let researcher = authenticate(gateway, &head.headers)?;
+    let taken_back = CancellationToken::new();
+    let caller = Caller {
+        memory: gateway.quotas.memory.claim(&researcher, &taken_back),
+        taken_back: taken_back.clone(),
+        headers: head.headers,
+        researcher,
+        arrival,
+        disconnect,
+    };
+    taken_back.run_until_cancelled(answer(caller, body)).await.ok_or_else(quotas::taken_back)?
+}
+
+impl Caller {
+    /// Receives the body, and parses it in the researcher's turn.
+    pub async fn read<T>(
+        &mut self,
+        gateway: &Gateway,
+        body: Body,
+        parse: impl FnOnce(&str, &[u8]) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        let bytes = request_body::receive(body, &mut self.memory).await?;
+        let researcher = &self.researcher;
+        gateway.quotas.parse(researcher, bytes.len(), || parse(researcher, &bytes)).await
+    }
+
+    /// A response that is written before the deadline, or replaced by a refusal.
+    pub fn reply_by(self, deadline: Deadline, json: Vec<u8>) -> Result<Response, Problem> {
+        let last_start = deadline.last_start(json.len());
+        refuse_after(last_start)?;
+        let mut response = self.reply(json)?;
+        response.extensions_mut().insert(Expiry { at: last_start, refusal: &TOO_LATE_RESPONSE });
+        Ok(response)
+    }
+
+    /// A response that counts against the researcher's memory until it has been read.
+    pub fn reply(mut self, json: Vec<u8>) -> Result<Response, Problem> {
+        self.memory.resize(json.capacity()).map_err(out_of_memory)?;
+        // Once an answer has been begun, only closing its connection frees it.
+        self.memory.redirect(&self.disconnect).map_err(out_of_memory)?;
+        let charge = Extension(Charge(Arc::new(self.memory)));
+        Ok(([(header::CONTENT_TYPE, "application/json")], charge, json).into_response())
+    }
+}
+
+/// The researcher whose token the request bears.
+pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
+    let token = api::server::bearer_token(headers)
+        .ok_or_else(|| Problem::unauthorized("send the header `Authorization: Bearer TOKEN`"))?;
+    let directory_cache = gateway.directory_cache.read();
+    if !directory_cache.is_ready() {
+        return Err(Problem::unavailable(
+            "this gateway has not yet heard from the directory; try again, or use another gateway",
+        ));
+    }
+    directory_cache.researcher(token).ok_or_else(|| {
+        Problem::unauthorized("this is not a researcher's token; ask the mesh's administrator")
+    })
+}
