@@ -61,6 +61,13 @@ def test_labs_and_deposits_can_be_chosen_without_a_warning(client, queries):
     assert {hit.lab for result in since for hit in result.hits} <= {"lab-0001", "lab-0003"} and since[1].hits
 
 
+def test_as_of_takes_over_the_earlier_options(client, queries):
+    earlier = client.search(queries, k=2, precursor_da=3, deadline_ms=PATIENT)
+    assert [result.hits for result in client.search(queries, as_of=earlier)] == [result.hits for result in earlier]
+    narrow = client.search(queries, as_of=earlier, precursor_ppm=20)
+    assert narrow.options["k"] == 2 and "precursor_da" not in narrow.options
+
+
 def test_a_decline_says_what_would_be_accepted(mesh, client, queries):
     with mesh.guarded("lab-0001"), pytest.warns(spectramesh.PartialAnswerWarning, match="standard searches"):
         answer = client.search(queries, k=11, deadline_ms=PATIENT)

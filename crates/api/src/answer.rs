@@ -96,13 +96,28 @@ impl Coverage {
     pub const DECLINED: &str = "declined";
     /// The reason of a lab that the search's own options left out.
     pub const EXCLUDED: &str = "excluded";
-    /// The reason of a lab that the administrator has taken out of searches.
+    /// The reason of a lab that had no capacity for the batch.
     pub const OVERLOADED: &str = "overloaded";
+    /// The reason of a lab that the administrator has taken out of searches.
     pub const SUSPENDED: &str = "suspended";
 
     /// The missing labs that the researcher wanted, each with its reason.
     pub fn wanted_but_missing(&self) -> impl Iterator<Item = (&String, &String)> {
         self.missing.iter().filter(|(_, reason)| *reason != Coverage::EXCLUDED)
+    }
+
+    /// Whether `lab` is a member, be it covered or missing.
+    pub fn lists(&self, lab: &str) -> bool {
+        self.covered.contains_key(lab) || self.missing.contains_key(lab)
+    }
+
+    /// Whether `later` lists as retired a deposit of `lab` that was searched for this answer.
+    pub fn has_lost_deposits(&self, lab: &str, later: &Coverage) -> bool {
+        let was_searched = |deposit: &u32| {
+            self.covered.get(lab).is_some_and(|count| deposit <= count)
+                && self.retired.get(lab).is_none_or(|retired| !retired.contains(deposit))
+        };
+        later.retired.get(lab).is_some_and(|retired| retired.iter().any(was_searched))
     }
 
     /// Whether nothing is missing but what the researcher left out.

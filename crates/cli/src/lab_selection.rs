@@ -1,13 +1,10 @@
 //! The flags that say which labs to search, and which of their deposits.
 
-use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::BufReader;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
-use api::{Coverage, SearchRequest};
-use serde::Deserialize;
+use api::SearchRequest;
+
+use crate::earlier_search::EarlierSearch;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Labs")]
@@ -18,7 +15,7 @@ pub struct LabSelection {
     /// Search all labs but these.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     exclude_labs: Option<Vec<String>>,
-    /// Search exactly the labs and deposits that an earlier search covered. Give its .json file.
+    /// Repeat an earlier search: its labs, its deposits and its options. Give its .json file.
     #[arg(long, value_name = "FILE")]
     as_of: Option<PathBuf>,
     /// Search only the deposits that an earlier search did not cover. Give its .json file.
@@ -26,65 +23,20 @@ pub struct LabSelection {
     after: Option<PathBuf>,
 }
 
-/// What is needed of the output of `search`, or of a gateway's answer.
-#[derive(Deserialize)]
-struct EarlierSearch {
-    coverage: Coverage,
-    #[serde(default)]
-    batches: Vec<EarlierBatch>,
-}
-
-#[derive(Deserialize)]
-struct EarlierBatch {
-    coverage: Coverage,
-}
-
 impl LabSelection {
-    /// A request with these options and nothing else.
+    /// Reads the file given with `--as-of`.
+    pub fn search_to_repeat(&self) -> anyhow::Result<Option<EarlierSearch>> {
+        self.as_of.as_deref().map(EarlierSearch::read_to_repeat).transpose()
+    }
+
+    /// A request with these options, but for `--as-of`, and nothing else.
     pub fn request(&self) -> anyhow::Result<SearchRequest> {
+        let after = self.after.as_deref().map(EarlierSearch::read).transpose()?;
         Ok(SearchRequest {
             labs: self.labs.clone(),
             exclude_labs: self.exclude_labs.clone(),
-            as_of: self.as_of.as_deref().map(counts_to_repeat).transpose()?,
-            after: self.after.as_deref().map(read).transpose()?.map(|run| run.coverage.covered),
+            after: after.map(|run| run.coverage.covered),
             ..SearchRequest::default()
         })
     }
-}
-
-/// An answer lists only members, so it can be complete without a lab that `as_of` names.
-pub fn warn_of_former_members(request: &SearchRequest, coverage: &Coverage) {
-    let named = request.as_of.iter().flat_map(BTreeMap::keys).map(String::as_str);
-    let former: Vec<_> = named
-        .filter(|lab| !coverage.covered.contains_key(*lab) && !coverage.missing.contains_key(*lab))
-        .collect();
-    if !former.is_empty() {
-        eprintln!(
-            "warning: the hits may differ from the earlier search's, because --as-of names labs \
-             that are no longer members: {}",
-            former.join(", ")
-        );
-    }
-}
-
-fn counts_to_repeat(path: &Path) -> anyhow::Result<BTreeMap<String, u32>> {
-    let EarlierSearch { coverage: Coverage { covered, .. }, batches } = read(path)?;
-    ensure!(!covered.is_empty(), "the search in {} covered no lab", path.display());
-    let differing = batches.iter().filter(|batch| batch.coverage.covered != covered).count();
-    if differing > 0 {
-        eprintln!(
-            "warning: {differing} of the {} batches in {} covered more than the run as a whole. \
-             --as-of searches what all of them covered, so their hits may differ.",
-            batches.len(),
-            path.display()
-        );
-    }
-    Ok(covered)
-}
-
-fn read(path: &Path) -> anyhow::Result<EarlierSearch> {
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_reader(BufReader::new(file)).with_context(|| {
-        format!("{} is not a search's JSON; `search -o FILE.json` writes one", path.display())
-    })
 }

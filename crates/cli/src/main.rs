@@ -8,6 +8,7 @@ mod commands;
 mod confirmation;
 mod connection;
 mod depositor;
+mod earlier_search;
 mod lab_selection;
 mod logging;
 

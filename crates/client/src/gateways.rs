@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use api::{LookupAnswer, LookupRequest, SearchAnswer, SearchRequest};
+use api::{Coverage, LookupAnswer, LookupRequest, QuerySpectrum, SearchAnswer, SearchRequest};
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 
@@ -57,6 +57,14 @@ impl Gateways {
             Ok(answer)
         });
         attempt.await
+    }
+
+    /// The members, and the deposits that they have retired. It costs no budget, because no lab is
+    /// asked about a spectrum without peaks.
+    pub async fn current_coverage(&self, deadline_ms: Option<i64>) -> Result<Coverage, Error> {
+        let spectra = vec![QuerySpectrum { precursor_mz: 500.0, ..QuerySpectrum::default() }];
+        let request = SearchRequest { spectra, deadline_ms, ..SearchRequest::default() };
+        Ok(self.search(&request).await?.coverage)
     }
 
     /// Asks which labs hold a peptide. Coverage and the deadline are as for a search.

@@ -1,6 +1,6 @@
 //! What holds for a whole run, whose batches may each have covered other labs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use api::{Coverage, Declined, SearchAnswer, Status};
@@ -18,9 +18,18 @@ pub struct RunSummary {
     /// A lab is missing if any batch missed it, and otherwise covered with the fewest deposits
     /// that any batch covered.
     pub coverage: Coverage,
+    /// Some batch searched deposits that `coverage` does not claim, so its hits may come from those.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub uneven_coverage: bool,
     /// For each missing lab, how many spectra were searched without it.
     pub missed_spectra: BTreeMap<String, usize>,
     pub contacts: BTreeMap<String, String>,
+    /// The labs that retired a deposit which some batch had searched.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub retired_meanwhile: BTreeSet<String>,
+    /// Lab to the most deposits that any batch covered.
+    #[serde(skip)]
+    most_covered: BTreeMap<String, u32>,
     pub spectra: usize,
     pub spectra_with_hits: usize,
     /// Faulty entries that were left out of the search on request.
@@ -32,8 +41,11 @@ impl Default for RunSummary {
         Self {
             status: Status::Complete,
             coverage: Coverage::default(),
+            uneven_coverage: false,
             missed_spectra: BTreeMap::new(),
             contacts: BTreeMap::new(),
+            retired_meanwhile: BTreeSet::new(),
+            most_covered: BTreeMap::new(),
             spectra: 0,
             spectra_with_hits: 0,
             skipped: 0,
@@ -44,6 +56,8 @@ impl Default for RunSummary {
 impl RunSummary {
     pub fn add(&mut self, answer: &SearchAnswer) {
         let (run, batch) = (&mut self.coverage, &answer.coverage);
+        self.uneven_coverage |=
+            self.spectra > 0 && (run.covered != batch.covered || run.retired != batch.retired);
         // A lab that joined or left meanwhile gave no deposits to the batches that do not name it.
         for (lab, deposits) in &mut run.covered {
             *deposits = batch.covered.get(lab).map_or(0, |covered| *covered.min(deposits));
@@ -61,11 +75,24 @@ impl RunSummary {
             }
             *self.missed_spectra.entry(lab.clone()).or_default() += answer.results.len();
         }
+        // Batches are added in the order of the files, which need not be that of their searches.
+        let missed_retirement = run.retired.keys().filter(|lab| batch.has_lost_deposits(lab, run));
+        self.retired_meanwhile.extend(missed_retirement.cloned());
         for (lab, deposits) in &batch.retired {
             let retired = run.retired.entry(lab.clone()).or_default();
+            let most = self.most_covered.get(lab).copied().unwrap_or(0);
+            if deposits.iter().any(|deposit| *deposit <= most && !retired.contains(deposit)) {
+                self.retired_meanwhile.insert(lab.clone());
+            }
             retired.extend(deposits);
             retired.sort_unstable();
             retired.dedup();
+        }
+        for (lab, &deposits) in &batch.covered {
+            match self.most_covered.get_mut(lab) {
+                Some(most) => *most = deposits.max(*most),
+                None => drop(self.most_covered.insert(lab.clone(), deposits)),
+            }
         }
         run.merge_declined(&batch.declined);
         run.stale_members |= batch.stale_members;
@@ -110,10 +137,11 @@ impl fmt::Display for RunSummary {
             }
         }
         for (lab, deposits) in retired {
-            writeln!(
-                out,
-                "  {lab} has retired its deposits {deposits:?}, which were not searched"
-            )?;
+            let effect = match self.retired_meanwhile.contains(lab) {
+                true => "but some spectra had been searched against them by then",
+                false => "which were not searched",
+            };
+            writeln!(out, "  {lab} has retired its deposits {deposits:?}, {effect}")?;
         }
         if *stale_members {
             writeln!(
@@ -153,5 +181,21 @@ mod tests {
             json!({"covered": {"a": 2, "joined": 0, "left": 0}, "missing": {"b": "stalled"}})
         );
         assert!(summary.to_string().contains("b is missing for 1 of 3 spectra: stalled"));
+        assert!(summary.uneven_coverage);
+    }
+
+    #[test]
+    fn a_deposit_that_is_retired_during_a_run_is_not_called_unsearched() {
+        let before = answer("complete", json!({"a": 2}), json!({}));
+        let mut after = before.clone();
+        after.coverage.retired.insert("a".to_owned(), vec![2]);
+        let is_called_unsearched = |batches: [&SearchAnswer; 2]| {
+            let mut summary = RunSummary::default();
+            batches.into_iter().for_each(|batch| summary.add(batch));
+            summary.to_string().contains("which were not searched")
+        };
+        assert!(is_called_unsearched([&after, &after]));
+        assert!(!is_called_unsearched([&before, &after]));
+        assert!(!is_called_unsearched([&after, &before]));
     }
 }

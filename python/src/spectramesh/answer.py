@@ -113,16 +113,18 @@ class Answer:
     coverage: Coverage
     #: What was wrong with the spectra that `skip_invalid` left out.
     skipped: Sequence[str]
+    #: The options that were given, which `as_of` takes over.
+    options: Mapping[str, Any] = field(default_factory=dict, compare=False)
 
     @classmethod
-    def _of(cls, batches: Sequence[Mapping[str, Any]], skipped: Sequence[str]) -> Answer:
+    def _of(cls, batches: Sequence[Mapping[str, Any]], skipped: Sequence[str], options: Mapping[str, Any]) -> Answer:
         coverages = [Coverage._of(batch) for batch in batches]
         results = [
             Result(found["id"], [Hit._of(hit, batch.get("contacts", {})) for hit in found["hits"]], coverage)
             for batch, coverage in zip(batches, coverages)
             for found in batch["results"]
         ]
-        return cls(results, Coverage.common_to(coverages), skipped)
+        return cls(results, Coverage.common_to(coverages), skipped, options)
 
     def __iter__(self) -> Iterator[Result]:
         return iter(self.results)

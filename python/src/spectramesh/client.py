@@ -20,6 +20,8 @@ from .spectra import entries_of
 
 BATCH_SPECTRA = 200
 BATCH_PEAKS = 250_000
+#: They are sent, although they are the default, so that `search` can repeat an identification.
+IDENTIFY_ISOTOPE_ERRORS = (0, 1, 2)
 #: Counting the q-values of the longest run takes a gateway far less.
 Q_VALUES_TIMEOUT_MS = 60_000
 
@@ -77,7 +79,7 @@ class Client:
 
         `labs` and `exclude_labs` choose labs by name. `as_of` searches exactly what an earlier
         answer covered, and `after` only the deposits that it did not. Both take the answer or its
-        `coverage.covered`.
+        `coverage.covered`. Given the answer, `as_of` also takes over the options that you leave out.
         """
         options = {
             "k": k,
@@ -94,6 +96,7 @@ class Client:
             "as_of": _counts(as_of),
             "after": _counts(after),
         }
+        options = _with_earlier_options(options, as_of)
         return self._search_all("search", spectra, BATCH_SPECTRA, options, skip_invalid)[0]
 
     def identify(
@@ -133,6 +136,9 @@ class Client:
             "as_of": _counts(as_of),
             "after": _counts(after),
         }
+        options = _with_earlier_options(options, as_of)
+        if options["isotope_errors"] is None:
+            options["isotope_errors"] = IDENTIFY_ISOTOPE_ERRORS
         answer, batches = self._search_all("identify", spectra, BATCH_SPECTRA // 2, options, skip_invalid)
         assessments = [assessment for batch in batches for assessment in batch["assessments"]]
         winners = [assessment["winner"] for assessment in assessments if assessment["winner"]]
@@ -163,7 +169,7 @@ class Client:
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 
-        answer = Answer._of(answers, skipped)
+        answer = Answer._of(answers, skipped, given)
         if not answer.coverage.has_all_wanted:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
         return answer, answers
@@ -179,6 +185,16 @@ def _counts(earlier: Answer | Mapping[str, int] | None) -> dict[str, int] | None
     if earlier is None:
         return None
     return dict(earlier.coverage.covered if isinstance(earlier, Answer) else earlier)
+
+
+def _with_earlier_options(options: Mapping[str, Any], earlier: Answer | Mapping[str, int] | None) -> dict[str, Any]:
+    saved = dict(earlier.options) if isinstance(earlier, Answer) else {}
+    # The earlier choice of labs is in its coverage, and a tolerance in either unit replaces the earlier one.
+    replaced = ["labs", "exclude_labs"]
+    for units in (["precursor_ppm", "precursor_da"], ["fragment_ppm", "fragment_da"]):
+        if any(options[unit] is not None for unit in units):
+            replaced += units
+    return {name: saved.get(name) if value is None and name not in replaced else value for name, value in options.items()}
 
 
 def _batches(spectra: Any, size: int, skipped: list[str] | None) -> Iterator[list[dict[str, Any]]]:

@@ -17,7 +17,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 
 use crate::connection::Connection;
-use crate::lab_selection::{LabSelection, warn_of_former_members};
+use crate::earlier_search::EarlierSearch;
+use crate::lab_selection::LabSelection;
 
 /// The exit status when --require-complete was not met. The results are written all the same.
 pub(super) const INCOMPLETE: u8 = 3;
@@ -94,7 +95,7 @@ struct Options {
 }
 
 impl Options {
-    fn request(&self) -> anyhow::Result<SearchRequest> {
+    fn request(&self, earlier: Option<&EarlierSearch>) -> anyhow::Result<SearchRequest> {
         let request = SearchRequest {
             k: self.k,
             distinct: self.distinct.as_deref().map(|distinct| match distinct {
@@ -109,6 +110,10 @@ impl Options {
             min_score: self.min_score,
             deadline_ms: self.deadline_ms,
             ..self.labs.request()?
+        };
+        let request = match earlier {
+            Some(earlier) => earlier.repeat(request),
+            None => request,
         };
         request.options().map_err(|problem| anyhow::anyhow!(problem.detail))?;
         Ok(request)
@@ -170,8 +175,9 @@ fn draft_beside(path: &Path) -> anyhow::Result<tempfile::NamedTempFile> {
 }
 
 fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
+    let earlier = arguments.options.labs.search_to_repeat()?;
     let plan = RunPlan {
-        options: arguments.options.request()?,
+        options: arguments.options.request(earlier.as_ref())?,
         parallel: arguments.parallel.into(),
         complete_within: (arguments.require_complete)
             .then_some(Duration::from_secs(arguments.time_limit.into())),
@@ -205,7 +211,9 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
     })?;
     progress.finish_and_clear();
     ensure!(report.run.summary.spectra > 0, "there is no MS2 spectrum to search");
-    warn_of_former_members(&plan.options, &report.run.summary.coverage);
+    if let Some(earlier) = earlier {
+        earlier.warn_of_differences(&plan.options, &report.run.summary.coverage);
+    }
     Ok(report)
 }
 

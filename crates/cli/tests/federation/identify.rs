@@ -5,11 +5,12 @@ use std::fs;
 use std::path::Path;
 use std::process::Output;
 
+use api::{IdentifyAnswer, MAX_SEARCH_BODY_BYTES, SearchRequest};
 use generator::{LabProfile, QueryMix, World};
 use testbed::mesh::MeshOptions;
 use testbed::oracle::Deposit;
 
-use crate::fixture::{BINARY, Federation, request, spectrum};
+use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, library, request, spectrum};
 
 const QUERIES: u64 = 450;
 
@@ -99,6 +100,102 @@ async fn a_run_that_a_budget_cuts_short_goes_on_where_it_stopped() {
     assert!(psms.iter().filter(|psm| !is_right(psm)).count() >= 20, "there was little to reject");
     assert!(right.iter().all(|psm| psm["proteins"] == "all"));
     assert_eq!(rows(&work.join("out/proteins.tsv")).len(), 1);
+}
+
+#[tokio::test]
+async fn a_gateway_identifies_the_largest_body_that_it_searches() {
+    let federation = Federation::of_labs(1).await;
+    let held = spectrum(500.0, &[200.0, 300.0]);
+    federation.deposit(0, library("PEPTIDEK", held.clone()).to_mgf()).await;
+    let mut large = SearchRequest { deadline_ms: Some(60_000), ..request(held) };
+    let searched = federation.search_through(&large, &[1]).await;
+
+    // Peaks without an intensity change no hit.
+    let (query, copies) = (&mut large.spectra[0], 20);
+    query.mz.resize(165_000, 900.0);
+    query.intensity.resize(165_000, 0.0);
+    large.spectra = vec![query.clone(); copies];
+    let body = serde_json::to_vec(&large).unwrap();
+    assert!((MAX_SEARCH_BODY_BYTES * 9 / 10..MAX_SEARCH_BODY_BYTES).contains(&body.len()));
+    let file = &federation.mesh.file;
+    let (url, token) = (format!("{}/v1/identify", file.gateways[0]), &file.researchers[0].token);
+    let identified = eventually("a complete answer", async || {
+        let reply = federation.http.post(&url, token, body.clone().into(), TIMEOUT).await.unwrap();
+        let text = String::from_utf8_lossy(&reply.body);
+        assert!([200, 503].contains(&reply.status), "{text}");
+        let answer = serde_json::from_str::<IdentifyAnswer>(&text).ok();
+        answer.filter(|it| it.search.coverage.has_all_wanted()).ok_or(text.into_owned())
+    })
+    .await;
+    assert_eq!(identified.search.coverage, searched.coverage);
+    assert_eq!(identified.search.results, vec![searched.results[0].clone(); copies]);
+    assert_eq!(identified.assessments.len(), copies);
+}
+
+/// Writes `run.mgf`, with so many copies of one spectrum.
+fn write_run(folder: &Path, spectrum: &spectra::Spectrum, copies: usize) {
+    let mut run = Vec::new();
+    for number in 0..copies {
+        formats::mgf::write_query(&mut run, &number.to_string(), spectrum).unwrap();
+    }
+    fs::write(folder.join("run.mgf"), run).unwrap();
+}
+
+#[tokio::test]
+async fn a_resumed_run_keeps_no_match_from_a_withdrawn_deposit() {
+    let options = MeshOptions { labs: 1, guarded: true, ..Default::default() };
+    let federation = Federation::with(options).await;
+    let work = tempfile::tempdir().unwrap();
+    let (mesh, work) = (federation.mesh.folder.path(), work.path());
+    let succeed = async |line: &str| {
+        let output = spectramesh(mesh, work, line).await;
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    };
+    let held = spectrum(500.0, &[200.0, 300.0]);
+    write_run(work, &held, 150);
+    federation.deposit(0, library("FIRSTK", held.clone()).to_mgf()).await;
+    let elsewhere = request(spectrum(900.0, &[]));
+    federation.search_through(&elsewhere, &[1]).await;
+
+    let identify = "identify run.mgf -o out --require-complete --parallel 1 --deadline-ms 30000";
+    succeed("policy budget 250 --lab lab-0000").await;
+    assert_eq!(spectramesh(mesh, work, identify).await.status.code(), Some(3));
+    assert_eq!(rows(&work.join("out/psms.tsv")).len(), 100);
+
+    succeed("withdraw 1 --lab lab-0000 --yes").await;
+    federation.deposit(0, library("NEXTK", held).to_mgf()).await;
+    succeed("policy budget 10000 --lab lab-0000").await;
+    federation.search_through(&elsewhere, &[2]).await;
+    succeed(identify).await;
+    let psms = rows(&work.join("out/psms.tsv"));
+    assert_eq!(Vec::from_iter(psms.iter().map(|psm| &*psm["deposit"])), ["2"; 150]);
+}
+
+#[tokio::test]
+async fn as_of_repeats_a_search_or_an_identification_with_its_options() {
+    let federation = Federation::of_labs(1).await;
+    let work = tempfile::tempdir().unwrap();
+    let (mesh, work) = (federation.mesh.folder.path(), work.path());
+    federation.deposit(0, library("HELDK", spectrum(500.0, &[200.0])).to_mgf()).await;
+    federation.search_through(&request(spectrum(500.0, &[200.0])), &[1]).await;
+    write_run(work, &spectrum(500.0, &[200.3]), 1);
+
+    let options = "--fragment-da 0.5 --deadline-ms 30000";
+    let lines = [
+        (format!("search run.mgf -o first.json {options}"), "first.json"),
+        ("search run.mgf -o again.json --as-of first.json".to_owned(), "again.json"),
+        (format!("identify run.mgf -o first --fdr 0.2 {options}"), "first/summary.json"),
+        ("identify run.mgf -o again --as-of first/summary.json".to_owned(), "again/summary.json"),
+    ];
+    for (line, written) in lines {
+        let output = spectramesh(mesh, work, &format!("{line} --require-complete")).await;
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !said.contains("may differ"), "{said}");
+        let run: serde_json::Value =
+            serde_json::from_slice(&fs::read(work.join(written)).unwrap()).unwrap();
+        assert_eq!(run["spectra_with_hits"], 1, "{line}");
+        assert!(run.get("settings").is_none_or(|settings| settings["fdr"] == 0.2));
+    }
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use api::IdentifyAnswer;
+use api::{Coverage, IdentifyAnswer};
 
 /// A batch's file, and the place there of its first spectrum.
 pub type BatchKey = (usize, u32);
@@ -79,6 +79,27 @@ impl Checkpoint {
         Ok(())
     }
 
+    /// Forgets the batches that searched what has been taken away since, and says how many.
+    ///
+    /// Their best hits alone cannot tell: a rival or a decoy's match may have come from there too.
+    pub fn forget_outdated(&mut self, mut now: Coverage) -> io::Result<usize> {
+        // A lab that is missing now lists no retirements, but a later batch may have seen them.
+        for batch in self.batches() {
+            for (lab, deposits) in batch?.search.coverage.retired {
+                let known = now.retired.entry(lab).or_default();
+                known.extend(deposits);
+                known.sort_unstable();
+                known.dedup();
+            }
+        }
+        let mut outdated = Vec::new();
+        for (key, batch) in self.lines.keys().zip(self.batches()) {
+            outdated.extend(is_outdated(&batch?.search.coverage, &now).then_some(*key));
+        }
+        self.lines.retain(|key, _| outdated.binary_search(key).is_err());
+        Ok(outdated.len())
+    }
+
     /// In the order of the run's files.
     pub fn batches(&self) -> impl Iterator<Item = io::Result<IdentifyAnswer>> {
         self.lines.values().map(|place| {
@@ -101,6 +122,14 @@ impl Drop for Checkpoint {
             let _ = fs::remove_file(&self.path);
         }
     }
+}
+
+fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
+    batch.covered.keys().any(|lab| {
+        let has_left = !now.lists(lab) && !now.stale_members;
+        let is_suspended = now.missing.get(lab).is_some_and(|why| why == Coverage::SUSPENDED);
+        has_left || is_suspended || batch.has_lost_deposits(lab, now)
+    })
 }
 
 fn parse(line: &[u8]) -> serde_json::Result<(BatchKey, IdentifyAnswer)> {
@@ -138,5 +167,21 @@ mod tests {
 
         assert!(open("other run").unwrap().done().is_empty());
         assert!(!path.exists());
+    }
+
+    #[test]
+    fn a_batch_is_outdated_once_something_that_it_searched_is_taken_away() {
+        let coverage = |covered, missing, retired| {
+            let coverage = json!({"covered": covered, "missing": missing, "retired": retired});
+            serde_json::from_value::<Coverage>(coverage).unwrap()
+        };
+        let batch = coverage(json!({"hill": 2}), json!({}), json!({"hill": [1]}));
+        let retiring = |all: &[u32]| coverage(json!({"hill": 3}), json!({}), json!({"hill": all}));
+        let missing = |labs| coverage(json!({}), labs, json!({}));
+        assert!(!is_outdated(&batch, &retiring(&[1, 3])));
+        assert!(!is_outdated(&batch, &missing(json!({"hill": "stalled"}))));
+        assert!(is_outdated(&batch, &retiring(&[1, 2])));
+        assert!(is_outdated(&batch, &missing(json!({"hill": "suspended"}))));
+        assert!(is_outdated(&batch, &missing(json!({}))));
     }
 }

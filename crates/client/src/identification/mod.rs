@@ -258,6 +258,9 @@ impl Identification {
 }
 
 impl Settings {
+    /// The fields of [`Settings::to_json`] that are not options of a search.
+    pub const OWN_FIELDS: [&str; 5] = ["files", "fasta", "fdr", "confident_margin", "version"];
+
     /// All that bears on the result, defaults included.
     pub fn to_json(&self) -> serde_json::Map<String, Value> {
         let mut all = json!(self.request);

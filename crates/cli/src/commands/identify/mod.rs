@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use api::{IdentifyAnswer, SearchRequest};
+use api::{Coverage, IdentifyAnswer, SearchRequest};
 use client::identification::{Checkpoint, Identification, Settings};
 use client::{Access, AnsweredBatch, Gateways, RunPlan};
 use futures::TryStreamExt;
@@ -21,7 +21,13 @@ use tokio::sync::mpsc;
 use self::reading::{RunReader, open_fasta};
 use super::search::{INCOMPLETE, progress_bar};
 use crate::connection::Connection;
-use crate::lab_selection::{LabSelection, warn_of_former_members};
+use crate::earlier_search::EarlierSearch;
+use crate::lab_selection::LabSelection;
+
+const DEFAULT_DEADLINE_MS: i64 = 5000;
+/// The pauses before batches are searched again because something was taken away meanwhile. The
+/// second is for a gateway that had not heard of it yet.
+const PAUSES_BEFORE_REPEATING: [Duration; 2] = [Duration::ZERO, Duration::from_secs(10)];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,9 +40,9 @@ pub struct Arguments {
     /// Proteins to find the peptides in, gzipped or not.
     #[arg(long, value_name = "FILE")]
     fasta: Option<PathBuf>,
-    /// The false discovery rate up to which a confident match is identified.
-    #[arg(long, value_name = "RATE", default_value_t = api::DEFAULT_FDR)]
-    fdr: f64,
+    /// The false discovery rate up to which a confident match is identified [default: 0.01].
+    #[arg(long, value_name = "RATE")]
+    fdr: Option<f64>,
     /// Print the counts, the coverage and the warnings as one JSON object.
     #[arg(long)]
     json: bool,
@@ -84,16 +90,17 @@ struct Options {
     /// The fragment tolerance in ppm, in place of m/z.
     #[arg(long, value_name = "PPM")]
     fragment_ppm: Option<f64>,
-    /// How long each batch waits for slow labs.
-    #[arg(long, value_name = "MS", default_value_t = 5000)]
-    deadline_ms: i64,
+    /// How long each batch waits for slow labs [default: 5000].
+    #[arg(long, value_name = "MS")]
+    deadline_ms: Option<i64>,
     #[command(flatten)]
     labs: LabSelection,
 }
 
 impl Arguments {
-    fn settings(&self) -> anyhow::Result<Settings> {
-        ensure!(self.fdr > 0.0 && self.fdr < 1.0, "--fdr must lie between 0 and 1; 0.01 is 1%");
+    fn settings(&self, earlier: Option<&EarlierSearch>) -> anyhow::Result<Settings> {
+        let fdr = self.fdr.or_else(|| earlier?.fdr()).unwrap_or(api::DEFAULT_FDR);
+        ensure!(fdr > 0.0 && fdr < 1.0, "--fdr must lie between 0 and 1; 0.01 is 1%");
         let given = &self.options;
         let mut request = SearchRequest {
             precursor_ppm: given.precursor_ppm,
@@ -101,18 +108,29 @@ impl Arguments {
             isotope_errors: given.isotope_errors.clone(),
             fragment_da: given.fragment_da,
             fragment_ppm: given.fragment_ppm,
-            deadline_ms: Some(given.deadline_ms),
+            deadline_ms: given.deadline_ms,
             ..given.labs.request()?
         };
+        if let Some(earlier) = earlier {
+            // A match is judged only against the usual ten peptides, whatever a search had.
+            request = SearchRequest {
+                k: None,
+                distinct: None,
+                min_score: None,
+                ..earlier.repeat(request)
+            };
+        }
+        request.deadline_ms.get_or_insert(DEFAULT_DEADLINE_MS);
         let options =
             identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
         let (files, fasta) = (self.files.clone(), self.fasta.clone());
-        Ok(Settings { files, fasta, fdr: self.fdr, request, options })
+        Ok(Settings { files, fasta, fdr, request, options })
     }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (settings, folder) = (arguments.settings()?, &arguments.output);
+    let earlier = arguments.options.labs.search_to_repeat()?;
+    let (settings, folder) = (arguments.settings(earlier.as_ref())?, &arguments.output);
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
     let fasta = arguments.fasta.as_deref().map(open_fasta).transpose()?;
     let access = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
@@ -120,7 +138,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let is_new = !folder.exists();
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
 
-    let outcome = identify_into_folder(&arguments, settings, access, &search, fasta);
+    let outcome = identify_into_folder(&arguments, settings, access, &search, fasta, earlier);
     if outcome.is_err() {
         if folder.join(Checkpoint::FILE_NAME).exists() {
             eprintln!("The results so far are saved. Run the same command again to continue.");
@@ -153,11 +171,12 @@ fn identify_into_folder(
     access: Access,
     search: &serde_json::Value,
     fasta: Option<impl BufRead>,
+    earlier: Option<EarlierSearch>,
 ) -> anyhow::Result<ExitCode> {
     let folder = &arguments.output;
     let cannot_write = || format!("cannot write in {}", folder.display());
     let falls_short =
-        |coverage: &api::Coverage| arguments.require_complete && !coverage.has_all_wanted();
+        |coverage: &Coverage| arguments.require_complete && !coverage.has_all_wanted();
     let is_kept =
         |batch: &IdentifyAnswer| !arguments.restart && !falls_short(&batch.search.coverage);
     if arguments.restart {
@@ -167,10 +186,10 @@ fn identify_into_folder(
     }
     let mut checkpoint = Checkpoint::open(folder, search, is_kept).with_context(cannot_write)?;
     let RunReader { scans, skipped, .. } =
-        search_files(arguments, &settings, access, &mut checkpoint)?;
+        search_until_current(arguments, &settings, &access, &mut checkpoint)?;
     ensure!(!scans.is_empty(), "there is no MS2 spectrum to search");
 
-    let request = settings.request.clone();
+    let (request, fdr) = (settings.request.clone(), settings.fdr);
     let mut run = Identification::new(settings, scans, checkpoint.batches())
         .with_context(|| format!("cannot use {}", folder.join(Checkpoint::FILE_NAME).display()))?;
     run.summary.skipped = skipped;
@@ -178,8 +197,10 @@ fn identify_into_folder(
         run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
     }
     run.write(folder).with_context(cannot_write)?;
-    warn_of_former_members(&request, &run.summary.coverage);
-    sum_up(arguments, &run);
+    if let Some(earlier) = earlier {
+        earlier.warn_of_differences(&request, &run.summary.coverage);
+    }
+    sum_up(arguments, &run, fdr);
     if falls_short(&run.summary.coverage) {
         eprintln!(
             "error: some labs are still missing. The same command asks again for just the batches \
@@ -191,13 +212,44 @@ fn identify_into_folder(
     Ok(ExitCode::SUCCESS)
 }
 
-/// Searches the batches that the checkpoint lacks, and adds them to it.
+/// Searches until the checkpoint has every batch, and none that rests on a retired deposit or on a
+/// lab that has gone. Either may have happened before the run was resumed, or during it.
+fn search_until_current(
+    arguments: &Arguments,
+    settings: &Settings,
+    access: &Access,
+    checkpoint: &mut Checkpoint,
+) -> anyhow::Result<RunReader> {
+    if let done @ 1.. = checkpoint.done().len() {
+        eprintln!(
+            "Resuming: {done} batches were searched before. --restart would search them again."
+        );
+    }
+    let mut pauses = PAUSES_BEFORE_REPEATING.into_iter();
+    let mut pause = Duration::ZERO;
+    loop {
+        let (reader, now) = search_files(arguments, settings, access.clone(), checkpoint, pause)?;
+        let outdated = checkpoint.forget_outdated(now).context("cannot read the results")?;
+        if outdated == 0 {
+            return Ok(reader);
+        }
+        pause = pauses.next().context("deposits keep being withdrawn while the run is searched")?;
+        eprintln!(
+            "{outdated} batches are searched again, because a deposit or a lab that they covered \
+             has been taken away."
+        );
+    }
+}
+
+/// After `pause`, searches the batches that the checkpoint lacks, and adds them to it. Also returns
+/// what the mesh holds by then.
 fn search_files(
     arguments: &Arguments,
     settings: &Settings,
     mut access: Access,
     checkpoint: &mut Checkpoint,
-) -> anyhow::Result<RunReader> {
+    pause: Duration,
+) -> anyhow::Result<(RunReader, Coverage)> {
     let plan = RunPlan {
         options: settings.request.clone(),
         parallel: arguments.parallel.into(),
@@ -205,11 +257,6 @@ fn search_files(
             .then_some(Duration::from_secs(arguments.time_limit.into())),
     };
     let mut reader = RunReader::new(checkpoint.done(), arguments.skip_invalid);
-    if let done @ 1.. = checkpoint.done().len() {
-        eprintln!(
-            "Resuming: {done} batches were searched before. --restart would search them again."
-        );
-    }
     let progress = progress_bar(&arguments.files)?;
     let notices = progress.clone();
     access.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
@@ -217,10 +264,11 @@ fn search_files(
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    std::thread::scope(|threads| {
+    let now = std::thread::scope(|threads| {
         let (sender, mut batches) = mpsc::channel(2);
         let reading = threads.spawn(|| reader.read(&arguments.files, sender, &progress));
         let searching = async {
+            tokio::time::sleep(pause).await;
             let batches = futures::stream::poll_fn(move |context| batches.poll_recv(context));
             let mut answers = std::pin::pin!(gateways.search_run(batches, &plan));
             let mut spectra = 0;
@@ -234,19 +282,19 @@ fn search_files(
                 progress.set_position(batch.bytes_read);
                 progress.set_prefix(spectra.to_string());
             }
-            anyhow::Ok(())
+            anyhow::Ok(gateways.current_coverage(plan.options.deadline_ms).await?)
         };
-        runtime.block_on(async {
+        let now = runtime.block_on(async {
             tokio::select! {
                 biased;
                 caught = interruption() => caught.map(|()| bail!("interrupted"))?,
                 searched = searching => searched,
             }
         })?;
-        reading.join().expect("reading does not panic")
+        reading.join().expect("reading does not panic").map(|()| now)
     })?;
     progress.finish_and_clear();
-    Ok(reader)
+    Ok((reader, now))
 }
 
 /// The handlers stay once the search is over, so no signal cuts the writing of the files short.
@@ -259,7 +307,7 @@ async fn interruption() -> io::Result<()> {
     }
 }
 
-fn sum_up(arguments: &Arguments, run: &Identification) {
+fn sum_up(arguments: &Arguments, run: &Identification, fdr: f64) {
     eprint!("{}", run.summary);
     for warning in &run.warnings {
         eprintln!("warning: {warning}");
@@ -271,7 +319,7 @@ fn sum_up(arguments: &Arguments, run: &Identification) {
         run.summary.spectra,
         run.summary.spectra_with_hits,
         counts.confident_spectra,
-        arguments.fdr,
+        fdr,
         counts.identified_spectra,
         counts.identified_peptides,
     );

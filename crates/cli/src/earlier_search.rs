@@ -1,0 +1,179 @@
+//! An earlier search's JSON, and repeating that search with `--as-of`.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use api::{Coverage, SearchRequest};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+/// What is needed of the output of `search`, of `identify`'s summary, or of a gateway's answer.
+#[derive(Deserialize)]
+pub struct EarlierSearch {
+    pub coverage: Coverage,
+    /// A gateway's answer has none.
+    #[serde(default, alias = "settings")]
+    options: Option<SavedOptions>,
+    #[serde(default)]
+    uneven_coverage: bool,
+    /// Files written before `uneven_coverage` existed show it only here.
+    #[serde(default)]
+    batches: Vec<EarlierBatch>,
+}
+
+#[derive(Deserialize)]
+struct EarlierBatch {
+    coverage: Coverage,
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "Map<String, Value>")]
+struct SavedOptions {
+    /// Without spectra.
+    request: SearchRequest,
+    fdr: Option<f64>,
+}
+
+impl TryFrom<Map<String, Value>> for SavedOptions {
+    type Error = serde_json::Error;
+
+    /// An option that this version does not know is an error, since the search could not be repeated.
+    fn try_from(mut saved: Map<String, Value>) -> Result<Self, Self::Error> {
+        let fdr = saved.get("fdr").and_then(Value::as_f64);
+        saved.retain(|name, _| !client::identification::Settings::OWN_FIELDS.contains(&&**name));
+        saved.insert("spectra".to_owned(), Value::Array(Vec::new()));
+        Ok(SavedOptions { request: serde_json::from_value(saved.into())?, fdr })
+    }
+}
+
+impl EarlierSearch {
+    pub fn read(path: &Path) -> anyhow::Result<EarlierSearch> {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_reader(BufReader::new(file)).with_context(|| {
+            format!("{} is not a search's JSON; `search -o FILE.json` writes one", path.display())
+        })
+    }
+
+    pub fn read_to_repeat(path: &Path) -> anyhow::Result<EarlierSearch> {
+        let earlier = EarlierSearch::read(path)?;
+        let covered = &earlier.coverage.covered;
+        ensure!(!covered.is_empty(), "the search in {} covered no lab", path.display());
+        Ok(earlier)
+    }
+
+    /// The false discovery rate, if it was an identification.
+    pub fn fdr(&self) -> Option<f64> {
+        self.options.as_ref()?.fdr
+    }
+
+    /// The earlier search, but for the options that `given` has.
+    pub fn repeat(&self, given: SearchRequest) -> SearchRequest {
+        let saved = self.options.as_ref().map(|saved| saved.request.clone()).unwrap_or_default();
+        // A tolerance in either unit replaces the saved one.
+        let either = |given, saved| if given == (None, None) { saved } else { given };
+        let (precursor_ppm, precursor_da) = either(
+            (given.precursor_ppm, given.precursor_da),
+            (saved.precursor_ppm, saved.precursor_da),
+        );
+        let (fragment_ppm, fragment_da) = either(
+            (given.fragment_ppm, given.fragment_da),
+            (saved.fragment_ppm, saved.fragment_da),
+        );
+        SearchRequest {
+            spectra: given.spectra,
+            k: given.k.or(saved.k),
+            distinct: given.distinct.or(saved.distinct),
+            precursor_ppm,
+            precursor_da,
+            isotope_errors: given.isotope_errors.or(saved.isotope_errors),
+            fragment_da,
+            fragment_ppm,
+            min_score: given.min_score.or(saved.min_score),
+            deadline_ms: given.deadline_ms.or(saved.deadline_ms),
+            // The earlier choice of labs is in its coverage.
+            labs: given.labs,
+            exclude_labs: given.exclude_labs,
+            as_of: Some(self.coverage.covered.clone()),
+            after: given.after.or(saved.after),
+        }
+    }
+
+    /// Says why a repeated search may not have the same hits. Its coverage already names the labs
+    /// that are missing.
+    pub fn warn_of_differences(&self, request: &SearchRequest, coverage: &Coverage) {
+        for cause in self.differences(request, coverage) {
+            eprintln!("warning: the hits may differ from the earlier search's, because {cause}");
+        }
+    }
+
+    fn differences(&self, request: &SearchRequest, coverage: &Coverage) -> Vec<String> {
+        let mut causes = Vec::new();
+        let earlier = &self.coverage;
+        let matching = |request: &SearchRequest| (request.options().ok(), request.after.clone());
+        match &self.options {
+            None => causes.push("its file does not say which options it had".to_owned()),
+            Some(saved) if matching(&saved.request) != matching(request) => {
+                causes.push("the options are not those saved in its file".to_owned());
+            }
+            Some(_) => {}
+        }
+        if self.uneven_coverage
+            || self.batches.iter().any(|it| it.coverage.covered != earlier.covered)
+        {
+            causes.push(
+                "its batches did not all cover the same deposits, and --as-of searches only those \
+                 that all of them covered"
+                    .to_owned(),
+            );
+        }
+        let mut name_labs = |what: &str, is_named: &dyn Fn(&str) -> bool| {
+            let labs = earlier.covered.keys().map(String::as_str).filter(|lab| is_named(lab));
+            let labs = Vec::from_iter(labs).join(", ");
+            causes.extend((!labs.is_empty()).then(|| format!("{what}: {labs}")));
+        };
+        // An answer lists only members, so it can be complete without a lab that `as_of` names.
+        name_labs("--as-of names labs that are no longer members", &|lab| !coverage.lists(lab));
+        name_labs("labs have retired deposits since", &|lab| {
+            earlier.has_lost_deposits(lab, coverage)
+        });
+        causes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn earlier(mut file: Value) -> EarlierSearch {
+        file["coverage"] = json!({"covered": {"hill": 2}, "missing": {}});
+        serde_json::from_value(file).unwrap()
+    }
+
+    #[test]
+    fn a_flag_replaces_the_saved_option_and_is_a_difference() {
+        let earlier = earlier(json!({"options": {"k": 3, "precursor_da": 2.0}}));
+        let same = earlier.repeat(SearchRequest::default());
+        assert!(earlier.differences(&same, &earlier.coverage).is_empty());
+        let other =
+            earlier.repeat(SearchRequest { precursor_ppm: Some(5.0), ..Default::default() });
+        assert_eq!((other.k, other.precursor_ppm, other.precursor_da), (Some(3), Some(5.0), None));
+        assert_eq!(earlier.differences(&other, &earlier.coverage).len(), 1);
+    }
+
+    #[test]
+    fn uneven_batches_and_a_later_retirement_are_differences() {
+        let earlier = earlier(json!({"settings": {"fdr": 0.05}, "uneven_coverage": true}));
+        let retiring = |deposit| Coverage {
+            covered: [("hill".to_owned(), 3)].into(),
+            retired: [("hill".to_owned(), vec![deposit])].into(),
+            ..Coverage::default()
+        };
+        let request = earlier.repeat(SearchRequest::default());
+        assert_eq!(earlier.differences(&request, &retiring(3)).len(), 1);
+        assert_eq!(earlier.differences(&request, &retiring(2)).len(), 2);
+    }
+}
