@@ -19,7 +19,7 @@ We weighed these on paper, and built only the last.
 
 The file is outside `data_dir`. Inside, a lost disk would bring back the default policy and let everybody in.
 
-The nodes keep the policy with the highest version, and a change is confirmed only once all have saved it. A majority would do only if a node
+The nodes [merge their policies](#merging-policies), and a change is confirmed only once all have saved it. A majority would do only if a node
 that hears no peer stopped answering, and today one node of three keeps its lab covered. So a change with a node down is in force at the others,
 and is reported as not confirmed.
 
@@ -29,6 +29,29 @@ and summary one bit at a time, with no budget and no line in its log. So each ro
 and a lab that might decline is always asked. The standard workload against guarded labs is routed as before. The same
 bit remains for an allowed researcher whose budget is used up, since only the lab knows that.
 
+## Merging policies
+
+At first the nodes kept the whole policy with the latest time. An independent probe blocked a researcher while one node of two was
+down, and then changed the budget at that node while the first was down. With both healthy again, the block was gone, and nothing said so.
+We weighed these on paper, and built only the last.
+
+| Option | Against |
+|---|---|
+| The latest time wins, for each setting | It passes that probe. But an earlier `trust` at a node whose clock is ahead still undoes a block |
+| A block always wins | Nobody could ever be let in again |
+| A random name for each decision, and a set of those that were replaced | The set grows with every command, and a script that sends 3,000 entries a day fills a frame within a year |
+| **A multi-value register for each setting, with one version vector** | A decision made without knowing of a stricter one loses to it, even if it is later, and must be repeated |
+
+The vector counts the edits of each *start* of a node, under a random name. A count for each node would be given again after its file came
+back from a backup, and the peers would take the new block for one that they had seen replaced. So the vector gains an entry for each start in
+which the node took a change. A removed entry is remembered, so that `remove` also outweighs a `trust` that its node never heard of.
+That limits a policy to 30,000 names in its lifetime.
+
+A file of the first format does not say what was removed. Taking the union of two would bring back entries that had been taken away, so among
+such files the latest still wins, and it is merged with all later edits. A block that had already been lost stays lost.
+
+The merge is a pure function, `Decisions::merged`. Its test compares three nodes, under random edits, exchanges and restores, with a model that keeps every edit.
+
 ## The budget
 
 At 400 batches a second, a charge cannot wait for a disk or a peer. Each node counts what it has charged, in counters that only grow, and the
@@ -36,10 +59,18 @@ nodes pass them to each other. A fixed interval for saving would be wrong both w
 [saving in step has stalled machines before](hiccups.md); once a minute lets a fast client double a small budget by one crash. So a node saves,
 and wakes its peers, whenever one researcher has spent another 1% of the budget, and otherwise within a minute.
 
+A node used to forget all use whenever its clock showed another day, so a step there and back gave everyone a new budget: 10 searches were
+answered with a budget of 5. Never going back a day would not help, for the step forward alone gives a new budget, and a step of a year would
+leave one budget for that year. So a node keeps, saves and passes on the last three days that had any use. That makes the file up to three times as large.
+
 A hedge must be free. Marking it as such at the relay fails when the first try is lost, for then nothing is charged. So each batch has a random
 number, a node remembers the last 2,048, and of two nodes that both charged for one, the higher refunds it.
 
 A batch costs all its spectra, not only those that reach the lab. The latter depends on thresholds and on which leaf sent it, so no researcher could predict it.
+
+The log of searches was replaced without a sync, so a power cut could empty a whole day of it. Its draft is now synced first, on the blocking thread
+and at the node's own moment in the minute. The folder is not synced, since either the old file or the new one will do. If 2,000 labs share
+a disk, that adds 33 syncs a second, evenly spread. We have not measured their cost.
 
 ## What it costs
 

@@ -56,7 +56,10 @@ version's profile had about as many samples again in a selection routine that th
 What it cannot hide is that it wins. Gateways count whose hit comes first for each query, and `status` compares a
 lab's share of those with its share of the spectra. The rule compares odds, since a plain ratio of ten could never
 flag a lab that holds a quarter of the mesh. It also wants a fifth of all first hits, since a small specialist lab
-honestly wins many times its share. Answers that lack half the members are not counted, or `labs` would frame a lab.
+honestly wins many times its share. Answers that lack half the members are not counted. We thought that this kept a
+researcher from framing a lab, but `after` and `as_of` empty the other labs and leave them covered: 40 such batches gave an
+honest lab 100% of the first hits, with 25% of the spectra. Now no search counts that chooses its labs or deposits in any
+way, since leaving out a few large labs would do the same. The price is that a lab which lies only to those is not noticed.
 These limits are judgement: we have no real traffic to fit them to.
 
 Nothing is done automatically. A lab that alone holds today's organism looks the same as a liar, and a researcher
