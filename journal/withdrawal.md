@@ -44,8 +44,30 @@ such a gateway of its retirements itself, as it does of its deposits.
 | Need a second node, as deposits do | With one node of two down, nothing can be taken back |
 | **Need a second node, or one whose port refuses connections** | A paused peer gives 503, though the withdrawal is recorded |
 
-A stopped node reads the directory before it vouches again, so it is as good as told. A firewall that rejects connections looks the
-same, which is this rule's weak point.
+A stopped node reads the directory before it vouches again, so we thought it as good as told. But that directory may be a backup. With
+the first node down, the second confirmed it, and 30 of 30 `complete` answers held the withdrawn spectrum. The second node cannot tell this
+from a power cut that stopped both at once, so something had to give:
+
+| Cure | Price |
+|---|---|
+| Refuse a withdrawal while one node of two is stopped | Curators meet it at every repair of a machine, and the API has promised 200 |
+| **A node of two that has just started confirms a restarted directory only with the other** | The lab is missing if the directory's majority and one node restart while the other stays down |
+
+The second needs three faults at once, and the operator can end it by starting the absent node on an empty disk. In a lab of three or
+more, a stopped node no longer stands in for a second disk. A firewall that rejects connections looks like a stopped node, which remains
+this rule's weak point.
+
+## What a restore showed
+
+- **A gateway's hint retired a new deposit.** The directory and a lab went back to a backup, and number 2 was given again. A gateway
+  remembered that the old 2 was retired, told the lab so, and the lab recorded that in the directory. We had written that all in a hint
+  "stays true however late it arrives". Now a hint's retirements never enter the ledger. The lab answers batches that are pinned to them
+  until it next reads the directory, and ignores a hint whose digests differ from its own. Ignoring them all was simpler, but left
+  the lab `behind` for a whole outage, which [hints were made to cure](lab-replicas.md). The nodes of a lab told each other of retirements by number
+  too, and now use digests.
+- **A restart after a withdrawal** kept a lab of 5 million spectra missing for 16.0 s, where a plain one took 0.3 s. The node rewrote
+  its index before it answered. Searches leave a retired deposit out anyway, so only a small index is still rewritten first.
+- **The 9 s were counted for one withdrawal at a time,** so a second one that came a moment later waited 18 s.
 
 ## Names
 

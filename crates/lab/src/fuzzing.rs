@@ -23,7 +23,7 @@ pub fn lab_messages(bytes: &[u8]) {
         Names::of_node("key").open(&record);
         let _ = ledger.learn(record);
     }
-    ledger.learn_retired(&shared.retired);
+    ledger.learn_retired(&ledger.numbers_of(&shared.retired));
     ledger.learn_withdrawn(&shared.withdrawn);
     use_ledger(ledger);
 }

@@ -2,8 +2,8 @@
 //!
 //! A lab normally asks the directory. But if the reply to a record is lost and the directory then
 //! falls silent, gateways expect a deposit whose bytes the lab has and whose number it does not
-//! know. All in a catch-up hint was read from the directory, and so stays true however late it
-//! arrives.
+//! know. A hint may be older than a restore of the directory, and it passes through aggregators. So a
+//! lab never retires a deposit on its word.
 
 use std::sync::Arc;
 

@@ -72,7 +72,10 @@ async fn a_gateway_that_remembers_nothing_waits_for_a_lab_that_is_down() {
     let first = lab.await_answer(&[3, 1, 2], |_| true).await;
     assert_eq!(first.coverage.missing.get(LAB).map(String::as_str), Some("unreachable"));
 
+    // One node of two that has been down may have missed a withdrawal, so it waits for the other.
+    // That one's disk need not be left.
     lab.mesh.restart(NODES[1]).unwrap();
+    lab.reboot(NODES[0], wipe);
     assert_never_stale(&lab, &[3, 1, 2]).await;
 }
 

@@ -120,7 +120,9 @@ async fn a_lab_that_missed_the_directorys_last_words_hears_them_from_a_gateway()
     assert_eq!(directory.roster().await.unwrap().labs[0].deposits, 3);
 
     lab.await_vouching(&[1, 2, 3]).await;
-    assert!(curator.list().await.deposits[0].retired);
+    let coverage = lab.await_covered(&[1, 2, 3]).await.coverage;
+    assert_eq!(coverage.retired.get(LAB), Some(&vec![1]));
+    assert!(!curator.list().await.deposits[0].retired, "a gateway has retired a deposit");
 }
 
 #[tokio::test]

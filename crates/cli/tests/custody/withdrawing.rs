@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use api::Status;
+use net::wan::{Cut, Faults};
+use testbed::mesh::MeshOptions;
 
 use crate::lab::*;
 
@@ -161,4 +163,85 @@ async fn a_gateway_that_missed_withdrawals_hears_of_them_from_the_lab() {
     DIRECTORY.iter().for_each(|replica| lab.mesh.kill(replica));
     lab.mesh.resume(GATEWAY);
     await_retired(&lab, &[1, 2, 3], &[3, 1]).await;
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_one_node_of_two_missed_outlasts_a_restore() {
+    let mut lab = Lab::of_nodes(2).await;
+    let first = lab.curator(NODES[0]);
+    first.deposit(1).await;
+    let backup = lab.back_up_directory();
+    lab.mesh.kill(NODES[1]);
+    assert_eq!(first.delete("deposits/1").await, 200);
+
+    [NODES[0], GATEWAY].iter().for_each(|node| lab.mesh.kill(node));
+    lab.restore_directory(backup);
+    [NODES[1], GATEWAY].iter().for_each(|node| lab.mesh.restart(node).unwrap());
+    let has_waited = async || {
+        let coverage = lab.search(&[1]).await?.coverage;
+        assert!(coverage.covered.is_empty(), "the withdrawn deposit is back: {coverage:?}");
+        let log = fs::read_to_string(lab.mesh.folder.log(NODES[1])).unwrap();
+        (log.matches("too few of the lab's nodes").count() >= 3).then_some(()).ok_or(log)
+    };
+    eventually(has_waited).await;
+
+    lab.mesh.restart(NODES[0]).unwrap();
+    let coverage = lab.await_covered(&[1]).await.coverage;
+    assert_eq!(coverage.retired.get(LAB), Some(&vec![1]));
+}
+
+#[tokio::test]
+async fn a_gateway_that_remembers_an_old_withdrawal_retires_no_new_deposit_of_that_number() {
+    let mut lab = Lab::with(MeshOptions { network_faults: true, ..MeshOptions::default() }).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    let (old_directory, old_disk) = (lab.back_up_directory(), lab.back_up(LAB));
+    curator.deposit(2).await;
+    assert_eq!(curator.delete("deposits/2").await, 200);
+    await_retired(&lab, &[1, 2], &[2]).await;
+
+    let cuts = vec![Cut { from: vec![GATEWAY.into()], to: DIRECTORY.map(String::from).into() }];
+    Faults { cuts, ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
+    lab.await_answer(&[1, 2], |coverage| coverage.stale_members).await;
+    lab.mesh.pause(GATEWAY);
+    lab.mesh.kill(LAB);
+    lab.restore_directory(old_directory);
+    lab.reboot(LAB, old_disk);
+    assert_eq!(curator.deposit(3).await, 2);
+
+    // Each roll call finds the lab short of a retirement, and is followed by a hint.
+    lab.mesh.resume(GATEWAY);
+    let roll_calls = async || lab.mesh.metrics(GATEWAY).await.map(|all| all["roll_calls_total"]);
+    let before = eventually(async || roll_calls().await.ok_or("no metrics".into())).await;
+    eventually(async || match roll_calls().await {
+        Some(calls) if calls >= before + 10.0 => Ok(()),
+        calls => Err(format!("{calls:?} roll calls")),
+    })
+    .await;
+    assert!(!curator.list().await.deposits[1].retired);
+    Faults::default().save(&lab.mesh.folder.faults()).unwrap();
+    let is_whole = |coverage: &api::Coverage| {
+        coverage.covered.get(LAB) == Some(&2) && coverage.retired.is_empty()
+    };
+    lab.await_answer(&[1, 3], is_whole).await;
+}
+
+#[tokio::test]
+async fn a_large_lab_that_restarts_answers_before_it_has_rewritten_its_index() {
+    let options = MeshOptions { spectra_per_lab: 60_000, ..MeshOptions::default() };
+    let mut lab = Lab::with(options).await;
+    let curator = lab.curator(LAB);
+    let number = curator.save(&format!("name={NAME}"), marked_file(1)).await.deposit;
+    assert_eq!(curator.delete(&format!("deposits/{number}")).await, 200);
+    let log = lab.mesh.folder.log(LAB);
+    lab.reboot(LAB, |_| fs::write(&log, "").unwrap());
+
+    let places = async || {
+        let log = fs::read_to_string(&log).unwrap();
+        let answers = log.find("every deposit is searchable");
+        answers.zip(log.find("erased a withdrawn deposit")).ok_or(log)
+    };
+    let (answers, erased) = eventually(places).await;
+    assert!(answers < erased);
+    await_erased(&lab.data(LAB), 1).await;
 }

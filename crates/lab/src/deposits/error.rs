@@ -30,9 +30,13 @@ pub enum DepositError {
     #[error("the lab has no deposit {0}; `spectramesh deposits` lists their numbers")]
     NoSuchDeposit(u32),
     #[error(
-        "the withdrawal is recorded, but no other node of the lab answers, and one that is cut off could still give its hits; try again, or stop that node"
+        "the withdrawal is recorded, but no other node of the lab has saved it, and one that is cut off could still give its hits; reconnect a node and try again, or in a lab of two nodes, stop the other"
     )]
     PeersUntold,
+    #[error(
+        "the directory has recorded this, but the node cannot write it to its own disk; make room there, and try again"
+    )]
+    Unsaved,
     #[error("the lab has left the mesh; stop this node, and delete its `data_dir` if you wish")]
     Left,
     #[error("this is not confirmed, but may still take effect, and it is safe to try again: {0}")]

@@ -1,7 +1,8 @@
 //! Taking a deposit back, and leaving the mesh. The steps of a withdrawal:
 //!
 //! 1. The directory records it, and from then on gateways leave the deposit out.
-//! 2. It is in this node's ledger file, and in a lab of several nodes in a second's, if that runs.
+//! 2. It is in this node's ledger file, and in a lab of several nodes in a second's. One node of
+//!    two may be stopped instead.
 //! 3. The curator is told.
 //! 4. Each node erases the deposit by itself, in `repair::erasing`, whenever it hears of this.
 
@@ -39,7 +40,9 @@ impl DepositStore {
             return Err(DepositError::NotReconciled);
         };
         outcome?;
-        self.save_ledger().await;
+        if !self.save_ledger().await {
+            return Err(DepositError::Unsaved);
+        }
         replication::tell_retirements(&self).await.map_err(|_| DepositError::PeersUntold)?;
         tracing::info!(deposit = number, "withdrew a deposit");
         Ok(())

@@ -163,16 +163,30 @@ impl Ledger {
         self.retired = retired.into();
     }
 
-    /// Numbers that have no record yet are passed over, and must be told again.
-    pub fn learn_withdrawn(&mut self, numbers: &[u32]) {
-        for number in numbers {
-            if let Some(record) = self.records.get_mut(number)
-                && self.withdrawn.insert(record.digest)
-            {
+    /// It holds even for a file that has no record here yet.
+    pub fn learn_withdrawn(&mut self, digests: &[Digest]) {
+        for digest in digests {
+            if self.withdrawn.insert(*digest) {
+                self.unsaved.push(Fact::Withdrawn(*digest));
+            }
+            if let Some(record) = self.numbers.get(digest).and_then(|n| self.records.get_mut(n)) {
                 record.name = SealedName::default();
-                self.unsaved.push(Fact::Withdrawn(record.digest));
             }
         }
+    }
+
+    /// The digests of these deposits, up to the first that has no record here.
+    pub fn digests_of(&self, numbers: &[u32]) -> Vec<Digest> {
+        numbers.iter().map_while(|number| Some(self.records.get(number)?.digest)).collect()
+    }
+
+    /// The numbers of these deposits, up to the first that has no record here.
+    pub fn numbers_of(&self, digests: &[Digest]) -> Vec<u32> {
+        digests.iter().map_while(|digest| self.numbers.get(digest).copied()).collect()
+    }
+
+    pub fn withdrawn(&self) -> &BTreeSet<Digest> {
+        &self.withdrawn
     }
 
     /// Says whether that was news.

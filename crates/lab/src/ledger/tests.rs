@@ -60,7 +60,7 @@ fn a_number_keeps_its_digest_and_a_digest_its_number() {
 fn a_withdrawn_deposit_is_erasable_once_no_batch_counts_it_and_under_any_number() {
     let mut ledger = holding(&[1, 2, 3]);
     ledger.learn_retired(&[3, 2]);
-    ledger.learn_withdrawn(&[2]);
+    ledger.learn_withdrawn(&[[2; 32]]);
     assert!(ledger.erasable(1).is_empty());
     assert_eq!(ledger.erasable(2), [([2; 32], Some(2))].into());
     ledger.start_over();

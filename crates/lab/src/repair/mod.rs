@@ -22,12 +22,12 @@ const RETRY: Duration = Duration::from_secs(1);
 pub async fn run(store: Arc<DepositStore>) {
     // What the ledger file calls withdrawn need not wait for the directory.
     erasing::erase_before_answering(&store).await;
+    tokio::spawn(erasing::run(store.clone()));
     scrub::check_at_boot(&store).await;
     reconciling::read_directory(&store).await;
     tokio::spawn(reconciling::when_requested(store.clone()));
     tokio::spawn(reconciling::when_hinted(store.clone()));
     tokio::spawn(erasing::stop_serving_retired(store.clone()));
-    tokio::spawn(erasing::run(store.clone()));
     tokio::spawn(catching_up::run(store.clone()));
 
     // Before any new deposit, for a prefilled index expects these to get the first numbers.

@@ -80,13 +80,18 @@ async fn try_to_reconcile(store: &Arc<DepositStore>) -> Result<Progress, Directo
         report_loss(store);
         return Ok(Progress::ReadAgain);
     }
-    store.learn_retirements(&page.retired, &page.withdrawn);
+    let withdrawn = store.state().ledger.digests_of(&page.withdrawn);
+    store.learn_retirements(&page.retired, &withdrawn);
     let has_lost = known.exceeds(&page);
     if has_lost {
         report_loss(store);
     }
     // Every receipt was preceded by two nodes knowing its record; `lease` counts the same way.
-    let peer_leases = store.peers.len().saturating_sub(1);
+    // But one node of two may have withdrawn a deposit alone while this one was stopped.
+    let peer_leases = match store.peers.len() {
+        1 if !was_reconciled => 1,
+        peers => peers.saturating_sub(1),
+    };
     if !page.is_confirmed && !replication::hear_from(store, peer_leases).await {
         let reason = "too few of the lab's nodes answer to check it";
         return Err(DirectoryError::Unavailable(reason.into()));
@@ -126,6 +131,7 @@ async fn try_to_reconcile(store: &Arc<DepositStore>) -> Result<Progress, Directo
             return Ok(Progress::ReadAgain);
         }
         state.ledger.reconcile(page.count);
+        state.hinted_retired = Arc::default();
     }
     if has_restored {
         // Deposits do wait for it, in case a slow peer has since told of more that is lost.
@@ -144,12 +150,23 @@ fn report_loss(store: &DepositStore) {
     tokio::spawn(async move { directory.report_loss().await });
 }
 
+/// A hint may be from before a restore, and any aggregator can make one up. So its retirements never
+/// enter the ledger. Batches that are pinned to them are answered until the directory is next read.
 pub async fn when_hinted(store: Arc<DepositStore>) {
     let mut hints = store.catch_up_hint.subscribe();
     while hints.changed().await.is_ok() {
         let Some(CatchUpHint { latest, retired, .. }) = hints.borrow().clone() else { continue };
         store.request_sync();
-        store.learn_retirements(&retired, &[]);
+        {
+            let mut state = store.state();
+            let is_of_another_history = |(number, half): &(u32, [u8; 16])| {
+                state.ledger.record(*number).is_some_and(|own| !own.digest.starts_with(half))
+            };
+            if latest.iter().any(is_of_another_history) {
+                continue;
+            }
+            state.hinted_retired = retired;
+        }
         number_files(&store, &latest).await;
         store.publish();
     }
@@ -162,8 +179,12 @@ async fn number_files(store: &Arc<DepositStore>, latest: &[(u32, [u8; 16])]) {
     if latest.iter().all(|(number, _)| *number <= listed) {
         return;
     }
-    for digest in committing::unrecorded(store) {
-        if let Some(&(number, _)) = latest.iter().find(|(_, half)| digest.starts_with(half))
+    let (files, mut latest) = (committing::unrecorded(store), latest.to_vec());
+    latest.sort_unstable();
+    for (number, half) in latest {
+        // After a gap, the numbers in between would be given up as lost.
+        if number == store.state().ledger.listed() + 1
+            && let Some(&digest) = files.iter().find(|digest| digest.starts_with(&half))
             && let Ok(Manifest { name, spectra, .. }) =
                 store.blocking(move |library| library.verify_and_sync(&digest)).await
         {

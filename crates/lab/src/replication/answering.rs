@@ -75,13 +75,13 @@ async fn compare(
     if !store.learn(news) {
         return Err(LinkError::Unexpected);
     }
-    shared.take_in(store).await;
+    let is_saved = shared.take_in(store).await;
     let shared = Shared::of(store);
     let state = store.state();
     let mut later = state.ledger.records_after(listed);
     let highest = later.next_back();
     let records = later.take(RECORDS_PER_ANSWER).chain(highest).cloned().collect();
-    Ok(Message::Records { reconciled: state.ledger.is_reconciled(), records, shared })
+    Ok(Message::Records { reconciled: state.ledger.is_reconciled(), records, shared, is_saved })
 }
 
 async fn keep(store: &Arc<DepositStore>, link: &mut Link, digest: Digest) -> Result<(), LinkError> {

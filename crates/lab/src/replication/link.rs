@@ -19,10 +19,10 @@ use crate::deposits::names::NameKey;
 use crate::deposits::upload;
 use crate::store::DepositStore;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const CHUNK_BYTES: u64 = 256 << 10;
-/// Room for the numbers of a lab that has withdrawn every deposit that it may record.
-const MAX_FRAME_BYTES: usize = 8 << 20;
+/// Room for the digests of a lab that has withdrawn every deposit that it may record.
+const MAX_FRAME_BYTES: usize = 72 << 20;
 /// How long a peer may be silent when it owes a message.
 pub const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -39,6 +39,8 @@ pub enum Message {
         reconciled: bool,
         records: Vec<RecordedDeposit>,
         shared: Shared,
+        /// What the asker told is in the sender's ledger file.
+        is_saved: bool,
     },
     /// "Keep this deposit." Answered by `Kept`, or by `Lacking` and after the file by `Kept`.
     Offer(Digest),
@@ -67,22 +69,26 @@ pub enum Message {
 /// What each node tells the other whenever they compare their records.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Shared {
-    pub retired: Arc<[u32]>,
-    pub withdrawn: Vec<u32>,
+    /// In order of retirement. Not by number, for one of the two may be from before a restore.
+    pub retired: Vec<Digest>,
+    pub withdrawn: Vec<Digest>,
     name_key: NameKey,
 }
 
 impl Shared {
     pub fn of(store: &DepositStore) -> Shared {
-        let (retired, withdrawn) = store.state().ledger.retirements();
+        let ledger = &store.state().ledger;
+        let retired = ledger.digests_of(ledger.retired());
+        let withdrawn = ledger.withdrawn().iter().copied().collect();
         Shared { retired, withdrawn, name_key: store.names.own_key }
     }
 
-    /// After the records that came with it. When this returns, both are in the ledger file.
-    pub async fn take_in(self, store: &DepositStore) {
+    /// After the records that came with it. Says whether both are now in the ledger file.
+    pub async fn take_in(self, store: &DepositStore) -> bool {
         store.names.add_peers_key(self.name_key);
-        store.learn_retirements(&self.retired, &self.withdrawn);
-        store.save_ledger().await;
+        let retired = store.state().ledger.numbers_of(&self.retired);
+        store.learn_retirements(&retired, &self.withdrawn);
+        store.save_ledger().await
     }
 }
 
@@ -106,6 +112,8 @@ pub enum LinkError {
     Connection(String),
     #[error("the peer is not running")]
     NotRunning,
+    #[error("the peer cannot write to its disk")]
+    Unsaved,
     #[error("the peer did not answer in time")]
     Silent,
     #[error("{0} is not another node of this lab; correct the list of peers")]
@@ -237,6 +245,7 @@ mod tests {
                 reconciled: true,
                 records: vec![record; 2],
                 shared: Shared::default(),
+                is_saved: true,
             },
             Message::Offer([1; 32]),
             Message::Chunk(vec![200; 40].into()),

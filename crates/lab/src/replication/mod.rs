@@ -28,7 +28,7 @@ use crate::store::DepositStore;
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const WAIT_FOR_THE_REST: Duration = Duration::from_millis(500);
 const MAX_IDLE_LINKS: usize = 4;
-/// Bounds the work that mergers up for a peer that is slow, while another acknowledges.
+/// Bounds the work that piles up for a peer that is slow, while another acknowledges.
 const MAX_TASKS: usize = 48;
 
 pub struct Peer {
@@ -79,17 +79,18 @@ impl Peer {
         }
     }
 
-    /// Gives the peer `news`, and takes in the records that it has and this node lacks.
+    /// Gives the peer `news`, and takes in the records that it has and this node lacks. Says
+    /// whether the peer has saved what it was told.
     async fn compare(
         &self,
         store: &DepositStore,
         news: Option<RecordedDeposit>,
-    ) -> Result<(), LinkError> {
+    ) -> Result<bool, LinkError> {
         let asked_at = DualClockInstant::now();
         let (listed, resets) = store.state().position();
         let question = Message::Compare { listed, news, shared: Shared::of(store) };
         let (link, answer) = self.request(store, question).await?;
-        let Message::Records { reconciled, records, shared } = answer else {
+        let Message::Records { reconciled, records, shared, is_saved } = answer else {
             return Err(LinkError::Unexpected);
         };
         store.learn(records);
@@ -99,7 +100,7 @@ impl Peer {
             state.peer_leases.note(link.peer.clone(), asked_at);
         }
         self.put_back(link);
-        Ok(())
+        Ok(is_saved)
     }
 
     async fn offer(&self, store: &Arc<DepositStore>, digest: Digest) -> Result<(), LinkError> {
@@ -143,7 +144,7 @@ impl DepositStore {
 
 /// Returns once a second node has answered.
 pub async fn find_one(store: &Arc<DepositStore>) -> Result<(), DepositError> {
-    first_of(store, |store, peer| async move { peer.compare(&store, None).await }).await
+    first_of(store, |store, peer| async move { peer.compare(&store, None).await.map(drop) }).await
 }
 
 /// Returns once the deposit is durable on a second disk.
@@ -158,18 +159,18 @@ pub async fn tell_one(
 ) -> Result<(), DepositError> {
     let tell = |store: Arc<DepositStore>, peer: Arc<Peer>| {
         let news = Some(record.clone());
-        async move { peer.compare(&store, news).await }
+        async move { peer.compare(&store, news).await.map(drop) }
     };
     first_of(store, tell).await
 }
 
-/// Returns once a second node knows this one's retirements, or is not running. That is as good for
-/// `lease`, since it will read the directory before it counts again.
+/// Returns once this node's withdrawals are on a second node's disk. The only other node may instead
+/// be stopped: before it counts again it reads a confirmed directory, or hears from this node.
 pub async fn tell_retirements(store: &Arc<DepositStore>) -> Result<(), DepositError> {
     let tell = |store: Arc<DepositStore>, peer: Arc<Peer>| async move {
         match peer.compare(&store, None).await {
-            Err(LinkError::NotRunning) => Ok(()),
-            outcome => outcome,
+            Err(LinkError::NotRunning) if store.peers.len() == 1 => Ok(()),
+            outcome => outcome?.then_some(()).ok_or(LinkError::Unsaved),
         }
     };
     first_of(store, tell).await
@@ -225,7 +226,7 @@ pub async fn compare_forever(store: Arc<DepositStore>, peer: Arc<Peer>) {
         let outcome = peer.compare(&store, None).await;
         match (&outcome, was_up) {
             (Err(error), true) => tracing::warn!(peer = peer.address, %error, "lost a peer"),
-            (Ok(()), false) => tracing::info!(peer = peer.address, "reached a peer"),
+            (Ok(_), false) => tracing::info!(peer = peer.address, "reached a peer"),
             _ => {}
         }
         was_up = outcome.is_ok();

@@ -151,6 +151,7 @@ impl DepositStore {
         let state = State {
             ledger: Ledger::from_facts(facts),
             retired_at_least: 0,
+            hinted_retired: Arc::default(),
             cannot_erase: None,
             snapshot: searchable.snapshot.clone(),
             resets: 0,
@@ -267,16 +268,19 @@ impl DepositStore {
     /// Shows the rest of the lab what the ledger and the index now say.
     pub fn publish(&self) {
         let mut state = self.state();
-        state.has_caught_up |= state.ledger.is_current();
+        if state.ledger.is_current() && !std::mem::replace(&mut state.has_caught_up, true) {
+            tracing::info!("every deposit is searchable");
+        }
         let health = state.health();
         if std::mem::replace(&mut *self.health.lock().unwrap(), health) != health {
             self.wakeups.report_health.notify_one();
         }
         let ledger = &state.ledger;
+        let is_hint_ahead = state.hinted_retired.starts_with(ledger.retired());
         let next = Searchable {
             snapshot: state.snapshot.clone(),
             through: if ledger.is_reconciled() { ledger.through() } else { 0 },
-            retired: ledger.retired().clone(),
+            retired: if is_hint_ahead { &state.hinted_retired } else { ledger.retired() }.clone(),
             retired_at_least: state.retired_at_least(),
             damaged: !ledger.lost().is_empty(),
             is_catching_up: health != Health::Sound,

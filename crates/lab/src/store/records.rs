@@ -1,6 +1,7 @@
 //! Taking what the directory or a peer says into the ledger, and the ledger to the disk.
 
 use directory::RecordedDeposit;
+use library::Digest;
 use tokio::task::spawn_blocking;
 
 use super::DepositStore;
@@ -31,7 +32,7 @@ impl DepositStore {
         true
     }
 
-    pub(crate) fn learn_retirements(&self, retired: &[u32], withdrawn: &[u32]) {
+    pub(crate) fn learn_retirements(&self, retired: &[u32], withdrawn: &[Digest]) {
         let mut state = self.state();
         state.note_counts();
         let before = (state.ledger.retired().len(), state.ledger.withdrawals());
@@ -40,6 +41,7 @@ impl DepositStore {
         if before != (state.ledger.retired().len(), state.ledger.withdrawals()) {
             drop(state);
             self.publish();
+            self.wakeups.retired.notify_one();
             self.wakeups.erase.notify_one();
         }
     }
@@ -58,12 +60,12 @@ impl DepositStore {
         self.request_sync();
     }
 
-    /// A failure stops nothing, since the directory has it all. The next call tries again.
-    pub(crate) async fn save_ledger(&self) {
+    /// Says whether the file now has all that the ledger had. If not, the next call tries again.
+    pub(crate) async fn save_ledger(&self) -> bool {
         let mut held = self.ledger_file.clone().lock_owned().await;
         let (facts, replaces) = self.state().ledger.take_unsaved(held.0.is_whole);
         if facts.is_empty() {
-            return;
+            return true;
         }
         let saving = spawn_blocking(move || {
             let (file, has_failed) = &mut *held;
@@ -73,7 +75,8 @@ impl DepositStore {
             {
                 tracing::warn!(%error, "cannot save the lab's own copy of its records");
             }
+            !*has_failed
         });
-        let _ = saving.await;
+        saving.await.unwrap_or(false)
     }
 }

@@ -21,7 +21,7 @@ pub struct Searchable {
     /// The snapshot holds every deposit from 1 to this that is not retired. It falls when damage
     /// is found.
     pub through: u32,
-    /// In order of retirement.
+    /// In order of retirement. It may end in some that only a gateway has told of.
     pub retired: Arc<[u32]>,
     /// Every search must leave out the first so many of those. The rest are still in the snapshot.
     pub retired_at_least: usize,
@@ -53,6 +53,8 @@ pub struct State {
     pub past_counts: PastCounts,
     /// As in the [`Searchable`], which may say more.
     pub retired_at_least: usize,
+    /// What a gateway has said was retired, since the directory was last read.
+    pub hinted_retired: Arc<[u32]>,
     /// Why the latest try to erase a withdrawn deposit failed.
     pub cannot_erase: Option<String>,
     /// The ledger has been current since the last boot or rebuild.

@@ -13,6 +13,8 @@ const MAX_PARSERS: usize = 2;
 pub struct Wakeups {
     /// Read the lab's records from the directory.
     pub sync: Notify,
+    /// Count down the time for which a retired deposit is still served.
+    pub retired: Notify,
     pub erase: Notify,
     pub catch_up: Notify,
     pub commit: Notify,
