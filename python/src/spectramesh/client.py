@@ -21,7 +21,7 @@ from .spectra import entries_of
 BATCH_SPECTRA = 200
 BATCH_PEAKS = 250_000
 #: They are sent, although they are the default, so that `search` can repeat an identification.
-IDENTIFY_ISOTOPE_ERRORS = (0, 1, 2)
+IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
 #: Counting the q-values of the longest run takes a gateway far less.
 Q_VALUES_TIMEOUT_MS = 60_000
 
