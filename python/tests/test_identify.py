@@ -83,7 +83,7 @@ def test_mokapot_rescores_the_pin_file(study, tmp_path):
     subprocess.run([os.environ["MOKAPOT"], folder / "psms.pin", "--dest_dir", tmp_path, *lenient], check=True)
     rescored = pandas.read_csv(tmp_path / "mokapot.psms.txt", sep="\t")
     accepted = rescored[rescored["mokapot q-value"] <= 0.01]
-    assert (accepted.Peptide == "-." + accepted.SpecId + ".-").sum() > max(0.9 * HELD, 0.95 * len(accepted))
+    assert (accepted.Peptide == "-." + accepted.SpecId.str.split(":target:").str[1] + ".-").sum() > max(0.9 * HELD, 0.95 * len(accepted))
 
 
 def test_the_page_draws_only_confident_matches_and_downloads_the_same_table(study, browser):

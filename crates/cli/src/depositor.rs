@@ -114,7 +114,9 @@ impl Selection {
         let max_q = self.max_q()?;
         let passing = Identifications::read(open(table)?, &table.to_string_lossy(), max_q)?;
         let summary = passing.summary().clone();
-        let mut items = passing.annotate(open(run)?, name)?.with_rules(self.fixed.rules());
+        let path = std::path::absolute(run)?;
+        let items = passing.annotate(open_seekable(run)?, &path.to_string_lossy())?;
+        let mut items = items.with_rules(self.fixed.rules());
         items.try_for_each(|item| out.add(item))?;
         let (identified, others) = (out.receipt.spectra, items.unidentified());
         ensure!(identified > 0, nothing_passes(name, &summary, max_q));
@@ -164,11 +166,24 @@ impl Prepared {
     }
 }
 
+/// A run is read twice, so a pipe is first copied to a file without a name.
+fn open_seekable(run: &Path) -> anyhow::Result<File> {
+    let mut source = open(run)?;
+    if run.is_file() {
+        return Ok(source);
+    }
+    let mut copy = tempfile::tempfile().context("cannot make a temporary file")?;
+    std::io::copy(&mut source, &mut copy)
+        .with_context(|| format!("cannot copy {} to a temporary file", run.display()))?;
+    copy.rewind()?;
+    Ok(copy)
+}
+
 fn nothing_passes(run: &str, table: &Summary, max_q: Option<f64>) -> String {
     let refusal = format!("no spectrum of {run} has an identification that passes");
     match table.lowest_q.zip(max_q).filter(|(lowest, max_q)| lowest > max_q) {
         None if table.rejected > 0 => format!(
-            "{refusal}; the file itself rejects {} matches, by passThreshold or is_rejected",
+            "{refusal}; the file itself rejects {} matches, by passThreshold, is_rejected or a low margin",
             table.rejected
         ),
         None => refusal,

@@ -43,7 +43,7 @@ mod xml;
 
 pub use acquisition::Acquisition;
 pub use format::Format;
-pub use identifications::{AnnotatedRun, Confidence, Identifications, Summary, run_stem};
+pub use identifications::{AnnotatedRun, Confidence, Identifications, PinId, Summary, run_stem};
 pub use inspection::{Inspection, inspect};
 pub use peptide::{
     Composition, FixedModification, FixedModificationError, Peptide, PeptideError,

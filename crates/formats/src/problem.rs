@@ -126,6 +126,11 @@ pub(crate) enum Fault {
         "{run} has no spectrum \"{spectrum}\" of this charge and m/z; is the table from another run?"
     )]
     Orphan { spectrum: String, run: String },
+    #[error(
+        "{run} has several spectra that could be \"{spectrum}\"; deposit the runs that were merged \
+         one by one, or name the spectra by their titles"
+    )]
+    SeveralSpectra { spectrum: String, run: String },
     #[error(transparent)]
     Spectrum(#[from] spectra::InvalidSpectrum),
 

@@ -3,6 +3,7 @@
 use spectra::{Entry, Spectrum};
 
 use crate::fields::Charge;
+use crate::identifications::scan_in;
 use crate::peak_list::PeakList;
 use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
@@ -15,6 +16,10 @@ pub struct NamedSpectrum {
     pub id: String,
     /// The spectrum's place among the file's MS2 entries, from 0.
     pub index: u32,
+    /// Its place among the spectra of all MS levels, from 0.
+    pub position: u64,
+    /// The instrument's number for it, if the file or the title gives one.
+    pub scan: Option<u64>,
     pub spectrum: Spectrum,
     pub acquisition: Acquisition,
 }
@@ -95,6 +100,14 @@ impl Record {
         }
     }
 
+    pub fn scan_number(&self) -> Option<u64> {
+        self.scan.or_else(|| scan_in(self.title.as_deref()?))
+    }
+
+    pub fn position_in_file(&self) -> u64 {
+        self.position.unwrap_or(self.index.into())
+    }
+
     pub fn sound_peptide(&self) -> Option<&Peptide> {
         self.peptide.as_ref()?.as_ref().ok()
     }
@@ -116,8 +129,9 @@ impl Record {
 
     pub fn into_query(mut self, format: Format) -> Result<NamedSpectrum, Finding> {
         let spectrum = self.take_spectrum(format)?;
-        let id = self.title.unwrap_or_else(|| format!("index={}", self.index));
-        Ok(NamedSpectrum { id, index: self.index, spectrum, acquisition: self.acquisition })
+        let (index, position, scan) = (self.index, self.position_in_file(), self.scan_number());
+        let id = self.title.unwrap_or_else(|| format!("index={index}"));
+        Ok(NamedSpectrum { id, index, position, scan, spectrum, acquisition: self.acquisition })
     }
 
     /// `warn` hears of an entry that is taken although its mass cannot be checked.

@@ -14,7 +14,7 @@ use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, library, request, 
 
 const QUERIES: u64 = 450;
 
-async fn spectramesh(mesh: &Path, folder: &Path, line: &str) -> Output {
+pub async fn spectramesh(mesh: &Path, folder: &Path, line: &str) -> Output {
     let mut command = tokio::process::Command::new(BINARY);
     command
         .args(line.split(' '))
@@ -26,7 +26,7 @@ async fn spectramesh(mesh: &Path, folder: &Path, line: &str) -> Output {
         .unwrap()
 }
 
-fn rows(path: &Path) -> Vec<HashMap<String, String>> {
+pub fn rows(path: &Path) -> Vec<HashMap<String, String>> {
     let table = fs::read_to_string(path).unwrap();
     let mut lines = table.lines().map(|line| line.split('\t').map(str::to_owned));
     let head: Vec<String> = lines.next().unwrap().collect();

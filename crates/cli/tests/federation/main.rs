@@ -14,6 +14,7 @@ mod lookup;
 mod one_client;
 mod out_of_time;
 mod outage;
+mod pin;
 mod real_data;
 mod refusals;
 mod routing;

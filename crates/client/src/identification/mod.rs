@@ -40,6 +40,9 @@ pub struct Scan {
     /// Which of the run's files, and its place among that file's MS2 spectra, both from 0.
     pub file: usize,
     pub place: u32,
+    /// Its place among the file's spectra of all MS levels, from 0, and the instrument's number for it.
+    pub position: u64,
+    pub number: Option<u64>,
     pub precursor_mz: f64,
     pub acquisition: Acquisition,
 }

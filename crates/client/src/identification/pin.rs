@@ -1,22 +1,22 @@
 //! Percolator's input, for rescoring with it or with mokapot.
 //!
 //! A spectrum and its decoy share `ScanNr` and `ExpMass`, by which those tools let them compete.
+//! Two files share scan numbers, so a column then names the file as well.
 
 use std::io::{self, Write};
+use std::path::{self, PathBuf};
 
 use api::PeptideMatch;
-use formats::Composition;
+use formats::{Composition, PinId, run_stem};
 use identify::neutral_mass;
 
-use super::Identification;
 use super::tsv::{Column, table};
+use super::{Identification, Scan};
 use crate::text::inert;
 
 struct Row<'a> {
-    /// The spectrum's place in the whole run, from 1.
-    number: usize,
+    scan: &'a Scan,
     id: &'a str,
-    precursor_mz: f64,
     found: &'a PeptideMatch,
     is_decoy: bool,
 }
@@ -26,37 +26,53 @@ fn word(text: &str) -> String {
     text.replace(|letter: char| letter.is_whitespace() || letter.is_control() || letter == '"', "_")
 }
 
+/// What `deposit` knows each file by: its name, or its whole path if another has that name too.
+fn run_names(files: &[PathBuf]) -> io::Result<Vec<String>> {
+    let stems = Vec::from_iter(files.iter().map(|file| run_stem(&file.to_string_lossy())));
+    let name = |(file, stem): (&PathBuf, &String)| {
+        if stems.iter().filter(|other| *other == stem).count() > 1 {
+            return Ok(path::absolute(file)?.to_string_lossy().into_owned());
+        }
+        Ok(file.file_name().unwrap_or_default().to_string_lossy().into_owned())
+    };
+    files.iter().zip(&stems).map(name).collect()
+}
+
 pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let mut rows = Vec::new();
-    for (spectrum, number) in run.spectra.iter().zip(1..) {
+    for spectrum in &run.spectra {
         let assessment = &spectrum.assessment;
         // Without a decoy to compete with, it would lower the estimated error.
         // A match of another mass has good features, and would be accepted although it is wrong.
         if assessment.winner.is_none() {
             continue;
         }
-        let (id, precursor_mz) = (spectrum.id.as_str(), spectrum.scan.precursor_mz);
+        let (scan, id) = (&spectrum.scan, spectrum.id.as_str());
         for (found, is_decoy) in [(&assessment.target, false), (&assessment.decoy, true)] {
-            rows.extend(found.iter().map(|found| Row {
-                number,
-                id,
-                precursor_mz,
-                found,
-                is_decoy,
-            }));
+            rows.extend(found.iter().map(|found| Row { scan, id, found, is_decoy }));
         }
     }
     let length = |row: &Row| Composition::of(&row.found.peptide).map_or(0, |it| it.sequence.len());
     // A decoy's match is a real peptide, which must not be taken for the same as a target's.
     let mark = |row: &Row| if row.is_decoy { "[Decoy]" } else { "" };
+    let names = run_names(&run.settings.files)?;
+    let id = |row: &Row| PinId {
+        run: names[row.scan.file].clone(),
+        file: row.scan.file + 1,
+        position: row.scan.position,
+        scan: row.scan.number,
+        decoy: row.is_decoy,
+        title: row.id.to_owned(),
+    };
     let columns: &[Column<Row>] = &[
-        ("SpecId", &|row| format!("{}{}", word(row.id), if row.is_decoy { "_decoy" } else { "" })),
+        ("SpecId", &|row| id(row).to_string()),
         ("Label", &|row| if row.is_decoy { "-1" } else { "1" }.to_owned()),
-        ("ScanNr", &|row| row.number.to_string()),
-        ("ExpMass", &|row| format!("{:.5}", neutral_mass(row.precursor_mz, row.found.charge))),
+        ("ScanNr", &|row| row.scan.number.unwrap_or(row.scan.position + 1).to_string()),
+        ("ExpMass", &|row| format!("{:.5}", neutral_mass(row.scan.precursor_mz, row.found.charge))),
         ("CalcMass", &|row| {
             format!("{:.5}", neutral_mass(row.found.calculated_mz, row.found.charge))
         }),
+        ("FileName", &|row| word(&names[row.scan.file])),
         ("margin", &|row| row.found.margin.to_string()),
         ("evidence", &|row| row.found.evidence.to_string()),
         ("cosine", &|row| row.found.score.to_string()),
@@ -74,5 +90,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
             proteins => Vec::from_iter(proteins.into_iter().map(word)).join("\t"),
         }),
     ];
-    table(out, ["", ""], columns, rows)
+    // Percolator before 3.6 takes this column for a feature.
+    let wanted = columns.iter().filter(|(name, _)| *name != "FileName" || names.len() > 1);
+    table(out, ["", ""], &Vec::from_iter(wanted.copied()), rows)
 }

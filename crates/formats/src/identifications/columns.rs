@@ -27,6 +27,7 @@ const MODIFIED_PEPTIDE: [&str; 6] = [
     "modifiedpeptide",
 ];
 const PEPTIDE: [&str; 3] = ["peptide", "sequence", "seq"];
+const MODIFICATIONS: [&str; 3] = ["modifications", "modification", "mods"];
 const CHARGE: [&str; 3] = ["charge", "precursorcharge", "z"];
 const PRECURSOR: [&str; 6] =
     ["expmasstocharge", "precursormz", "observedmz", "spectrumprecursormz", "precursor", "mz"];
@@ -47,8 +48,8 @@ pub(super) enum Sites {
     Inline,
     MzTab(usize),
     FragPipe(usize),
-    /// Comet's modified peptide leaves out the fixed modifications, and this list has them all.
-    Comet(usize),
+    /// In any notation. Comet's modified peptide leaves out the fixed modifications, and its list has them all.
+    Other(usize),
 }
 
 pub(super) struct Columns {
@@ -66,6 +67,8 @@ pub(super) struct Columns {
     pub percolator_id: Option<usize>,
     /// Percolator's input, in which only the id may give the rank.
     pub is_pin: bool,
+    /// In the PIN of `spectramesh identify`, it decides between a spectrum's target and its decoy.
+    pub evidence: Option<usize>,
     pub rank: Option<usize>,
     pub decoy: Option<usize>,
     /// Percolator's: 1 for a target, -1 for a decoy.
@@ -99,18 +102,24 @@ impl Columns {
         let (peptide, sites) = match (one("assignedmodifications"), any(&MODIFIED_PEPTIDE)) {
             (Some(list), _) => (any(&PEPTIDE), Sites::FragPipe(list)),
             (None, None) if one("spectraref").is_some() => {
-                (any(&PEPTIDE), one("modifications").map_or(Sites::Inline, Sites::MzTab))
+                (any(&PEPTIDE), any(&MODIFICATIONS).map_or(Sites::Inline, Sites::MzTab))
             }
             (None, modified) => (
                 modified.or(any(&PEPTIDE)),
-                one("modifications").map_or(Sites::Inline, Sites::Comet),
+                any(&MODIFICATIONS).map_or(Sites::Inline, Sites::Other),
             ),
         };
         let q_value = any(&Q_VALUE).or(q_value_score.and_then(one));
+        let is_our_pin =
+            ["specid", "margin", "evidence", "cosinerank"].iter().all(|name| one(name).is_some());
         let scores = names.iter().enumerate().filter_map(|(column, name)| {
             // FragPipe has dropped "PeptideProphet" from this column's name.
             let is_prophets = name == "probability" && matches!(sites, Sites::FragPipe(_));
-            let name = if is_prophets { "peptideprophetprobability" } else { name };
+            let name = match name.as_str() {
+                _ if is_prophets => "peptideprophetprobability",
+                "margin" if is_our_pin => "spectrameshmargin",
+                name => name,
+            };
             Some((column, ScoreKind::named(name)?))
         });
         Ok(Self {
@@ -122,10 +131,11 @@ impl Columns {
             charge: any(&CHARGE),
             precursor_mz: any(&PRECURSOR),
             q_value: q_value.or_else(|| names.iter().position(|name| is_match_q_value(name))),
-            neutral_mass: any(&["expneutralmass"]),
+            neutral_mass: one("expneutralmass").or(one("expmass").filter(|_| is_our_pin)),
             score: scores.min_by_key(|&(_, kind)| kind),
             percolator_id: any(&["psmid", "specid"]),
             is_pin: ["specid", "label", "scannr"].iter().all(|name| one(name).is_some()),
+            evidence: one("evidence").filter(|_| is_our_pin),
             rank: any(&["rank", "optglobalrank", "num", "hitrank"]),
             decoy: any(&DECOY),
             label: one("label"),

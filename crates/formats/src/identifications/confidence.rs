@@ -34,10 +34,16 @@ enum Scale {
     Probability,
     LowIsGood,
     HighIsGood,
+    /// That of `spectramesh identify`, where high is good and every spectrum has met a decoy.
+    Margin,
 }
 
+/// These are the `identify` crate's, so that its PIN gives the matches that it calls identified.
+const WRONG_TARGETS_PER_DECOY_BY_MARGIN: f64 = 2.0;
+const CONFIDENT_MARGIN: f64 = 0.3;
+
 /// By folded name, in order of preference. Only scores whose direction is certain are here.
-const SCORES: [(&[&str], Scale); 7] = [
+const SCORES: [(&[&str], Scale); 8] = [
     (&["interprophetprobability", "iprophetprobability"], Scale::Probability),
     (&["peptideprophetprobability"], Scale::Probability),
     (&["specevalue", "msgfspecevalue"], Scale::LowIsGood),
@@ -58,6 +64,7 @@ const SCORES: [(&[&str], Scale); 7] = [
     (&["hyperscore", "lnhyperscore", "xtandemhyperscore"], Scale::HighIsGood),
     (&["xcorr", "xcorrscore", "cometxcorr", "sequestxcorr"], Scale::HighIsGood),
     (&["ionscore", "mascotscore", "mvh", "myrimatchmvh", "amandaamandascore"], Scale::HighIsGood),
+    (&["spectrameshmargin"], Scale::Margin),
 ];
 
 /// A place in [`SCORES`].
@@ -72,6 +79,13 @@ pub(super) struct Score {
     loss: f64,
 }
 
+impl Score {
+    /// Whether the engine itself believes no match of this score, whatever its q-value.
+    pub fn is_too_weak(self) -> bool {
+        SCORES[self.kind.0].1 == Scale::Margin && -self.loss < CONFIDENT_MARGIN
+    }
+}
+
 impl ScoreKind {
     pub fn named(folded: &str) -> Option<Self> {
         SCORES.iter().position(|(names, _)| names.contains(&folded)).map(Self)
@@ -83,7 +97,7 @@ impl ScoreKind {
             // PeptideProphet writes a negative number where its model failed.
             Scale::Probability => 1.0 - if (0.0..=1.0).contains(&value) { value } else { 0.0 },
             Scale::LowIsGood => value,
-            Scale::HighIsGood => -value,
+            Scale::HighIsGood | Scale::Margin => -value,
         };
         Some(Score { kind: self, loss })
     }
@@ -97,6 +111,7 @@ pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
     let ranked = winners(matches, kind);
     let confidence = match SCORES[kind.0].1 {
         Scale::Probability => Confidence::Probabilities,
+        Scale::Margin => Confidence::Decoys,
         _ if ranked.iter().any(|&(_, place)| matches[place].decoy) => Confidence::Decoys,
         _ => return Confidence::Unknown,
     };
@@ -115,7 +130,11 @@ pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
         (targets, decoys) = (targets + tied_targets, decoys + tied_decoys);
         expected_wrong += tied_targets * tie[0].0;
         // Without the added decoy, the rate of a short list would be too low.
-        let wrong = if confidence == Confidence::Decoys { decoys + 1.0 } else { expected_wrong };
+        let wrong = match SCORES[kind.0].1 {
+            Scale::Probability => expected_wrong,
+            Scale::Margin => WRONG_TARGETS_PER_DECOY_BY_MARGIN * decoys + 1.0,
+            Scale::LowIsGood | Scale::HighIsGood => decoys + 1.0,
+        };
         rates.push((tie, if targets > 0.0 { wrong / targets } else { 1.0 }));
     }
     let mut q_value = 1.0;

@@ -2,19 +2,25 @@
 
 mod columns;
 mod confidence;
+mod locate;
 mod mzidentml;
 mod pepxml;
+mod pin_id;
 mod reference;
+mod runs;
 mod table;
 mod tsv;
 
 use std::collections::HashMap;
-use std::io::Read;
+use std::io::{Read, Seek};
 
 pub use self::confidence::Confidence;
-use self::reference::{Reference, scan_in};
-use self::table::{Match, Table};
-pub use self::table::{Summary, run_stem};
+use self::locate::{Location, locate};
+pub use self::pin_id::PinId;
+pub(crate) use self::reference::scan_in;
+pub use self::runs::run_stem;
+pub use self::table::Summary;
+use self::table::{Match, RunRows, Table};
 use crate::advice;
 use crate::fields::Charge;
 use crate::format::{contains, first_text, recognise};
@@ -24,12 +30,6 @@ use crate::reader::Records;
 use crate::record::{LibraryItem, PeptideRules, Record};
 use crate::text::excerpt;
 use crate::xml::Elements;
-
-/// Leaves room for an engine's correction by three isotopes.
-const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
-/// A place in the file says little, so the precursors must then be the same but for isotopes.
-const SAME_PRECURSOR_MZ: f64 = 0.03;
-const ISOTOPE_STEP: f64 = 1.003_35;
 
 /// Why a file of identifications is refused. None is used in part, since q-values may depend on all of it.
 struct Stop(String);
@@ -52,7 +52,7 @@ impl From<Fault> for Stop {
 /// let table = "scan\tpeptide\tcharge\tq-value\n7\tPEPK\t2\t0.001\n8\tPEPR\t2\t0.2\n";
 /// let run = "BEGIN IONS\nSCANS=7\nPEPMASS=235.6\n244.17 80\nEND IONS\n";
 /// let passing = spectramesh_formats::Identifications::read(table.as_bytes(), "psms.tsv", Some(0.01))?;
-/// assert_eq!(passing.annotate(run.as_bytes(), "run.mgf")?.flatten().count(), 1);
+/// assert_eq!(passing.annotate(std::io::Cursor::new(run), "run.mgf")?.flatten().count(), 1);
 /// # Ok::<(), spectramesh_formats::FileError>(())
 /// ```
 #[derive(Clone)]
@@ -79,28 +79,31 @@ impl Identifications {
         &self.table.summary
     }
 
-    /// Streams the run's identified spectra. Where the table covers several runs, `run_name` picks one.
+    /// Streams the run's identified spectra, after a first pass that finds them. Where the table
+    /// covers several runs, `run_path` picks one: by its name, and then by its folders.
     pub fn annotate<'a>(
         self,
-        run: impl Read + Send + 'a,
-        run_name: &str,
+        mut run: impl Read + Seek + Send + 'a,
+        run_path: &str,
     ) -> Result<AnnotatedRun<'a>, FileError> {
-        let matches = self.table.into_run(run_name);
-        let matches = matches
-            .map_err(|reason| FileError::Identifications { file: self.file.clone(), reason })?;
-        let mut places: HashMap<Reference, Vec<usize>> = HashMap::new();
-        for (place, row) in matches.iter().enumerate() {
-            for reference in &row.references {
-                places.entry(reference.clone()).or_default().push(place);
+        let run_name = run_path.rsplit('/').next().unwrap_or(run_path);
+        let rows = self.table.into_run(run_path);
+        let RunRows { matches, is_declared_twice } =
+            rows.map_err(|reason| FileError::Identifications { file: self.file.clone(), reason })?;
+        let records = Records::open(&mut run, run_name)?.flatten();
+        let locations = locate(&matches, records, is_declared_twice);
+        run.rewind().map_err(|error| FileError::unreadable(run_name, Fault::from_io(&error)))?;
+
+        let (mut located, mut unlocated) = (HashMap::<u32, Vec<Match>>::new(), Vec::new());
+        for (row, location) in matches.into_iter().zip(locations) {
+            match location {
+                Location::Entry(index) => located.entry(index).or_default().push(row),
+                Location::Absent | Location::Ambiguous => unlocated.push((row, location)),
             }
         }
-        Ok(AnnotatedRun {
-            records: Records::open(run, run_name)?,
-            table_file: self.file,
-            unclaimed: matches.into_iter().map(Some).collect(),
-            places,
-            unidentified: 0,
-        })
+        unlocated.reverse();
+        let records = Records::open(run, run_name)?;
+        Ok(AnnotatedRun { records, table_file: self.file, located, unlocated, unidentified: 0 })
     }
 }
 
@@ -128,9 +131,10 @@ fn read_table(mut lines: Lines<'_>, name: &str, max_q: Option<f64>) -> Result<Ta
 pub struct AnnotatedRun<'a> {
     records: Records<'a>,
     table_file: String,
-    unclaimed: Vec<Option<Match>>,
-    /// Places in `unclaimed`.
-    places: HashMap<Reference, Vec<usize>>,
+    /// By the index of their spectrum.
+    located: HashMap<u32, Vec<Match>>,
+    /// The last comes first.
+    unlocated: Vec<(Match, Location)>,
     unidentified: u64,
 }
 
@@ -145,32 +149,13 @@ impl AnnotatedRun<'_> {
         self.unidentified
     }
 
-    /// Takes the rows that speak of this spectrum, by the surest reference that any of them has.
-    fn claim(&mut self, record: &Record) -> Vec<Match> {
-        let title = record.title.as_deref();
-        let scan = record.scan.or(title.and_then(scan_in));
-        let position = record.position.unwrap_or(record.index.into());
-        let references = [
-            title.map(|title| Reference::Title(title.to_owned())),
-            Some(scan.map_or(Reference::Ordinal(position + 1), Reference::Scan)),
-            Some(Reference::Position(position)),
-        ];
-        for reference in references.into_iter().flatten() {
-            let places = self.places.get(&reference).into_iter().flatten();
-            let fits = |row: &mut Match| agrees(row, record, &reference);
-            let rows: Vec<Match> =
-                places.filter_map(|&place| self.unclaimed[place].take_if(fits)).collect();
-            if !rows.is_empty() {
-                return rows;
-            }
-        }
-        Vec::new()
-    }
-
     fn next_orphan(&mut self) -> Option<Problem> {
-        let row = std::iter::from_fn(|| self.unclaimed.pop()).flatten().next()?;
-        let fault =
-            Fault::Orphan { spectrum: excerpt(&row.spectrum), run: self.records.file.clone() };
+        let (row, location) = self.unlocated.pop()?;
+        let (spectrum, run) = (excerpt(&row.spectrum), self.records.file.clone());
+        let fault = match location {
+            Location::Ambiguous => Fault::SeveralSpectra { spectrum, run },
+            _ => Fault::Orphan { spectrum, run },
+        };
         Some(Finding::between_entries(fault, row.line).in_file(&self.table_file))
     }
 }
@@ -183,8 +168,7 @@ impl Iterator for AnnotatedRun<'_> {
             match self.records.next() {
                 None => return self.next_orphan().map(Err),
                 Some(Ok(mut record)) => {
-                    let rows = self.claim(&record);
-                    if !rows.is_empty() {
+                    if let Some(rows) = self.located.remove(&record.index) {
                         identify(&mut record, rows);
                         break self.records.library_item(record);
                     }
@@ -193,33 +177,13 @@ impl Iterator for AnnotatedRun<'_> {
                 Some(Err(finding)) => {
                     // The spectra that were not reached explain the rows that are left.
                     if finding.fault.ends_reading() {
-                        self.unclaimed.clear();
+                        self.unlocated.clear();
                     }
                     break Err(finding);
                 }
             }
         };
         Some(item.map_err(|finding| finding.in_file(&self.records.file)))
-    }
-}
-
-/// Every run has a scan 17. A table from another run must not put its peptides on this one's spectra.
-fn agrees(row: &Match, record: &Record, reference: &Reference) -> bool {
-    let precursors = row.precursor_mz.zip(record.precursor_mz);
-    let charges_differ = row.charge.known().is_some()
-        && record.charge.known().is_some()
-        && row.charge.and(record.charge) == Charge::Several;
-    let differs_by = |limit: &dyn Fn(f64) -> bool| precursors.map(|(a, b)| limit((a - b).abs()));
-    let is_near = differs_by(&|difference| difference <= MAX_PRECURSOR_DISAGREEMENT);
-    let step = ISOTOPE_STEP / f64::from(row.charge.or(record.charge).known().unwrap_or(1));
-    let is_same = differs_by(&|difference| {
-        (0..=3).any(|steps| (difference - f64::from(steps) * step).abs() <= SAME_PRECURSOR_MZ)
-    });
-    match reference {
-        Reference::Title(_) => is_near != Some(false),
-        Reference::Scan(_) => is_near != Some(false) && !charges_differ,
-        Reference::Position(_) => is_same != Some(false) && !charges_differ,
-        Reference::Ordinal(_) => is_same == Some(true) && !charges_differ,
     }
 }
 

@@ -4,7 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use super::Stop;
 use super::reference::{Numbers, Reference, references};
-use super::table::{Match, Table, is_decoy_protein, run_stem};
+use super::runs::run_path;
+use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::Charge;
 use crate::peptide::{self, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
@@ -68,9 +69,9 @@ impl File {
             ("PeptideEvidenceRef", Some(item)) => item
                 .add_evidence(self.decoy_evidence.contains(&*element.text("peptideEvidence_ref")?)),
             ("SpectraData", _) => {
-                let run = run_stem(&element.text("location")?.replace("%20", " "));
+                let run = run_path(&element.text("location")?.replace("%20", " "));
                 let id = element.text("id")?;
-                table.add_run(&run)?;
+                table.declare_run(&run)?;
                 table.reserve(size_of::<(String, String)>() + id.len() + run.len())?;
                 self.runs.insert(id.into(), run);
             }

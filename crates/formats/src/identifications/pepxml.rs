@@ -2,7 +2,8 @@
 
 use super::Stop;
 use super::reference::{Numbers, Reference, references};
-use super::table::{Match, Table, is_decoy_protein, run_stem};
+use super::runs::run_path;
+use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
@@ -24,8 +25,8 @@ pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), 
             Step::Open(element) => match (element.name(), &mut hit) {
                 (_, Some(hit)) => hit.open_element(&element, &search)?,
                 ("msms_run_summary", _) => {
-                    let run = run_stem(&element.text("base_name")?);
-                    table.add_run(&run)?;
+                    let run = run_path(&element.text("base_name")?);
+                    table.declare_run(&run)?;
                     search = Search { run, ..Search::default() };
                 }
                 ("spectrum_query", _) => query = read_query(&element, &search.run)?,

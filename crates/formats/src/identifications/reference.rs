@@ -40,7 +40,7 @@ pub(super) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
 }
 
 /// The scan number in a native id, a USI, `run.17.17.2`, or Percolator's `run_17_2_1`.
-pub(super) fn scan_in(title: &str) -> Option<u64> {
+pub(crate) fn scan_in(title: &str) -> Option<u64> {
     let labelled = ["scan=", "scanId=", ":scan:"].iter().find_map(|label| title.split_once(label));
     if let Some((_, rest)) = labelled {
         return leading_integer(rest);
@@ -56,6 +56,14 @@ pub(super) fn scan_in(title: &str) -> Option<u64> {
         (None, &[.., scan, Some(1..=9), Some(1)]) => scan,
         _ => None,
     }
+}
+
+/// The run in a title such as `run.17.17.2`.
+pub(super) fn run_in(title: &str) -> Option<&str> {
+    let name = title.split(' ').next()?;
+    let mut parts = name.strip_suffix(".dta").unwrap_or(name).rsplitn(4, '.');
+    let (_charge, last, first) = (parts.next()?, parts.next()?, parts.next()?);
+    parts.next().filter(|_| first.parse::<u64>().is_ok() && last.parse::<u64>().is_ok())
 }
 
 /// What engines put into Percolator's ids: `run_17_2_1`, or MSFragger's `run.17.17.2_1`.

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use super::columns::{fold, is_match_q_value};
 use super::confidence::{self, Confidence, Score, ScoreKind};
 use super::reference::Reference;
+use super::runs;
 use crate::fields::{self, Charge};
 use crate::peptide::{Peptide, PeptideError};
-use crate::text::excerpt;
 
 /// The rows stay in memory while the run streams by. This is room for about two million.
 const MAX_KEPT_BYTES: usize = 1 << 30;
@@ -17,6 +17,7 @@ const MAX_RUNS: usize = 100_000;
 #[derive(Clone)]
 pub(super) struct Match {
     pub line: Option<u64>,
+    /// As [`runs::run_path`] gives it.
     pub run: String,
     pub spectrum: String,
     pub references: Vec<Reference>,
@@ -73,7 +74,7 @@ impl Match {
 pub struct Summary {
     /// `mztab`, `tsv`, `pin`, `pepxml` or `mzidentml`.
     pub format: &'static str,
-    /// As [`run_stem`] gives them. It is empty where the file names none.
+    /// As [`run_stem`](crate::run_stem) gives them. It is empty where the file names none.
     pub runs: BTreeSet<String>,
     pub confidence: Confidence,
     /// First-ranked matches, decoys included.
@@ -90,8 +91,18 @@ pub struct Summary {
 pub(super) struct Table {
     pub summary: Summary,
     max_q: Option<f64>,
+    run_paths: BTreeSet<String>,
+    /// Declared more than once: as two searches of one run, or as two runs that share a name.
+    repeated_runs: BTreeSet<String>,
     matches: Vec<Match>,
     kept_bytes: usize,
+}
+
+/// The passing rows of one run.
+pub(super) struct RunRows {
+    pub matches: Vec<Match>,
+    /// Some of the rows may then be of another run of the same name.
+    pub is_declared_twice: bool,
 }
 
 impl Table {
@@ -106,7 +117,8 @@ impl Table {
             rejected: 0,
             lowest_q: None,
         };
-        Self { summary, max_q, matches: Vec::new(), kept_bytes: 0 }
+        let (run_paths, repeated_runs) = Default::default();
+        Self { summary, max_q, run_paths, repeated_runs, matches: Vec::new(), kept_bytes: 0 }
     }
 
     pub fn needs_q_values(&self) -> bool {
@@ -116,18 +128,28 @@ impl Table {
     /// Accounts for memory that a reader keeps until the end of the file.
     pub fn reserve(&mut self, bytes: usize) -> Result<(), String> {
         self.kept_bytes += bytes;
-        if self.kept_bytes > MAX_KEPT_BYTES || self.summary.runs.len() > MAX_RUNS {
+        if self.kept_bytes > MAX_KEPT_BYTES || self.run_paths.len() > MAX_RUNS {
             return Err("the table is too large; split it by run".into());
         }
         Ok(())
     }
 
+    /// For a file that names the run in each row.
     pub fn add_run(&mut self, run: &str) -> Result<(), String> {
-        if run.is_empty() || self.summary.runs.contains(run) {
+        if run.is_empty() || self.run_paths.contains(run) {
             return Ok(());
         }
-        self.summary.runs.insert(run.to_owned());
-        self.reserve(run.len())
+        self.run_paths.insert(run.to_owned());
+        self.summary.runs.insert(runs::stem_of(run).to_owned());
+        self.reserve(3 * run.len())
+    }
+
+    /// For a file that declares each of its runs once.
+    pub fn declare_run(&mut self, run: &str) -> Result<(), String> {
+        if self.run_paths.contains(run) {
+            self.repeated_runs.insert(run.to_owned());
+        }
+        self.add_run(run)
     }
 
     pub fn add(&mut self, row: Match) -> Result<(), String> {
@@ -164,20 +186,14 @@ impl Table {
         Ok(self)
     }
 
-    /// The passing rows of one run, last first. A table of a single run fits a file of any name.
-    pub fn into_run(mut self, run_name: &str) -> Result<Vec<Match>, String> {
-        if self.summary.runs.len() > 1 {
-            let run = run_stem(run_name);
-            if !self.summary.runs.contains(&run) {
-                let runs = excerpt(Vec::from_iter(self.summary.runs).join(", "));
-                return Err(format!(
-                    "none of its runs ({runs}) is \"{run}\"; give the run the name it was searched under"
-                ));
-            }
+    /// A table of a single run fits a file of any name.
+    pub fn into_run(mut self, file: &str) -> Result<RunRows, String> {
+        if self.run_paths.len() > 1 {
+            let run = runs::choose(&self.run_paths, file)?;
             self.matches.retain(|row| row.run == run);
+            self.repeated_runs.retain(|repeated| repeated == run);
         }
-        self.matches.reverse();
-        Ok(self.matches)
+        Ok(RunRows { matches: self.matches, is_declared_twice: !self.repeated_runs.is_empty() })
     }
 }
 
@@ -187,18 +203,6 @@ impl Summary {
             self.lowest_q = Some(self.lowest_q.map_or(q_value, |lowest| lowest.min(q_value)));
         }
     }
-}
-
-/// `C:\data\Run7.mzML.gz` and `Run7.raw` are the run `run7`.
-pub fn run_stem(path: &str) -> String {
-    let name = path.trim_end_matches(['/', '\\']).rsplit(['/', '\\']).next().unwrap_or(path);
-    let name = name.to_ascii_lowercase();
-    let endings =
-        [".gz", ".mzml", ".mgf", ".raw", ".mzxml", ".d", ".wiff", ".pep.xml", ".pepxml", ".pin"];
-    let stem = endings
-        .iter()
-        .fold(name.as_str(), |name, ending| name.strip_suffix(ending).unwrap_or(name));
-    stem.strip_prefix("interact-").unwrap_or(stem).to_owned()
 }
 
 /// Databases mark their decoys in more ways than spectral libraries do.

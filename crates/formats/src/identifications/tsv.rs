@@ -4,8 +4,11 @@ use std::collections::HashMap;
 
 use super::Stop;
 use super::columns::{Columns, Sites, fold, is_match_q_value};
+use super::confidence::Score;
+use super::pin_id::PinId;
 use super::reference::{PercolatorId, references};
-use super::table::{Match, Table, is_decoy_protein, run_stem};
+use super::runs::run_path;
+use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::{self, Charge};
 use crate::lines::{Line, Lines};
 use crate::peptide::{PROTON, Peptide, PeptideError, SiteList};
@@ -20,10 +23,12 @@ pub(super) fn read(mut lines: Lines<'_>, table: &mut Table) -> Result<(), Stop> 
         only_run: String::new(),
         run_locations: HashMap::new(),
         q_value_score: None,
+        contender: None,
     };
     while let Some(line) = lines.next().map_err(|stop| stop.fault)? {
         reader.read(&line).map_err(|reason| format!("line {}: {reason}", line.number))?;
     }
+    reader.contender.take().map_or(Ok(()), |(_, row)| reader.table.add(row))?;
     let missing = "there is no table of matches; give pepXML, mzIdentML, mzTab with a PSM \
                    section, or TSV";
     reader.columns.map(drop).ok_or_else(|| missing.to_owned().into())
@@ -38,6 +43,8 @@ struct TableReader<'a> {
     /// mzTab's `ms_run[1]`, and the file that it stands for.
     run_locations: HashMap<String, String>,
     q_value_score: Option<String>,
+    /// The last row of our own PIN, with its evidence. Its decoy may follow.
+    contender: Option<(f64, Match)>,
 }
 
 impl TableReader<'_> {
@@ -50,7 +57,7 @@ impl TableReader<'_> {
             ("PSM", true) => self.read_row(&cells, line)?,
             _ if self.is_mztab => {}
             (first, false) if first.starts_with("CometVersion") => {
-                self.only_run = run_stem(cells.get(1).unwrap_or(&""));
+                self.only_run = run_path(cells.get(1).unwrap_or(&""));
             }
             // A remark before the header, or the features' weights after a PIN's.
             (_, false) if cells.len() == 1 => {}
@@ -67,7 +74,9 @@ impl TableReader<'_> {
         let ["MTD", key, value, ..] = cells else { return Ok(()) };
         if let Some(run) = key.strip_suffix("-location") {
             self.table.reserve(size_of::<(String, String)>() + key.len() + value.len())?;
-            self.run_locations.insert(run.to_owned(), run_stem(&value.replace("%20", " ")));
+            let path = run_path(&value.replace("%20", " "));
+            self.table.declare_run(&path)?;
+            self.run_locations.insert(run.to_owned(), path);
         } else if key.starts_with("psm_search_engine_score") && is_match_q_value(&fold(value)) {
             self.q_value_score.get_or_insert(fold(&key["psm_".len()..]));
         }
@@ -92,8 +101,14 @@ impl TableReader<'_> {
             return Err(Fault::CutOff.to_string());
         }
         let row = Row { cells, columns };
-        let (run, spectrum) = row.spectrum(&self.run_locations);
-        let run = run.unwrap_or_else(|| self.only_run.clone());
+        let (run, spectrum, references) = match row.pin_id() {
+            Some(id) => (run_path(&id.run), format!("index={}", id.position), id.references()),
+            None => {
+                let (run, spectrum) = row.spectrum(&self.run_locations);
+                let run = run.unwrap_or_else(|| self.only_run.clone());
+                (run, spectrum.to_owned(), references(spectrum, columns.spectrum.1))
+            }
+        };
         self.table.add_run(&run)?;
         let q_value = row.q_value().map_err(|fault| fault.to_string())?;
         let Some(notation) = row.cell(Some(columns.peptide)) else { return Ok(()) };
@@ -103,20 +118,39 @@ impl TableReader<'_> {
         let peptide = row.peptide(notation);
         let in_notation = peptide.as_ref().ok().and_then(Peptide::charge).map(Charge::One);
         let charge = row.charge().map_err(|fault| fault.to_string())?;
-        self.table.add(Match {
+        let score = columns.score.and_then(|(column, kind)| kind.read(row.cell(Some(column))?));
+        let found = Match {
             line: Some(line.number),
             run,
-            spectrum: spectrum.to_owned(),
-            references: references(spectrum, columns.spectrum.1),
+            spectrum,
+            references,
             notation: notation.to_owned(),
             peptide,
             charge: charge.or(in_notation.unwrap_or_default()),
             precursor_mz: row.precursor_mz(charge),
             q_value,
-            score: columns.score.and_then(|(column, kind)| kind.read(row.cell(Some(column))?)),
+            score,
             decoy: row.is_decoy(),
-            rejected: false,
-        })
+            rejected: score.is_some_and(Score::is_too_weak),
+        };
+        match row.cell(columns.evidence).and_then(|evidence| evidence.parse().ok()) {
+            Some(evidence) => self.compete(evidence, found),
+            None => self.table.add(found),
+        }
+    }
+
+    /// Keeps the one of a target and its decoy that has more evidence. A tie is the decoy's.
+    fn compete(&mut self, evidence: f64, row: Match) -> Result<(), String> {
+        match self.contender.take() {
+            Some((rivals, rival)) if (&rival.run, &rival.spectrum) == (&row.run, &row.spectrum) => {
+                let wins = (evidence, row.decoy) > (rivals, rival.decoy);
+                self.table.add(if wins { row } else { rival })
+            }
+            alone => {
+                self.contender = Some((evidence, row));
+                alone.map_or(Ok(()), |(_, row)| self.table.add(row))
+            }
+        }
     }
 }
 
@@ -146,17 +180,23 @@ impl<'a> Row<'a> {
             _ if matches!(self.columns.sites, Sites::FragPipe(_))
                 && let Some(run) = named.rsplitn(4, '.').nth(3) =>
             {
-                (Some(run_stem(run)), named)
+                (Some(run_path(run)), named)
             }
             _ => {
                 let run = self.cell(self.columns.run).or_else(|| self.percolator_id()?.run);
-                (run.map(run_stem), named)
+                (run.map(run_path), named)
             }
         }
     }
 
+    fn pin_id(&self) -> Option<PinId> {
+        PinId::parse(self.cell(self.columns.percolator_id)?)
+    }
+
+    /// Our own ids end in a title, which may look like one of these.
     fn percolator_id(&self) -> Option<PercolatorId<'a>> {
         PercolatorId::parse(self.cell(self.columns.percolator_id)?)
+            .filter(|_| self.pin_id().is_none())
     }
 
     /// Percolator's results have ranked the matches anew, but keep the engine's ids.
@@ -176,18 +216,17 @@ impl<'a> Row<'a> {
         value(self.columns.precursor_mz).or_else(|| Some(from_mass()? + PROTON))
     }
 
-    /// A row without a q-value passes no cut.
+    /// A row without a q-value passes no cut. Tools write -1 where they have none.
     fn q_value(&self) -> Result<Option<f64>, Fault> {
         let text = self.cell(self.columns.q_value);
-        text.map(|text| fields::number("the q-value", text.as_bytes())).transpose()
+        let q_value =
+            text.map(|text| fields::number("the q-value", text.as_bytes())).transpose()?;
+        Ok(q_value.filter(|&q_value| q_value >= 0.0))
     }
 
     fn peptide(&self, notation: &str) -> Result<Peptide, PeptideError> {
         let list = |column| self.cell(Some(column)).unwrap_or_default();
         match self.columns.sites {
-            Sites::Comet(column) if SiteList::is_comets(list(column)) => {
-                Peptide::with_sites(notation, SiteList::Comet(list(column)))
-            }
             // MSFragger puts the charge before the next residue: `K.PEPK2.A`.
             Sites::Inline if self.columns.percolator_id.is_some() => match notation.as_bytes() {
                 [.., b'A'..=b'Z' | b']', b'1'..=b'9', b'.', b'A'..=b'Z' | b'-'] => {
@@ -195,21 +234,37 @@ impl<'a> Row<'a> {
                 }
                 _ => Peptide::parse(notation),
             },
-            Sites::Inline | Sites::Comet(_) => Peptide::parse(notation),
-            Sites::MzTab(column) => Peptide::with_sites(notation, SiteList::Pride(list(column))),
+            Sites::Inline => Peptide::parse(notation),
+            Sites::MzTab(column) if SiteList::is_prides(list(column)) => {
+                Peptide::with_sites(notation, SiteList::Pride(list(column)))
+            }
+            Sites::MzTab(column) | Sites::Other(column) => {
+                Peptide::with_any_list(notation, list(column))
+            }
             Sites::FragPipe(column) => {
                 Peptide::with_sites(notation, SiteList::FragPipe(list(column)))
             }
         }
     }
 
+    /// A column of these names may hold something else, such as isotope labels. The proteins then decide.
     fn is_decoy(&self) -> bool {
-        let cell = |column| self.cell(column).map(str::as_bytes);
-        match (cell(self.columns.decoy), cell(self.columns.label)) {
-            (Some(mark), _) => fields::is_yes(mark) || mark == b"D",
-            (None, Some(label)) => label == b"-1" || fields::is(label, "false"),
-            (None, None) => self.has_only_decoy_proteins(),
-        }
+        let is_one_of =
+            |cell: &str, words: &[&str]| words.iter().any(|it| fields::is(cell.as_bytes(), it));
+        let read = |column, decoy: &[&str], target: &[&str]| {
+            let cell =
+                self.cell(column).filter(|it| is_one_of(it, decoy) || is_one_of(it, target))?;
+            Some(is_one_of(cell, decoy))
+        };
+        let by_mark = read(
+            self.columns.decoy,
+            &["1", "true", "yes", "y", "+", "decoy", "d"],
+            &["0", "false", "no", "n", "target", "t", "c"],
+        );
+        let by_label =
+            read(self.columns.label, &["-1", "false", "decoy"], &["1", "+1", "true", "target"]);
+        let by_id = self.pin_id().map(|id| id.decoy);
+        by_mark.max(by_label).max(by_id).unwrap_or_else(|| self.has_only_decoy_proteins())
     }
 
     /// Percolator's list runs on past the last column.

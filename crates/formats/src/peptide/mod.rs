@@ -22,6 +22,7 @@ pub(crate) use self::modification::{mass_of, shift};
 pub(crate) use self::notation::alternatives;
 pub(crate) use self::precursor::Mismatch;
 pub(crate) use self::site_list::SiteList;
+use crate::text::excerpt;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
 const WATER: f64 = 18.010_564_684;
@@ -40,6 +41,11 @@ pub enum PeptideError {
     Unexpected(String),
     #[error("the listed modification \"{0}\" does not fit its sequence")]
     Site(String),
+    #[error(
+        "the notation of its modifications, \"{0}\", is unknown; write them into the sequence, \
+         like PEM[Oxidation]K"
+    )]
+    UnknownList(String),
 }
 
 /// A peptide in canonical form.
@@ -69,6 +75,18 @@ impl Peptide {
         draft.finish()
     }
 
+    /// For a table's column of modifications, in whatever notation. Words that give no sites, such as
+    /// MaxQuant's `Oxidation (M)`, are passed over only if the sequence shows as many modifications.
+    pub(crate) fn with_any_list(text: &str, list: &str) -> Result<Self, PeptideError> {
+        let mut draft = notation::parse(text)?;
+        match SiteList::recognise(list, draft.modifications.is_empty()) {
+            Some(sites) => draft.add_listed(sites.parse(&draft.residues)?),
+            None if site_list::count_words(list) <= draft.modifications.len() => {}
+            None => return Err(PeptideError::UnknownList(excerpt(list))),
+        }
+        draft.finish()
+    }
+
     /// With these on every site of theirs that carries nothing yet.
     pub(crate) fn with_fixed(self, fixed: &[FixedModification]) -> Result<Self, PeptideError> {
         if fixed.is_empty() {
@@ -91,6 +109,17 @@ impl Peptide {
     /// The charge that the notation gave, as in `PEPK/2`.
     pub fn charge(&self) -> Option<u8> {
         self.charge
+    }
+
+    /// A sentence for each modification that Unimod does not explain, and that may be misspelt.
+    pub fn doubts(&self) -> Vec<String> {
+        let draft = notation::parse(&self.proforma);
+        let mut doubts = Vec::from_iter(
+            draft.iter().flat_map(|draft| &draft.modifications).filter_map(|(_, it)| it.doubt()),
+        );
+        doubts.sort();
+        doubts.dedup();
+        doubts
     }
 
     /// The neutral monoisotopic mass, less any modification whose mass is unknown.

@@ -26,6 +26,27 @@ impl Modification {
         matches!(self, Self::Known(_))
     }
 
+    /// Says that Unimod does not know it, and what may have been meant.
+    pub fn doubt(&self) -> Option<String> {
+        let (text, advice) = match self {
+            Self::Known(_) => return None,
+            Self::Shift(text) => {
+                (text, "Give its Unimod name, or its mass to three decimals.".into())
+            }
+            Self::Unknown(text) => (
+                text,
+                match unimod::nearest(text) {
+                    Some(known) => format!("Did you mean \"{}\"?", known.name),
+                    None => "Give its Unimod name.".into(),
+                },
+            ),
+        };
+        Some(format!(
+            "The modification \"{}\" is unknown, so it matches only the very same spelling. {advice}",
+            excerpt(text)
+        ))
+    }
+
     pub fn accession(&self) -> Option<u32> {
         if let Self::Known(known) = self { Some(known.accession) } else { None }
     }

@@ -20,11 +20,13 @@ pub(crate) enum SiteList<'a> {
     FragPipe(&'a str),
     /// Comet's and Crux's `1_V_42.010565_n,5_S_57.021464`, counting from 1. S is for static.
     Comet(&'a str),
+    /// Proteome Discoverer's `N-Term(Acetyl); M5(Oxidation)`, counting from 1.
+    Discoverer(&'a str),
     /// Positions from 1, with 0 for the N-terminus, and a name or a signed mass for each.
     Placed(&'a [(i64, String)]),
 }
 
-impl SiteList<'_> {
+impl<'a> SiteList<'a> {
     /// The position of a modification whose site is unknown.
     pub(crate) const UNLOCALISED: i64 = i64::MIN;
 
@@ -35,6 +37,7 @@ impl SiteList<'_> {
             | Self::MisspeltNist(list)
             | Self::Pride(list)
             | Self::FragPipe(list)
+            | Self::Discoverer(list)
             | Self::Comet(list) => list,
         };
         match (self, list.trim()) {
@@ -43,24 +46,56 @@ impl SiteList<'_> {
             (Self::Nist(_), list) => nist(list, residues, false),
             (Self::MisspeltNist(_), list) => nist(list, residues, true),
             // `USER03` is free for any use.
-            (Self::Pride(_), list) if !list.contains("MOD:") && !list.contains("Mod:") => {
-                Ok(Vec::new())
-            }
+            (Self::Pride(_), list) if !Self::is_prides(list) => Ok(Vec::new()),
             (Self::Pride(_), list) => {
                 super::alternatives(list).map(|item| pride(item, residues)).collect()
             }
             (Self::FragPipe(_), list) => {
                 list.split(',').map(|item| fragpipe(item.trim(), residues)).collect()
             }
+            (Self::Discoverer(_), list) => {
+                super::alternatives(list).map(|item| discoverer(item.trim(), residues)).collect()
+            }
             (_, list) => list.split(',').map(|item| comet(item.trim(), residues)).collect(),
         }
     }
 
-    /// Other engines have a column of the same name, with words in it and no sites.
-    pub(crate) fn is_comets(list: &str) -> bool {
-        let rest = list.trim_start_matches(|letter: char| letter.is_ascii_digit());
-        rest.len() < list.len() && matches!(rest.as_bytes(), [b'_', b'A'..=b'Z', b'_', ..])
+    pub(crate) fn is_prides(list: &str) -> bool {
+        list.contains("MOD:") || list.contains("Mod:")
     }
+
+    /// By its look. mzTab's list may place a modification elsewhere than a modified sequence does,
+    /// and so is taken only beside a bare one.
+    pub(super) fn recognise(list: &'a str, sequence_is_bare: bool) -> Option<Self> {
+        let shape = Vec::from_iter(list.bytes().take(16).map(|byte| match byte {
+            b'0'..=b'9' => b'0',
+            letter => letter,
+        }));
+        let digits = shape.iter().take_while(|&&byte| byte == b'0').count();
+        match (digits, &shape[digits..]) {
+            (1.., [b'_', b'A'..=b'Z', b'_', ..]) => Some(Self::Comet(list)),
+            (1.., [b'A'..=b'Z', b'(', b'0' | b'-' | b'+', ..])
+            | (0, [b'N' | b'C', b'-', b't', b'e', b'r', b'm', b'(', b'0' | b'-' | b'+', ..]) => {
+                Some(Self::FragPipe(list))
+            }
+            (0, [b'A'..=b'Z', b'0', b'(', ..] | [b'A'..=b'Z', b'0', b'0', b'(', ..])
+            | (0, [b'N' | b'C', b'-', b'T', b'e', b'r', b'm', b'(', ..]) => {
+                Some(Self::Discoverer(list))
+            }
+            (1.., [b'-' | b'[' | b'|', ..]) if sequence_is_bare && Self::is_prides(list) => {
+                Some(Self::Pride(list))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// How many modifications a list of an unknown notation names, at the least.
+pub(super) fn count_words(list: &str) -> usize {
+    let nothing = ["", "-", "0", "[]", "none", "n/a", "unmodified"];
+    let is_nothing =
+        |item: &&str| nothing.iter().any(|word| word.eq_ignore_ascii_case(item.trim()));
+    super::alternatives(list).filter(|item| !is_nothing(item)).count()
 }
 
 type Allows = fn(&Known, Place) -> bool;
@@ -138,16 +173,16 @@ fn nist(list: &str, residues: &[u8], misspelt: bool) -> Result<Vec<Placed>, Pept
 
     let mut placed: Vec<Placed> = Vec::new();
     for (site, (_, _, name)) in sites.into_iter().zip(entries) {
-        let (mut site, modification) = resolve(name, site, residues, Termini::Conflated)?;
-        // A label twice on a first lysine is once on its terminus.
-        let twice =
-            placed.iter().any(|(at, other)| *at == site && other.name() == modification.name());
-        if twice && site == Site::Residue(0) {
-            site = Site::NTerminus;
-        }
-        placed.push((site, modification));
+        add_once(&mut placed, resolve(name, site, residues, Termini::Conflated)?);
     }
     Ok(placed)
+}
+
+/// A label twice on a first lysine is once on its terminus.
+fn add_once(placed: &mut Vec<Placed>, (site, modification): Placed) {
+    let twice = placed.iter().any(|(at, other)| *at == site && other.name() == modification.name());
+    let site = if twice && site == Site::Residue(0) { Site::NTerminus } else { site };
+    placed.push((site, modification));
 }
 
 fn is_residue(letter: u8) -> bool {
@@ -206,6 +241,22 @@ fn fragpipe(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
     shift_at(mass, site.ok_or_else(|| misfit(item))?, residues)
 }
 
+/// The protein's terminus has a remark before its modification: `N-Term(Prot)(Acetyl)`.
+fn discoverer(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
+    let (position, name) =
+        item.strip_suffix(')').and_then(|item| item.split_once('(')).ok_or_else(|| misfit(item))?;
+    let site = match position {
+        "N-Term" => Some(Site::NTerminus),
+        "C-Term" => Some(Site::CTerminus),
+        _ => position.split_at_checked(1).and_then(|(letter, number)| {
+            let index = number.parse::<usize>().ok()?.checked_sub(1)?;
+            (residues.get(index) == letter.as_bytes().first()).then_some(Site::Residue(index))
+        }),
+    };
+    let name = name.strip_prefix("Prot)(").unwrap_or(name);
+    resolve(name, site.ok_or_else(|| misfit(item))?, residues, Termini::Distinct)
+}
+
 /// A last letter puts it on a terminus: a small one the peptide's, a capital the protein's.
 fn comet(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
     let (site, mass) = match item.split('_').collect::<Vec<_>>()[..] {
@@ -241,6 +292,9 @@ fn placed(list: &[(i64, String)], residues: &[u8]) -> Result<Vec<Placed>, Peptid
                 placed.push(shift_at(&shift(side_chain, 4), site, residues)?);
             }
             None if mass == Some(0.0) => {}
+            None if terminus_is_free => {
+                add_once(&mut placed, resolve(name, site, residues, Termini::Distinct)?);
+            }
             None => placed.push(resolve(name, site, residues, Termini::Distinct)?),
         }
     }

@@ -132,6 +132,16 @@ pub(super) fn by_name(name: &str) -> Option<&'static Known> {
     UNIMOD.names.get(&*fold(name)).map(|&place| &UNIMOD.all[place])
 }
 
+/// The modification whose name is at most two slips of the pen from this one, or one if it is short.
+pub(super) fn nearest(name: &str) -> Option<&'static Known> {
+    let name = fold(name);
+    let slips = if name.len() < 6 { 1 } else { 2 };
+    let alike = UNIMOD.names.iter().filter(|(other, _)| other.len().abs_diff(name.len()) <= slips);
+    let distances =
+        alike.map(|(other, &place)| (strsim::generic_damerau_levenshtein(other, &name), place));
+    distances.min().filter(|&(distance, _)| distance <= slips).map(|(_, place)| &UNIMOD.all[place])
+}
+
 pub(super) fn by_accession(accession: u32) -> Option<&'static Known> {
     let place = UNIMOD.all.binary_search_by_key(&accession, |known| known.accession).ok()?;
     Some(&UNIMOD.all[place])

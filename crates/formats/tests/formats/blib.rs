@@ -27,6 +27,15 @@ fn entries_have_their_peaks_and_their_exact_modifications() {
 }
 
 #[test]
+fn a_label_listed_twice_for_a_first_lysine_is_once_on_the_terminus() {
+    let file = blib(
+        "UPDATE RefSpectra SET peptideModSeq = 'K[+458.3]AR' WHERE id = 9;
+         INSERT INTO Modifications VALUES (3, 9, 1, 229.162932), (4, 9, 1, 229.162932)",
+    );
+    assert_eq!(entries(file)[1].peptide, "[TMT6plex]-K[TMT6plex]AR");
+}
+
+#[test]
 fn a_faulty_entry_is_named() {
     for (change, fault) in [
         ("UPDATE RefSpectra SET numPeaks = 3", "does not fit numPeaks"),

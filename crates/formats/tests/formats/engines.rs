@@ -1,5 +1,7 @@
 //! pepXML, mzIdentML and PIN, and q-values where a file has none.
 
+use std::io::Cursor;
+
 use spectramesh_formats::{Confidence, Identifications, LibraryItem};
 
 use crate::any_mass;
@@ -11,7 +13,7 @@ const FIRST: &str = "0 [Acetyl]-PEM[Oxidation]K";
 /// Each item as its index and peptide, `decoy`, or its problem.
 fn annotate(table: &str, run: &str, max_q: Option<f64>) -> Vec<String> {
     let passing = Identifications::read(table.as_bytes(), "table", max_q).unwrap();
-    let items = passing.annotate(run.as_bytes(), "run.mgf").unwrap().with_rules(any_mass());
+    let items = passing.annotate(Cursor::new(run), "run.mgf").unwrap().with_rules(any_mass());
     let describe = |item| match item {
         Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
         Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),

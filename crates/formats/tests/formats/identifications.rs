@@ -1,3 +1,5 @@
+use std::io::Cursor;
+
 use spectramesh_formats::{FileError, Identifications, LibraryItem, Problem};
 
 use crate::samples::{MGF, MZTAB, TSV, mzml};
@@ -9,7 +11,7 @@ fn annotate(
     run_name: &str,
 ) -> Result<Vec<Result<LibraryItem, Problem>>, FileError> {
     let passing = Identifications::read(table.as_bytes(), "table", Some(0.01))?;
-    Ok(passing.annotate(run.as_bytes(), run_name)?.with_rules(any_mass()).collect())
+    Ok(passing.annotate(Cursor::new(run), run_name)?.with_rules(any_mass()).collect())
 }
 
 /// The index, peptide and charge of each entry.
@@ -107,10 +109,60 @@ fn comets_list_adds_the_fixed_modifications_and_repeats_no_variable_one() {
 }
 
 #[test]
+fn a_column_of_modifications_is_applied_or_is_a_problem_but_is_never_dropped() {
+    let table = |header: &str, sequence: &str, list: &str| {
+        format!("{header}\tq\tsequence\tmodifications\nscan=8\t0\t{sequence}\t{list}\n")
+    };
+    for header in ["scan", "spectra_ref"] {
+        for (sequence, list, expected) in [
+            ("ANK", "N2(Deamidated)", "AN[Deamidated]K"),
+            ("C[+57.021]NK", "N2(Deamidated)", "C[Carbamidomethyl]N[Deamidated]K"),
+            ("ANK", "N-Term(Prot)(Acetyl); N2(Deamidated)", "[Acetyl]-AN[Deamidated]K"),
+            ("ANK", "2N(0.9840)", "AN[Deamidated]K"),
+            ("ANK", "2-UNIMOD:7", "AN[Deamidated]K"),
+            ("ANK", "Unmodified", "ANK"),
+        ] {
+            let found = summary(&table(header, sequence, list), &mzml(), "run.mzML");
+            assert_eq!(found, [format!("1 {expected}/2")]);
+        }
+        for (sequence, list, problem) in [
+            ("ANK", "2|Deamidated", "is unknown"),
+            ("M(ox)NK", "Oxidation (M),Deamidation (NQ)", "is unknown"),
+            ("ANK", "N1(Deamidated)", "does not fit its sequence"),
+        ] {
+            let items = annotate(&table(header, sequence, list), &mzml(), "run.mzML").unwrap();
+            assert_problem(&items[0], problem);
+        }
+    }
+}
+
+#[test]
+fn the_proteins_mark_a_decoy_unless_another_column_plainly_says_what_it_is() {
+    for (column, cell, protein, is_decoy) in [
+        ("label", "light", "rev_P1", true),
+        ("label", "light", "P1", false),
+        ("label", "decoy", "P1", true),
+        ("label", "1", "REV_HV1H2", false),
+        ("reverse", "REV", "rev_P1", true),
+    ] {
+        let table = format!("scan\tpeptide\tq\t{column}\tprotein\n8\tAAK\t0\t{cell}\t{protein}\n");
+        let items = annotate(&table, &mzml(), "run.mzML").unwrap();
+        assert_eq!(items[0] == Ok(LibraryItem::Decoy { index: 1 }), is_decoy, "{cell} {protein}");
+    }
+}
+
+#[test]
+fn a_negative_q_value_is_none() {
+    let table = "scan\tpeptide\tq\n7\tAAK\t-1\n8\tPEPK\t0\n";
+    assert_eq!(summary(table, &mzml(), "run.mzML"), ["1 PEPK/2"]);
+    assert!(annotate("scan\tpeptide\tq\n7\tAAK\t-1\n", &mzml(), "run.mzML").is_err());
+}
+
+#[test]
 fn decoys_are_set_apart_and_unidentified_spectra_counted() {
     assert_eq!(annotate(TSV, MGF, "run.mgf").unwrap()[1], Ok(LibraryItem::Decoy { index: 1 }));
     let strict = Identifications::read(TSV.as_bytes(), "table", Some(0.001)).unwrap();
-    let mut run = strict.annotate(MGF.as_bytes(), "run.mgf").unwrap();
+    let mut run = strict.annotate(Cursor::new(MGF), "run.mgf").unwrap();
     assert_eq!((run.by_ref().count(), run.unidentified()), (1, 1));
 }
 

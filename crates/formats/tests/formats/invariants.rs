@@ -1,5 +1,7 @@
 //! What must hold for any bytes at all. The seeded mutation test and `fuzz/` share these.
 
+use std::io::Cursor;
+
 use spectramesh_formats::{
     Composition, Identifications, Inspection, LibraryItem, Peptide, Problem, mgf, read_library,
     read_queries,
@@ -27,7 +29,7 @@ pub fn check_file(bytes: &[u8]) {
 
 pub fn check_identifications(table: &[u8], run: &[u8]) {
     let annotated = Identifications::read(table, "table", Some(0.01))
-        .and_then(|table| table.annotate(run, "run"));
+        .and_then(|table| table.annotate(Cursor::new(run), "run"));
     if let Ok(annotated) = annotated {
         check_items(&annotated.collect::<Vec<_>>());
     }

@@ -8,6 +8,7 @@ mod engines;
 mod identifications;
 mod invariants;
 mod libraries;
+mod merged_runs;
 mod mgf;
 mod more_samples;
 mod mutations;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Cursor;
 use std::path::PathBuf;
 
 use spectramesh_formats::{Composition, Identifications, LibraryItem, inspect};
@@ -108,8 +109,11 @@ fn a_run_and_its_table_become_a_library() {
     let table = read("pairs/hek293_hcd/truth.tsv");
     let run = read("pairs/hek293_hcd/queries.mgf.gz");
     let identifications = Identifications::read(&table[..], "truth.tsv", None).unwrap();
-    let entries: Vec<_> =
-        identifications.annotate(&run[..], "queries.mgf.gz").unwrap().map(as_entry).collect();
+    let entries: Vec<_> = identifications
+        .annotate(Cursor::new(&run), "queries.mgf.gz")
+        .unwrap()
+        .map(as_entry)
+        .collect();
     assert_eq!(
         (entries.len(), entries[0].peptide.as_str()),
         (132, "C[Carbamidomethyl]VFEMPNENDKLNDMEPSK")
@@ -122,7 +126,7 @@ fn comets_own_table_gives_its_best_matches_with_their_fixed_modification() {
     let table = read("identifications/yeast_hcd.comet.txt");
     let run = read("queries/yeast_hcd.mzML");
     let identifications = Identifications::read(&table[..], "comet.txt", None).unwrap();
-    let items = identifications.annotate(&run[..], "yeast_hcd.mzML").unwrap();
+    let items = identifications.annotate(Cursor::new(&run), "yeast_hcd.mzML").unwrap();
     let targets = items.filter(|item| !matches!(item, Ok(LibraryItem::Decoy { .. })));
     let entries: Vec<_> = targets.map(as_entry).collect();
     assert_eq!((entries.len(), entries[0].peptide.as_str()), (86, "RGNVC[Carbamidomethyl]GDAK"));
@@ -138,7 +142,11 @@ fn comets_three_outputs_give_the_same_library() {
         let fixed = Vec::from_iter((ending == "pin").then(|| "+57.021464@C".parse().unwrap()));
         let rules = spectramesh_formats::PeptideRules { fixed, any_mass: false };
         Vec::from_iter(
-            passing.annotate(&run[..], "run").unwrap().with_rules(rules).map(Result::unwrap),
+            passing
+                .annotate(Cursor::new(&run), "run")
+                .unwrap()
+                .with_rules(rules)
+                .map(Result::unwrap),
         )
     };
     // By e-value, 48 targets come before the first decoy.

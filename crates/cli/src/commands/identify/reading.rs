@@ -65,10 +65,19 @@ impl RunReader {
         let mut batch = Batch { file, ..Batch::default() };
         while !batch.is_full(MAX_IDENTIFY_SPECTRA) {
             match entries.next() {
-                Some(Ok(NamedSpectrum { id, index: place, spectrum, acquisition })) => {
+                Some(Ok(NamedSpectrum {
+                    id,
+                    index: place,
+                    position,
+                    scan,
+                    spectrum,
+                    acquisition,
+                })) => {
                     self.scans.push(Scan {
                         file,
                         place,
+                        position,
+                        number: scan,
                         precursor_mz: spectrum.precursor_mz,
                         acquisition,
                     });

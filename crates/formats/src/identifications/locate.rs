@@ -1,0 +1,151 @@
+//! Finding each row's spectrum, in a first pass over the run.
+//!
+//! A merged file has one scan number several times, so no spectrum can be chosen before all are seen.
+
+use std::collections::{HashMap, HashSet};
+
+use super::reference::{Reference, run_in};
+use super::table::Match;
+use crate::fields::Charge;
+use crate::record::Record;
+
+/// Leaves room for an engine's correction by three isotopes.
+const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
+/// A place in the file says little, so the precursors must then be the same but for isotopes.
+const SAME_PRECURSOR_MZ: f64 = 0.03;
+const ISOTOPE_STEP: f64 = 1.003_35;
+
+/// Where a row's spectrum is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Location {
+    /// The entry of this index.
+    Entry(u32),
+    Absent,
+    /// Several entries fit equally well.
+    Ambiguous,
+}
+
+/// How well a spectrum fits a row. The greater is the better, and an earlier field weighs more.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Fit {
+    title: bool,
+    /// Their precursors and charges allow it. A title that fails this leaves its row no spectrum.
+    plausible: bool,
+    /// Both titles start with the same run, as in `run7.17.17.2`.
+    run: bool,
+    scan: bool,
+    ordinal: bool,
+    position: bool,
+    charge: bool,
+    precursor: bool,
+}
+
+impl Fit {
+    /// Of the surest reference that holds.
+    fn sureness(self) -> u8 {
+        if self.title { 2 } else { u8::from(self.scan || self.ordinal) }
+    }
+}
+
+/// One location for each of `rows`. With `exact_precursors`, not even a title excuses another m/z.
+pub(super) fn locate(
+    rows: &[Match],
+    records: impl Iterator<Item = Record>,
+    exact_precursors: bool,
+) -> Vec<Location> {
+    let mut places: HashMap<&Reference, Vec<usize>> = HashMap::new();
+    for (place, row) in rows.iter().enumerate() {
+        row.references.iter().for_each(|name| places.entry(name).or_default().push(place));
+    }
+    let named_runs: HashSet<&str> = rows.iter().filter_map(titled_run).collect();
+    let mut present_runs = HashSet::new();
+    let mut best: Vec<Option<(Fit, Location)>> = vec![None; rows.len()];
+    for record in records {
+        let (names, here) = (names_of(&record), Location::Entry(record.index));
+        let run = record.title.as_deref().and_then(run_in);
+        present_runs.extend(run.and_then(|run| named_runs.get(run)).copied());
+        for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
+            let Some(fit) = fit(&rows[place], &record, &names, exact_precursors) else { continue };
+            match &mut best[place] {
+                Some((known, at)) if *known == fit && *at != here => *at = Location::Ambiguous,
+                Some((known, _)) if *known >= fit => {}
+                worse => *worse = Some((fit, here)),
+            }
+        }
+    }
+
+    for (row, found) in rows.iter().zip(&mut best) {
+        // If the row's own run is in the file, another run's scan does not stand in for it.
+        let run_is_present = titled_run(row).is_some_and(|run| present_runs.contains(run));
+        found.take_if(|(fit, _)| !fit.plausible || (run_is_present && !fit.title && !fit.run));
+    }
+    keep_surest(&best)
+}
+
+/// A spectrum goes to the rows that name it most surely. The others spoke of another one.
+fn keep_surest(found: &[Option<(Fit, Location)>]) -> Vec<Location> {
+    let mut surest: HashMap<u32, u8> = HashMap::new();
+    for (fit, location) in found.iter().flatten() {
+        if let Location::Entry(index) = location {
+            let sureness = surest.entry(*index).or_default();
+            *sureness = fit.sureness().max(*sureness);
+        }
+    }
+    let location = |found: &Option<(Fit, Location)>| match *found {
+        Some((fit, Location::Entry(index))) if fit.sureness() < surest[&index] => Location::Absent,
+        Some((_, location)) => location,
+        None => Location::Absent,
+    };
+    found.iter().map(location).collect()
+}
+
+fn titled_run(row: &Match) -> Option<&str> {
+    row.references.iter().find_map(|reference| match reference {
+        Reference::Title(title) => run_in(title),
+        _ => None,
+    })
+}
+
+fn names_of(record: &Record) -> Vec<Reference> {
+    let position = record.position_in_file();
+    let number = record.scan_number().map_or(Reference::Ordinal(position + 1), Reference::Scan);
+    let title = record.title.clone().map(Reference::Title);
+    title.into_iter().chain([number, Reference::Position(position)]).collect()
+}
+
+/// Every run has a scan 17. A table from another run must not put its peptides on this one's spectra.
+fn fit(row: &Match, record: &Record, names: &[Reference], exact_precursors: bool) -> Option<Fit> {
+    let charges_differ = row.charge.known().is_some()
+        && record.charge.known().is_some()
+        && row.charge.and(record.charge) == Charge::Several;
+    let difference = row.precursor_mz.zip(record.precursor_mz).map(|(a, b)| (a - b).abs());
+    let step = ISOTOPE_STEP / f64::from(row.charge.or(record.charge).known().unwrap_or(1));
+    let is_same = difference.map(|difference| {
+        (0..=3).any(|steps| (difference - f64::from(steps) * step).abs() <= SAME_PRECURSOR_MZ)
+    });
+    let is_near = match exact_precursors {
+        true => is_same != Some(false),
+        false => difference.is_none_or(|difference| difference <= MAX_PRECURSOR_DISAGREEMENT),
+    };
+
+    let (mut title, mut scan, mut ordinal, mut position) = (false, false, false, false);
+    for name in names.iter().filter(|name| row.references.contains(name)) {
+        match name {
+            Reference::Title(_) => title = true,
+            Reference::Scan(_) => scan = is_near && !charges_differ,
+            Reference::Ordinal(_) => ordinal = is_same == Some(true) && !charges_differ,
+            Reference::Position(_) => position = is_same != Some(false) && !charges_differ,
+        }
+    }
+    let run = record.title.as_deref().and_then(run_in);
+    (title || scan || ordinal || position).then(|| Fit {
+        title,
+        plausible: is_near,
+        run: run.is_some() && run == titled_run(row),
+        scan,
+        ordinal,
+        position,
+        charge: !charges_differ,
+        precursor: is_same == Some(true),
+    })
+}

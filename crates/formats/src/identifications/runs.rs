@@ -1,0 +1,59 @@
+//! The runs that a table names, and which of them a file is.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use crate::text::excerpt;
+
+/// `C:\data\Run7.mzML.gz` and `Run7.raw` are the run `run7`.
+pub fn run_stem(path: &str) -> String {
+    let name = path.trim_end_matches(['/', '\\']).rsplit(['/', '\\']).next().unwrap_or(path);
+    let name = name.to_ascii_lowercase();
+    let endings =
+        [".gz", ".mzml", ".mgf", ".raw", ".mzxml", ".d", ".wiff", ".pep.xml", ".pepxml", ".pin"];
+    let stem = endings
+        .iter()
+        .fold(name.as_str(), |name, ending| name.strip_suffix(ending).unwrap_or(name));
+    stem.strip_prefix("interact-").unwrap_or(stem).to_owned()
+}
+
+/// A run's identity, since two folders may hold runs of one name: `C:\data\Run7.raw` is `c:/data/run7`.
+pub(super) fn run_path(path: &str) -> String {
+    let parts = path.split(['/', '\\']).filter(|part| !["", "."].contains(part));
+    let mut parts = Vec::from_iter(parts.map(str::to_ascii_lowercase));
+    parts.pop();
+    parts.push(run_stem(path));
+    parts.join("/")
+}
+
+/// The last part of a [`run_path`].
+pub(super) fn stem_of(run: &str) -> &str {
+    run.rsplit('/').next().unwrap_or(run)
+}
+
+/// The one of `runs` whose path ends most like the file's.
+pub(super) fn choose<'a>(runs: &'a BTreeSet<String>, file: &str) -> Result<&'a str, String> {
+    let file = run_path(file);
+    let shared = |run: &str| {
+        run.rsplit('/').zip(file.rsplit('/')).take_while(|(theirs, ours)| theirs == ours).count()
+    };
+    let mut ranked = Vec::from_iter(runs.iter().map(|run| (Reverse(shared(run)), run.as_str())));
+    ranked.sort();
+    let stem = stem_of(&file);
+    match ranked[..] {
+        [] | [(Reverse(0), _), ..] => {
+            let stems = BTreeSet::from_iter(runs.iter().map(|run| stem_of(run)));
+            let runs = excerpt(Vec::from_iter(stems).join(", "));
+            Err(format!(
+                "none of its runs ({runs}) is \"{stem}\"; give the run the name it was searched under"
+            ))
+        }
+        [(best, first), (next, second), ..] if best == next => Err(format!(
+            "it has several runs called \"{stem}\", such as {} and {}; put the run in a folder \
+             that is named like the one it was searched in",
+            excerpt(first),
+            excerpt(second)
+        )),
+        [(_, run), ..] => Ok(run),
+    }
+}

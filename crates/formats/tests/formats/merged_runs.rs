@@ -1,0 +1,81 @@
+//! Scan numbers and names that occur more than once.
+
+use std::io::Cursor;
+
+use spectramesh_formats::{Identifications, LibraryItem};
+
+use crate::any_mass;
+
+fn mgf(spectra: &[(&str, f64)]) -> String {
+    let entry = |(title, mz): &(&str, f64)| {
+        format!("BEGIN IONS\nTITLE={title}\nPEPMASS={mz}\nCHARGE=2+\n200 1\nEND IONS\n")
+    };
+    spectra.iter().map(entry).collect()
+}
+
+/// Each entry's index and peptide, and each problem.
+fn annotate(table: &str, run: &str, path: &str) -> String {
+    let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
+    let describe = |item| match item {
+        Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
+        Ok(LibraryItem::Decoy { .. }) => "decoy".to_owned(),
+        Err(problem) => format!("{problem}"),
+    };
+    match table.annotate(Cursor::new(run), path) {
+        Ok(items) => Vec::from_iter(items.with_rules(any_mass()).map(describe)).join(", "),
+        Err(error) => error.to_string(),
+    }
+}
+
+/// Each run is its path, and the peptide and precursor of its scan 17.
+fn pepxml(runs: [(&str, &str, f64); 2]) -> String {
+    let runs = runs.map(|(path, peptide, mz)| {
+        format!(
+            r#"<msms_run_summary base_name="{path}"><spectrum_query spectrum="run.00017.00017.2"
+            start_scan="17" assumed_charge="2" precursor_neutral_mass="{}">
+            <search_hit peptide="{peptide}"/></spectrum_query></msms_run_summary>"#,
+            2.0 * (mz - 1.007_276)
+        )
+    });
+    format!("<msms_pipeline_analysis>{}</msms_pipeline_analysis>", runs.concat())
+}
+
+#[test]
+fn a_row_gets_the_spectrum_that_fits_it_best_and_not_the_first() {
+    let run = mgf(&[("a.17.17.2", 501.3), ("b.17.17.2", 500.0), ("b.18.18.2", 600.0)]);
+    for (row, expected) in [
+        ("b.17.17.2\t", "1 PEPK"),
+        ("b.00017.00017.2\t", "1 PEPK"),
+        ("17\t500.0", "1 PEPK"),
+        ("17\t", "has several spectra that could be \"17\""),
+        ("a.18.18.2\t", "has no spectrum"),
+        ("b.17.17.2\t503.5", "has no spectrum"),
+        ("renamed.18.18.2\t", "2 PEPK"),
+    ] {
+        let found = annotate(&format!("spectrum\tmz\tpeptide\n{row}\tPEPK\n"), &run, "all.mgf");
+        assert!(found.contains(expected), "{row}: {found}");
+    }
+}
+
+#[test]
+fn runs_of_one_name_are_told_apart_by_their_folders() {
+    let run = mgf(&[("scan=17", 500.0)]);
+    let tables = [
+        pepxml([("D:\\raw\\One\\run", "AAK", 500.0), ("D:\\raw\\Two\\run", "PEPK", 500.0)]),
+        "file\tscan\tpeptide\none/run.raw\t17\tAAK\ntwo/run.raw\t17\tPEPK\n".to_owned(),
+    ];
+    for table in tables {
+        assert_eq!(annotate(&table, &run, "/data/one/run.mgf"), "0 AAK");
+        assert_eq!(annotate(&table, &run, "two/run.mgf"), "0 PEPK");
+        assert!(annotate(&table, &run, "/data/run.mgf").contains("several runs called \"run\""));
+    }
+}
+
+#[test]
+fn a_run_that_is_declared_twice_gives_only_rows_of_the_very_same_precursor() {
+    let run = mgf(&[("scan=17", 500.0)]);
+    let found = annotate(&pepxml([("run", "AAK", 501.3), ("run", "PEPK", 500.0)]), &run, "run.mgf");
+    assert!(found.starts_with("0 PEPK") && found.contains("has no spectrum"), "{found}");
+    let searched_twice = pepxml([("run", "PEPK", 500.0), ("run", "PEPK", 500.0)]);
+    assert_eq!(annotate(&searched_twice, &run, "run.mgf"), "0 PEPK");
+}
