@@ -110,5 +110,7 @@ def test_a_lookup_counts_a_peptide_however_it_is_spelt(client, mesh):
     assert found.coverage.complete and found.contacts["lab-0001"]
     with mesh.guarded("lab-0001", "block"), pytest.warns(spectramesh.PartialAnswerWarning):
         assert client.lookup(found.peptide, deadline_ms=PATIENT).labs == {}
+    with pytest.warns(UserWarning, match='Did you mean "Oxidation"'):
+        client.lookup("[Acetyl]-SAM[Oxidaton]PLEWHYR", deadline_ms=PATIENT)
     with pytest.raises(spectramesh.Rejected, match="brackets"):
         client.lookup("PEP[K")

@@ -39,6 +39,9 @@ pub struct LookupAnswer {
     /// Whom to write to, for the labs that hold it or have declined.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub contacts: BTreeMap<String, String>,
+    /// One for each unknown modification. If it is misspelt, labs that hold the peptide are not listed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -147,7 +147,10 @@ class Client:
 
     def lookup(self, peptide: str, *, deadline_ms: int = 1000) -> Lookup:
         """Asks which labs hold a peptide, given in ProForma. The answer may be partial: see its `coverage`."""
-        found = Lookup._of(self._gateways.get("peptides", {"peptide": peptide, "deadline_ms": deadline_ms}))
+        answer = self._gateways.get("peptides", {"peptide": peptide, "deadline_ms": deadline_ms})
+        for doubt in answer.get("warnings", ()):
+            warnings.warn(doubt, stacklevel=2)
+        found = Lookup._of(answer)
         if not found.coverage.has_all_wanted:
             warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=2)
         return found

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::fmt::Write;
 use std::process::ExitCode;
 
+use anyhow::ensure;
 use api::{LabCount, LookupAnswer, LookupRequest};
 use client::{Gateways, printable};
 
@@ -36,17 +37,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         arguments;
     let gateways = Gateways::new(connection.to_gateways(researcher.as_deref())?)?;
     let answer = gateways.lookup(&LookupRequest { peptide, deadline_ms }).await?;
+    let falls_short = require_complete && !answer.coverage.has_all_wanted();
+    // Saying that no lab holds it would be taken for an answer about the peptide that was meant.
+    let is_misspelt = answer.labs.is_empty() && !answer.warnings.is_empty() && !falls_short;
     if json {
         println!("{}", serde_json::to_string_pretty(&answer)?);
-    } else {
+    } else if !is_misspelt {
         print!("{}", describe(&answer)?);
     }
-    let falls_short = require_complete && !answer.coverage.has_all_wanted();
+    let warnings = printable(&answer.warnings.join(" ")).to_string();
+    ensure!(!is_misspelt, "the peptide may be misspelt. {warnings}");
+    if !warnings.is_empty() {
+        eprintln!("warning: {warnings}");
+    }
     Ok(if falls_short { ExitCode::from(INCOMPLETE) } else { ExitCode::SUCCESS })
 }
 
 fn describe(answer: &LookupAnswer) -> Result<String, std::fmt::Error> {
-    let LookupAnswer { status, coverage, peptide, labs, contacts } = answer;
+    let LookupAnswer { status, coverage, peptide, labs, contacts, .. } = answer;
     let contact = |lab| printable(contacts.get(lab).map_or("", String::as_str));
     let (covered, missing) = (coverage.covered.len(), coverage.missing.len());
     let mut text = String::new();

@@ -27,8 +27,9 @@ async fn run(federation: &Federation, line: &str) -> (Option<i32>, String) {
 }
 
 async fn lookup(federation: &Federation, peptide: &str) -> LookupAnswer {
-    let (_, json) = run(federation, &format!("lookup {peptide} --json --deadline-ms 30000")).await;
-    serde_json::from_str(&json).expect(&json)
+    let (_, text) = run(federation, &format!("lookup {peptide} --json --deadline-ms 30000")).await;
+    // A warning may follow.
+    serde_json::Deserializer::from_str(&text).into_iter().next().expect(&text).expect(&text)
 }
 
 async fn lookup_until(
@@ -66,6 +67,11 @@ async fn counts_are_exact_at_any_charge_and_mass_and_leave_out_what_was_withdraw
     assert_eq!(counts(&answer), [("lab-0000", 3), ("lab-0001", 1)]);
     assert_eq!(counts(&lookup_until(&federation, HIDDEN, is_complete).await), [("lab-0001", 2)]);
     assert_eq!(counts(&lookup_until(&federation, "NEVERK", is_complete).await), []);
+    let (status, text) = run(&federation, "lookup PEM[Oxidaton]PK").await;
+    assert!(status == Some(1) && text.contains("Did you mean \"Oxidation\"?"), "{text}");
+    assert!(!text.contains("is at 0"), "{text}");
+    let (status, text) = run(&federation, "lookup PEM[+15.9000]PK[+1.23] --json").await;
+    assert!(status == Some(1) && text.contains("\"warnings\""), "{text}");
     let (status, text) = run(&federation, "lookup PEP[K").await;
     assert!(status == Some(1) && text.contains("brackets"), "{text}");
 

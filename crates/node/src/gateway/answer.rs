@@ -25,6 +25,8 @@ struct LookupAnswer<'a, Coverage> {
     labs: Vec<LabCount>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     contacts: BTreeMap<&'a str, &'a str>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -167,8 +169,16 @@ pub fn lookup_to_json(answer: &Answer, peptide: &str, stale_members: bool) -> Ve
     });
     let (status, coverage) = (status(answer, stale_members), coverage(answer, stale_members));
     let contacts = contacts(answer, answer.counts.keys().copied());
-    serde_json::to_vec(&LookupAnswer { status, coverage, peptide, labs: labs.collect(), contacts })
-        .expect("an answer has only string keys")
+    let warnings = formats::Peptide::parse(peptide).map_or(Vec::new(), |it| it.doubts());
+    serde_json::to_vec(&LookupAnswer {
+        status,
+        coverage,
+        peptide,
+        labs: labs.collect(),
+        contacts,
+        warnings,
+    })
+    .expect("an answer has only string keys")
 }
 
 pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> {
