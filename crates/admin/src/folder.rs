@@ -12,7 +12,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use directory::DirectoryClient;
+use directory::{DirectoryClient, NewLab};
 use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -137,6 +137,24 @@ impl AdminFolder {
             serials.push(what.parse().ok().with_context(unknown)?);
         }
         Ok(serials)
+    }
+
+    /// Adds a lab that was certified here to a directory that has forgotten it, so that it can be
+    /// revoked or suspended before it comes back by itself.
+    pub async fn recall_lab(&self, name: &str) -> anyhow::Result<()> {
+        let directory = self.directory()?;
+        if directory.roster().await?.labs.iter().any(|lab| lab.name == name) {
+            return Ok(());
+        }
+        let mut certified = self.certified_labs()?;
+        let started_by_up = NetConfig::in_dir(&self.path.join("nodes").join(name)).certificate;
+        if let Ok(pem) = fs::read_to_string(started_by_up) {
+            certified.extend(Identity::from_pem(&pem)?.lab);
+        }
+        if let Some((id, name)) = certified.into_iter().find(|(_, lab)| lab == name) {
+            directory.add_labs(vec![NewLab { id, name, contact: String::new() }]).await?;
+        }
+        Ok(())
     }
 
     /// Every lab that has been given a certificate here.

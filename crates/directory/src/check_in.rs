@@ -1,11 +1,12 @@
-//! Checking in with the directory: a word for `spectramesh status` goes out, and revocations of
-//! certificates and labs come back.
+//! Checking in with the directory: a word for `spectramesh status` goes out, and revocations come
+//! back. In each new era, the node gives back those that it holds and the directory lacks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use net::{Endpoint, Revoked, Role};
+use net::{Endpoint, Role};
 
-use crate::{Cursor, DirectoryClient, News, NodeStatus};
+use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus};
 
 /// A revocation ends the wait at once. This only says how often an idle node wakes, and how long a
 /// stalled replica can go unnoticed.
@@ -16,9 +17,10 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 pub async fn forever(
     endpoint: Endpoint,
     directory: DirectoryClient,
+    held: Arc<HeldRevocations>,
     report: impl Fn() -> NodeStatus,
 ) {
-    forever_with_hooks(endpoint, directory, report, std::future::pending, |_| ()).await
+    forever_with_hooks(endpoint, directory, held, report, std::future::pending, |_| ()).await
 }
 
 /// When `report_changed` is ready, the report goes out without waiting for its turn. `on_reply` is
@@ -26,33 +28,40 @@ pub async fn forever(
 pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
     endpoint: Endpoint,
     directory: DirectoryClient,
+    held: Arc<HeldRevocations>,
     report: impl Fn() -> NodeStatus,
     report_changed: impl Fn() -> Changed,
     on_reply: impl Fn(&News),
 ) {
     let wait = if endpoint.identity().role == Role::Lab { WAIT_AT_A_LAB } else { WAIT };
-    let (mut revoked, mut cursor) = (Revoked::default(), Cursor::default());
+    let mut cursor = None::<Cursor>;
     let jitter = |time: Duration| time.mul_f64(rand::random_range(0.5..1.0));
     loop {
         let report = report();
         // So that the end of a problem is soon told.
         let wait = if report.problem.is_some() { WAIT } else { wait };
+        // The first reply is not waited for, since the directory may lack something.
+        let wait = if cursor.is_some() { jitter(wait) } else { Duration::ZERO };
         let outcome = tokio::select! {
-            outcome = directory.check_in(report, cursor, jitter(wait)) => outcome,
+            outcome = directory.check_in(report, cursor.unwrap_or_default(), wait) => outcome,
             () = report_changed() => continue,
         };
         match outcome {
             Ok(heard) => {
                 on_reply(&heard);
-                cursor = heard.cursor;
+                held.merge(&heard.revocations);
                 if heard.has_gone_back {
                     tracing::error!("{}", crate::WENT_BACK);
                     let _ = directory.report_loss().await;
                 }
-                let new = heard.revocations;
-                if new.add_to(&mut revoked) {
-                    tracing::info!(certificates = ?new.certificates, labs = ?new.labs, "revoked");
-                    endpoint.set_revoked(revoked.clone());
+                held.save().await;
+                let is_same_era = cursor.is_some_and(|seen| seen.era == heard.cursor.era);
+                if is_same_era
+                    || directory.give_back(&held.missing_from(&heard.revocations)).await.is_ok()
+                {
+                    cursor = Some(heard.cursor);
+                } else {
+                    tokio::time::sleep(jitter(PAUSE_AFTER_FAILURE)).await;
                 }
             }
             Err(_) => tokio::time::sleep(jitter(PAUSE_AFTER_FAILURE)).await,

@@ -13,6 +13,7 @@ use crate::state::{Command, LabChange, MAX_MEMBERS_AT_ONCE, MAX_NAMES_AT_ONCE};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, NewDeposit, NewLab,
     NewResearcher, News, NodeStatus, ReplicaStatus, Restoration, Roster, SealedName,
+    SealedRevocation,
 };
 use net::rpc::Client;
 
@@ -27,6 +28,8 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 /// asks for large ones.
 const SMALL_PAGE: u32 = 512 << 10;
 const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// With room to spare in a member's largest request.
+const MAX_REVOCATIONS_AT_ONCE: usize = 256;
 
 /// Any replica that has caught up will do, for it relays to the leader. The client keeps to one
 /// until that fails. Every call tries for 5 to 8 s before it returns `Unavailable`.
@@ -97,6 +100,14 @@ impl DirectoryClient {
     /// Makes the certificate's lab a member again, if the directory has lost all record of it.
     pub async fn rejoin(&self) -> Result<(), DirectoryError> {
         self.call(Request::Rejoin).await.map(drop)
+    }
+
+    /// Puts back revocations that the directory has lost. It ignores any that it did not seal.
+    pub async fn give_back(&self, all: &[SealedRevocation]) -> Result<(), DirectoryError> {
+        for some in all.chunks(MAX_REVOCATIONS_AT_ONCE) {
+            self.call(Request::GiveBack(some.to_vec())).await?;
+        }
+        Ok(())
     }
 
     /// Tells the administrator, through `spectramesh status`, that the directory has gone back.

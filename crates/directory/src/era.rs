@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 /// What every node that finds a loss logs, and `spectramesh status` shows.
 pub const WENT_BACK: &str = "the directory has gone back, as it does when restored from a backup. \
     Labs record their deposits and withdrawals again by themselves, and are missing from answers \
-    until they have. The administrator must repeat every `spectramesh admin` command given since \
-    the backup, revocations above all";
+    until they have. Revocations are given back by the nodes that heard of them. The administrator \
+    must repeat every `spectramesh admin` command given since the backup";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era(u64);
@@ -24,10 +24,15 @@ impl Era {
 }
 
 /// How far a node has followed the directory. The default is the very beginning.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cursor {
     pub era: Era,
     pub revision: u64,
+}
+
+impl Cursor {
+    /// Sorts after every other.
+    pub(crate) const LAST: Cursor = Cursor { era: Era(u64::MAX), revision: u64::MAX };
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

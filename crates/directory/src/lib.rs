@@ -9,11 +9,13 @@ mod era;
 mod error;
 #[doc(hidden)]
 pub mod fuzzing;
+mod held;
 mod protocol;
 mod raft;
 mod records;
 mod replica;
 mod restoration;
+mod revocation;
 mod state;
 mod storage;
 #[cfg(test)]
@@ -22,7 +24,9 @@ mod tests;
 pub use client::DirectoryClient;
 pub use era::{Cursor, Era, WENT_BACK};
 pub use error::DirectoryError;
+pub use held::HeldRevocations;
 pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
 pub use restoration::Restoration;
+pub use revocation::{Exclusion, Revocation, SealedRevocation};
 pub use state::check_name;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::state::{Command, LabChange};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, News, NodeStatus, ReplicaStatus,
-    Roster,
+    Roster, SealedRevocation,
 };
 
 /// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
@@ -33,6 +33,7 @@ pub enum Request {
     Roster,
     Status,
     ForceRecovery { lost_slots: Vec<usize> },
+    GiveBack(Vec<SealedRevocation>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use net::{Identity, Revoked};
+use net::Identity;
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
-use crate::{Cursor, Era};
+use crate::{Cursor, Era, SealedRevocation};
 
 /// The longest name of a deposit, in bytes.
 pub const MAX_DEPOSIT_NAME: usize = 255;
@@ -92,6 +92,7 @@ pub struct Delta {
     /// At most one for each lab.
     pub labs: Vec<LabUpdate>,
     pub researchers: Vec<ResearcherUpdate>,
+    pub revocations: Vec<SealedRevocation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,29 +124,13 @@ pub struct ResearcherUpdate {
     pub groups: Vec<String>,
 }
 
-/// What was revoked after some revision. A revocation is never undone.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocations {
-    /// By serial number.
-    pub certificates: Vec<u64>,
-    pub labs: Vec<LabId>,
-}
-
-impl Revocations {
-    /// Returns whether there were any, and so whether the endpoint must be told.
-    pub fn add_to(&self, revoked: &mut Revoked) -> bool {
-        revoked.serials.extend(&self.certificates);
-        revoked.labs.extend(&self.labs);
-        !(self.certificates.is_empty() && self.labs.is_empty())
-    }
-}
-
 /// What a node is told when it checks in.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct News {
     /// What to ask with next time.
     pub cursor: Cursor,
-    pub revocations: Revocations,
+    /// Those since the cursor that concern the node, or all of them if the era is another.
+    pub revocations: Vec<SealedRevocation>,
     /// The directory has lost changes that it had at the node's last check-in.
     pub has_gone_back: bool,
     /// How many deposits the node's lab has withdrawn.

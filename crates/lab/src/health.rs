@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use api::server::Monitored;
-use directory::{DirectoryClient, NodeStatus, check_in};
+use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
 use net::Metrics;
 
 use crate::deposits::error::DepositError;
@@ -15,7 +15,11 @@ use crate::store::{DepositStore, Health};
 const MAX_NAMED: usize = 20;
 
 /// Checks in with the directory, and at once whenever the node's health changes.
-pub async fn report_forever(store: Arc<DepositStore>, directory: DirectoryClient) {
+pub async fn report_forever(
+    store: Arc<DepositStore>,
+    directory: DirectoryClient,
+    revocations: Arc<HeldRevocations>,
+) {
     let report = || NodeStatus {
         problem: summary(store.health()).map(String::from),
         ..NodeStatus::default()
@@ -25,6 +29,7 @@ pub async fn report_forever(store: Arc<DepositStore>, directory: DirectoryClient
     check_in::forever_with_hooks(
         store.endpoint.clone(),
         directory,
+        revocations,
         report,
         report_changed,
         on_reply,

@@ -19,7 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use directory::DirectoryClient;
+use directory::{DirectoryClient, HeldRevocations};
 use library::Library;
 use net::{Endpoint, redial_and_report};
 use search::Route;
@@ -52,6 +52,7 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let id = endpoint.identity().lab_id().context("the certificate names no lab")?;
+    let revocations = HeldRevocations::open(data_dir, &endpoint)?;
     let directory = DirectoryClient::new(endpoint.clone(), directory.to_vec());
     let access = AccessStore::open(config, data_dir, &endpoint)?;
     let store =
@@ -59,7 +60,7 @@ pub async fn run(
             .await?;
     // Before any leaf is dialled: the policy may have changed while this node was down.
     store.catch_up_on_access().await;
-    tokio::spawn(health::report_forever(store.clone(), directory));
+    tokio::spawn(health::report_forever(store.clone(), directory, revocations));
     let scheduler = Scheduler::new(config.search_threads.unwrap_or(cores().min(16)));
     let peaks_service = PeaksService::new(config.peaks_shown_per_hour);
     let lab = Arc::new(Lab {
@@ -72,13 +73,22 @@ pub async fn run(
     });
     for (leaf, place) in config.leaves.iter().zip(0..Route::DOWN / 2) {
         let (lab, store) = (lab.clone(), lab.store.clone());
-        tokio::spawn(redial_and_report(
+        let departure = store.departure();
+        let link = redial_and_report(
             endpoint.clone(),
             leaf.clone(),
             1,
             move |mut stripes| uplink::serve(lab.clone(), stripes.remove(0), place),
             move |error| store.leaf_links.note_failure(error),
-        ));
+        );
+        // A gateway that is cut off from the directory would go on asking a lab that has left.
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = departure => {}
+                _ = link => {}
+            }
+        });
     }
     shutdown.await;
     lab.store.close().await;

@@ -210,6 +210,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             println!("Revoked the token of {name}.");
         }
         Task::SuspendLab { name } => {
+            folder()?.recall_lab(&name).await?;
             directory()?.set_suspended(&name, true).await?;
             println!(
                 "Suspended {name}. `spectramesh admin reinstate-lab {name}` ends the suspension."
@@ -220,6 +221,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             println!("Reinstated {name}.");
         }
         Task::RevokeLab { name } => {
+            folder()?.recall_lab(&name).await?;
             directory()?.revoke_lab(&name).await?;
             println!("Revoked {name}.");
         }

@@ -20,7 +20,7 @@ pub const DIRECTORY: [&str; 3] = ["directory-0", "directory-1", "directory-2"];
 pub const GATEWAY: &str = "gateway-0-0";
 pub const SPECTRA: u32 = 60;
 /// Only keeps a broken mesh from hanging the tests.
-const TIMEOUT: Duration = Duration::from_secs(90);
+pub const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub fn entries(seed: u32) -> Vec<Entry> {
     thread_local!(static WORLD: World = World::new(5));

@@ -7,5 +7,6 @@ mod disks;
 mod hostile;
 mod index;
 mod lab;
+mod removals;
 mod replicas;
 mod withdrawing;

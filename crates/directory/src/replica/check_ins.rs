@@ -2,10 +2,10 @@
 //! of revocations. None of this goes through the log, so 2,000 idle labs cost the leader nothing.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use net::{Endpoint, Identity, Revoked, Role};
+use net::{Endpoint, Identity, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -47,7 +47,7 @@ impl CheckIns {
 
 impl Core {
     pub async fn check_in(
-        &self,
+        self: &Arc<Core>,
         node: &Identity,
         report: NodeStatus,
         cursor: Cursor,
@@ -55,6 +55,7 @@ impl Core {
     ) -> Result<News, DirectoryError> {
         self.check_ins.note(node, report);
         self.require_ready()?;
+        self.ensure_seal_key().await?;
         let mut news = self.check_ins.news.subscribe();
         let _ = timeout(
             wait.min(LONGEST_WAIT),
@@ -68,20 +69,20 @@ impl Core {
         if !self.is_admitted() {
             return Err(DirectoryError::unavailable("the replica has not caught up yet"));
         }
-        Ok(self.machine.read().state.news_since(cursor, node.lab_id()))
+        Ok(self.machine.read().state.news_since(cursor, node))
     }
 
     /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.
     pub async fn spread_revocations(&self, endpoint: &Endpoint) {
-        let (mut revoked, mut revision) = (Revoked::default(), 0);
+        let mut revision = 0;
         loop {
-            let (new, era) = {
+            let (revoked, era) = {
                 let state = &self.machine.read().state;
                 let seen = std::mem::replace(&mut revision, state.last_revocation());
-                (state.revocations_since(seen), state.cursor().era)
+                ((seen != revision).then(|| state.shut_out()), state.cursor().era)
             };
-            if new.add_to(&mut revoked) {
-                endpoint.set_revoked(revoked.clone());
+            if let Some(revoked) = revoked {
+                endpoint.set_revoked(revoked);
             }
             let now = self.require_ready().is_ok().then_some(Cursor { era, revision });
             self.check_ins.news.send_if_modified(|news| std::mem::replace(news, now) != now);

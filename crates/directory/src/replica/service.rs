@@ -7,8 +7,9 @@ use spectra::LabId;
 
 use super::Core;
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
+use crate::revocation::SealKey;
 use crate::state::{Command, LabChange};
-use crate::{Cursor, Delta, DirectoryError, NewLab};
+use crate::{Cursor, Delta, DirectoryError, NewLab, SealedRevocation};
 
 impl Core {
     pub async fn answer(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
@@ -24,6 +25,7 @@ impl Core {
                 self.write(Command::ForLab { lab, era, change }).await.map(Reply::Number)
             }
             Request::Rejoin => self.rejoin(caller).await.map(|()| Reply::Done),
+            Request::GiveBack(given) => self.take_back(caller, given).await.map(|()| Reply::Done),
             Request::ReportLoss => self.note_loss(caller).await.map(|()| Reply::Done),
             Request::DepositPage { after } => {
                 let lab = lab_of(caller)?;
@@ -51,6 +53,7 @@ impl Core {
             Request::Administer(command) => {
                 require_admin(caller, "administer the mesh")?;
                 self.require_ready()?;
+                self.ensure_seal_key().await?;
                 let description = command.to_string();
                 self.write(command).await?;
                 tracing::info!(by = %caller.name, "done: {description}");
@@ -99,6 +102,30 @@ impl Core {
         self.catch_up().await?;
         if self.machine.read().state.ledger(id, u32::MAX) == Err(DirectoryError::NotAMember) {
             self.write(Command::AddLabs(vec![NewLab { id, name, contact: String::new() }])).await?;
+        }
+        Ok(())
+    }
+
+    /// Revocations are recorded in full, and handed out, only once there is a key.
+    pub async fn ensure_seal_key(self: &Arc<Core>) -> Result<(), DirectoryError> {
+        if !self.machine.read().state.has_seal_key() {
+            self.write(Command::SetSealKey(SealKey::fresh())).await?;
+            self.catch_up().await?;
+        }
+        Ok(())
+    }
+
+    async fn take_back(
+        self: &Arc<Core>,
+        caller: &Identity,
+        given: Vec<SealedRevocation>,
+    ) -> Result<(), DirectoryError> {
+        self.catch_up().await?;
+        let lost = self.machine.read().state.lost_among(given);
+        if !lost.is_empty() {
+            tracing::warn!(by = %caller.name, count = lost.len(), "lost revocations are given back");
+            self.write(Command::RevokeAgain(lost)).await?;
+            self.note_loss(caller).await?;
         }
         Ok(())
     }

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use super::LabChange;
-use crate::{DirectoryError, Era, NewDeposit, NewLab, NewResearcher, SealedName};
+use crate::revocation::SealKey;
+use crate::{DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, SealedName};
 
 /// Labs or researchers in one command.
 pub const MAX_MEMBERS_AT_ONCE: usize = 1000;
@@ -50,6 +51,10 @@ pub enum Command {
     },
     /// A lab that has never had a certificate, and so has no records to confirm.
     AddNewLab(NewLab),
+    /// Only the first counts.
+    SetSealKey(SealKey),
+    /// What a node has given back, after a replica has checked the seals.
+    RevokeAgain(Vec<Revocation>),
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -81,7 +86,9 @@ impl Command {
             | Command::RevokeLab(name)
             | Command::RevokeResearcher(name) => check_name(name),
             Command::AddNewLab(lab) => Command::AddLabs(vec![lab.clone()]).validate(),
-            Command::RevokeCertificate(_) => Ok(()),
+            Command::RevokeCertificate(_) | Command::SetSealKey(_) | Command::RevokeAgain(_) => {
+                Ok(())
+            }
             Command::SetGroup { group, researchers, .. } => {
                 require(researchers.len() <= MAX_MEMBERS_AT_ONCE, "too many researchers at once")?;
                 researchers.iter().chain([group]).try_for_each(|name| check_name(name))
@@ -110,6 +117,7 @@ impl Command {
             Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
             Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
             Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
+            Command::RevokeAgain(all) => all.len() * 3 * MAX_MEMBER_NAME,
             _ => 0,
         }
     }
@@ -121,6 +129,8 @@ impl std::fmt::Display for Command {
             Command::RecordDeposit { lab, .. } => write!(out, "record a deposit of lab {}", lab.0),
             Command::ForLab { lab, .. } => write!(out, "change the records of lab {}", lab.0),
             Command::BeginEra(_) => write!(out, "begin an era"),
+            Command::SetSealKey(_) => write!(out, "set the key that seals revocations"),
+            Command::RevokeAgain(all) => write!(out, "record {} revocations again", all.len()),
             Command::NoteLoss(node) => write!(out, "note the loss that {node} found"),
             Command::AddLabs(labs) => write!(out, "add {} labs", labs.len()),
             Command::AddResearchers(all) => write!(out, "add {} researchers", all.len()),

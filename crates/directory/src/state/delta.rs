@@ -1,12 +1,12 @@
 //! Pages of changes. A page costs what it holds, however large the state.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use spectra::LabId;
+use net::Identity;
 
-use super::{Revocation, State, Subject};
-use crate::{Cursor, Delta, LabUpdate, News, ResearcherUpdate, Revocations};
+use super::{State, Subject};
+use crate::{Cursor, Delta, LabUpdate, News, ResearcherUpdate};
 
 /// What an update weighs without its bins and its lists, roughly.
 const UPDATE_BYTES: usize = 128;
@@ -49,6 +49,8 @@ impl State {
             }
         }
         delta.labs = labs.into_values().collect();
+        let page = (Excluded(revision.min(delta.cursor.revision)), Included(delta.cursor.revision));
+        delta.revocations = self.sealed_in(page, |_| true);
         delta
     }
 
@@ -58,32 +60,18 @@ impl State {
     }
 
     /// The state may be a moment old, so a cursor that is ahead within the era proves no loss.
-    pub fn news_since(&self, cursor: Cursor, lab: Option<LabId>) -> News {
+    pub fn news_since(&self, cursor: Cursor, node: &Identity) -> News {
         let has_gone_back = self.eras.have_lost(cursor);
         let seen = if has_gone_back { 0 } else { cursor.revision };
-        let lab = lab.and_then(|id| self.labs.get(&id));
+        let after = if cursor.era == self.eras.current { seen } else { 0 };
+        let lab = node.lab_id().and_then(|id| self.labs.get(&id));
         News {
             cursor: Cursor { era: self.eras.current, revision: self.revision.max(seen) },
-            revocations: self.revocations_since(seen),
+            revocations: self
+                .sealed_in((Excluded(after), Unbounded), |one| one.concerns(node.role)),
             has_gone_back,
             withdrawn: lab.map_or(0, |lab| lab.withdrawn.len() as u32),
             has_left: lab.is_some_and(|lab| lab.has_left),
         }
-    }
-
-    /// The revision of the latest revocation.
-    pub fn last_revocation(&self) -> u64 {
-        self.revocations.last_key_value().map_or(0, |(revision, _)| *revision)
-    }
-
-    pub fn revocations_since(&self, revision: u64) -> Revocations {
-        let mut new = Revocations::default();
-        for (_, revocation) in self.revocations.range((Excluded(revision), Unbounded)) {
-            match revocation {
-                Revocation::Certificate(serial) => new.certificates.push(*serial),
-                Revocation::Lab(id) => new.labs.push(*id),
-            }
-        }
-        new
     }
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use serde::Deserialize;
 use spectra::LabId;
 
+use super::Subject;
 use super::lab::Step;
-use super::{Revocation, Subject};
-use crate::RecordedDeposit;
+use crate::{RecordedDeposit, Revocation};
 
 #[derive(Deserialize)]
 pub struct State {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::State;
 use super::command::require;
-use crate::DirectoryError;
+use crate::{DirectoryError, Exclusion};
 
 /// A researcher's groups travel with each of their batches.
 const MAX_GROUPS_PER_RESEARCHER: usize = 16;
@@ -26,6 +26,9 @@ impl State {
             )?;
         }
         for name in names {
+            let subject =
+                Exclusion::FromGroup { researcher: name.clone(), group: group.to_owned() };
+            self.set_excluded(subject, !is_member);
             if self.researchers[name].groups.contains(group) != is_member {
                 self.change_researcher(name.clone(), |researcher| {
                     if !researcher.groups.remove(group) {

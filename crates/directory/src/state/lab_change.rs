@@ -6,7 +6,9 @@ use spectra::{Bins, LabId};
 use super::command::require;
 use super::{Outcome, State};
 use crate::restoration::{MAX_DEPOSITS_AT_ONCE, MAX_RETIREMENTS_AT_ONCE};
-use crate::{DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, Restoration, SealedName};
+use crate::{
+    DirectoryError, Era, MAX_SEALED_NAME, NewDeposit, Restoration, Revocation, SealedName,
+};
 
 /// With room to spare in a member's largest request.
 pub const MAX_NAMES_AT_ONCE: usize = 128;
@@ -100,6 +102,7 @@ impl State {
             LabChange::Withdraw(number) => self.withdraw(id, number)?,
             LabChange::Leave => {
                 self.lab_mut(id).has_left = true;
+                self.note(Revocation::Departure(id));
                 self.end_membership(id);
             }
         }

@@ -6,6 +6,9 @@ pub mod format1;
 mod groups;
 mod lab;
 mod lab_change;
+#[cfg(test)]
+mod revocation_tests;
+mod revocations;
 mod suspension;
 #[cfg(test)]
 mod tests;
@@ -21,7 +24,10 @@ pub use self::command::{Command, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
 use self::lab::Lab;
 pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE};
 use crate::era::Eras;
-use crate::{Cursor, DepositPage, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Roster};
+use crate::revocation::SealKey;
+use crate::{
+    Cursor, DepositPage, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, Roster,
+};
 
 /// Bounds what one member can make every replica store: a deposit a minute for two years.
 const MAX_DEPOSITS_PER_LAB: u32 = 1 << 20;
@@ -40,6 +46,8 @@ pub struct State {
     loss_reported_by: Option<String>,
     /// Counts the changes after which names must be taken out of the replicas' files.
     erasures: u64,
+    /// Format 2 ends before this field.
+    seal_key: Option<SealKey>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,12 +62,6 @@ struct Researcher {
 enum Subject {
     Lab(LabId),
     Researcher(String),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Revocation {
-    Certificate(u64),
-    Lab(LabId),
 }
 
 impl State {
@@ -84,6 +86,8 @@ impl State {
                     self.confirm(id);
                 }
             }
+            Command::SetSealKey(key) => self.set_seal_key(key),
+            Command::RevokeAgain(all) => all.into_iter().for_each(|one| self.revoke(one)),
             Command::RevokeLab(name) => self.revoke_lab(&name)?,
             Command::SetSuspended { lab, suspended } => self.set_suspended(&lab, suspended)?,
             Command::RevokeResearcher(name) => self.revoke_researcher(name)?,
@@ -140,7 +144,7 @@ impl State {
             researchers: (self.researchers.len() - revoked_researchers) as u64,
             revoked_researchers: revoked_researchers as u64,
             groups: self.groups(),
-            revoked_certificates: self.revocations_since(0).certificates,
+            revoked_certificates: self.shut_out().serials.into_iter().collect(),
             loss_reported_by: self.loss_reported_by.clone(),
         }
     }
@@ -209,6 +213,7 @@ impl State {
             lab.contact = contact;
             Bins::default()
         });
+        self.enforce_on_lab(id);
         Ok(())
     }
 
@@ -231,7 +236,7 @@ impl State {
     fn revoke_lab(&mut self, name: &str) -> Result<(), DirectoryError> {
         let id = self.id_of(name)?;
         self.end_membership(id);
-        self.revoke(Revocation::Lab(id));
+        self.note(Revocation::Lab(id));
         Ok(())
     }
 
@@ -246,16 +251,11 @@ impl State {
         }
     }
 
-    fn revoke(&mut self, revocation: Revocation) {
-        if !self.revocations.values().any(|known| *known == revocation) {
-            self.revision += 1;
-            self.revocations.insert(self.revision, revocation);
-        }
-    }
-
     /// A revoked token stays revoked when it is added again, as `up` does whenever it resumes.
     fn add_researcher(&mut self, new: NewResearcher) {
-        if self.researchers.get(&new.name).is_none_or(|old| old.token_hash != new.token_hash) {
+        let old = self.researchers.get(&new.name).map(|old| old.token_hash);
+        if old != Some(new.token_hash) && !self.holds(&Revocation::Token(new.token_hash)) {
+            old.into_iter().for_each(|replaced| _ = self.note(Revocation::Token(replaced)));
             self.set_researcher(new.name, new.token_hash, false);
         }
     }
@@ -263,6 +263,7 @@ impl State {
     fn revoke_researcher(&mut self, name: String) -> Result<(), DirectoryError> {
         let unknown = || DirectoryError::Invalid(format!("no researcher is named {name}"));
         let token_hash = self.researchers.get(&name).ok_or_else(unknown)?.token_hash;
+        self.note(Revocation::Token(token_hash));
         self.set_researcher(name, token_hash, true);
         Ok(())
     }

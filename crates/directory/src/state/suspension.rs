@@ -3,7 +3,7 @@
 use spectra::Bins;
 
 use super::State;
-use crate::DirectoryError;
+use crate::{DirectoryError, Exclusion};
 
 impl State {
     pub(super) fn set_suspended(
@@ -12,7 +12,9 @@ impl State {
         suspended: bool,
     ) -> Result<(), DirectoryError> {
         let id = self.id_of(name)?;
-        if self.member(id)?.suspended != suspended {
+        let is_change = self.member(id)?.suspended != suspended;
+        self.set_excluded(Exclusion::Suspension(id), suspended);
+        if is_change {
             self.change_lab(id, |lab| {
                 lab.suspended = suspended;
                 Bins::default()

@@ -1,4 +1,4 @@
-//! The shape of both files: a header with a version, then checksummed records.
+//! The shape of the files: a header with a version, then checksummed records.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8; 8] = b"SMDIRECT";
 /// The format that this release writes. It reads every earlier one too.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 const CHECKSUM_BYTES: usize = 16;
 /// The version has a checksum of its own, so that damage is not mistaken for another release.
 const HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;
@@ -52,13 +52,21 @@ pub fn push_encoded(out: &mut Vec<u8>, encoded: &[u8]) {
 
 /// Takes the next record off `bytes`, unless it is cut short or damaged.
 pub fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    take_older_record(bytes, &[])
+}
+
+/// Likewise, for a record written before its last fields existed. `missing` encodes those.
+pub fn take_older_record<T: DeserializeOwned>(bytes: &mut &[u8], missing: &[u8]) -> Option<T> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (expected, rest) = rest.split_first_chunk()?;
     let (encoded, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
     if checksum(encoded) != *expected {
         return None;
     }
-    let record = postcard::from_bytes(encoded).ok()?;
+    let record = match missing {
+        [] => postcard::from_bytes(encoded).ok()?,
+        _ => postcard::from_bytes(&[encoded, missing].concat()).ok()?,
+    };
     *bytes = rest;
     Some(record)
 }

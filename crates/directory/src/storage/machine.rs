@@ -118,6 +118,8 @@ fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
     let record: Option<(SnapshotMeta, State)> = match file::body(bytes)? {
         (1, mut body) => file::take_record::<(_, format1::State)>(&mut body)
             .map(|(meta, state)| (meta, state.into())),
+        // A zero is the encoding of `None`, here for the key that seals revocations.
+        (2, mut body) => file::take_older_record(&mut body, &[0]),
         (_, mut body) => file::take_record(&mut body),
     };
     Ok(record.map(|(meta, mut state)| {

@@ -41,7 +41,8 @@ async fn a_cursor_outlives_a_restart_and_not_a_backup_whose_revision_has_caught_
     assert_eq!(settled(|| gateway.changes_since(seen)).await, Err(DirectoryError::Rewound));
     let news = persist(check_in).await;
     assert!(news.has_gone_back);
-    assert_eq!(news.revocations.certificates, [1, 2, 3, 4, 5]);
+    let revoked = news.revocations.into_iter().map(|sealed| sealed.revocation);
+    assert!(revoked.eq((1..=5).map(Revocation::Certificate)));
 }
 
 #[tokio::test]

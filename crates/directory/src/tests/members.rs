@@ -76,7 +76,8 @@ async fn each_role_does_only_its_own_part() {
     let report = NodeStatus { problem: Some("no\u{1b} parent".into()), ..NodeStatus::default() };
     let revoked =
         persist(|| aggregator.check_in(report.clone(), cursor, Duration::from_secs(60))).await;
-    assert_eq!(revoked.revocations.labs, [LabId(0)]);
+    let revoked = revoked.revocations.into_iter().map(|sealed| sealed.revocation);
+    assert!(revoked.eq([Revocation::Lab(LabId(0))]));
     assert_eq!(admin.last_check_ins().await[0].report.problem.as_deref(), Some("no parent"));
     assert_eq!(gateway.last_check_ins().await, []);
 }

@@ -1,9 +1,10 @@
-//! The folder of a replica of release 0.1. Its snapshot holds deposits 1 to 4 of `lab-0`, of which 2
-//! is retired; its log adds 5 and 6, and `lab-1`, which it revokes.
+//! The files of earlier releases.
 
 use super::cluster::*;
 use crate::*;
 
+/// The snapshot of release 0.1 holds deposits 1 to 4 of `lab-0`, of which 2 is retired; its log adds
+/// 5 and 6, and `lab-1`, which it revokes.
 #[tokio::test]
 async fn a_folder_of_the_first_release_opens_and_goes_on() {
     let (log, snapshot) = (include_bytes!("format1/log"), include_bytes!("format1/snapshot"));
@@ -25,4 +26,22 @@ async fn a_folder_of_the_first_release_opens_and_goes_on() {
         cluster.kill(0).await;
         assert_eq!(cluster.copy_disk(0).names(), [7], "the first release's names were plain text");
     }
+}
+
+/// In this snapshot of release 0.2, a token is revoked, lab 0 is suspended and lab 1 has left.
+#[test]
+fn the_removals_in_a_snapshot_of_the_second_format_are_handed_out() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("snapshot"), include_bytes!("format2/snapshot")).unwrap();
+    let mut state = storage::open(folder.path()).unwrap().1.read().state.clone();
+    state.apply(state::Command::SetSealKey(revocation::SealKey::fresh())).unwrap();
+    let sealed = state.changes_since(0, usize::MAX).revocations;
+    assert!(matches!(
+        sealed.into_iter().map(|one| one.revocation).collect::<Vec<_>>()[..],
+        [
+            Revocation::Token(_),
+            Revocation::Excluded(Exclusion::Suspension(spectra::LabId(0)), _),
+            Revocation::Departure(spectra::LabId(1)),
+        ]
+    ));
 }

@@ -50,7 +50,9 @@ impl DepositStore {
 
     /// May be repeated. The lab's files stay: they are its operator's to keep or delete.
     pub(crate) async fn leave(self: Arc<Self>) -> Result<(), DepositError> {
-        self.directory.leave().await.map_err(DepositError::NotRecorded)?;
+        // An error may hide a success.
+        let recorded = self.directory.leave().await.inspect_err(|_| self.request_sync());
+        recorded.map_err(DepositError::NotRecorded)?;
         self.note_departure().await;
         Ok(())
     }
@@ -59,7 +61,14 @@ impl DepositStore {
         if self.state().ledger.leave() {
             tracing::warn!("{}", DepositError::Left);
         }
+        self.has_left.send_replace(true);
         self.save_ledger().await;
+    }
+
+    /// Ready once the lab has left the mesh, which may have been before this boot.
+    pub(crate) fn departure(&self) -> impl Future<Output = ()> + use<> {
+        let (mut has_left, had_left) = (self.has_left.subscribe(), self.refuse_if_left().is_err());
+        async move { drop(has_left.wait_for(|has_left| *has_left || had_left).await) }
     }
 
     pub(crate) fn refuse_if_left(&self) -> Result<(), DepositError> {

@@ -19,7 +19,7 @@ use crate::deposits::names::NameKey;
 use crate::deposits::upload;
 use crate::store::DepositStore;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Room for the digests of a lab that has withdrawn every deposit that it may record.
 const MAX_FRAME_BYTES: usize = 72 << 20;
@@ -72,6 +72,7 @@ pub struct Shared {
     /// In order of retirement. Not by number, for one of the two may be from before a restore.
     pub retired: Vec<Digest>,
     pub withdrawn: Vec<Digest>,
+    has_left: bool,
     name_key: NameKey,
 }
 
@@ -80,11 +81,14 @@ impl Shared {
         let ledger = &store.state().ledger;
         let retired = ledger.digests_of(ledger.retired());
         let withdrawn = ledger.withdrawn().iter().copied().collect();
-        Shared { retired, withdrawn, name_key: store.names.own_key }
+        Shared { retired, withdrawn, has_left: ledger.has_left(), name_key: store.names.own_key }
     }
 
     /// After the records that came with it. Says whether both are now in the ledger file.
     pub async fn take_in(self, store: &DepositStore) -> bool {
+        if self.has_left {
+            store.note_departure().await;
+        }
         store.names.add_peers_key(self.name_key);
         let retired = store.state().ledger.numbers_of(&self.retired);
         store.learn_retirements(&retired, &self.withdrawn);

@@ -58,6 +58,8 @@ pub struct DepositStore {
     pub searchable: watch::Sender<Searchable>,
     /// The directory has been read since boot, and has recorded all that earlier boots left.
     pub is_open: watch::Sender<bool>,
+    /// The lab has left the mesh, and this node has heard of it since boot.
+    pub has_left: watch::Sender<bool>,
     /// The directory's era, once this node has found that it lacks nothing of the ledger.
     pub era: watch::Sender<Option<Era>>,
     /// Held while the directory is read and the ledger compared with it.
@@ -178,6 +180,7 @@ impl DepositStore {
             state: Mutex::new(state),
             searchable: watch::Sender::new(searchable),
             is_open: watch::Sender::new(false),
+            has_left: watch::Sender::new(false),
             queries_received: AtomicU64::new(0),
             era: watch::Sender::new(None),
             reconciling: tokio::sync::Mutex::new(()),

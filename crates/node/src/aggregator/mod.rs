@@ -1,12 +1,12 @@
 //! An aggregator of any tier: a relay between whoever dials it and the parents that it dials.
-//! It keeps nothing on disk, and learns all it needs from its children.
+//! It keeps only revocations on disk, and learns all it needs from its children.
 
 mod labs;
 
 use std::sync::Arc;
 
 use api::server::Monitored;
-use directory::{DirectoryClient, NodeStatus, check_in};
+use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
 use net::striped::{self, PendingStripes};
 use net::{Connection, Endpoint, Metrics, Role, redial};
 use search::wire::MAX_FRAME_BYTES;
@@ -22,13 +22,14 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
+    let revocations = HeldRevocations::open(&node.data_dir, &endpoint)?;
     let mut listener = endpoint.listen(&config.listen).await?;
     let driver = Driver::start(Relay::new(node.tuning.clone()), &node.tuning);
     let own =
         Arc::new(Aggregator { driver: driver.clone(), is_top_tier: config.parents.is_empty() });
     api::server::serve_status(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || NodeStatus {
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, move || NodeStatus {
         problem: own.problem(),
         labs_up: own.driver.labs_up(),
         is_top_tier: own.is_top_tier,

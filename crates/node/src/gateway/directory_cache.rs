@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use compact_str::CompactString;
-use directory::{Cursor, Delta, DirectoryClient, DirectoryError};
+use directory::{Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
 use net::{DualClockInstant, Endpoint};
 use search::{Member, View};
 use tokio::sync::mpsc;
@@ -59,9 +59,14 @@ impl DirectoryCache {
         self.groups_by_name.get(researcher).cloned().unwrap_or_default()
     }
 
-    /// Takes in at once what need not settle, and returns the rest.
-    fn learn(&mut self, delta: Delta) -> Vec<(Member, bool)> {
-        for researcher in delta.researchers {
+    /// Takes in at once what need not settle, and returns the rest. What is `held` overrules a
+    /// directory that has lost it.
+    fn learn(&mut self, delta: Delta, held: &HeldRevocations) -> Vec<(Member, bool)> {
+        for mut researcher in delta.researchers {
+            researcher.groups.retain(|group| {
+                let (researcher, group) = (researcher.name.clone(), group.clone());
+                !held.excludes(&Exclusion::FromGroup { researcher, group })
+            });
             let name: Arc<str> = researcher.name.into();
             self.unlisted.remove(&name);
             if let Some(old_token) = self.tokens_by_name.remove(&name) {
@@ -69,7 +74,7 @@ impl DirectoryCache {
             }
             let groups = researcher.groups.into_iter().map(CompactString::from);
             self.groups_by_name.insert(name.clone(), groups.collect());
-            if !researcher.revoked {
+            if !researcher.revoked && !held.has_token(researcher.token_hash) {
                 self.tokens_by_name.insert(name.clone(), researcher.token_hash);
                 self.names_by_token.insert(researcher.token_hash, name);
             }
@@ -80,17 +85,24 @@ impl DirectoryCache {
                 self.tokens_by_name.remove(&name).map(|token| self.names_by_token.remove(&token));
             }
         }
+        // The directory says nothing more of a former lab that it has forgotten.
+        let roster = self.view.roster().clone();
+        let former = (delta.revocations.iter().filter_map(|sealed| sealed.revocation.former_lab()))
+            .filter_map(|id| roster.iter().find(|member| member.id == id))
+            .map(|member| (member.clone(), true));
         let labs = delta.labs.into_iter().map(|lab| {
             self.view.add_bins(lab.id, &lab.new_bins);
-            self.view.set_suspended(lab.id, lab.suspended);
+            let is_suspended = lab.suspended || held.excludes(&Exclusion::Suspension(lab.id));
+            self.view.set_suspended(lab.id, is_suspended);
             self.view.note_recorded(lab.id, lab.deposits);
             let (name, contact, retired) =
                 (lab.name.into(), lab.contact.into(), lab.retired.into());
             let (deposits, latest) = (lab.deposits, lab.latest.into());
             let (id, is_confirmed) = (lab.id, lab.is_confirmed);
-            (Member { id, name, contact, deposits, retired, latest, is_confirmed }, lab.revoked)
+            let is_revoked = lab.revoked || held.has_lab(id);
+            (Member { id, name, contact, deposits, retired, latest, is_confirmed }, is_revoked)
         });
-        labs.collect()
+        labs.chain(former).collect()
     }
 }
 
@@ -105,7 +117,12 @@ struct Settling {
     starts_over: bool,
 }
 
-pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: Vec<String>) {
+pub(super) async fn follow(
+    gateway: Arc<Gateway>,
+    endpoint: Endpoint,
+    replicas: Vec<String>,
+    held: Arc<HeldRevocations>,
+) {
     let (queue, settling) = mpsc::channel(64);
     tokio::spawn(settle(gateway.clone(), settling));
     let directory = DirectoryClient::new(endpoint, replicas);
@@ -134,10 +151,11 @@ pub(super) async fn follow(gateway: Arc<Gateway>, endpoint: Endpoint, replicas: 
         };
         (cursor, has_warned) = (delta.cursor, false);
 
+        held.merge(&delta.revocations);
         let as_of = delta.complete.then_some(asked_at);
         let (members, is_fresh) = {
             let mut directory_cache = gateway.directory_cache.write();
-            (directory_cache.learn(delta), directory_cache.is_fresh())
+            (directory_cache.learn(delta, &held), directory_cache.is_fresh())
         };
         let due = Instant::now() + if is_fresh { SETTLE } else { Duration::ZERO };
         let starts_over = std::mem::take(&mut starts_over);

@@ -27,7 +27,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use directory::{DirectoryClient, NodeStatus, check_in};
+use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
 use net::http::HttpListener;
 use net::{Endpoint, Metrics, redial, striped};
 use parking_lot::RwLock;
@@ -56,6 +56,7 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
+    let revocations = HeldRevocations::open(&node.data_dir, &endpoint)?;
     let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
     if let Some(files) = &config.tls {
         listener = listener.with_tls(files.clone())?;
@@ -73,11 +74,12 @@ pub async fn run(
         gateway.clone(),
         endpoint.clone(),
         node.directory.clone(),
+        revocations.clone(),
     ));
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
-    tokio::spawn(check_in::forever(endpoint.clone(), directory, move || NodeStatus {
+    tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, move || NodeStatus {
         problem: own.problem(),
         labs_up: own.driver.labs_up(),
         first_hits: own.first_hits.recent(std::time::Instant::now()),

@@ -1,0 +1,169 @@
+//! What was revoked or has left stays so, though the directory is restored or cannot be reached.
+
+use std::fs;
+use std::process::Command;
+
+use directory::{NewResearcher, token_hash};
+use net::wan::{Cut, Faults};
+use testbed::http::Http;
+use testbed::mesh::MeshOptions;
+
+use crate::lab::*;
+
+const TOKEN: &str = "ada's token";
+
+async fn admin(lab: &Lab, line: &str) {
+    let run = async || {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
+        let output = command.arg("admin").args(line.split(' ')).arg("--mesh").arg(lab.root());
+        let output = output.output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr).into_owned();
+        if output.status.success() { Ok(()) } else { Err(complaint) }
+    };
+    eventually(run).await;
+}
+
+async fn await_status(lab: &Lab, token: &str, wanted: u16) {
+    let url = format!("{}/v1/peptides?peptide=PEPTIDEK", lab.mesh.file.gateways[0]);
+    eventually(async || match Http::default().get(&url, token, TIMEOUT).await {
+        Ok(reply) if reply.status == wanted => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+}
+
+async fn add_ada(lab: &Lab) {
+    let directory = lab.mesh.directory().unwrap();
+    let ada = || vec![NewResearcher { name: "ada".into(), token_hash: token_hash(TOKEN) }];
+    eventually(async || directory.add_researchers(ada()).await.map_err(|e| e.to_string())).await;
+}
+
+/// Waits until the node's copy of the revocations is on its disk, and names `text`.
+async fn await_saved(lab: &Lab, node: &str, text: &str) {
+    eventually(async || match fs::read(lab.data(node).join("revocations")) {
+        Ok(bytes) if String::from_utf8_lossy(&bytes).contains(text) => Ok(()),
+        _ => Err(format!("{node} has not saved its revocations")),
+    })
+    .await;
+}
+
+async fn await_roster(lab: &Lab, is_wanted: impl Fn(&directory::Roster) -> bool) {
+    let directory = lab.mesh.directory().unwrap();
+    eventually(async || match directory.roster().await {
+        Ok(roster) if is_wanted(&roster) => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+}
+
+fn kill_all(lab: &mut Lab) {
+    let names: Vec<_> = lab.mesh.plan.nodes.iter().map(|node| node.name.clone()).collect();
+    names.iter().for_each(|name| lab.mesh.kill(name));
+}
+
+fn empty_directory(lab: &mut Lab) {
+    DIRECTORY.iter().for_each(|node| lab.mesh.kill(node));
+    DIRECTORY.iter().for_each(|node| lab.reboot(node, wipe));
+}
+
+#[tokio::test]
+async fn the_disk_of_one_gateway_gives_every_revocation_back() {
+    let mut lab = Lab::of_nodes(1).await;
+    add_ada(&lab).await;
+    admin(&lab, "add-to-group core ada").await;
+    let backup = lab.back_up_directory();
+    admin(&lab, "revoke-researcher ada").await;
+    admin(&lab, "revoke-certificate 77").await;
+    admin(&lab, "suspend-lab lab-0000").await;
+    admin(&lab, "remove-from-group core ada").await;
+    admin(&lab, "remove-from-group last ada").await;
+    await_saved(&lab, GATEWAY, "last").await;
+
+    kill_all(&mut lab);
+    lab.restore_directory(backup);
+    await_roster(&lab, |roster| roster.revoked_researchers == 0).await;
+    lab.mesh.restart(GATEWAY).unwrap();
+    await_roster(&lab, |roster| {
+        (roster.revoked_researchers, &roster.revoked_certificates[..]) == (1, &[77])
+            && roster.labs[0].suspended
+            && roster.groups.is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_gateway_keeps_to_revocations_that_an_emptied_directory_cannot_take_back() {
+    let mut lab = Lab::of_nodes(1).await;
+    add_ada(&lab).await;
+    await_status(&lab, TOKEN, 200).await;
+    admin(&lab, "revoke-researcher ada").await;
+    admin(&lab, "suspend-lab lab-0000").await;
+    lab.await_missing(&[1], "suspended").await;
+
+    empty_directory(&mut lab);
+    add_ada(&lab).await;
+    await_roster(&lab, |roster| roster.labs.len() == 1).await;
+    let later = NewResearcher { name: "bob".into(), token_hash: token_hash("later") };
+    let name = lab.mesh.file.researchers[0].name.clone();
+    let usual = NewResearcher { name, token_hash: token_hash(&lab.mesh.file.researchers[0].token) };
+    lab.mesh.directory().unwrap().add_researchers(vec![usual, later]).await.unwrap();
+    // Once the last token works, the gateway has read all that came before.
+    await_status(&lab, "later", 200).await;
+    lab.await_missing(&[1], "suspended").await;
+    await_status(&lab, TOKEN, 401).await;
+
+    admin(&lab, "reinstate-lab lab-0000").await;
+    lab.await_answer(&[1], |coverage| coverage.covered.contains_key(LAB)).await;
+}
+
+#[tokio::test]
+async fn the_disk_of_one_aggregator_gives_a_revoked_lab_back() {
+    let mut lab = Lab::of_nodes(1).await;
+    let leaf = lab.mesh.plan.nodes[lab.mesh.plan.nodes_of(0)[0].leaves[0]].name.clone();
+    let backup = lab.back_up_directory();
+    admin(&lab, "revoke-lab lab-0000").await;
+    await_saved(&lab, &leaf, "").await;
+    kill_all(&mut lab);
+    lab.restore_directory(backup);
+    lab.mesh.restart(&leaf).unwrap();
+    await_roster(&lab, |roster| roster.labs[0].revoked).await;
+}
+
+#[tokio::test]
+async fn a_lab_that_everyone_has_forgotten_can_be_revoked() {
+    let mut lab = Lab::of_nodes(1).await;
+    kill_all(&mut lab);
+    empty_directory(&mut lab);
+    admin(&lab, "revoke-lab lab-0000").await;
+    await_roster(&lab, |roster| roster.labs[0].revoked).await;
+}
+
+/// Only the node that the curator tells can reach the directory.
+#[tokio::test]
+async fn no_node_of_a_lab_that_has_left_answers_a_gateway_that_does_not_know() {
+    let options = MeshOptions { lab_replicas: 2, network_faults: true, ..MeshOptions::default() };
+    let lab = Lab::with(options).await;
+    lab.curator(LAB).deposit(1).await;
+    lab.await_covered(&[1]).await;
+    let others = lab.mesh.plan.nodes.iter().map(|node| node.name.clone());
+    let others: Vec<_> =
+        others.filter(|name| name != LAB && !DIRECTORY.contains(&&**name)).collect();
+    let directory = Vec::from(DIRECTORY.map(String::from));
+    let cuts = vec![
+        Cut { from: others.clone(), to: directory.clone() },
+        Cut { from: directory, to: others },
+    ];
+    Faults { cuts, ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
+    lab.await_answer(&[1], |coverage| coverage.stale_members && !coverage.covered.is_empty()).await;
+
+    assert_eq!(lab.curator(LAB).delete("membership").await, 200);
+    lab.await_missing(&[1], "unreachable").await;
+    for node in &NODES[..2] {
+        let says_so = async || match lab.curator(node).get("/healthz").await {
+            Ok(reply) if reply.status == 503 && problem(&reply).contains("has left") => Ok(()),
+            other => Err(format!("{other:?}")),
+        };
+        eventually(says_so).await;
+    }
+    assert!(lab.search(&[1]).await.unwrap().coverage.covered.is_empty());
+}

@@ -1,0 +1,129 @@
+//! A node's own copy of the revocations that it has heard of, in `data_dir/revocations`.
+//! The node keeps to them whatever the directory says later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use net::{Endpoint, Revoked};
+use spectra::LabId;
+
+use crate::revocation::{Seal, in_force};
+use crate::storage::file;
+use crate::{Cursor, Exclusion, Revocation, SealedRevocation};
+
+/// The revocations that a node holds. Its endpoint shuts out every node that they name.
+pub struct HeldRevocations {
+    endpoint: Endpoint,
+    path: PathBuf,
+    contents: Mutex<Contents>,
+}
+
+#[derive(Default)]
+struct Contents {
+    seals: BTreeMap<Revocation, Seal>,
+    is_unsaved: bool,
+}
+
+impl HeldRevocations {
+    /// Call it before the node listens or dials.
+    pub fn open(data_dir: &Path, endpoint: &Endpoint) -> io::Result<Arc<HeldRevocations>> {
+        let path = data_dir.join("revocations");
+        let bytes = file::read_if_present(&path)?;
+        let seals = file::take_record(&mut file::body(&bytes)?.1);
+        if seals.is_none() && !bytes.is_empty() {
+            tracing::warn!("ignoring the node's damaged copy of the revocations");
+        }
+        let contents = Contents { seals: seals.unwrap_or_default(), is_unsaved: false };
+        endpoint.set_revoked(contents.shut_out());
+        let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
+        Ok(Arc::new(HeldRevocations { endpoint, path, contents }))
+    }
+
+    /// Takes in what the directory says. It reaches the disk at the node's next check-in.
+    pub fn merge(&self, heard: &[SealedRevocation]) {
+        let mut contents = self.contents();
+        let new = heard.iter().filter(|sealed| contents.insert(sealed)).count();
+        if new > 0 {
+            tracing::info!(new, "heard of revocations");
+            contents.is_unsaved = true;
+            self.endpoint.set_revoked(contents.shut_out());
+        }
+    }
+
+    /// Whether the token of this hash has been revoked or replaced.
+    pub fn has_token(&self, hash: [u8; 32]) -> bool {
+        self.contents().seals.contains_key(&Revocation::Token(hash))
+    }
+
+    /// Whether the lab has been revoked or has left.
+    pub fn has_lab(&self, id: LabId) -> bool {
+        let ends = [Revocation::Lab(id), Revocation::Departure(id)];
+        ends.iter().any(|end| self.contents().seals.contains_key(end))
+    }
+
+    /// Whether such an exclusion has been made and not lifted.
+    pub fn excludes(&self, subject: &Exclusion) -> bool {
+        let (first, last) = (Cursor::default(), Cursor::LAST);
+        let made = |name| Revocation::Excluded(subject.clone(), name);
+        let lifted = |names| Revocation::Lifted(subject.clone(), names);
+        let seals = &self.contents().seals;
+        let about = (seals.range(made(first)..=made(last)))
+            .chain(seals.range(lifted(vec![])..=lifted(vec![last])));
+        !in_force(about.map(|(revocation, _)| revocation), subject).is_empty()
+    }
+
+    /// Those that `listed` lacks. Liftings come first, so that no lifted exclusion takes effect.
+    pub(crate) fn missing_from(&self, listed: &[SealedRevocation]) -> Vec<SealedRevocation> {
+        let listed: BTreeSet<_> = listed.iter().map(|sealed| &sealed.revocation).collect();
+        let seals = &self.contents().seals;
+        let missing = seals.iter().rev().filter(|(revocation, _)| !listed.contains(revocation));
+        missing.map(|(one, &seal)| SealedRevocation { revocation: one.clone(), seal }).collect()
+    }
+
+    /// A failure stops nothing, since the directory has it all. The next call tries again.
+    pub(crate) async fn save(self: &Arc<Self>) {
+        if !std::mem::take(&mut self.contents().is_unsaved) {
+            return;
+        }
+        let held = self.clone();
+        let saving = tokio::task::spawn_blocking(move || {
+            let mut bytes = file::header();
+            file::push_record(&mut bytes, &held.contents().seals);
+            if let Err(error) = file::replace(&held.path, &bytes) {
+                tracing::warn!(%error, "cannot save the node's copy of the revocations");
+                held.contents().is_unsaved = true;
+            }
+        });
+        let _ = saving.await;
+    }
+
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock().expect("merging does not panic")
+    }
+}
+
+impl Contents {
+    /// Says whether anything changed.
+    fn insert(&mut self, SealedRevocation { revocation, seal }: &SealedRevocation) -> bool {
+        let is_new = self.seals.insert(revocation.clone(), *seal) != Some(*seal);
+        // A directory that began again on empty disks cannot name the exclusions of the one before.
+        if let (true, Revocation::Lifted(subject, _)) = (is_new, revocation) {
+            self.seals.retain(|held, old| {
+                old.key_id == seal.key_id
+                    || !matches!(held, Revocation::Excluded(of, _) if of == subject)
+            });
+        }
+        is_new
+    }
+
+    fn shut_out(&self) -> Revoked {
+        let serials = self.seals.keys().filter_map(|revocation| match revocation {
+            Revocation::Certificate(serial) => Some(*serial),
+            _ => None,
+        });
+        let labs = self.seals.keys().filter_map(Revocation::former_lab);
+        Revoked { serials: serials.collect(), labs: labs.collect() }
+    }
+}

@@ -1,0 +1,113 @@
+//! What has been taken away from members, as records that can be merged in any order.
+//!
+//! The directory seals each record that it hands out. So any node can give one back after a
+//! restore, and none can make one up. `docs/design/removals.md` has the rule.
+
+use net::Role;
+use serde::{Deserialize, Serialize};
+use spectra::LabId;
+
+use crate::Cursor;
+
+/// Snapshots of every release hold this type: add variants at the end, and change no field.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Revocation {
+    /// By serial number.
+    Certificate(u64),
+    /// By the id on its certificates.
+    Lab(LabId),
+    /// The lab left by its own wish.
+    Departure(LabId),
+    /// By hash. A token that was replaced is revoked too.
+    Token([u8; 32]),
+    /// The cursor at which it was made is its name, which no restore can give again.
+    Excluded(Exclusion, Cursor),
+    /// Ends the exclusions of these names, and so none that was made after it. It grants nothing.
+    Lifted(Exclusion, Vec<Cursor>),
+}
+
+/// A removal that the administrator can undo.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exclusion {
+    Suspension(LabId),
+    FromGroup { researcher: String, group: String },
+}
+
+impl Revocation {
+    /// Whether nodes of this role are told of it.
+    pub(crate) fn concerns(&self, role: Role) -> bool {
+        match self {
+            Revocation::Certificate(_) | Revocation::Lab(_) => true,
+            Revocation::Departure(_) => matches!(role, Role::Gateway | Role::Aggregator),
+            _ => role == Role::Gateway,
+        }
+    }
+
+    /// The lab whose membership it ends.
+    pub fn former_lab(&self) -> Option<LabId> {
+        match self {
+            Revocation::Lab(id) | Revocation::Departure(id) => Some(*id),
+            _ => None,
+        }
+    }
+}
+
+/// The names of the exclusions of `subject` among `all` that have not been lifted.
+pub(crate) fn in_force<'a>(
+    all: impl Iterator<Item = &'a Revocation>,
+    subject: &Exclusion,
+) -> Vec<Cursor> {
+    let (mut made, mut lifted) = (Vec::new(), Vec::new());
+    for revocation in all {
+        match revocation {
+            Revocation::Excluded(of, name) if of == subject => made.push(*name),
+            Revocation::Lifted(of, names) if of == subject => lifted.extend_from_slice(names),
+            _ => {}
+        }
+    }
+    made.retain(|name| !lifted.contains(name));
+    made
+}
+
+/// A revocation as the directory hands it out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedRevocation {
+    pub revocation: Revocation,
+    pub(crate) seal: Seal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    /// Tells the key of a directory that began again on empty disks from the one before.
+    pub key_id: [u8; 8],
+    code: [u8; 32],
+}
+
+/// Made once for a directory. It never leaves the replicas and their backups.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealKey([u8; 32]);
+
+impl SealKey {
+    pub(crate) fn fresh() -> SealKey {
+        SealKey(rand::random())
+    }
+
+    pub(crate) fn seal(&self, revocation: &Revocation) -> SealedRevocation {
+        let encoded = postcard::to_stdvec(revocation).expect("a revocation is plain data");
+        let id = blake3::derive_key("spectramesh id of a seal key 1", &self.0);
+        let key_id = *id.first_chunk().expect("a hash is longer than an id");
+        let seal = Seal { key_id, code: blake3::keyed_hash(&self.0, &encoded).into() };
+        SealedRevocation { revocation: revocation.clone(), seal }
+    }
+
+    pub(crate) fn has_sealed(&self, given: &SealedRevocation) -> bool {
+        // Hashes are compared in constant time.
+        blake3::Hash::from(self.seal(&given.revocation).seal.code) == given.seal.code
+    }
+}
+
+impl std::fmt::Debug for SealKey {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("SealKey")
+    }
+}

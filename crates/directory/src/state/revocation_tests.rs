@@ -1,0 +1,100 @@
+//! Revocations that are given back to a state from a backup.
+
+use spectra::LabId;
+
+use super::*;
+use crate::{SealedRevocation, token_hash};
+
+fn add_lab(id: u32) -> Command {
+    let lab = NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };
+    Command::AddLabs(vec![lab])
+}
+
+fn add_ada(token: &str) -> Command {
+    let ada = NewResearcher { name: "ada".into(), token_hash: token_hash(token) };
+    Command::AddResearchers(vec![ada])
+}
+
+fn set_suspended(id: u32, suspended: bool) -> Command {
+    Command::SetSuspended { lab: format!("lab-{id}"), suspended }
+}
+
+fn set_member(is_member: bool) -> Command {
+    Command::SetGroup { group: "core".into(), researchers: vec!["ada".into()], is_member }
+}
+
+/// What follows from `state` in an era of its own.
+fn after(state: &State, commands: impl IntoIterator<Item = Command>) -> State {
+    let mut state = state.clone();
+    state.begin_era(Era::fresh());
+    commands.into_iter().for_each(|command| _ = state.apply(command).unwrap());
+    state
+}
+
+fn backup() -> State {
+    let key = Command::SetSealKey(SealKey::fresh());
+    after(&State::default(), [key, add_lab(0), add_ada("first"), set_member(true)])
+}
+
+fn heard(state: &State) -> Vec<SealedRevocation> {
+    state.changes_since(0, usize::MAX).revocations
+}
+
+fn give_back(state: &mut State, mut held: Vec<SealedRevocation>) {
+    held.reverse();
+    state.apply(Command::RevokeAgain(state.lost_among(held))).unwrap();
+}
+
+#[test]
+fn a_replaced_token_does_not_come_back() {
+    let mut restored = backup();
+    let lost = after(&restored, [add_ada("second")]);
+    give_back(&mut restored, heard(&lost));
+    assert_eq!(after(&restored, [add_ada("first")]).roster().researchers, 0);
+    assert_eq!(after(&restored, [add_ada("third")]).roster().researchers, 1);
+}
+
+#[test]
+fn a_lab_that_was_forgotten_comes_back_as_it_was_removed() {
+    let mut restored = backup();
+    let leave = Command::ForLab { lab: LabId(2), era: None, change: LabChange::Leave };
+    let removals = [Command::RevokeLab("lab-1".into()), leave, set_suspended(3, true)];
+    let lost = after(&restored, (1..=3).map(add_lab).chain(removals));
+    give_back(&mut restored, heard(&lost));
+    assert_eq!(after(&restored, (1..=3).map(add_lab)).roster().labs, lost.roster().labs);
+}
+
+#[test]
+fn an_exclusion_yields_only_to_a_later_lifting() {
+    let exclude = || [set_suspended(0, true), set_member(false)];
+    let lift = || [set_suspended(0, false), set_member(true)];
+    let is_excluded =
+        |state: &State| [state.roster().labs[0].suspended, state.roster().groups.is_empty()];
+    let backup = backup();
+    let excluded = after(&backup, exclude());
+    let lifted = after(&excluded, lift());
+
+    let mut restored = backup.clone();
+    give_back(&mut restored, heard(&excluded));
+    assert_eq!(is_excluded(&restored), [true; 2]);
+
+    let mut restored = backup.clone();
+    give_back(&mut restored, heard(&lifted));
+    give_back(&mut restored, heard(&excluded));
+    assert_eq!(is_excluded(&restored), [false; 2]);
+
+    // The exclusions are repeated after a restore, which is then lost in its turn.
+    let repeated = after(&excluded, exclude());
+    give_back(&mut restored, heard(&repeated));
+    assert_eq!(is_excluded(&restored), [true; 2]);
+}
+
+#[test]
+fn no_node_can_make_up_a_revocation() {
+    let restored = backup();
+    let mut altered = heard(&after(&restored, [Command::RevokeCertificate(1)])).pop().unwrap();
+    assert_eq!(restored.lost_among(vec![altered.clone()]), [Revocation::Certificate(1)]);
+    altered.revocation = Revocation::Lab(LabId(0));
+    let foreign = SealKey::fresh().seal(&altered.revocation);
+    assert_eq!(restored.lost_among(vec![altered, foreign]), []);
+}

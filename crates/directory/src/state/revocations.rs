@@ -1,0 +1,156 @@
+//! The record of what was taken away, and its effect on members when a node gives it back.
+
+use std::ops::RangeBounds;
+
+use net::Revoked;
+use spectra::{Bins, LabId};
+
+use super::State;
+use crate::revocation::{SealKey, in_force};
+use crate::{Exclusion, Revocation, SealedRevocation};
+
+impl State {
+    pub fn has_seal_key(&self) -> bool {
+        self.seal_key.is_some()
+    }
+
+    /// The revision of the latest revocation.
+    pub fn last_revocation(&self) -> u64 {
+        self.revocations.last_key_value().map_or(0, |(revision, _)| *revision)
+    }
+
+    /// Whom a replica turns away. A lab that has left may still call, to be told so.
+    pub fn shut_out(&self) -> Revoked {
+        let mut revoked = Revoked::default();
+        for revocation in self.revocations.values() {
+            match revocation {
+                Revocation::Certificate(serial) => revoked.serials.extend([serial]),
+                Revocation::Lab(id) => revoked.labs.extend([id]),
+                _ => {}
+            }
+        }
+        revoked
+    }
+
+    /// Those of `given` that this directory once made, and has lost.
+    pub fn lost_among(&self, given: Vec<SealedRevocation>) -> Vec<Revocation> {
+        let is_genuine = |one: &_| self.seal_key.is_some_and(|key| key.has_sealed(one));
+        let genuine = given.into_iter().filter(is_genuine).map(|sealed| sealed.revocation);
+        genuine.filter(|revocation| !self.holds(revocation)).collect()
+    }
+
+    pub(super) fn sealed_in(
+        &self,
+        revisions: impl RangeBounds<u64>,
+        is_wanted: impl Fn(&Revocation) -> bool,
+    ) -> Vec<SealedRevocation> {
+        let Some(key) = self.seal_key else { return Vec::new() };
+        let made = self.revocations.range(revisions).map(|(_, revocation)| revocation);
+        made.filter(|one| is_wanted(one)).map(|one| key.seal(one)).collect()
+    }
+
+    /// Also records the removals that came before the key.
+    pub(super) fn set_seal_key(&mut self, key: SealKey) {
+        if self.has_seal_key() {
+            return;
+        }
+        self.seal_key = Some(key);
+        for researcher in self.researchers.clone().into_values().filter(|one| one.revoked) {
+            self.note(Revocation::Token(researcher.token_hash));
+        }
+        for (id, lab) in self.labs.clone() {
+            if lab.has_left {
+                self.note(Revocation::Departure(id));
+            } else if lab.suspended {
+                self.set_excluded(Exclusion::Suspension(id), true);
+            }
+        }
+    }
+
+    pub(super) fn holds(&self, revocation: &Revocation) -> bool {
+        self.revocations.values().any(|known| known == revocation)
+    }
+
+    /// Says whether it was new.
+    pub(super) fn note(&mut self, revocation: Revocation) -> bool {
+        // Logs from before there was a key must count their revisions as they did then.
+        let is_counted = self.has_seal_key()
+            || matches!(revocation, Revocation::Certificate(_) | Revocation::Lab(_));
+        let is_new = is_counted && !self.holds(&revocation);
+        if is_new {
+            self.revision += 1;
+            self.revocations.insert(self.revision, revocation);
+        }
+        is_new
+    }
+
+    /// An exclusion that is repeated gets a new name, which no lifting from before can hold.
+    pub(super) fn set_excluded(&mut self, subject: Exclusion, is_excluded: bool) {
+        if is_excluded {
+            self.note(Revocation::Excluded(subject, self.cursor()));
+        } else {
+            let names = in_force(self.revocations.values(), &subject);
+            self.revoke(Revocation::Lifted(subject, names));
+        }
+    }
+
+    /// Records it, and makes the members' records agree.
+    pub(super) fn revoke(&mut self, revocation: Revocation) {
+        if !self.note(revocation.clone()) {
+            return;
+        }
+        match revocation {
+            Revocation::Certificate(_) => {}
+            Revocation::Lab(id) | Revocation::Departure(id) => self.enforce_on_lab(id),
+            Revocation::Token(hash) => {
+                let owner = self.researchers.iter().find(|(_, one)| one.token_hash == hash);
+                if let Some((name, _)) = owner {
+                    self.change_researcher(name.clone(), |researcher| researcher.revoked = true);
+                }
+            }
+            Revocation::Excluded(subject, _) | Revocation::Lifted(subject, _) => {
+                self.enforce(subject);
+            }
+        }
+    }
+
+    /// For a lab that the directory may have forgotten when its revocations came back.
+    pub(super) fn enforce_on_lab(&mut self, id: LabId) {
+        if !self.labs.contains_key(&id) {
+            return;
+        }
+        if self.holds(&Revocation::Departure(id)) {
+            self.lab_mut(id).has_left = true;
+        }
+        if self.labs[&id].has_left || self.holds(&Revocation::Lab(id)) {
+            self.end_membership(id);
+        } else if self.excludes(&Exclusion::Suspension(id)) {
+            self.enforce(Exclusion::Suspension(id));
+        }
+    }
+
+    /// It is a change even if nothing differs, so that gateways look at the member again.
+    fn enforce(&mut self, subject: Exclusion) {
+        let is_excluded = self.excludes(&subject);
+        match subject {
+            Exclusion::Suspension(id) if self.labs.contains_key(&id) => {
+                self.change_lab(id, |lab| {
+                    lab.suspended |= is_excluded;
+                    Bins::default()
+                });
+            }
+            Exclusion::FromGroup { researcher, group }
+                if self.researchers.contains_key(&researcher) =>
+            {
+                self.change_researcher(researcher, |one| {
+                    one.groups.retain(|name| !is_excluded || *name != group);
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn excludes(&self, subject: &Exclusion) -> bool {
+        !in_force(self.revocations.values(), subject).is_empty()
+    }
+}
