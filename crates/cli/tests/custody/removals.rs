@@ -167,3 +167,12 @@ async fn no_node_of_a_lab_that_has_left_answers_a_gateway_that_does_not_know() {
     }
     assert!(lab.search(&[1]).await.unwrap().coverage.covered.is_empty());
 }
+
+#[tokio::test]
+async fn leaving_is_not_confirmed_while_the_labs_other_node_may_not_know() {
+    let lab = Lab::of_nodes(2).await;
+    lab.mesh.pause(NODES[1]);
+    assert_eq!(lab.curator(LAB).delete("membership").await, 503);
+    lab.mesh.resume(NODES[1]);
+    assert_eq!(lab.curator(LAB).delete("membership").await, 200);
+}

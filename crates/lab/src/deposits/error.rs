@@ -30,7 +30,7 @@ pub enum DepositError {
     #[error("the lab has no deposit {0}; `spectramesh deposits` lists their numbers")]
     NoSuchDeposit(u32),
     #[error(
-        "the withdrawal is recorded, but no other node of the lab has saved it, and one that is cut off could still give its hits; reconnect a node and try again, or in a lab of two nodes, stop the other"
+        "the removal is recorded, but no other node of the lab has saved it, and one that is cut off could still give its hits; reconnect a node and try again, or in a lab of two nodes, stop the other"
     )]
     PeersUntold,
     #[error(

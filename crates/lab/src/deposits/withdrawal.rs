@@ -54,7 +54,10 @@ impl DepositStore {
         let recorded = self.directory.leave().await.inspect_err(|_| self.request_sync());
         recorded.map_err(DepositError::NotRecorded)?;
         self.note_departure().await;
-        Ok(())
+        if !self.save_ledger().await {
+            return Err(DepositError::Unsaved);
+        }
+        replication::tell_retirements(&self).await.map_err(|_| DepositError::PeersUntold)
     }
 
     pub(crate) async fn note_departure(&self) {

@@ -164,8 +164,9 @@ pub async fn tell_one(
     first_of(store, tell).await
 }
 
-/// Returns once this node's withdrawals are on a second node's disk. The only other node may instead
-/// be stopped: before it counts again it reads a confirmed directory, or hears from this node.
+/// Returns once this node's withdrawals and departure are on a second node's disk. The only other
+/// node may instead be stopped: before it counts again it reads a confirmed directory, or hears from
+/// this node.
 pub async fn tell_retirements(store: &Arc<DepositStore>) -> Result<(), DepositError> {
     let tell = |store: Arc<DepositStore>, peer: Arc<Peer>| async move {
         match peer.compare(&store, None).await {
