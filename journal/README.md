@@ -24,6 +24,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [lab-replicas.md](lab-replicas.md) | A lab of several nodes |
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
+| [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |
 
 | A lab's speed | |
