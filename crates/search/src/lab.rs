@@ -11,7 +11,7 @@ use spectra::LabId;
 
 use crate::{
     Access, BatchParams, CatchUpHint, Decline, Down, PeaksFetch, PeaksReply, Pin, QueueDelay,
-    Reason, Reply, Request, ShedCounts, Up,
+    Reason, Reply, Request, ShedCounts, Up, Work,
 };
 
 /// On a machine with a core to spare, a frame waits less than this, even a long one.
@@ -139,10 +139,10 @@ impl LeafLink {
         state: &LabState,
         access: &mut Access,
     ) -> Result<u64, Reason> {
-        let BatchParams { researcher, batch, spectra, .. } = &*request.params;
+        let BatchParams { researcher, batch, spectra, work, .. } = &*request.params;
         let spectra = u32::from(*spectra).max(request.entries.len() as u32);
-        // A gateway's lease refresh has no spectra, and is nobody's search.
-        let has_budget = spectra > 0 && access.check(&request.params).map_err(Reason::Declined)?;
+        let has_budget = *work != Work::LeaseRefresh
+            && access.check(&request.params).map_err(Reason::Declined)?;
         self.check(request, state)?;
         if !has_budget || request.entries.is_empty() {
             return Ok(0);
@@ -170,9 +170,8 @@ impl LeafLink {
         if !requires_lease {
             return Ok(());
         }
-        // A gateway's lease refresh has no spectra, and is sent to hear of anything newer.
-        let is_search = request.params.spectra > 0;
-        if is_search
+        // A lease refresh is sent to hear of anything newer, however new.
+        if request.params.work != Work::LeaseRefresh
             && pin.retired as usize >= state.retired_at_least
             && (state.was_complete_lately)(pin)
         {
@@ -210,7 +209,7 @@ impl FrameActions {
         let is_alike = |group: &&mut Vec<Request>| {
             group[0].targets[0].pin == request.targets[0].pin
                 && group[0].params.options == request.params.options
-                && group[0].params.lookup.is_none()
+                && !group[0].params.work.is_lookup()
         };
         match self.searches.iter_mut().find(is_alike).filter(|_| !request.params.is_costly()) {
             Some(group) => group.push(request),

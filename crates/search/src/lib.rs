@@ -50,7 +50,7 @@ pub use hits::Hits;
 pub use lab::{FrameActions, LabState, LeafLink, LogEntry};
 pub use message::{
     BatchParams, Decline, Down, Guard, Outcome, Pin, Reason, Reply, Request, Route, ShedCounts,
-    Target, Up,
+    Target, Up, Work,
 };
 pub use outlines::PairCounts;
 pub use packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};

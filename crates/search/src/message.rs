@@ -141,6 +141,27 @@ impl Target {
     }
 }
 
+/// What a batch asks of its labs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Work {
+    /// The best hits of each query entry.
+    #[default]
+    Search,
+    /// How many spectra of this peptide each lab holds. Budgets and limits count query entries, so
+    /// the batch carries one, without peaks.
+    Lookup(CompactString),
+    /// Whether a lab has anything newer than its pin. It is a gateway's own question, which no
+    /// policy applies to, so it must have no query entry.
+    LeaseRefresh,
+}
+
+impl Work {
+    /// Whether the labs reply with counts, and not with hits.
+    pub fn is_lookup(&self) -> bool {
+        matches!(self, Work::Lookup(_))
+    }
+}
+
 /// What all requests for one batch share.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BatchParams {
@@ -159,16 +180,14 @@ pub struct BatchParams {
     pub require_lease: bool,
     /// Given by the coordinator.
     pub priority: Priority,
-    /// Makes the batch a look-up: labs count their spectra of this peptide, and give no hits. Its
-    /// one query entry has no peaks, and is what budgets and limits count.
-    pub lookup: Option<CompactString>,
+    pub work: Work,
 }
 
 impl BatchParams {
     /// A look-up is light work, but every lab gets it, and its first may take a lab a while. So it
     /// is kept out of the way of ordinary batches, as a wide search is.
     pub fn is_costly(&self) -> bool {
-        self.lookup.is_some() || is_costly(&self.options)
+        self.work.is_lookup() || is_costly(&self.options)
     }
 }
 

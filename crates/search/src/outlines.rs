@@ -121,7 +121,7 @@ impl Outlines {
         if target.pin.after >= target.pin.deposits.max(1) {
             return QuerySubset::some(packed.clone(), Selected::default());
         }
-        if params.lookup.is_some() {
+        if params.work.is_lookup() {
             return QuerySubset::all(packed.clone());
         }
         self.pairs.offered += packed.len() as u64;
@@ -162,7 +162,7 @@ impl Outlines {
             // No threshold is above a perfect score, so the other query entries would be wasted.
             ceiling.filter(|&ceiling| ceiling < score::PERFECT)
         });
-        let must_be_heard = target.requires_lease(params) || params.lookup.is_some();
+        let must_be_heard = target.requires_lease(params) || params.work.is_lookup();
         (known.summary_through >= target.pin.deposits && !must_be_heard)
             .then(|| ceilings.collect())?
     }

@@ -217,7 +217,7 @@ impl View {
             let is_in_doubt = !member.is_confirmed;
             let is_asked = params.require_lease
                 || is_in_doubt
-                || pin.after < pin.deposits && (params.lookup.is_some() || is_concerned(member.id));
+                || pin.after < pin.deposits && (params.work.is_lookup() || is_concerned(member.id));
             let list = if is_asked { &mut targets } else { &mut ruled_out };
             list.push(Target { is_in_doubt, ..Target::new(member.id, ordinal, pin) });
             if pin.deposits != member.deposits {

@@ -38,7 +38,7 @@ impl FirstWave {
         turn: &mut usize,
     ) -> Vec<u16> {
         let labs = batch.targets.len();
-        if labs < 2 || budget < LEAST_BUDGET || batch.params.lookup.is_some() {
+        if labs < 2 || budget < LEAST_BUDGET || batch.params.work.is_lookup() {
             return Vec::new();
         }
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2)).min(tuning.first_wave);

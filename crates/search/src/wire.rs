@@ -9,10 +9,10 @@ use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
 use crate::{
     BatchParams, CatchUpHint, Down, PackedBatch, PeaksFetch, QuerySubset, Request, ShedCounts,
-    Target, Up,
+    Target, Up, Work,
 };
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
@@ -111,6 +111,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
                     .map_err(|_| WireError::Malformed)?;
                 let is_sane = budget_ms <= MAX_BUDGET_MS
                     && are_sane(&params.options)
+                    && (params.work != Work::LeaseRefresh || packed.is_empty())
                     && targets.is_sorted_by(|a, b| a.ordinal < b.ordinal);
                 if !is_sane {
                     return Err(WireError::Malformed);

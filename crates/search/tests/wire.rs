@@ -134,3 +134,16 @@ fn a_request_with_an_impossible_tolerance_is_malformed() {
         );
     }
 }
+
+/// No lab applies its policy or a budget to a lease refresh.
+#[test]
+fn a_lease_refresh_cannot_carry_a_spectrum() {
+    let Down::Request(search) = request() else { unreachable!() };
+    let params = Arc::new(BatchParams { work: Work::LeaseRefresh, ..BatchParams::default() });
+    let is_accepted = |entries| {
+        let request = Request { params: params.clone(), entries, ..search.clone() };
+        wire::decode_down(&wire::encode_down(&[Down::Request(request)]).concat().into()).is_ok()
+    };
+    assert!(is_accepted(QuerySubset::all(Arc::new(PackedBatch::new(&[])))));
+    assert!(!is_accepted(search.entries.clone()));
+}

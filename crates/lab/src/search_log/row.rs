@@ -56,7 +56,7 @@ impl Row {
         };
         let (search, has_as_of, has_after) =
             (&entry.params.options, entry.params.as_of, entry.has_after);
-        let is_lookup = entry.params.lookup.is_some();
+        let is_lookup = entry.params.work.is_lookup();
         if search == defaults && !has_as_of && !has_after && !is_lookup {
             row.with_defaults = 1;
         } else {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use api::{Problem, SearchRequest};
-use search::{Answer, Batch, BatchParams, PackedBatch, Selection};
+use search::{Answer, Batch, BatchParams, PackedBatch, Selection, Work};
 use spectra::{Query, SearchOptions};
 
 use super::caller::Caller;
@@ -22,8 +22,7 @@ pub(super) struct Search {
     pub packed: PackedBatch,
     pub options: SearchOptions,
     pub selection: Selection,
-    /// The canonical peptide, if it is a look-up.
-    pub lookup: Option<String>,
+    pub work: Work,
 }
 
 /// What the labs answered.
@@ -40,7 +39,18 @@ impl Search {
     pub fn of(mut request: SearchRequest, options: SearchOptions, queries: &[Query]) -> Search {
         let selection = selection::take(&mut request);
         let ids = request.spectra.into_iter().map(|spectrum| spectrum.id).collect();
-        Search { ids, packed: PackedBatch::new(queries), options, selection, lookup: None }
+        Search { ids, packed: PackedBatch::new(queries), options, selection, work: Work::Search }
+    }
+
+    /// A look-up of a canonical peptide, at all labs.
+    pub fn lookup(peptide: &str) -> Search {
+        Search {
+            ids: Vec::new(),
+            packed: PackedBatch::for_lookup(),
+            options: SearchOptions::default(),
+            selection: Selection::default(),
+            work: Work::Lookup(peptide.into()),
+        }
     }
 }
 
@@ -48,7 +58,7 @@ impl Search {
 pub(super) async fn search(
     gateway: &Arc<Gateway>,
     caller: &mut Caller,
-    Search { ids, packed, options, selection, lookup }: Search,
+    Search { ids, packed, options, selection, work }: Search,
     deadline: Deadline,
 ) -> Result<Searched, Problem> {
     let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
@@ -66,7 +76,7 @@ pub(super) async fn search(
             groups,
             batch,
             require_lease,
-            lookup: lookup.map(Into::into),
+            work,
             ..BatchParams::default()
         };
         directory_cache.view.route(params, packed, &selection)

@@ -2,13 +2,13 @@
 //!
 //! A lab with a deposit that the view lacks cannot vouch for its pin, and says what its count is. If
 //! that were first heard from a researcher's batch, every batch then in flight would miss the lab.
-//! So the gateway asks before its view expires, with a batch of no spectra.
+//! So the gateway asks before its view expires, with a [`Work::LeaseRefresh`].
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use search::{Answer, BatchParams, PackedBatch, Reason, Selection};
+use search::{Answer, BatchParams, PackedBatch, Reason, Selection, Work};
 
 use super::Gateway;
 
@@ -24,7 +24,8 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
         if !gateway.directory_cache.read().is_ageing() {
             continue;
         }
-        let params = BatchParams { require_lease: true, ..BatchParams::default() };
+        let params =
+            BatchParams { work: Work::LeaseRefresh, require_lease: true, ..BatchParams::default() };
         let batch = gateway.directory_cache.read().view.route(
             params,
             PackedBatch::new(&[]),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use api::Problem;
 use parking_lot::Mutex;
-use search::Batch;
+use search::{Batch, Work};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
@@ -55,19 +55,21 @@ impl Quotas {
         batch: &Batch,
         taken_back: &CancellationToken,
     ) -> Result<Claim, Problem> {
-        let cost = match batch.params.lookup {
-            Some(_) => search::LOOKUP_COST,
-            None => search::batch_cost(&batch.params.options, batch.packed.len()),
+        let cost = match batch.params.work {
+            Work::Lookup(_) => search::LOOKUP_COST,
+            Work::Search | Work::LeaseRefresh => {
+                search::batch_cost(&batch.params.options, batch.packed.len())
+            }
         };
         let parts = cost * PARTS_OF_A_BATCH as f64;
         let mut claim = self.costly.claim(researcher, taken_back);
         match claim.resize((parts.ceil() as usize).max(1)) {
             Ok(()) => Ok(claim),
-            Err(Shortage::Own) if batch.params.lookup.is_some() => Err(Problem::too_many_requests(
+            Err(Shortage::Own) if batch.params.work.is_lookup() => Err(Problem::too_many_requests(
                 "you have as many look-ups and costly searches under way as one researcher may; \
                  send fewer at once",
             )),
-            Err(Shortage::Shared) if batch.params.lookup.is_some() => {
+            Err(Shortage::Shared) if batch.params.work.is_lookup() => {
                 Err(Problem::unavailable("this gateway has no room for another look-up; try again"))
             }
             Err(Shortage::Own) => Err(Problem::too_many_requests(
@@ -137,7 +139,8 @@ mod tests {
 
     #[test]
     fn one_researchers_lookups_are_limited_and_leave_room_for_anothers() {
-        let params = BatchParams { lookup: Some("PEPTIDEK".into()), ..BatchParams::default() };
+        let params =
+            BatchParams { work: Work::Lookup("PEPTIDEK".into()), ..BatchParams::default() };
         let batch = View::default().route(params, PackedBatch::for_lookup(), &Selection::default());
         assert!(batch.params.is_costly());
         let (quotas, taken_back) = (Quotas::new(1), CancellationToken::new());

@@ -7,7 +7,6 @@ use api::{LookupRequest, Problem};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
-use search::{PackedBatch, Selection};
 
 use super::batch_search::{self, Search, Searched};
 use super::deadline::Deadline;
@@ -37,13 +36,7 @@ pub(super) async fn lookup(
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, _| async move {
         let (peptide, length) = read_lookup(query)?;
-        let search = Search {
-            ids: Vec::new(),
-            packed: PackedBatch::for_lookup(),
-            options: spectra::SearchOptions::default(),
-            selection: Selection::default(),
-            lookup: Some(peptide.clone()),
-        };
+        let search = Search::lookup(&peptide);
         let deadline = Deadline { arrival: caller.arrival, length };
         let Searched { answer, is_stale, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;

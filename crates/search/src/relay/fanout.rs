@@ -212,7 +212,7 @@ impl Fanout {
                 && hit.precursor_mz.is_finite()
         });
         let is_covered = |lab| covered.binary_search_by_key(&lab, |target| target.ordinal).is_ok();
-        let counts_are_plausible = (self.params.lookup.is_some() || reply.counts.is_empty())
+        let counts_are_plausible = (self.params.work.is_lookup() || reply.counts.is_empty())
             && reply.counts.is_sorted_by(|one, next| one.0 < next.0)
             && reply.counts.iter().all(|&(lab, spectra)| spectra > 0 && is_covered(lab));
         hits_are_plausible

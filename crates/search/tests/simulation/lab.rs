@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use spectra::*;
-use spectramesh_search::{Access, Budgets, Member, Outcome, Pin, Policy, Reply, Request, Up};
+use spectramesh_search::{Access, Budgets, Member, Outcome, Pin, Policy, Reply, Request, Up, Work};
 
 pub struct Stored {
     pub deposit: u32,
@@ -168,7 +168,7 @@ impl Lab {
         };
         let outcomes = [(target.ordinal, Outcome::Covered)].into();
         let mut reply = Reply { id: request.id, outcomes, ..Reply::default() };
-        if let Some(peptide) = &request.params.lookup {
+        if let Work::Lookup(peptide) = &request.params.work {
             let spectra = self.count(peptide, searched);
             reply.counts.extend((spectra > 0).then_some((target.ordinal, spectra)));
             return reply;

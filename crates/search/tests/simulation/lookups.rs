@@ -23,8 +23,8 @@ fn send_lookup(mesh: &mut Mesh, patience: Duration) -> SentLookup {
         view.set_member(lab.member(deposits, &lab.retired));
     }
     let peptide = format!("PEPTIDE{}", mesh.random.random_range(0..10));
-    let lookup = Some(peptide.as_str().into());
-    let params = BatchParams { researcher: "r".into(), lookup, ..BatchParams::default() };
+    let work = Work::Lookup(peptide.as_str().into());
+    let params = BatchParams { researcher: "r".into(), work, ..BatchParams::default() };
     let batch = view.route(params, PackedBatch::for_lookup(), &Selection::default());
     let cut_off = mesh.now + patience;
     SentLookup { id: mesh.submit(batch, cut_off), peptide, cut_off }
