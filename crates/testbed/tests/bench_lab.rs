@@ -8,10 +8,11 @@ fn a_kept_lab_gives_the_same_right_answers_again() {
         queries: Some(600),
         deposit_size: 3_000,
         threads: Some(2),
+        at_once: Some(2),
         ..Options::new(10_000)
     };
     let [first, again] = [(); 2].map(|()| run(&options, |_| ()).unwrap());
-    assert_eq!((first.wrong, first.checked), (0, 5 * 600));
+    assert_eq!((first.wrong, first.checked), (0, 7 * 600));
     assert!(first.median_threshold > 0.0 && first.hits_per_query_with_threshold > 0.0);
     assert!(first.hits_per_query_with_threshold < first.hits_per_query);
     assert_eq!(first.hits_per_query_with_threshold, again.hits_per_query_with_threshold);
@@ -30,4 +31,18 @@ fn an_unmerged_lab_keeps_its_latest_deposits_apart() {
     assert_eq!((report.segments, report.wrong), (vec![19_500, 500], 0));
     assert_eq!(report.growth.unwrap().deposits, 2);
     assert!(report.disk_bytes_per_spectrum > 350.0, "the log and the index both count");
+}
+
+#[test]
+fn answers_stay_right_while_deposits_arrive_and_are_withdrawn() {
+    let options = Options {
+        queries: Some(300),
+        first_wave: 2,
+        deposit_size: 2_000,
+        arrivals: Some(std::time::Duration::from_millis(300)),
+        ..Options::new(10_000)
+    };
+    let report = run(&options, |_| ()).unwrap();
+    assert!(report.checked >= 2 * 300 + 2 * 250);
+    assert_eq!(report.wrong, 0);
 }

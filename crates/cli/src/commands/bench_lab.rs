@@ -20,11 +20,11 @@ pub struct Arguments {
     /// Labs that take turns on the core, so that each finds the caches cold.
     #[arg(long, default_value_t = 1)]
     labs: u32,
-    /// Timed queries of each kind. [default: 300 to 60,000, by their cost]
+    /// Timed queries of each kind. [default: 300 to 63,000, by their cost]
     #[arg(long)]
     queries: Option<usize>,
-    /// Queries that arrive together.
-    #[arg(long, default_value_t = 250)]
+    /// Queries that arrive together. The default is one tick of a mesh at its target load.
+    #[arg(long, default_value_t = bench_lab::MESH_FRAME)]
     frame: usize,
     /// Other labs of the same size, whose k-th score is the threshold.
     #[arg(long, default_value_t = 16)]
@@ -54,6 +54,9 @@ pub struct Arguments {
     /// Rank spectra, and not distinct peptides.
     #[arg(long, help_heading = "Other jobs")]
     distinct_spectra: bool,
+    /// Fragments within so many Da.
+    #[arg(long, value_name = "DA", conflicts_with = "low_resolution", help_heading = "Other jobs")]
+    fragment_da: Option<f64>,
     /// Precursors within 3 Da, fragments within 0.5 Da, and the top 100.
     #[arg(long, help_heading = "Other jobs")]
     low_resolution: bool,
@@ -61,10 +64,13 @@ pub struct Arguments {
     /// Time this many threads against one.
     #[arg(long, help_heading = "Further figures")]
     threads: Option<usize>,
+    /// Time this many copies of the lab at once, each with its own thread and memory.
+    #[arg(long, value_name = "LABS", help_heading = "Further figures")]
+    at_once: Option<usize>,
     /// Time deposits, from file to searchable.
     #[arg(long, help_heading = "Further figures")]
     deposit_rate: bool,
-    /// Time queries for this long while 50,000 spectra arrive every 10 s. This uses up a kept lab.
+    /// Time queries for this long while deposits arrive and are withdrawn. This uses up a kept lab.
     #[arg(long, value_name = "SECONDS", help_heading = "Further figures")]
     arrivals: Option<u64>,
 
@@ -81,6 +87,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut search = SearchOptions { floor, ..SearchOptions::default() };
     if arguments.distinct_spectra {
         search.distinct = Distinct::Spectrum;
+    }
+    if let Some(da) = arguments.fragment_da {
+        search.fragment = FragmentTolerance::Da(da);
     }
     if arguments.low_resolution {
         search.precursor = PrecursorTolerance::Da(3.0);
@@ -103,6 +112,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         no_replicates: arguments.no_replicates,
         fragment_error_ppm: arguments.fragment_error_ppm,
         threads: arguments.threads,
+        at_once: arguments.at_once,
         deposit_rate: arguments.deposit_rate,
         arrivals: arguments.arrivals.map(Duration::from_secs),
         export: arguments.export,

@@ -15,16 +15,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use generator::World;
-use index::{Searcher, Snapshot};
+use index::{Scope, Searcher, Snapshot};
 use library::Library;
 use spectra::SearchOptions;
 
-pub use report::{Arrivals, Growth, Report, Scaling};
+pub use report::{Arrivals, AtOnce, Growth, Report, Scaling};
 use timing::{Pass, Stand};
 use workload::{Stream, Workload};
 
 /// Passes with and without a threshold take turns, so that a noisy moment is shared between them.
 const ROUNDS: usize = 3;
+/// What a lab gets in one tick, when a mesh takes 400 full batches a second.
+pub const MESH_FRAME: usize = 3_000;
+/// A plain scan is slow, so no more queries than this are spent on timing it.
+const SCANNED_QUERIES: usize = 1_000;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -49,6 +53,8 @@ pub struct Options {
     pub no_replicates: bool,
     pub fragment_error_ppm: Option<f64>,
     pub threads: Option<usize>,
+    /// So many copies of the lab are searched at the same time.
+    pub at_once: Option<usize>,
     pub deposit_rate: bool,
     pub arrivals: Option<Duration>,
     /// Writes the library, some queries and their answers here.
@@ -64,7 +70,7 @@ impl Options {
             search: SearchOptions::default(),
             labs: 1,
             queries: None,
-            frame: 250,
+            frame: MESH_FRAME,
             first_wave: 16,
             dir: None,
             raw_peaks: false,
@@ -74,6 +80,7 @@ impl Options {
             no_replicates: false,
             fragment_error_ppm: None,
             threads: None,
+            at_once: None,
             deposit_rate: false,
             arrivals: None,
             export: None,
@@ -90,8 +97,8 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
     let counts = [options.spectra, options.labs.into(), options.deposit_size.into()];
     ensure!(!counts.contains(&0), "spectra, labs and the deposit size must be at least 1");
     ensure!(
-        options.frame > 0 && options.threads != Some(0),
-        "frame and threads must be at least 1"
+        options.frame > 0 && ![options.threads, options.at_once].contains(&Some(0)),
+        "--frame, --threads and --at-once must be at least 1"
     );
     let scratch = tempfile::tempdir()?;
     let dir = options.dir.as_deref().unwrap_or(scratch.path());
@@ -113,7 +120,12 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
     let is_whole = labs.iter().all(|lab| lab.spectra() == options.spectra);
     ensure!(is_whole, "the lab in {} is incomplete; remove that folder", dir.display());
 
-    let stand = Stand { labs: &labs, search: &options.search, frame: options.frame };
+    let stand = Stand {
+        labs: &labs,
+        scope: Scope::EVERYTHING,
+        search: &options.search,
+        frame: options.frame,
+    };
     let warm_up = Workload::new(options, Stream::WarmUp, 0..200);
     let queries = options.queries.unwrap_or_else(|| stand.affordable_queries(&warm_up)).max(ROUNDS);
     let open = Workload::new(options, Stream::Open, 0..queries);
@@ -131,7 +143,7 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
         open_passes.push(stand.time(&mut searcher, open));
         bounded_passes.push(stand.time(&mut searcher, bounded));
     }
-    let scan = stand.time(&mut Searcher::plain(), &open_probes[..round]);
+    let scan = stand.time(&mut Searcher::plain(), &open_probes[..round.min(SCANNED_QUERIES)]);
 
     progress("checking every answer against a plain scan");
     let passes = || open_passes.iter().chain(&bounded_passes);
@@ -170,16 +182,22 @@ pub fn run(options: &Options, progress: impl Fn(&str)) -> Result<Report> {
         progress("timing many threads");
         timing::scaling(options, &stand, threads, queries, &mut report);
     }
+    if let Some(count) = options.at_once {
+        progress("timing many labs at once");
+        let open = |_| Library::open(&folders[0]).map(|copy| copy.index().snapshot());
+        let copies = (0..count).map(open).collect::<Result<Vec<_>, _>>()?;
+        timing::at_once(&copies, &stand, &bounded_probes, &mut report);
+    }
     if options.deposit_rate {
         progress("timing deposits");
         report.deposited_spectra_per_s_per_core = Some(deposits::rate(options, scratch.path())?);
     }
     if let Some(duration) = options.arrivals {
-        progress("timing while deposits arrive");
+        progress("timing while deposits and withdrawals arrive");
         // Old snapshots would keep merged segments in memory.
         drop(labs);
         fill::disown(&folders[0])?;
-        deposits::arrivals(options, &libraries[0], duration, &mut report)?;
+        deposits::arrivals(options, &libraries[0], &bounded_probes, duration, &mut report)?;
     }
     Ok(report)
 }

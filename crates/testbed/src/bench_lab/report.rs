@@ -36,6 +36,8 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scaling: Option<Scaling>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub at_once: Option<AtOnce>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub deposited_spectra_per_s_per_core: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub arrivals: Option<Arrivals>,
@@ -62,7 +64,15 @@ pub struct Scaling {
     pub speedup: f64,
 }
 
-/// Queries with no threshold, while a deposit of 50,000 spectra arrives every 10 s.
+/// Copies of the lab that are searched at the same time, each by one thread.
+#[derive(Clone, Debug, Serialize)]
+pub struct AtOnce {
+    pub labs: usize,
+    pub us_per_query_with_threshold: f64,
+}
+
+/// Queries with a threshold, while a deposit of 50,000 spectra arrives every 10 s and an old one is
+/// withdrawn every 30 s.
 #[derive(Clone, Debug, Serialize)]
 pub struct Arrivals {
     pub us_per_query: f64,
@@ -98,6 +108,9 @@ impl fmt::Display for Report {
         line("fill, restart", format!("{:.1} s, {:.2} s", self.fill_s, self.restart_s))?;
         if let Some(Scaling { threads, speedup, .. }) = self.scaling {
             line(&format!("{threads} threads"), format!("{speedup:.1} times one"))?;
+        }
+        if let Some(AtOnce { labs, us_per_query_with_threshold: us }) = self.at_once {
+            line(&format!("{labs} labs at once"), format!("{us:.2} us with a threshold"))?;
         }
         if let Some(rate) = self.deposited_spectra_per_s_per_core {
             line("deposits", format!("{rate:.0} spectra a second per core"))?;

@@ -10,11 +10,13 @@ use rayon::prelude::*;
 use spectra::{Hit, HitRef, SearchOptions};
 
 use super::workload::{Stream, Workload};
-use super::{Options, Report, Scaling};
+use super::{AtOnce, Options, Report, Scaling};
 
 /// The labs under test, and how they are asked.
+#[derive(Clone, Copy)]
 pub(super) struct Stand<'a> {
     pub labs: &'a [Arc<Snapshot>],
+    pub scope: Scope<'a>,
     pub search: &'a SearchOptions,
     pub frame: usize,
 }
@@ -28,7 +30,7 @@ pub(super) struct Pass<'a> {
 }
 
 impl Stand<'_> {
-    /// Gives each frame to each lab in turn, on this thread.
+    /// Gives each frame to each lab in turn, on this thread, sorted as a lab's node sorts it.
     pub fn time<'a>(&self, searcher: &mut Searcher, probes: &'a [IndexQuery<'a>]) -> Pass<'a> {
         let fingerprints = vec![Vec::with_capacity(probes.len()); self.labs.len()];
         let mut pass = Pass { probes, elapsed: Duration::ZERO, hits: 0, fingerprints };
@@ -37,11 +39,14 @@ impl Stand<'_> {
             for (lab, fingerprints) in self.labs.iter().zip(&mut pass.fingerprints) {
                 let started = Instant::now();
                 hits.clear();
+                let mut order: Vec<usize> = (0..frame.len()).collect();
+                order.sort_by_cached_key(|&n| (frame[n].query.charge(), frame[n].query.key()));
+                let sorted: Vec<_> = order.iter().map(|&n| frame[n]).collect();
                 // A lab reads its clock whenever the search asks whether to go on.
                 let mut keep_going = || started.elapsed() < Duration::MAX;
-                let emit = |probe, hit: HitRef<'_>| hits.push((probe, Hit::from(hit)));
+                let emit = |n: usize, hit: HitRef<'_>| hits.push((order[n], Hit::from(hit)));
                 searcher
-                    .search(lab, Scope::EVERYTHING, self.search, frame, &mut keep_going, emit)
+                    .search(lab, self.scope, self.search, &sorted, &mut keep_going, emit)
                     .expect("never told to stop");
                 pass.elapsed += started.elapsed();
                 pass.hits += hits.len();
@@ -71,12 +76,13 @@ impl Stand<'_> {
         counts.sum::<u64>() as f64 / probes.len() as f64
     }
 
-    /// Queries enough for about ten million candidates, in round figures.
+    /// Queries enough for about ten million candidates. But for the dearest, they make whole
+    /// frames of the default size in each round.
     pub fn affordable_queries(&self, sample: &Workload) -> usize {
         match self.candidates_per_query(&sample.probes()) * self.labs.len() as f64 {
-            ..200.0 => 60_000,
-            ..1_000.0 => 15_000,
-            ..20_000.0 => 6_000,
+            ..200.0 => 63_000,
+            ..1_000.0 => 18_000,
+            ..20_000.0 => 9_000,
             _ => 300,
         }
     }
@@ -85,6 +91,12 @@ impl Stand<'_> {
 impl Pass<'_> {
     pub fn answers(&self) -> usize {
         self.probes.len() * self.fingerprints.len()
+    }
+
+    /// Forgets all but the first answers, so that a check is quick.
+    pub fn keep_first(&mut self, probes: usize) {
+        self.probes = &self.probes[..probes.min(self.probes.len())];
+        self.fingerprints.iter_mut().for_each(|lab| lab.truncate(probes));
     }
 
     pub fn us_per_query(&self) -> f64 {
@@ -121,17 +133,7 @@ pub(super) fn scaling(
     let probes = workload.probes();
     let (alone, shared) = probes.split_at(queries);
     let alone = stand.time(&mut Searcher::default(), alone);
-    let start = &Barrier::new(threads);
-    let together: Vec<Pass<'_>> = thread::scope(|scope| {
-        let spawn = |probes| {
-            scope.spawn(move || {
-                start.wait();
-                stand.time(&mut Searcher::default(), probes)
-            })
-        };
-        let running: Vec<_> = shared.chunks(queries).map(spawn).collect();
-        running.into_iter().map(|thread| thread.join().expect("a search panicked")).collect()
-    });
+    let together = side_by_side(shared.chunks(queries).map(|probes| (*stand, probes)).collect());
     let us_per_query = Pass::mean(&together, Pass::us_per_query);
     let speedup = threads as f64 * alone.us_per_query() / us_per_query;
     report.scaling = Some(Scaling { threads, us_per_query, speedup });
@@ -139,4 +141,39 @@ pub(super) fn scaling(
         report.checked += pass.answers();
         report.wrong += stand.wrong_answers(pass);
     }
+}
+
+/// Times labs that share a machine's memory and caches. Each is a copy of one lab, has a thread of
+/// its own, and gets the same frames, as the labs of a mesh do.
+pub(super) fn at_once(
+    copies: &[Arc<Snapshot>],
+    stand: &Stand<'_>,
+    probes: &[IndexQuery<'_>],
+    report: &mut Report,
+) {
+    let stands = copies.chunks(1).map(|labs| Stand { labs, ..*stand });
+    let passes = side_by_side(stands.map(|stand| (stand, probes)).collect());
+    let us_per_query_with_threshold = Pass::mean(&passes, Pass::us_per_query);
+    report.at_once = Some(AtOnce { labs: copies.len(), us_per_query_with_threshold });
+    report.checked += probes.len() * copies.len();
+    report.wrong += Stand { labs: &copies[..1], ..*stand }.wrong_answers(&passes[0]);
+    for pass in &passes[1..] {
+        let pairs = pass.fingerprints[0].iter().zip(&passes[0].fingerprints[0]);
+        report.wrong += pairs.filter(|(given, first)| given != first).count();
+    }
+}
+
+/// Runs each pass on a thread of its own, all from the same moment.
+fn side_by_side<'a>(work: Vec<(Stand<'_>, &'a [IndexQuery<'a>])>) -> Vec<Pass<'a>> {
+    let start = &Barrier::new(work.len());
+    thread::scope(|scope| {
+        let running = work.iter().map(|&(stand, probes)| {
+            scope.spawn(move || {
+                start.wait();
+                stand.time(&mut Searcher::default(), probes)
+            })
+        });
+        let running: Vec<_> = running.collect();
+        running.into_iter().map(|thread| thread.join().expect("a search panicked")).collect()
+    })
 }

@@ -16,7 +16,6 @@ pub(super) enum Stream {
     Open,
     Bounded,
     Threads,
-    Arrivals,
 }
 
 pub(super) struct Workload {
