@@ -30,3 +30,4 @@ pub use lab::{Lab, Upload};
 pub use run::{AnsweredBatch, Batch, RunPlan};
 pub use summary::RunSummary;
 pub use text::printable;
+pub use union::merge_hits;

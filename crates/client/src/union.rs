@@ -29,8 +29,7 @@ pub(crate) fn unite(
     }
     later.contacts.extend(earlier.contacts);
     for (result, earlier) in later.results.iter_mut().zip(earlier.results) {
-        result.hits.extend(earlier.hits);
-        keep_best(&mut result.hits, request);
+        merge_hits(&mut result.hits, earlier.hits, request);
     }
     later
 }
@@ -38,8 +37,7 @@ pub(crate) fn unite(
 /// Whether an answer over only the labs that `earlier` lacks can be united with it. It cannot once
 /// a lab has joined, which would pass for one that the researcher excluded.
 pub(crate) fn supplements(earlier: &Coverage, later: &Coverage) -> bool {
-    let is_known = |lab| earlier.covered.contains_key(lab) || earlier.missing.contains_key(lab);
-    later.missing.keys().all(is_known) && still_stands(earlier, later)
+    later.missing.keys().all(|lab| earlier.lists(lab)) && still_stands(earlier, later)
 }
 
 /// A list that was cut to k cannot lose hits afterwards, so an earlier answer is worthless once
@@ -52,10 +50,12 @@ fn still_stands(earlier: &Coverage, later: &Coverage) -> bool {
     })
 }
 
-fn keep_best(hits: &mut Vec<Hit>, request: &SearchRequest) {
+/// Makes `hits` the top k of `request` over both lists, in the order that a gateway gives them.
+pub fn merge_hits(hits: &mut Vec<Hit>, others: Vec<Hit>, request: &SearchRequest) {
     fn identity(hit: &Hit) -> (&str, u32, u32) {
         (&hit.lab, hit.deposit, hit.index)
     }
+    hits.extend(others);
     hits.sort_by(|a, b| b.score.total_cmp(&a.score).then_with(|| identity(a).cmp(&identity(b))));
     hits.dedup_by(|a, b| identity(a) == identity(b));
     if request.distinct != Some(Distinct::Spectrum) {

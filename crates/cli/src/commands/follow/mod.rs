@@ -170,7 +170,7 @@ impl Follower {
             };
             missing.extend(answer.coverage.missing.clone());
             if progress.is_behind(&answer.coverage) {
-                progress.merge(&mut answer, self.options.k.into());
+                progress.merge(&mut answer, &request);
                 let assessed = identify::assess_batch(spectra, answer, &self.options);
                 is_unsaved = !self.report(spectra, &assessed)?;
                 if !is_unsaved {

@@ -1,12 +1,12 @@
 //! What `follow` remembers from round to round, and across restarts.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::Context;
-use api::{Coverage, Hit, SearchAnswer};
+use api::{Coverage, Hit, SearchAnswer, SearchRequest};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -56,11 +56,7 @@ impl State {
 impl Progress {
     /// Whether a remembered hit has been withdrawn, or its lab has left. It may have hidden others.
     pub fn is_outdated(&self, coverage: &Coverage) -> bool {
-        let has_left = |lab| {
-            let is_listed =
-                coverage.covered.contains_key(lab) || coverage.missing.contains_key(lab);
-            !is_listed && !coverage.stale_members
-        };
+        let has_left = |lab| !coverage.lists(lab) && !coverage.stale_members;
         let is_retired = |hit: &Hit| {
             coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
         };
@@ -71,9 +67,9 @@ impl Progress {
         coverage.covered.iter().any(|(lab, count)| count > self.searched.get(lab).unwrap_or(&0))
     }
 
-    /// Takes in the answer about the deposits after `searched`, and gives it the best `k` peptides
+    /// Takes in the answer about the deposits after `searched`, and gives it the best peptides
     /// of old and new together.
-    pub fn merge(&mut self, answer: &mut SearchAnswer, k: usize) {
+    pub fn merge(&mut self, answer: &mut SearchAnswer, request: &SearchRequest) {
         for (lab, &count) in &answer.coverage.covered {
             let searched = self.searched.entry(lab.clone()).or_default();
             // Another gateway may be a moment behind the last one.
@@ -81,14 +77,7 @@ impl Progress {
         }
         self.hits.resize(answer.results.len(), Vec::new());
         for (hits, result) in self.hits.iter_mut().zip(&mut answer.results) {
-            hits.append(&mut result.hits);
-            hits.sort_by(|a, b| {
-                let by_place = (&a.lab, a.deposit, a.index).cmp(&(&b.lab, b.deposit, b.index));
-                b.score.total_cmp(&a.score).then(by_place)
-            });
-            let mut peptides = HashSet::new();
-            hits.retain(|hit| peptides.insert(hit.peptide.clone()));
-            hits.truncate(k);
+            client::merge_hits(hits, std::mem::take(&mut result.hits), request);
             result.hits.clone_from(hits);
         }
     }
