@@ -11,6 +11,7 @@ mod depositor;
 mod earlier_search;
 mod lab_selection;
 mod logging;
+mod tolerances;
 
 use std::process::ExitCode;
 

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
+use crate::tolerances::Tolerances;
 
 /// The exit status when --require-complete was not met. The results are written all the same.
 pub(super) const INCOMPLETE: u8 = 3;
@@ -69,21 +70,8 @@ struct Options {
     /// Keep only each peptide's best hit, or every spectrum's [default: peptide].
     #[arg(long, value_parser = ["peptide", "spectrum"])]
     distinct: Option<String>,
-    /// The precursor tolerance, plus or minus [default: 20].
-    #[arg(long, value_name = "PPM", conflicts_with = "precursor_da")]
-    precursor_ppm: Option<f64>,
-    /// The precursor tolerance in m/z, in place of ppm.
-    #[arg(long, value_name = "DA")]
-    precursor_da: Option<f64>,
-    /// By how many isotope peaks a precursor may be off, as in 0,1 [default: 0].
-    #[arg(long, value_name = "LIST", value_delimiter = ',', allow_hyphen_values = true)]
-    isotope_errors: Option<Vec<i64>>,
-    /// The fragment tolerance in m/z, plus or minus [default: 0.02].
-    #[arg(long, value_name = "DA", conflicts_with = "fragment_ppm")]
-    fragment_da: Option<f64>,
-    /// The fragment tolerance in ppm, in place of m/z.
-    #[arg(long, value_name = "PPM")]
-    fragment_ppm: Option<f64>,
+    #[command(flatten)]
+    tolerances: Tolerances,
     /// Leave out hits that score less, from 0 to 1 [default: 0].
     #[arg(long, value_name = "SCORE")]
     min_score: Option<f64>,
@@ -102,14 +90,9 @@ impl Options {
                 "spectrum" => Distinct::Spectrum,
                 _ => Distinct::Peptide,
             }),
-            precursor_ppm: self.precursor_ppm,
-            precursor_da: self.precursor_da,
-            isotope_errors: self.isotope_errors.clone(),
-            fragment_da: self.fragment_da,
-            fragment_ppm: self.fragment_ppm,
             min_score: self.min_score,
             deadline_ms: self.deadline_ms,
-            ..self.labs.request()?
+            ..self.tolerances.set_in(self.labs.request()?)
         };
         let request = match earlier {
             Some(earlier) => earlier.repeat(request),

@@ -23,6 +23,7 @@ use super::search::{INCOMPLETE, progress_bar};
 use crate::connection::Connection;
 use crate::earlier_search::EarlierSearch;
 use crate::lab_selection::LabSelection;
+use crate::tolerances::Tolerances;
 
 const DEFAULT_DEADLINE_MS: i64 = 5000;
 /// The pauses before batches are searched again because something was taken away meanwhile. The
@@ -75,21 +76,8 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Matching")]
 struct Options {
-    /// The precursor tolerance, plus or minus [default: 20].
-    #[arg(long, value_name = "PPM", conflicts_with = "precursor_da")]
-    precursor_ppm: Option<f64>,
-    /// The precursor tolerance in m/z, in place of ppm.
-    #[arg(long, value_name = "DA")]
-    precursor_da: Option<f64>,
-    /// By how many isotope peaks a precursor may be off [default: 0,1,2].
-    #[arg(long, value_name = "LIST", value_delimiter = ',', allow_hyphen_values = true)]
-    isotope_errors: Option<Vec<i64>>,
-    /// The fragment tolerance in m/z, plus or minus; 0.5 for an ion trap [default: 0.02].
-    #[arg(long, value_name = "DA", conflicts_with = "fragment_ppm")]
-    fragment_da: Option<f64>,
-    /// The fragment tolerance in ppm, in place of m/z.
-    #[arg(long, value_name = "PPM")]
-    fragment_ppm: Option<f64>,
+    #[command(flatten)]
+    tolerances: Tolerances,
     /// How long each batch waits for slow labs [default: 5000].
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<i64>,
@@ -103,13 +91,8 @@ impl Arguments {
         ensure!(fdr > 0.0 && fdr < 1.0, "--fdr must lie between 0 and 1; 0.01 is 1%");
         let given = &self.options;
         let mut request = SearchRequest {
-            precursor_ppm: given.precursor_ppm,
-            precursor_da: given.precursor_da,
-            isotope_errors: given.isotope_errors.clone(),
-            fragment_da: given.fragment_da,
-            fragment_ppm: given.fragment_ppm,
             deadline_ms: given.deadline_ms,
-            ..given.labs.request()?
+            ..given.tolerances.set_in(given.labs.request()?)
         };
         if let Some(earlier) = earlier {
             // A match is judged only against the usual ten peptides, whatever a search had.
