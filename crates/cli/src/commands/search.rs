@@ -1,6 +1,5 @@
 //! `spectramesh search`: search whole runs, and report the hits and the coverage.
 
-use std::fs::File;
 use std::io::{ErrorKind, stdout};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use api::{Distinct, MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
+use atomic_write_file::AtomicWriteFile;
 use client::report::{Format, Report};
 use client::{Batch, Gateways, RunPlan, RunSummary};
 use futures::TryStreamExt;
@@ -121,14 +121,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => Format::Table,
     };
     // Made first, so that a folder that cannot be written to does not waste a search.
-    let draft = arguments.output.as_deref().map(draft_beside).transpose()?;
+    let draft = arguments.output.as_deref().map(draft_of).transpose()?;
     let report = search(&arguments, format)?;
     let summary = report.run.summary.clone();
 
     match draft.zip(arguments.output.as_ref()) {
-        Some((draft, path)) => {
-            report.write(&draft).with_context(|| format!("cannot write {}", path.display()))?;
-            draft.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
+        Some((mut draft, path)) => {
+            let written = report.write(&mut draft).and_then(|()| draft.commit());
+            written.with_context(|| format!("cannot write {}", path.display()))?;
             if arguments.json {
                 println!("{}", serde_json::to_string(&summary)?);
             }
@@ -149,12 +149,8 @@ fn is_same_file(one: &Path, other: &Path) -> bool {
     identity(one).is_some_and(|one| Some(one) == identity(other))
 }
 
-fn draft_beside(path: &Path) -> anyhow::Result<tempfile::NamedTempFile> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
-    // An ordinary file, since `tempfile`'s own would be readable by nobody else.
-    let draft =
-        tempfile::Builder::new().make_in(folder.unwrap_or(".".as_ref()), |at| File::create_new(at));
-    draft.with_context(|| format!("cannot write {}", path.display()))
+fn draft_of(path: &Path) -> anyhow::Result<AtomicWriteFile> {
+    AtomicWriteFile::open(path).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {

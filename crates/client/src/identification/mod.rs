@@ -8,11 +8,12 @@ mod pin;
 mod tsv;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, BufRead, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, SearchRequest, Verdict};
+use atomic_write_file::AtomicWriteFile;
 use formats::{Acquisition, Composition};
 use identify::{Occurrence, Proteins, peptide_key};
 use serde::Serialize;
@@ -204,22 +205,20 @@ impl Identification {
         if self.settings.fasta.is_some() {
             outputs.push((PROTEINS_FILE, tsv::proteins));
         }
-        // Fixed names, so that a later run replaces what a killed one left.
-        let draft_of =
-            |name| tempfile::TempPath::try_from_path(folder.join(format!("{name}.partial")));
         let mut drafts = Vec::new();
         for (name, write) in outputs {
-            let draft = draft_of(name)?;
-            let mut out = BufWriter::new(File::create(&draft)?);
+            let mut out = BufWriter::new(AtomicWriteFile::open(folder.join(name))?);
             write(self, &mut out)?;
-            out.into_inner()?.sync_all()?;
-            drafts.push((name, draft));
+            let draft = out.into_inner()?;
+            // A full disk may show only now.
+            draft.sync_all()?;
+            drafts.push(draft);
         }
         // An earlier run's proteins would pass for this one's.
         if self.settings.fasta.is_none() && folder.join(PROTEINS_FILE).exists() {
             fs::remove_file(folder.join(PROTEINS_FILE))?;
         }
-        drafts.into_iter().try_for_each(|(name, draft)| Ok(draft.persist(folder.join(name))?))
+        drafts.into_iter().try_for_each(AtomicWriteFile::commit)
     }
 
     fn psms(&self) -> impl Iterator<Item = Psm<'_>> {

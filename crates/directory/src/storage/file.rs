@@ -86,6 +86,9 @@ pub fn remove_if_present(path: &Path) -> io::Result<()> {
 }
 
 /// Replaces the file, durably and all at once. The result is positioned for appending.
+///
+/// Unlike `atomic-write-file`, this gives the draft a fixed name on every file system. One that a
+/// crash leaves may hold names that are to be erased, so it must be found again.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<File> {
     let draft = path.with_extension("draft");
     let mut file = File::create(&draft)?;

@@ -12,8 +12,7 @@
 //! ```
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -97,14 +96,10 @@ impl Folder {
 
     /// By a rename, so that a reader never sees half a file; and private, as it may hold tokens.
     pub(super) fn replace(&self, name: &str, value: &impl Serialize) -> Result<(), LaunchError> {
-        let (path, draft) = (self.0.join(name), self.0.join(format!("{name}.new")));
+        let path = self.0.join(name);
         let write = || {
-            let mut options = File::options();
-            let mut file =
-                options.write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            file.write_all(&serde_json::to_vec_pretty(value)?)?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)
+            let json = serde_json::to_string_pretty(value)?;
+            net::replace_file(&path, &json, 0o600).map_err(io::Error::other)
         };
         write().map_err(LaunchError::at(&path))
     }

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use api::{Coverage, Hit, SearchAnswer, SearchRequest};
+use atomic_write_file::AtomicWriteFile;
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -41,11 +42,9 @@ impl State {
     /// A crash leaves the old file or the new one.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let replace = || -> io::Result<()> {
-            let draft = path.with_added_extension("new");
-            let mut file = fs::File::create(&draft)?;
+            let mut file = AtomicWriteFile::open(path)?;
             file.write_all(&serde_json::to_vec(self)?)?;
-            file.sync_all()?;
-            fs::rename(draft, path)
+            file.commit()
         };
         replace().with_context(|| {
             format!("cannot write {}; name another file with --state", path.display())
