@@ -18,6 +18,9 @@ fn a_short_run_of_faults_breaks_no_promise() {
         ("withdrawals", 3),
         ("policy_changes", 2),
         ("access_decisions", 10),
+        ("restores", 1),
+        ("blocks", 10),
+        ("removal_probes", 100),
     ] {
         assert!(report[figure].as_u64() >= Some(least), "too few {figure}: {printed}");
     }

@@ -157,3 +157,11 @@ fn only_a_recent_fault_excuses_a_missing_lab() {
     record.lab_faults = vec![("b".into(), seconds(2.0)..seconds(15.1))];
     assert_eq!(check(&record).good, 1);
 }
+
+#[test]
+fn a_lab_may_be_in_neither_list_only_once_it_has_departed() {
+    for (since, expected) in [(20.4, vec![]), (20.6, vec![Promise::Exact])] {
+        let depart = |record: &mut Record| record.departures.push(("b".into(), seconds(since)));
+        assert_eq!(broken(record(&[("a", 2)], &[]), depart), expected);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{DepositList, DepositReceipt};
+use api::{DepositList, DepositReceipt, DepositRecord};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -91,10 +91,8 @@ pub fn file_name(file: usize) -> String {
 
 /// One attempt. A receipt goes on record.
 async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), String> {
-    let content = stage.history().files[file].content.clone();
-    let spectra = u64::from(content.spectra());
-    let body = tokio::task::spawn_blocking(move || content.to_mgf()).await;
-    let body = Bytes::from(body.expect("generating a file does not panic"));
+    let spectra = u64::from(stage.history().files[file].content.spectra());
+    let body = contents(stage, file).await;
     let url = format!("{}/v1/deposits?name={}", lab.listed.urls()[node], file_name(file));
     let reply = stage.http.post(&url, &lab.listed.token, body, TIMEOUT).await;
     let Reply { status, body, .. } = reply.map_err(|error| error.to_string())?;
@@ -120,7 +118,29 @@ async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), 
     Err(text)
 }
 
-async fn list(stage: &Stage, lab: &Lab, node: usize) -> Option<DepositList> {
+/// Learns the number that a file has after a loss. A lab that refuses it as withdrawn still lists it.
+pub async fn deposit_again(stage: &Stage, lab: &Lab, file: usize) -> Result<(), String> {
+    let Err(refusal) = send(stage, lab, 0, file).await else { return Ok(()) };
+    let digest = digest(stage, file).await;
+    let records = list(stage, lab, 0).await.into_iter().flat_map(|list| list.deposits);
+    let mut withdrawn = records.filter(|record| record.withdrawn);
+    let record = withdrawn.find(|record| record.digest == digest).ok_or(refusal)?;
+    stage.history().files[file].receipts.push((stage.now(), record.deposit));
+    Ok(())
+}
+
+async fn digest(stage: &Stage, file: usize) -> String {
+    blake3::hash(&contents(stage, file).await).to_string()
+}
+
+async fn contents(stage: &Stage, file: usize) -> Bytes {
+    let content = stage.history().files[file].content.clone();
+    let body = tokio::task::spawn_blocking(move || content.to_mgf()).await;
+    Bytes::from(body.expect("generating a file does not panic"))
+}
+
+/// A node lists its deposits only once it has read the directory.
+pub async fn list(stage: &Stage, lab: &Lab, node: usize) -> Option<DepositList> {
     let url = format!("{}/v1/deposits", lab.listed.urls()[node]);
     let reply = stage.http.get(&url, &lab.listed.token, TIMEOUT).await.ok()?;
     serde_json::from_slice(&reply.body).ok()
@@ -139,13 +159,27 @@ pub async fn operate(stage: &Stage, lab: &Lab, safe_until: Duration) -> usize {
     restored
 }
 
+/// By its name. That is kept in the file and in the directory, so only after a restore may the
+/// operator have to compare digests.
+async fn recognise(stage: &Stage, lab: &Lab, lost: &DepositRecord) -> Option<usize> {
+    let own: Vec<_> = stage.history().files_of(&lab.listed.name).collect();
+    if !lost.name.is_empty() || stage.history().restores.is_empty() {
+        return own.into_iter().find(|&file| file_name(file) == lost.name);
+    }
+    for file in own.into_iter().rev() {
+        if digest(stage, file).await == lost.digest {
+            return Some(file);
+        }
+    }
+    None
+}
+
 /// Newest first, since any order must do.
 async fn restore(stage: &Stage, lab: &Lab, node: usize, safe_until: Duration) -> usize {
     let Some(list) = list(stage, lab, node).await else { return 0 };
     let mut restored = 0;
     for lost in list.deposits.iter().rev().filter(|record| record.restore.is_some()) {
-        let known = (0..stage.history().files.len()).find(|&file| file_name(file) == lost.name);
-        let Some(file) = known else { continue };
+        let Some(file) = recognise(stage, lab, lost).await else { continue };
         let acknowledged =
             stage.history().files[file].receipts.iter().map(|receipt| receipt.0).min();
         if send(stage, lab, node, file).await.is_err() {
@@ -173,11 +207,10 @@ pub async fn audit(stage: &Stage, lab: &Lab, node: usize) -> Result<(), String> 
         .map(|record| (record.deposit, record.name, record.withdrawn))
         .collect();
     let history = stage.history();
-    let own = history.files.iter().enumerate().filter(|(_, sent)| sent.lab == lab.listed.name);
-    let expected = own.filter_map(|(file, sent)| {
+    let expected = history.files_of(&lab.listed.name).filter_map(|file| {
         let withdrawn = history.is_withdrawn(file);
         let name = if withdrawn { String::new() } else { file_name(file) };
-        Some((sent.receipts.first()?.1, name, withdrawn))
+        Some((history.number_of(file)?, name, withdrawn))
     });
     let mut acknowledged: Vec<_> = expected.collect();
     acknowledged.sort();

@@ -25,8 +25,8 @@ pub fn empty(dir: &Path) -> io::Result<()> {
     fs::create_dir_all(dir)
 }
 
-/// Flips a bit in, cuts short or deletes each of a few files, and says what it did.
-pub fn corrupt(dir: &Path, random: &mut impl Rng) -> io::Result<String> {
+/// Flips a bit in, cuts short or deletes each of a few files, and says what it did to each.
+pub fn corrupt(dir: &Path, random: &mut impl Rng) -> io::Result<Vec<String>> {
     let mut files = files(dir)?;
     files.retain(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0));
     let (count, mut deeds) = (random.random_range(1..=3), Vec::new());
@@ -45,7 +45,7 @@ pub fn corrupt(dir: &Path, random: &mut impl Rng) -> io::Result<String> {
         };
         deeds.push(format!("{} {deed}", path.strip_prefix(dir).unwrap_or(path).display()));
     }
-    Ok(deeds.join(", "))
+    Ok(deeds)
 }
 
 pub fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {

@@ -1,9 +1,12 @@
 //! Everything that happened in a run, as its clients and its fault tracks saw it.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use super::access::AccessRecord;
+use super::losses::Loss;
+use super::removals::Removal;
 use super::schedule::{Fault, Track};
 use super::withdrawals::Withdrawal;
 use crate::checker::{SentDeposit, SentSearch, Violation};
@@ -17,7 +20,12 @@ pub struct History {
     pub first_attempts: Vec<Attempt>,
     pub withdrawals: Vec<Withdrawal>,
     pub access: Vec<AccessRecord>,
+    /// How many blocks were accepted by a node of the lab whose nodes are kept apart.
+    pub blocks: usize,
+    pub removals: Vec<Removal>,
     pub blows: Vec<Blow>,
+    pub restores: Vec<Restore>,
+    pub losses: Vec<Loss>,
     /// Those that were plain at the time. The checker finds the rest afterwards.
     pub violations: Vec<Violation>,
     /// Nodes that crashed by themselves or did not recover.
@@ -28,6 +36,29 @@ impl History {
     /// Whether a withdrawal of the file has been sent, confirmed or not.
     pub fn is_withdrawn(&self, file: usize) -> bool {
         self.withdrawals.iter().any(|withdrawal| withdrawal.file == file)
+    }
+
+    /// The names of the files that were sent to a lab, oldest first.
+    pub fn files_of(&self, lab: &str) -> impl Iterator<Item = usize> {
+        (0..self.files.len()).filter(move |&file| self.files[file].lab == lab)
+    }
+}
+
+/// A return of the whole directory to a backup.
+pub struct Restore {
+    /// The backup has all that was confirmed before this.
+    pub backup_begun: Duration,
+    pub down: Range<Duration>,
+    /// When each lab was first seen to have recorded everything again.
+    pub confirmed: HashMap<String, Duration>,
+    /// When all of them had.
+    pub recovered: Option<Duration>,
+}
+
+impl Restore {
+    /// Whether it may have undone something that the directory recorded within `span`.
+    pub fn undoes(&self, span: &Range<Duration>) -> bool {
+        self.backup_begun <= span.end && span.start < self.down.end
     }
 }
 
@@ -64,5 +95,18 @@ impl Blow {
 
     pub fn hit(&self, node: &str) -> bool {
         self.victims.iter().any(|victim| victim == node)
+    }
+
+    #[cfg(test)]
+    pub fn for_test(
+        track: Track,
+        harm: super::schedule::Harm,
+        victim: &str,
+        during: Range<Duration>,
+    ) -> Blow {
+        let (after, lasts) = (Duration::ZERO, during.end - during.start);
+        let fault = Fault { after, harm, reach: super::schedule::Reach::One, lasts, seed: 0 };
+        let victims = vec![victim.into()];
+        Blow { track, fault, victims, lab: None, is_outage: false, during, recovery: None }
     }
 }

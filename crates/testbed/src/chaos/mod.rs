@@ -5,7 +5,9 @@ mod access;
 mod curators;
 mod disks;
 mod history;
+mod losses;
 mod nemesis;
+mod removals;
 mod researchers;
 mod schedule;
 mod stage;
@@ -20,6 +22,7 @@ use api::{MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
 use curators::CURATORS_PER_LAB;
 use futures::future::{join_all, try_join_all};
 use nemesis::Nemesis;
+use removals::{DEPARTING_LABS, Subject};
 use schedule::Track;
 use stage::{HEALING_LIMIT, Stage, eventually};
 pub use verdict::Report;
@@ -39,6 +42,7 @@ pub struct ChaosOptions {
     /// For how long faults keep coming. Healing and checking follow.
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
+    /// The labs that get deposits and faults. Two more leave the mesh during the run.
     #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(1..=500))]
     pub labs: u32,
     /// Nodes for each of a third of the labs; the others have one. [default: 2 or 3, by the seed]
@@ -63,7 +67,8 @@ pub struct ChaosOptions {
 impl ChaosOptions {
     fn mesh(&self) -> MeshOptions {
         MeshOptions {
-            labs: self.labs,
+            labs: self.labs + DEPARTING_LABS,
+            researchers: removals::RESEARCHERS as u32,
             wan: self.wan.clone(),
             seed: self.seed,
             network_faults: true,
@@ -81,24 +86,35 @@ impl ChaosOptions {
 pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::Result<Report> {
     let is_new = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
     anyhow::ensure!(is_new, "{} is not empty; a run needs a mesh with no history", dir.display());
-    let stage = Stage::new(Mesh::start(dir, &options.mesh(), binary).await?)?;
+    let stage =
+        Stage::new(Mesh::start(dir, &options.mesh(), binary).await?, DEPARTING_LABS as usize)?;
     let first_deposits =
-        stage.labs.iter().map(|lab| curators::deposit_new(&stage, lab, 0, FIRST_DEPOSIT));
+        stage.all_labs().map(|lab| curators::deposit_new(&stage, lab, 0, FIRST_DEPOSIT));
     let filled = tokio::time::timeout(HEALING_LIMIT, join_all(first_deposits)).await;
     anyhow::ensure!(filled.is_ok(), "the mesh takes no deposits even without faults");
     let guarded_labs = access::chosen_labs(&stage);
     try_join_all(guarded_labs.iter().map(|lab| access::set_budget(&stage, lab))).await?;
 
+    let run = Duration::from_secs(options.seconds);
+    let removals = removals::prepare(&stage, options.seed, run).await?;
+    let blocking_lab = access::blocks::chosen_lab(&stage);
+
     // Two more nodes of the last lab, for the whole run. Like hiccups, they excuse nothing.
     let hostile = |attack| HostileLab::start(&stage.mesh, stage.labs.len() - 1, attack);
     let (flood, liar) = (hostile(Attack::Flood)?, hostile(Attack::ImpossibleHits)?);
 
-    let (nemesis, until) =
-        (Nemesis::new(&stage), stage.now() + Duration::from_secs(options.seconds));
+    let (nemesis, until) = (Nemesis::new(&stage), stage.now() + run);
     let faults = async {
         let tracks = Track::all().map(|track| nemesis.follow(track, options.seed, until));
-        let outcome =
-            tokio::try_join!(try_join_all(tracks), nemesis.restore_directory(options.seed, until));
+        let leaving = removals.iter().filter(|(_, who)| matches!(who, Subject::LeavingLab { .. }));
+        let cuts = leaving.map(|&(after, _)| nemesis.hide_departure(options.seed, after, until));
+        let turns = blocking_lab.map(|lab| nemesis.keep_nodes_apart(lab, options.seed, until));
+        let outcome = tokio::try_join!(
+            try_join_all(tracks),
+            nemesis.restore_directory(options.seed, until),
+            try_join_all(cuts),
+            try_join_all(turns),
+        );
         stage.close();
         outcome
     };
@@ -108,8 +124,12 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     let withdrawals = stage.labs.iter().map(|lab| withdrawals::withdraw(&stage, lab, options.seed));
     let searches = researchers::search(&stage, options.seed, options.batches_per_s.into());
     let policies = guarded_labs.iter().map(|lab| access::exercise(&stage, lab, options.seed));
+    let blocks = blocking_lab.map(|lab| access::blocks::keep_blocking(&stage, lab, options.seed));
+    let removals = removals.iter().map(|&(after, who)| removals::exercise(&stage, after, who));
     tokio::try_join!(faults, nemesis.hiccup(options.seed, until), async {
-        Ok(tokio::join!(searches, join_all(deposits), join_all(withdrawals), join_all(policies)))
+        let changes =
+            async { tokio::join!(join_all(policies), join_all(blocks), join_all(removals)) };
+        Ok(tokio::join!(searches, join_all(deposits), join_all(withdrawals), changes))
     })?;
 
     let (bytes, lies) = (flood.flood_bytes_to_leaves(), liar.forged_replies());
@@ -124,20 +144,24 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
     stage.with_processes(|_| ()).await;
     let history = std::mem::take(&mut *stage.history());
     let labs: Vec<_> =
-        stage.labs.iter().map(|lab| (lab.listed.name.clone(), lab.nodes.len())).collect();
+        stage.all_labs().map(|lab| (lab.listed.name.clone(), lab.nodes.len())).collect();
     drop(stage);
     let (seed, slack) = (options.seed, Duration::from_millis(options.deadline_slack_ms));
     Ok(tokio::task::spawn_blocking(move || verdict::judge(seed, history, &labs, slack)).await?)
 }
 
-/// Every node is healthy and lists what was acknowledged, and every gateway finds all of it.
+/// Every member's node is healthy and lists what was acknowledged, and every gateway finds all of it.
 async fn check_healing(stage: &Stage) -> Result<(), String> {
+    let has_departed =
+        |lab: &String| stage.departing_labs.iter().any(|one| one.listed.name == *lab);
     eventually(async || {
         for lab in &stage.labs {
             curators::operate(stage, lab, Duration::MAX).await;
         }
         for node in &stage.mesh.file.nodes {
-            stage.complaint_of(&node.name).await.map_or(Ok(()), Err)?;
+            if !node.lab.as_ref().is_some_and(has_departed) {
+                stage.complaint_of(&node.name).await.map_or(Ok(()), Err)?;
+            }
         }
         Ok(())
     })
@@ -153,7 +177,8 @@ async fn check_healing(stage: &Stage) -> Result<(), String> {
     }))
     .await;
 
-    let files = stage.history().files.clone();
+    let mut files = stage.history().files.clone();
+    files.retain(|file| !has_departed(&file.lab));
     let last_entries = files.iter().map(|file| file.content.entry(file.content.spectra() - 1));
     let spectra: Vec<_> =
         last_entries.map(|entry| QuerySpectrum::new(entry.peptide, entry.spectrum)).collect();

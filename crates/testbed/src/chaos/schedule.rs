@@ -45,6 +45,8 @@ pub enum Harm {
     Amnesia,
     /// Every replica of the directory comes back from a backup. It has a schedule of its own.
     Restore,
+    /// One node of a lab runs alone, and then the others run without it. It too has its own schedule.
+    InTurns,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -216,6 +218,7 @@ impl fmt::Display for Harm {
             Self::CorruptDisk => "corrupt disk",
             Self::Amnesia => "old disk, leader cut off",
             Self::Restore => "all from a backup",
+            Self::InTurns => "nodes run in turns",
         })
     }
 }

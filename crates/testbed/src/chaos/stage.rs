@@ -22,6 +22,8 @@ pub struct Stage {
     pub mesh: LocalMesh,
     pub gateways: Vec<Gateway>,
     pub labs: Vec<Lab>,
+    /// Further labs, which get one deposit and then leave the mesh or are revoked.
+    pub departing_labs: Vec<Lab>,
     pub http: Http,
     processes: Arc<Mutex<Mesh>>,
     history: RefCell<History>,
@@ -43,10 +45,15 @@ pub struct Lab {
     pub source: Arc<LabSource>,
     /// A corrupted file may go unnoticed until long after, so the lab may ask for any deposit.
     pub was_corrupted: Cell<bool>,
+    /// Its only node starts at this time without its ledger, and it is not yet known whether its
+    /// deposits still have their numbers.
+    pub in_doubt_since: Cell<Option<Duration>>,
+    /// Held from a fault of the lab's until its recovery.
+    pub turn: tokio::sync::Mutex<()>,
 }
 
 impl Stage {
-    pub fn new(mesh: Mesh) -> anyhow::Result<Stage> {
+    pub fn new(mesh: Mesh, departing_labs: usize) -> anyhow::Result<Stage> {
         let world = World::new(mesh.plan.options.seed);
         let labs = mesh.file.labs.iter().enumerate().map(|(place, listed)| Lab {
             place,
@@ -57,13 +64,18 @@ impl Stage {
                 LabProfile { specialist: place % 5 == 4, prepared_only: false },
             )),
             was_corrupted: Cell::new(false),
+            in_doubt_since: Cell::new(None),
+            turn: Default::default(),
         });
+        let mut labs: Vec<_> = labs.collect();
+        let departing_labs = labs.split_off(labs.len() - departing_labs);
         let gateways = mesh.file.nodes.iter().filter(|node| node.role == NodeRole::Gateway);
         let gateways = gateways.zip(&mesh.file.gateways).map(|(node, url)| {
             Ok(Gateway { name: node.name.clone(), timekeeper: Timekeeper::new(url)? })
         });
         Ok(Stage {
-            labs: labs.collect(),
+            labs,
+            departing_labs,
             gateways: gateways.collect::<anyhow::Result<_>>()?,
             http: Http::default(),
             history: RefCell::default(),
@@ -73,6 +85,14 @@ impl Stage {
             mesh: LocalMesh::clone(&mesh),
             processes: Arc::new(Mutex::new(mesh)),
         })
+    }
+
+    pub fn all_labs(&self) -> impl Iterator<Item = &Lab> {
+        self.labs.iter().chain(&self.departing_labs)
+    }
+
+    pub fn researcher_name(&self, researcher: usize) -> String {
+        self.mesh.file.researchers[researcher].name.clone()
     }
 
     pub fn now(&self) -> Duration {

@@ -38,34 +38,69 @@ pub async fn withdraw(stage: &Stage, lab: &Lab, seed: u64) {
         if stage.is_closed() {
             return;
         }
-        let Some((place, number)) = begin(stage, lab, &mut random) else { continue };
+        let Some(place) = choose(stage, lab, &mut random) else { continue };
         let mut node = random.random_range(0..lab.nodes.len());
-        while let Err(reason) = send(stage, lab, node, number).await {
+        while let Err(reason) = send_unless_in_doubt(stage, lab, node, place).await {
             if stage.is_out_of_time() {
                 return stage
-                    .fail(format!("{} never withdrew {number}: {reason}", lab.listed.name));
+                    .fail(format!("{} never took a withdrawal: {reason}", lab.listed.name));
             }
             sleep(RETRY_PAUSE).await;
             node = (node + 1) % lab.nodes.len();
         }
-        stage.note(format_args!("{} withdrew deposit {number}", lab.nodes[node]));
-        stage.history().withdrawals[place].confirmed = Some(stage.now());
     }
 }
 
-/// Picks a deposit, and returns its withdrawal's place in the history and its number.
-fn begin(stage: &Stage, lab: &Lab, random: &mut ChaCha8Rng) -> Option<(usize, u32)> {
-    let mut history = stage.history();
-    let (file, number) = (history.files.iter().enumerate())
-        .filter(|(file, sent)| sent.lab == lab.listed.name && !history.is_withdrawn(*file))
-        .filter_map(|(file, sent)| Some((file, sent.receipts.first()?.1)))
-        .choose(random)?;
-    let (lab, first_sent) = (lab.listed.name.clone(), stage.now());
-    history.withdrawals.push(Withdrawal { lab, file, number, first_sent, confirmed: None });
-    Some((history.withdrawals.len() - 1, number))
+/// Withdraws a file again, if no record may be left of its withdrawal.
+pub async fn repeat_if_forgotten(stage: &Stage, lab: &Lab, file: usize) -> Result<(), String> {
+    let forgotten = {
+        let history = stage.history();
+        let own = history.withdrawals.iter().filter(|withdrawal| withdrawal.file == file);
+        let last = own.filter_map(|withdrawal| withdrawal.confirmed).max();
+        last.is_some_and(|confirmed| !history.remembers(&lab.listed.name, confirmed))
+    };
+    match forgotten.then(|| begin(stage, lab, file)).flatten() {
+        Some(place) => send(stage, lab, 0, place).await,
+        None => Ok(()),
+    }
 }
 
-async fn send(stage: &Stage, lab: &Lab, node: usize, number: u32) -> Result<(), String> {
+/// Picks a deposit, and returns its withdrawal's place in the history.
+fn choose(stage: &Stage, lab: &Lab, random: &mut ChaCha8Rng) -> Option<usize> {
+    let file = {
+        let history = stage.history();
+        let can_go =
+            |&file: &usize| !history.is_withdrawn(file) && history.number_of(file).is_some();
+        history.files_of(&lab.listed.name).filter(can_go).choose(random)?
+    };
+    begin(stage, lab, file)
+}
+
+fn begin(stage: &Stage, lab: &Lab, file: usize) -> Option<usize> {
+    let mut history = stage.history();
+    let (lab, number, first_sent) =
+        (lab.listed.name.clone(), history.number_of(file)?, stage.now());
+    history.withdrawals.push(Withdrawal { lab, file, number, first_sent, confirmed: None });
+    Some(history.withdrawals.len() - 1)
+}
+
+/// A curator does not name a deposit by a number that may by now be another's.
+async fn send_unless_in_doubt(
+    stage: &Stage,
+    lab: &Lab,
+    node: usize,
+    place: usize,
+) -> Result<(), String> {
+    if lab.in_doubt_since.get().is_some() {
+        return Err("the numbers of its deposits are in doubt".into());
+    }
+    send(stage, lab, node, place).await
+}
+
+/// One attempt. A confirmation goes on record.
+async fn send(stage: &Stage, lab: &Lab, node: usize, place: usize) -> Result<(), String> {
+    let file = stage.history().withdrawals[place].file;
+    let number = stage.history().number_of(file).ok_or("the deposit has no number")?;
     let url = format!("{}/v1/deposits/{number}", lab.listed.urls()[node]);
     let reply = stage.http.delete(&url, &lab.listed.token, TIMEOUT).await;
     let Reply { status, body, .. } = reply.map_err(|error| error.to_string())?;
@@ -74,7 +109,12 @@ async fn send(stage: &Stage, lab: &Lab, node: usize, number: u32) -> Result<(), 
         let detail = format!("{} answered the withdrawal of {number} with {text}", lab.nodes[node]);
         stage.history().violations.push(Promise::Withdrawn.broken(detail));
     }
-    if status < 300 { Ok(()) } else { Err(text) }
+    if status >= 300 {
+        return Err(text);
+    }
+    stage.note(format_args!("{} withdrew deposit {number}", lab.nodes[node]));
+    stage.history().withdrawals[place].confirmed = Some(stage.now());
+    Ok(())
 }
 
 /// Holds the `retired` of every answer against the withdrawals. That an answer has no hit from the
@@ -110,13 +150,14 @@ pub fn violations(all: &[Withdrawal], searches: &[(String, SentSearch)]) -> Vec<
 }
 
 /// A node that has started again and calls itself healthy must have erased all that was withdrawn
-/// before it started, whatever disk it came back with.
+/// before it started, whatever disk it came back with, if any record of the withdrawal is left.
 pub async fn check_returned(stage: &Stage, lab: &Lab, node: &str, stopped: Duration) {
-    let is_due = |one: &&Withdrawal| {
-        one.lab == lab.listed.name && one.confirmed.is_some_and(|time| time < stopped)
+    let names = {
+        let (history, lab) = (stage.history(), &lab.listed.name);
+        let is_due = |time| time < stopped && history.remembers(lab, time);
+        let own = history.withdrawals.iter().filter(|one| one.lab == *lab);
+        own.filter(|one| one.confirmed.is_some_and(is_due)).map(|one| file_name(one.file)).collect()
     };
-    let names =
-        stage.history().withdrawals.iter().filter(is_due).map(|one| file_name(one.file)).collect();
     if let Err(trace) = look_for(stage, node, names).await {
         let detail = format!("{node} came back and answered, though {trace}");
         stage.history().violations.push(Promise::Withdrawn.broken(detail));

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use api::{SearchAnswer, SearchRequest, Status};
+use api::{Coverage, SearchAnswer, SearchRequest, Status};
 
 pub use freshness::{FRESHNESS, Freshness};
 pub use listing::{LabFaults, Listing, Members, RECOVERY};
@@ -24,6 +24,8 @@ pub const GOOD_WAIT: Duration = Duration::from_secs(1);
 pub struct Record {
     /// The member labs.
     pub labs: Vec<String>,
+    /// Labs that may be in neither of an answer's lists, each from the given time on.
+    pub departures: Vec<(String, Duration)>,
     /// One for each different file sent to a lab. The checker learns numbers from receipts alone,
     /// so send each file until it has one.
     pub deposits: Vec<SentDeposit>,
@@ -85,6 +87,26 @@ impl Verdict {
     pub fn good_share(&self) -> f64 {
         self.good as f64 / self.judged.max(1) as f64
     }
+
+    /// Adds the verdict on other searches of the same run. What both say of deposits counts once.
+    pub fn absorb(&mut self, mut other: Verdict) {
+        self.answers += other.answers;
+        self.checked += other.checked;
+        self.judged += other.judged;
+        self.good += other.good;
+        for (shortfall, count) in other.shortfalls {
+            *self.shortfalls.entry(shortfall).or_default() += count;
+        }
+        other.violations.retain(|violation| !self.violations.contains(violation));
+        self.violations.append(&mut other.violations);
+    }
+}
+
+impl Record {
+    fn departed_by(&self, search: &SentSearch) -> impl Iterator<Item = &str> {
+        let departed = self.departures.iter().filter(|(_, since)| *since <= search.finished);
+        departed.map(|(lab, _)| lab.as_str())
+    }
 }
 
 pub fn check(record: &Record) -> Verdict {
@@ -97,28 +119,34 @@ pub fn check(record: &Record) -> Verdict {
         faults.insert(members.place(lab).expect("faults are of member labs"), during.clone());
     }
 
+    for (lab, since) in &record.departures {
+        faults.insert(members.place(lab).expect("only members depart"), *since..Duration::MAX);
+    }
+
     let inexact = check_hits(record, &oracle, &mut verdict);
     for (number, (search, inexact)) in record.searches.iter().zip(inexact).enumerate() {
         let mut violations = Vec::from_iter(check_timing(search, record.deadline_slack));
         let mut shortfall = match &search.outcome {
             Outcome::Nothing(_) => Some(Shortfall::NoAnswer),
             Outcome::Refusal { .. } => Some(Shortfall::Refused),
-            Outcome::Answer(answer) => match listing_of(answer, &members) {
-                Err(detail) => {
-                    violations.push(Promise::Exact.broken(detail));
-                    Some(Shortfall::Wrong)
-                }
-                Ok(listing) => {
-                    let during = search.sent..search.finished;
-                    freshness.answered(&listing, during.clone());
-                    if search.finished.saturating_sub(search.scheduled) > GOOD_WAIT {
-                        Some(Shortfall::Late)
-                    } else {
-                        let mut missed = listing.healthy_but_missing(&faults, during);
-                        missed.next().map(|_| Shortfall::HealthyLabMissing)
+            Outcome::Answer(answer) => {
+                match listing_of(answer, &members, record.departed_by(search)) {
+                    Err(detail) => {
+                        violations.push(Promise::Exact.broken(detail));
+                        Some(Shortfall::Wrong)
+                    }
+                    Ok(listing) => {
+                        let during = search.sent..search.finished;
+                        freshness.answered(&listing, during.clone());
+                        if search.finished.saturating_sub(search.scheduled) > GOOD_WAIT {
+                            Some(Shortfall::Late)
+                        } else {
+                            let mut missed = listing.healthy_but_missing(&faults, during);
+                            missed.next().map(|_| Shortfall::HealthyLabMissing)
+                        }
                     }
                 }
-            },
+            }
         };
         if let Some(detail) = inexact {
             violations.push(Promise::Exact.broken(detail));
@@ -139,11 +167,18 @@ pub fn check(record: &Record) -> Verdict {
     verdict
 }
 
-fn listing_of(answer: &SearchAnswer, members: &Members) -> Result<Listing, String> {
+/// A departed lab that is in neither list counts as missing, though the answer may be complete.
+fn listing_of<'a>(
+    answer: &'a SearchAnswer,
+    members: &Members,
+    departed: impl Iterator<Item = &'a str>,
+) -> Result<Listing, String> {
+    let Coverage { covered, missing, .. } = &answer.coverage;
+    let unlisted = departed.filter(|&lab| !covered.contains_key(lab) && !missing.contains_key(lab));
     members.listing(
-        answer.status == Status::Complete,
-        answer.coverage.covered.iter().map(|(lab, &count)| (lab.as_str(), count)),
-        answer.coverage.missing.keys().map(String::as_str),
+        answer.status == Status::Complete && !missing.is_empty(),
+        covered.iter().map(|(lab, &count)| (lab.as_str(), count)),
+        missing.keys().map(String::as_str).chain(unlisted),
     )
 }
 

@@ -21,6 +21,8 @@ pub enum Promise {
     Withdrawn,
     /// A lab answers a researcher only as its policy and budget allow, and declines only then.
     Access,
+    /// A lab's departure and a revocation stay in force while any record of them is left.
+    Removed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! The first researcher's permission changes again and again. The second may always make standard
 //! searches, and soon runs out of budget. The main load comes from a third, whom all labs trust.
 
+pub mod blocks;
 mod check;
 
 use std::ops::Range;
@@ -74,9 +75,14 @@ pub fn chosen_labs(stage: &Stage) -> Vec<&Lab> {
 
 /// Before any fault, and so before either researcher searches.
 pub async fn set_budget(stage: &Stage, lab: &Lab) -> anyhow::Result<()> {
-    let researchers = [(name(stage, BUDGETED), Some(Permission::Standard))].into();
+    let researchers = [(stage.researcher_name(BUDGETED), Some(Permission::Standard))].into();
     let change = PolicyChange { researchers, daily_budget: Some(BUDGET), ..Default::default() };
-    eventually(async || send_change(stage, lab, 0, &change).await).await.map_err(anyhow::Error::msg)
+    set_policy(stage, lab, &change).await
+}
+
+/// Sends a change until all the lab's nodes have it.
+pub async fn set_policy(stage: &Stage, lab: &Lab, change: &PolicyChange) -> anyhow::Result<()> {
+    eventually(async || send_change(stage, lab, 0, change).await).await.map_err(anyhow::Error::msg)
 }
 
 /// Until the stage is closed. Leaves its record in the history.
@@ -110,12 +116,12 @@ pub async fn check_final_policies(stage: &Stage) {
     let last: Vec<_> = stage.history().access.iter().filter_map(last_of).collect();
     join_all(last.into_iter().map(async |(lab, wanted)| {
         let lab = &stage.labs[lab];
-        for (url, node) in lab.listed.urls().iter().zip(&lab.nodes) {
-            let reply =
-                stage.http.get(&format!("{url}/v1/policy"), &lab.listed.token, TIMEOUT).await;
-            let policy = reply.ok().and_then(|reply| serde_json::from_slice(&reply.body).ok());
-            let held = policy.map(|policy: LabPolicy| {
-                *policy.researchers.get(&name(stage, CHANGING)).unwrap_or(&policy.everyone)
+        for (place, node) in lab.nodes.iter().enumerate() {
+            let held = policy_of(stage, lab, place).await.map(|policy| {
+                *policy
+                    .researchers
+                    .get(&stage.researcher_name(CHANGING))
+                    .unwrap_or(&policy.everyone)
             });
             if held != Some(wanted) {
                 let detail = format!("at the end, {node} says {held:?} and not {wanted:?}");
@@ -138,7 +144,7 @@ async fn keep_changing(stage: &Stage, lab: &Lab, mut random: ChaCha8Rng) -> Vec<
         let mut others = vec![Permission::Blocked, Permission::Standard, Permission::Trusted];
         others.retain(|other| changes.last().is_none_or(|last| last.permission != *other));
         let permission = *others.choose(&mut random).expect("two are left");
-        let researchers = [(name(stage, CHANGING), Some(permission))].into();
+        let researchers = [(stage.researcher_name(CHANGING), Some(permission))].into();
         let change = PolicyChange { researchers, ..Default::default() };
         let (sent, mut node) = (stage.now(), random.random_range(0..lab.nodes.len()));
         while let Err(reason) = send_change(stage, lab, node, &change).await {
@@ -155,16 +161,35 @@ async fn keep_changing(stage: &Stage, lab: &Lab, mut random: ChaCha8Rng) -> Vec<
     }
 }
 
+async fn policy_of(stage: &Stage, lab: &Lab, node: usize) -> Option<LabPolicy> {
+    let url = format!("{}/v1/policy", lab.listed.urls()[node]);
+    serde_json::from_slice(&stage.http.get(&url, &lab.listed.token, TIMEOUT).await.ok()?.body).ok()
+}
+
+/// Succeeds only if all the lab's nodes have the change.
 async fn send_change(
     stage: &Stage,
     lab: &Lab,
     node: usize,
     change: &PolicyChange,
 ) -> Result<(), String> {
+    let unreached = post_change(stage, lab, node, change).await?.unreached_nodes;
+    if unreached.is_empty() { Ok(()) } else { Err(format!("{unreached:?} could not be told")) }
+}
+
+/// Returns the node's new policy, if it has accepted the change.
+async fn post_change(
+    stage: &Stage,
+    lab: &Lab,
+    node: usize,
+    change: &PolicyChange,
+) -> Result<LabPolicy, String> {
     let url = format!("{}/v1/policy", lab.listed.urls()[node]);
     let body = serde_json::to_vec(change).expect("a change is plain data").into();
     match stage.http.patch(&url, &lab.listed.token, body, TIMEOUT).await {
-        Ok(reply) if reply.status == 200 => Ok(()),
+        Ok(reply) if [200, 202].contains(&reply.status) => {
+            serde_json::from_slice(&reply.body).map_err(|error| error.to_string())
+        }
         Ok(reply) => Err(format!("{} {}", reply.status, String::from_utf8_lossy(&reply.body))),
         Err(error) => Err(error.to_string()),
     }
@@ -215,10 +240,6 @@ fn outcome_of(answer: SearchAnswer) -> SearchOutcome {
     }
     let declined = answer.coverage.declined.first();
     declined.map_or(SearchOutcome::Unknown, |declined| SearchOutcome::Declined(declined.cause))
-}
-
-fn name(stage: &Stage, researcher: usize) -> String {
-    stage.mesh.file.researchers[researcher].name.clone()
 }
 
 fn day() -> u64 {

@@ -2,10 +2,11 @@
 
 mod restore;
 mod slowness;
+mod spoiling;
+mod staged;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,19 +16,17 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
-use tokio::sync::{Mutex, RwLock};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::history::Blow;
 use super::schedule::{Apart, Direction, Fault, Harm, LAB_TRACKS, Reach, Track};
 use super::stage::{Lab, Stage, eventually};
-use super::{curators, disks, withdrawals};
+use super::{curators, losses, withdrawals};
 use crate::checker::Outcome;
 use crate::mesh::Duty;
 
-/// Lets deposits land between a backup and the return to it.
-const BACKUP_AGE: Duration = Duration::from_secs(2);
 /// A lab with replicas mends itself. Its operator looks only if that has not happened by now.
 const SELF_REPAIR: Duration = Duration::from_secs(15);
 const HICCUP: Duration = Duration::from_millis(200);
@@ -40,8 +39,6 @@ pub struct Nemesis<'a> {
     backups: RefCell<HashMap<String, Duration>>,
     /// Held from a fault of the directory's until its recovery.
     directory_turn: Mutex<()>,
-    /// Read while a lab's disk is spoilt, and written while the directory is restored.
-    lab_disks: RwLock<()>,
 }
 
 /// Whom a fault concerns.
@@ -54,20 +51,17 @@ struct Target<'a> {
 
 impl<'a> Nemesis<'a> {
     pub fn new(stage: &'a Stage) -> Self {
-        let (network, backups, directory_turn, lab_disks) = Default::default();
-        Self { stage, network, backups, directory_turn, lab_disks }
+        let (network, backups, directory_turn) = Default::default();
+        Self { stage, network, backups, directory_turn }
     }
 
     /// Ends with the track's victims recovered, or with a failure on record.
     pub async fn follow(&self, track: Track, seed: u64, until: Duration) -> Result<()> {
         for mut fault in track.faults(seed) {
             sleep(fault.after).await;
-            let _turns = match track {
-                Track::Directory => (Some(self.directory_turn.lock().await), None),
-                Track::Labs(_) if fault.harm.spoils_disk() => {
-                    (None, Some(self.lab_disks.read().await))
-                }
-                _ => (None, None),
+            let _directory_turn = match track {
+                Track::Directory => Some(self.directory_turn.lock().await),
+                _ => None,
             };
             let Some(left) = until.checked_sub(self.stage.now()) else { break };
             fault.lasts = fault.lasts.min(left);
@@ -78,6 +72,18 @@ impl<'a> Nemesis<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Deals a lab a fault that is on no track's schedule. Returns whether it recovered.
+    async fn strike_lab(&self, lab: &'a Lab, fault: Fault) -> Result<bool> {
+        let (mut group, mut random) = (lab.nodes.clone(), ChaCha8Rng::seed_from_u64(fault.seed));
+        // The first node is the one that is backed up with the directory.
+        if !fault.harm.spoils_disk() {
+            group.shuffle(&mut random);
+        }
+        let victims = if fault.reach == Reach::All { group.len() } else { 1 };
+        let target = Target { lab: Some(lab), group, victims };
+        self.strike(Track::Labs(lab.place % LAB_TRACKS), fault, &target, &mut random).await
     }
 
     /// Holds up an aggregator just long enough to be hedged, and a lab a little longer, so that both
@@ -140,6 +146,10 @@ impl<'a> Nemesis<'a> {
         random: &mut ChaCha8Rng,
     ) -> Result<bool> {
         let (stage, victims) = (self.stage, &target.group[..target.victims]);
+        let _lab_turn = match target.lab {
+            Some(lab) => Some(lab.turn.lock().await),
+            None => None,
+        };
         // What was acknowledged before this is on the disk that the victim comes back with.
         let intact_until = match fault.harm {
             Harm::OldDisk { fresh } => self.back_up(&victims[0], fresh).await?,
@@ -152,13 +162,20 @@ impl<'a> Nemesis<'a> {
 
         let mut end = stage.now();
         stage.note(format_args!("{name}: let go"));
+        let mut has_lost = false;
         let recovery = eventually(async || {
             if let Some(lab) = target.lab {
+                has_lost = has_lost || self.look_for_loss(lab, start, intact_until).await?;
                 let is_alone = lab.nodes.len() == 1;
                 let safe_until = if is_alone { intact_until } else { Duration::MAX };
                 if (is_alone || stage.now() > end + SELF_REPAIR)
                     && curators::operate(stage, lab, safe_until).await > 0
                 {
+                    end = stage.now();
+                }
+                if has_lost && lab.in_doubt_since.get().is_some() {
+                    losses::repeat_forgotten(stage, lab).await?;
+                    lab.in_doubt_since.set(None);
                     end = stage.now();
                 }
             }
@@ -223,10 +240,14 @@ impl<'a> Nemesis<'a> {
                 self.restart(victims).await?;
             }
             Harm::Restore => unreachable!("it is on no track's schedule"),
+            Harm::InTurns => self.run_in_turns(target, fault.lasts).await?,
             Harm::Amnesia => self.tempt_to_forget(target, fault.lasts).await?,
             Harm::Kill | Harm::OldDisk { .. } | Harm::EmptyDisk | Harm::CorruptDisk => {
                 self.kill(victims).await;
-                self.spoil_disk(&victims[0], fault.harm, random.random()).await?;
+                let lost_ledger = self.spoil_disk(&victims[0], fault.harm, random.random()).await?;
+                if let Some(lab) = target.lab.filter(|lab| lost_ledger && lab.nodes.len() == 1) {
+                    lab.in_doubt_since.set(Some(self.stage.now() + fault.lasts));
+                }
                 if let Some(lab) = target.lab.filter(|_| fault.harm == Harm::CorruptDisk) {
                     lab.was_corrupted.set(true);
                 }
@@ -246,7 +267,7 @@ impl<'a> Nemesis<'a> {
         let lag = async {
             self.back_up(&forgetful[0], true).await?;
             self.kill(forgetful).await;
-            self.spoil_disk(&forgetful[0], Harm::Amnesia, 0).await
+            self.spoil_disk(&forgetful[0], Harm::Amnesia, 0).await.map(drop)
         };
         self.cut_during(cuts(lagging, &everyone, Direction::Both), lag).await??;
         let relapse = async {
@@ -324,39 +345,6 @@ impl<'a> Nemesis<'a> {
             .stage
             .with_processes(move |mesh| nodes.iter().try_for_each(|node| mesh.restart(node)))
             .await?)
-    }
-
-    fn data_and_backup(&self, node: &str) -> (PathBuf, PathBuf) {
-        let folder = &self.stage.mesh.folder;
-        (folder.data(node), folder.path().join("backups").join(node))
-    }
-
-    /// Returns when the backup was begun.
-    async fn back_up(&self, node: &str, fresh: bool) -> Result<Duration> {
-        if let Some(&begun) = self.backups.borrow().get(node).filter(|_| !fresh) {
-            return Ok(begun);
-        }
-        let (begun, (data, backup)) = (self.stage.now(), self.data_and_backup(node));
-        spawn_blocking(move || disks::copy(&data, &backup)).await??;
-        self.backups.borrow_mut().insert(node.to_owned(), begun);
-        sleep(BACKUP_AGE).await;
-        Ok(begun)
-    }
-
-    async fn spoil_disk(&self, node: &str, harm: Harm, seed: u64) -> Result<()> {
-        let (data, backup) = self.data_and_backup(node);
-        let spoiling = spawn_blocking(move || match harm {
-            Harm::OldDisk { .. } | Harm::Amnesia => disks::copy(&backup, &data).map(|()| None),
-            Harm::EmptyDisk => disks::empty(&data).map(|()| None),
-            Harm::CorruptDisk => {
-                disks::corrupt(&data, &mut ChaCha8Rng::seed_from_u64(seed)).map(Some)
-            }
-            _ => Ok(None),
-        });
-        if let Some(damage) = spoiling.await?? {
-            self.stage.note(format_args!("{node}: {damage}"));
-        }
-        Ok(())
     }
 }
 

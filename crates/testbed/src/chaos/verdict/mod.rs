@@ -1,5 +1,6 @@
 //! A run's history, held against the promises and the floors.
 
+mod answers;
 #[cfg(test)]
 mod tests;
 
@@ -11,8 +12,10 @@ use serde::Serialize;
 
 use super::access::{self, SearchOutcome};
 use super::history::{Attempt, Blow, History};
+use super::losses::Numberings;
+use super::removals::{self, Removal};
 use super::schedule::{Harm, Track};
-use crate::checker::{self, Outcome, Promise, RECOVERY, Record, SentSearch, Shortfall, Violation};
+use crate::checker::{Outcome, Promise, RECOVERY, Record, SentSearch, Shortfall, Violation};
 
 /// Refusing everything, or covering nothing, keeps every promise. These floors rule that out.
 const FLOOR: f64 = 0.9;
@@ -28,6 +31,15 @@ pub struct Report {
     pub policy_changes: usize,
     /// Searches that a lab answered or declined under a changing policy or a small budget.
     pub access_decisions: usize,
+    /// Blocks that one node of a lab accepted, whether or not it could tell the others.
+    pub blocks: usize,
+    /// Departures of labs, revoked tokens, and researchers taken out of a group.
+    pub removals: usize,
+    /// Replies that showed whether one of those was in force.
+    pub removal_probes: usize,
+    pub restores: usize,
+    /// How often a restore and the loss of a lab's only ledger left no record of some time.
+    pub losses: usize,
     pub answers: u64,
     /// Broken promises, crashes, failures to heal and missed floors.
     pub violations: usize,
@@ -64,11 +76,17 @@ pub fn judge(
         first_attempts,
         withdrawals,
         access,
+        blocks,
+        removals,
         blows,
+        restores,
+        losses,
         mut violations,
         mut failures,
     } = history;
-    violations.extend(super::withdrawals::violations(&withdrawals, &searches));
+    for removal in &removals {
+        violations.extend(removals::violations(removal, &restores, &blows));
+    }
     for record in &access {
         violations.extend(access::violations(record, &labs[record.lab].0, &blows));
     }
@@ -82,20 +100,27 @@ pub fn judge(
             violations.extend(late_despite(&gateway, &touching, &search, deadline_slack));
             search.gateway_working = false;
         }
-        search
+        (gateway, search)
     });
+    let searches: Vec<_> = searches.collect();
+    let lags = searches.iter().map(|(_, search)| search.sent.saturating_sub(search.scheduled));
+    let worst_client_lag_ms = lags.max().unwrap_or_default().as_millis();
+    let departure = |removal: &Removal| {
+        Some((labs[removal.subject.departing_lab()?].0.clone(), removal.first_sent))
+    };
     // A fault on one of a lab's several nodes excuses nothing.
     let outages = prolonged.iter().filter(|blow| blow.is_outage);
-    let record = Record {
+    let setting = Record {
         labs: labs.iter().map(|lab| lab.0.clone()).collect(),
-        searches: searches.collect(),
-        deposits: files,
+        departures: removals.iter().filter_map(departure).collect(),
         lab_faults: outages
             .filter_map(|blow| Some((labs[blow.lab?].0.clone(), blow.during.clone())))
             .collect(),
         deadline_slack,
+        ..Record::default()
     };
-    let verdict = checker::check(&record);
+    let verdict =
+        answers::check(&setting, &Numberings::new(&files, &withdrawals, &losses), searches);
     violations.extend(verdict.violations.iter().cloned());
 
     let judged: Vec<_> = first_attempts
@@ -131,7 +156,6 @@ pub fn judge(
         *count += 1;
         details.extend((*count <= MAX_SHOWN).then(|| violation.to_string()));
     }
-    let lags = record.searches.iter().map(|search| search.sent.saturating_sub(search.scheduled));
     Report {
         seed,
         faults: blows.len(),
@@ -140,6 +164,11 @@ pub fn judge(
             .flat_map(|record| record.searches.iter().chain(&record.budgeted_searches))
             .filter(|search| search.outcome != SearchOutcome::Unknown)
             .count(),
+        blocks,
+        removals: removals.len(),
+        removal_probes: removals.iter().map(|removal| removal.probes.len()).sum(),
+        restores: restores.len(),
+        losses: losses.len(),
         answers: verdict.answers,
         violations: violations.len() + failures.len(),
         broken,
@@ -148,8 +177,8 @@ pub fn judge(
         judged_batches: verdict.judged,
         good_share: verdict.good_share(),
         shortfalls: verdict.shortfalls,
-        worst_client_lag_ms: lags.max().unwrap_or_default().as_millis(),
-        deposits: record.deposits.len(),
+        worst_client_lag_ms,
+        deposits: files.len(),
         withdrawals: withdrawals.len(),
         judged_deposits: judged.len(),
         acknowledged_share,
@@ -233,6 +262,12 @@ impl fmt::Display for Report {
         )?;
         let (changes, decisions) = (self.policy_changes, self.access_decisions);
         writeln!(out, "{changes} changes of policy, and {decisions} searches held against them")?;
+        let Report { blocks, removals, removal_probes, restores, losses, .. } = self;
+        writeln!(
+            out,
+            "{blocks} blocks, and {removals} other removals with {removal_probes} probes"
+        )?;
+        writeln!(out, "{restores} restores, and {losses} times that a lab's only ledger went too")?;
         let (good, acknowledged) = (self.good_share * 100.0, self.acknowledged_share * 100.0);
         writeln!(
             out,

@@ -1,7 +1,7 @@
 use api::{Coverage, SearchAnswer, SearchRequest, Status};
 
 use super::*;
-use crate::chaos::schedule::{Apart, Direction, Fault, Reach};
+use crate::chaos::schedule::{Apart, Direction};
 
 fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -49,9 +49,7 @@ fn attempt(refusal: Option<&str>) -> Attempt {
 }
 
 fn blow(track: Track, harm: Harm, victim: &str, is_outage: bool) -> Blow {
-    let fault = Fault { after: seconds(0), harm, reach: Reach::One, lasts: seconds(9), seed: 0 };
-    let (victims, during) = (vec![victim.into()], seconds(21)..seconds(30));
-    Blow { track, fault, victims, lab: None, is_outage, during, recovery: None }
+    Blow { is_outage, ..Blow::for_test(track, harm, victim, seconds(21)..seconds(30)) }
 }
 
 /// After spoiling a history of five good batches and five acknowledged deposits.
