@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use compact_str::CompactString;
 use spectra::LabId;
 
+use crate::message::retired_checksum;
 use crate::{
     Access, BatchParams, CatchUpHint, Decline, Down, PeaksFetch, PeaksReply, Pin, QueueDelay,
     Reason, Reply, Request, ShedCounts, Up, Work,
@@ -155,17 +156,19 @@ impl LeafLink {
 
     /// Whether the node can answer for exactly the request's pin.
     fn check(&self, request: &Request, state: &LabState) -> Result<(), Reason> {
-        let (pin, requires_lease) = match request.targets.as_slice() {
-            [target] if target.lab == self.lab => {
-                (target.pin, target.requires_lease(&request.params))
-            }
+        let target = match request.targets.as_slice() {
+            [target] if target.lab == self.lab => target,
             _ => return Err(Reason::Unreachable),
         };
+        let (pin, requires_lease) = (target.pin, target.requires_lease(&request.params));
         // A gateway that asks the lab to vouch is told below what it has missed.
         let at_least = if requires_lease { 0 } else { state.retired_at_least };
         let can_leave_out = at_least..=state.retired.len();
         if state.through < pin.deposits || !can_leave_out.contains(&(pin.retired as usize)) {
             return Err(if state.damaged { Reason::Damaged } else { Reason::Behind });
+        }
+        if retired_checksum(&state.retired[..pin.retired as usize]) != target.retired_checksum {
+            return Err(Reason::Behind);
         }
         if !requires_lease {
             return Ok(());

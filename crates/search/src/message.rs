@@ -125,6 +125,9 @@ pub struct Target {
     /// The lab's place in the gateway's roster. Hits and outcomes name it by this.
     pub ordinal: u16,
     pub pin: Pin,
+    /// A checksum of the deposits that the answer will list as retired. A lab that has
+    /// gone back to a backup with the directory may have retired as many, but others.
+    pub retired_checksum: u32,
     /// It is one of many that shed most batches, so its leaf waits for it only briefly.
     pub is_slow: bool,
     /// It has not confirmed its records since the directory restarted, so it must vouch for its pin.
@@ -137,8 +140,14 @@ impl Target {
     }
 
     pub fn new(lab: LabId, ordinal: u16, pin: Pin) -> Target {
-        Target { lab, ordinal, pin, is_slow: false, is_in_doubt: false }
+        Target { lab, ordinal, pin, retired_checksum: 0, is_slow: false, is_in_doubt: false }
     }
+}
+
+/// Tells one list of retired deposits from another of the same length. It is 0 for the empty list.
+pub(crate) fn retired_checksum(retired: &[u32]) -> u32 {
+    let mix = |sum: u32, &number: &u32| (sum.rotate_left(13) ^ number).wrapping_mul(0x9E37_79B1);
+    retired.iter().fold(0, mix)
 }
 
 /// What a batch asks of its labs.

@@ -6,6 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use spectra::{Bins, LabId};
 
 use crate::bin_index::BinIndex;
+use crate::message::retired_checksum;
 use crate::{BatchParams, CatchUpHint, PackedBatch, Pin, Reason, Selection, Target};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -219,7 +220,12 @@ impl View {
                 || is_in_doubt
                 || pin.after < pin.deposits && (params.work.is_lookup() || is_concerned(member.id));
             let list = if is_asked { &mut targets } else { &mut ruled_out };
-            list.push(Target { is_in_doubt, ..Target::new(member.id, ordinal, pin) });
+            let retired_checksum = retired_checksum(&member.retired);
+            list.push(Target {
+                is_in_doubt,
+                retired_checksum,
+                ..Target::new(member.id, ordinal, pin)
+            });
             if pin.deposits != member.deposits {
                 Arc::make_mut(&mut roster)[place].deposits = pin.deposits;
             }

@@ -1,0 +1,50 @@
+//! A lab and the directory have both gone back to backups, and a gateway has not heard of it yet.
+
+use std::time::Instant;
+
+use spectra::{LabId, Query};
+use spectramesh_search::*;
+
+/// Whether a lab that has retired `at_lab` searches for a gateway that lists `at_gateway`.
+fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
+    let mut view = View::default();
+    view.set_member(Member {
+        id: LabId(0),
+        name: "lab".into(),
+        contact: "".into(),
+        deposits: 10,
+        retired: at_gateway.into(),
+        latest: [].into(),
+        is_confirmed: false,
+    });
+    let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
+    let batch = view.route(Default::default(), PackedBatch::new(&[query]), &Selection::default());
+    let request = Request {
+        id: 1,
+        budget_ms: 900,
+        is_first_wave: false,
+        params: batch.params,
+        targets: batch.targets.into_iter().collect(),
+        entries: QuerySubset::all(batch.packed),
+    };
+    let state = LabState {
+        through: 10,
+        retired: at_lab,
+        retired_at_least: 0,
+        damaged: false,
+        leased_count: &|| Some(10),
+        was_complete_lately: &|_| true,
+    };
+    let mut access = Access { policy: Policy::default(), budgets: Budgets::new(u64::MAX, 0, 0) };
+    let frame = vec![Down::Request(request)];
+    let actions = LeafLink::new(LabId(0)).handle_frame(frame, &state, &mut access, Instant::now());
+    !actions.searches.is_empty()
+}
+
+#[test]
+fn a_lab_does_not_leave_out_other_deposits_than_the_answer_will_list() {
+    assert!(is_searched(&[], &[10]));
+    assert!(is_searched(&[5], &[5, 10]));
+    assert!(!is_searched(&[5], &[10]));
+    assert!(!is_searched(&[5, 7], &[10, 7]));
+}
