@@ -153,6 +153,38 @@ At least 98.4% of the deposits to a healthy lab were acknowledged at once. Nothi
 leaf is preferred however slow it is. Its leaf may also blame the lab, and shed for it. A late pong would show that the aggregator is the cause, but
 moving work on that sign could make a saturated mesh swing, and we have not measured it.
 
+## Restores that take a lab's disk too
+
+From 303f664 on, `chaos` spoilt no lab's disk while the directory was being restored, because its checker could not cope with a number
+that is given twice. That is exactly where a stale hint retired a new deposit. It also revoked nothing, and sent each change of policy
+until every node had it. So it passed a system in which removed things came back.
+
+| Way to judge a lab that may have forgotten | Trouble |
+|---|---|
+| Do not let it happen | It hid the fault |
+| Send the lost files again in their old order | No number goes to another file, so it hides the same fault |
+| Ignore that lab's answers for a while | The wrong answers below all came within 2 s of a loss |
+| **Hold each answer to the old numbers or to the new** | The checker must guess the numbers of files that were under way |
+
+We took the last, and [chaos.md](../docs/reference/chaos.md#what-a-restore-excuses) has its rules. Two labs now lose a disk at each restore,
+since chance alone seldom brings the two together. All runs were on `lan`, several side by side on a machine of 32 cores.
+
+| System | Seeds | Outcome |
+|---|---|---|
+| 76c8faa | 1-6 for 60 s; 11, 12 for 30 s | Seven failed, and seed 1 was stopped before its verdict. Blocks were lost (4-6, 11), new deposits were left out or retired for good (2-4, 11, 12), and a revoked token, member and lab came back (11) |
+| With this round's fixes | 1-8, 60 s | Three passed. Seeds 3, 4 and 8 found a new fault, and seeds 1 and 2 a gap in the test |
+| With both mended | 1-10, 60 s | No violation in 982 faults, with 24 restores and 26 lost ledgers. At least 96.5% of the batches were good |
+
+One more round of the second kind is not counted, because the machine's disk filled.
+
+**The new fault: a pin only counted retirements.** A lab withdrew deposit 5, forgot that together with the directory, and withdrew
+deposit 10. A gateway with the old view asked it to leave out "the first retired deposit". The answer listed 5 as retired, and lacked 10.
+That lasted a second, and would have lasted as long as a gateway was cut off. Each request now carries a checksum of the list.
+
+**The gap in the test.** A file's name is kept in the file and in the directory. When a restore and a corrupt file took both, the lab asked
+for the deposit by its digest, as its guide says, and the operator that `chaos` plays knew only names. It now compares digests too, but
+only after a restore.
+
 ## Can it fail?
 
 The first runs were clean, which proves nothing. So five bugs were planted in a scratch copy of the real
