@@ -13,7 +13,6 @@ mod policy;
 mod problem;
 mod request;
 mod search_log;
-pub mod server;
 
 pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
 pub use body::parse_search;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use api::server::Monitored;
 use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
 use net::Metrics;
+use net::http::Monitored;
 
 use crate::deposits::error::DepositError;
 use crate::store::indexing::Scrubs;

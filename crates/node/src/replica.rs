@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use api::server::Monitored;
 use directory::{Phase, Replica, ReplicaConfig, ReplicaStatus};
+use net::http::Monitored;
 use net::{Endpoint, Metrics};
 
 use crate::config::{DirectoryConfig, NodeConfig};
@@ -20,7 +20,7 @@ pub async fn run(
     };
     let replica = Replica::open(replica, endpoint.clone(), &node.data_dir).await?;
     let reader = Arc::new(StatusReader(replica.status_reader()));
-    api::server::serve_status(config.status_listen.as_deref(), &endpoint, reader).await?;
+    net::http::serve_status(config.status_listen.as_deref(), &endpoint, reader).await?;
     Ok(replica.run(shutdown).await?)
 }
 

@@ -28,7 +28,7 @@ pub fn router(store: Arc<DepositStore>) -> Router {
         .route("/v1/searches", get(list_searches))
         .route("/v1/policy", get(endpoint::show).patch(endpoint::change))
         .with_state(store.clone())
-        .merge(api::server::status_router(store.endpoint.clone(), store))
+        .merge(net::http::status_router(store.endpoint.clone(), store))
         .method_not_allowed_fallback(async || {
             Problem::new(
                 StatusCode::METHOD_NOT_ALLOWED,
@@ -45,13 +45,13 @@ pub fn router(store: Arc<DepositStore>) -> Router {
 /// Names each curator by the hash of their token.
 pub fn curator_of(store: Arc<DepositStore>) -> impl Fn(&HeaderMap) -> Option<Arc<str>> {
     move |headers| {
-        let hash = blake3::Hash::from(directory::token_hash(api::server::bearer_token(headers)?));
+        let hash = blake3::Hash::from(directory::token_hash(net::http::bearer_token(headers)?));
         store.curators.contains(&hash).then(|| hash.to_hex().as_str().into())
     }
 }
 
 pub(crate) fn authorize(store: &DepositStore, headers: &HeaderMap) -> Result<(), Problem> {
-    let token = api::server::bearer_token(headers).ok_or_else(|| {
+    let token = net::http::bearer_token(headers).ok_or_else(|| {
         Problem::unauthorized("send a curator's token: Authorization: Bearer TOKEN")
     })?;
     // Comparing hashes of the token takes a time that tells nothing about the token.

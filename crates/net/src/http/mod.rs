@@ -3,6 +3,7 @@
 mod arrival;
 mod expiry;
 mod paced_body;
+mod status;
 mod unsent;
 
 use std::net::SocketAddr;
@@ -32,6 +33,7 @@ use self::arrival::{TimestampedStream, enable_timestamps};
 use self::expiry::DeadlineStream;
 pub use self::expiry::Expiry;
 use self::paced_body::PacedBody;
+pub use self::status::{Monitored, bearer_token, serve_status, status_router};
 pub use self::unsent::Charge;
 use self::unsent::limit_unsent_bytes;
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};

@@ -5,8 +5,8 @@ mod labs;
 
 use std::sync::Arc;
 
-use api::server::Monitored;
 use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
+use net::http::Monitored;
 use net::striped::{self, PendingStripes};
 use net::{Connection, Endpoint, Metrics, Role, redial};
 use search::wire::MAX_FRAME_BYTES;
@@ -27,7 +27,7 @@ pub async fn run(
     let driver = Driver::start(Relay::new(node.tuning.clone()), &node.tuning);
     let own =
         Arc::new(Aggregator { driver: driver.clone(), is_top_tier: config.parents.is_empty() });
-    api::server::serve_status(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
+    net::http::serve_status(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
     tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, move || NodeStatus {
         problem: own.problem(),

@@ -86,7 +86,7 @@ impl Caller {
 
 /// The researcher whose token the request bears.
 pub(super) fn authenticate(gateway: &Gateway, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
-    let token = api::server::bearer_token(headers)
+    let token = net::http::bearer_token(headers)
         .ok_or_else(|| Problem::unauthorized("send the header `Authorization: Bearer TOKEN`"))?;
     let directory_cache = gateway.directory_cache.read();
     if !directory_cache.is_ready() {

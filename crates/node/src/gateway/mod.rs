@@ -22,13 +22,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use api::Problem;
-use api::server::Monitored;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
 use net::http::HttpListener;
+use net::http::Monitored;
 use net::{Endpoint, Metrics, redial, striped};
 use parking_lot::RwLock;
 use search::wire::MAX_FRAME_BYTES;
@@ -102,7 +102,7 @@ pub async fn run(
 
     let own = gateway.clone();
     let listener = listener.with_clients(move |headers| {
-        own.directory_cache.read().researcher(api::server::bearer_token(headers)?)
+        own.directory_cache.read().researcher(net::http::bearer_token(headers)?)
     });
     let router = Router::new()
         .route("/v1/search", post(search_endpoint::search))
@@ -113,7 +113,7 @@ pub async fn run(
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())
         .merge(web::router(config.example.as_deref(), config.generated_data)?)
-        .merge(api::server::status_router(endpoint, gateway))
+        .merge(net::http::status_router(endpoint, gateway))
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use POST for a search, and GET elsewhere")
         })

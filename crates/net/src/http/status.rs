@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use api::Problem;
 use axum::Router;
 use axum::http::{HeaderMap, header};
 use axum::routing::get;
-use net::http::HttpListener;
-use net::{Endpoint, Metrics};
 
-use crate::Problem;
+use super::HttpListener;
+use crate::{Endpoint, Metrics};
 
+/// A node that reports its health and its metrics.
 pub trait Monitored: Send + Sync + 'static {
     /// What keeps the node from doing its job, if anything.
     fn problem(&self) -> Option<String>;
@@ -18,9 +19,11 @@ pub trait Monitored: Send + Sync + 'static {
     fn warning(&self) -> Option<String> {
         None
     }
+    /// Adds the metrics of its role to those that every node has.
     fn measure(&self, metrics: &mut Metrics);
 }
 
+/// Serves `/healthz` and `/metrics`.
 pub fn status_router(endpoint: Endpoint, status: Arc<impl Monitored>) -> Router {
     let checked = status.clone();
     let health = async move || match (checked.problem(), checked.warning()) {
@@ -49,6 +52,7 @@ pub async fn serve_status(
     Ok(())
 }
 
+/// The token in an `Authorization: Bearer` header.
 pub fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
