@@ -24,10 +24,11 @@ pub struct Placement {
 
 pub struct Joined {
     pub config: PathBuf,
-    pub outcome: Joining,
+    pub outcome: JoinOutcome,
 }
 
-pub enum Joining {
+/// What `join` found in the folder, and so what it did.
+pub enum JoinOutcome {
     /// With the token of its curators.
     New(Token),
     /// The node had joined on an earlier invitation. It has a new key, and keeps all else.
@@ -71,7 +72,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     table.remove("tuning");
     crate::folder::write_toml(&config, &table)?;
     application.finish()?;
-    Ok(Joined { config, outcome: Joining::New(token) })
+    Ok(Joined { config, outcome: JoinOutcome::New(token) })
 }
 
 /// Off loopback the node serves HTTPS, and no curator accepts a certificate that names no host.
@@ -95,7 +96,7 @@ async fn join_again(
     guest: &Endpoint,
     application: &Application,
     config: &Path,
-) -> anyhow::Result<Joining> {
+) -> anyhow::Result<JoinOutcome> {
     let NodeConfig { net: files, role, .. } = NodeConfig::load(config)?;
     // A try that was cut short has passed this check, and may have left half a pair of files.
     if !application.key.exists() {
@@ -104,7 +105,7 @@ async fn join_again(
         let is_same = is_same_mesh && lab.is_some_and(|(_, name)| name == invitation.lab);
         ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
         if application.request.exists() {
-            return Ok(Joining::Repeated);
+            return Ok(JoinOutcome::Repeated);
         }
         if let RoleConfig::Lab(lab) = &role {
             check_reachable(invitation, &lab.http_listen)?;
@@ -116,14 +117,14 @@ async fn join_again(
             // Version 0.1 did not note which invitation its request was for.
             let old_request = fs::read_to_string(config.with_file_name("node.csr"));
             enrolment::apply(guest, &invitation.registrar, old_request.map_err(|_| error)?).await?;
-            return Ok(Joining::Repeated);
+            return Ok(JoinOutcome::Repeated);
         }
         submitted => submitted?,
     };
     net::replace_file(&files.key, &credentials.key, 0o600)?;
     net::replace_file(&files.certificate, &credentials.certificate, 0o644)?;
     application.finish()?;
-    Ok(Joining::NewKey)
+    Ok(JoinOutcome::NewKey)
 }
 
 /// The files of one invitation's request. The registrar answers the same request again, so they

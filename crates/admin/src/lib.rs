@@ -9,7 +9,7 @@ mod registrar;
 
 pub use folder::{AdminFolder, Settings};
 pub use invitation::{Invitation, InvitationTerms};
-pub use join::{Joined, Joining, Placement, join};
+pub use join::{JoinOutcome, Joined, Placement, join};
 pub use overview::{LabLine, NodeLine, Overview, ReplicaLine};
 pub use registrar::serve;
 

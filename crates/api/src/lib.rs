@@ -31,4 +31,4 @@ pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
     MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest,
 };
-pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, Searcher};
+pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, SearchLogRow};

@@ -10,12 +10,12 @@ pub struct SearchLog {
     /// The spectra that a researcher who is not trusted may send the lab in a day.
     #[serde(default)]
     pub daily_budget: u64,
-    pub searchers: Vec<Searcher>,
+    pub searchers: Vec<SearchLogRow>,
 }
 
 /// One researcher on one day (UTC).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Searcher {
+pub struct SearchLogRow {
     pub researcher: String,
     /// The time of the day's first batch, in seconds since 1970.
     pub first: u64,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use api::MeshFile;
-use client::Access;
+use client::Credentials;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -29,7 +29,7 @@ pub struct Connection {
 
 impl Connection {
     /// With --mesh, as the named researcher or else the first.
-    pub fn to_gateways(&self, researcher: Option<&str>) -> anyhow::Result<Access> {
+    pub fn to_gateways(&self, researcher: Option<&str>) -> anyhow::Result<Credentials> {
         self.resolve(|mesh| {
             let mut researchers = mesh.researchers.iter();
             let researcher = researchers
@@ -39,38 +39,38 @@ impl Connection {
                 )?;
             let near = &researcher.gateways;
             let far = mesh.gateways.iter().filter(|gateway| !near.contains(gateway));
-            Ok(Access::new(near.iter().chain(far).cloned().collect(), &researcher.token))
+            Ok(Credentials::new(near.iter().chain(far).cloned().collect(), &researcher.token))
         })
     }
 
-    pub fn to_lab(&self, name: Option<&str>) -> anyhow::Result<Access> {
+    pub fn to_lab(&self, name: Option<&str>) -> anyhow::Result<Credentials> {
         self.resolve(|mesh| {
             let example = &mesh.labs.first().context("the mesh has no labs")?.name;
             let name = name.with_context(|| format!("name the lab, as in --lab {example}"))?;
             let lab = (mesh.lab(name)).with_context(|| {
                 format!("the mesh has no lab {name}; its names are like {example}")
             })?;
-            Ok(Access::new(lab.urls().to_vec(), &lab.token))
+            Ok(Credentials::new(lab.urls().to_vec(), &lab.token))
         })
     }
 
     fn resolve(
         &self,
-        choose: impl Fn(&MeshFile) -> anyhow::Result<Access>,
-    ) -> anyhow::Result<Access> {
-        let mut access = match (&self.mesh, &self.token) {
+        choose: impl Fn(&MeshFile) -> anyhow::Result<Credentials>,
+    ) -> anyhow::Result<Credentials> {
+        let mut credentials = match (&self.mesh, &self.token) {
             (Some(dir), _) => {
                 let mesh = MeshFile::load(dir)?;
-                Access { authority: mesh.authority.clone(), ..choose(&mesh)? }
+                Credentials { authority: mesh.authority.clone(), ..choose(&mesh)? }
             }
             _ if self.url.is_empty() => {
                 bail!("no mesh was named; give --mesh DIR, or --url and --token")
             }
             (None, None) => bail!("give your token with --token, or in SPECTRAMESH_TOKEN"),
-            (None, Some(token)) => Access::new(self.url.clone(), token),
+            (None, Some(token)) => Credentials::new(self.url.clone(), token),
         };
-        access.authority = self.ca.clone().or(access.authority);
-        access.time_limit = Duration::from_secs(self.retry_for);
-        Ok(access)
+        credentials.authority = self.ca.clone().or(credentials.authority);
+        credentials.time_limit = Duration::from_secs(self.retry_for);
+        Ok(credentials)
     }
 }

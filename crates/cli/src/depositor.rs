@@ -27,10 +27,10 @@ pub struct LabChoice {
 
 impl LabChoice {
     pub fn connect(&self) -> anyhow::Result<(Runtime, Lab)> {
-        let mut access = self.connection.to_lab(self.lab.as_deref())?;
-        access.on_retry = Arc::new(|reason| eprintln!("trying again: {reason}"));
+        let mut credentials = self.connection.to_lab(self.lab.as_deref())?;
+        credentials.on_retry = Arc::new(|reason| eprintln!("trying again: {reason}"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok((runtime, Lab::new(access)?))
+        Ok((runtime, Lab::new(credentials)?))
     }
 }
 

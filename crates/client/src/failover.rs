@@ -12,14 +12,14 @@ use reqwest::header::RETRY_AFTER;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use crate::{Access, Error};
+use crate::{Credentials, Error};
 
 /// Larger than 200 results of 100 hits and the coverage of 2,000 labs, many times over.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Failover {
-    pub(crate) access: Access,
+    pub(crate) credentials: Credentials,
     pub(crate) http: reqwest::Client,
     last_success: Mutex<Success>,
 }
@@ -51,22 +51,26 @@ pub(crate) enum AttemptError {
 }
 
 impl Failover {
-    pub fn new(access: Access) -> Result<Self, Error> {
-        let http = access.http_client()?;
-        Ok(Self { access, http, last_success: Mutex::new(Success { node: 0, at: Instant::now() }) })
+    pub fn new(credentials: Credentials) -> Result<Self, Error> {
+        let http = credentials.http_client()?;
+        Ok(Self {
+            credentials,
+            http,
+            last_success: Mutex::new(Success { node: 0, at: Instant::now() }),
+        })
     }
 
     pub async fn call<T, F>(&self, attempt: impl Fn(Attempt) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let nodes = self.access.urls.len();
+        let nodes = self.credentials.urls.len();
         let mut node = self.last_success().node;
         let mut first_failure = None;
         let (mut failures, mut timeouts, mut late_answers) = (0, 0, 0);
         let mut retry_after = Duration::ZERO;
         loop {
-            let url = self.access.urls[node].trim_end_matches('/');
+            let url = self.credentials.urls[node].trim_end_matches('/');
             let failure =
                 match attempt(Attempt { url: url.to_owned(), timeouts, late_answers }).await {
                     Ok(value) => {
@@ -107,10 +111,10 @@ impl Failover {
             // While other requests get through, this one is only queueing behind them.
             let first_failure = *first_failure.get_or_insert_with(Instant::now);
             let waited = first_failure.max(self.last_success().at).elapsed();
-            if pauses && waited >= self.access.time_limit {
+            if pauses && waited >= self.credentials.time_limit {
                 return Err(Error::GaveUp { waited, last });
             }
-            (self.access.on_retry)(&last);
+            (self.credentials.on_retry)(&last);
             if pauses {
                 let pause = back_off(failures / nodes, std::mem::take(&mut retry_after));
                 tokio::time::sleep(pause.mul_f64(rand::random_range(1.0..1.5))).await;

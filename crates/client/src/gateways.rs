@@ -8,7 +8,7 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 
 use crate::failover::{AttemptError, Failover, exchange};
-use crate::{Access, Error};
+use crate::{Credentials, Error};
 
 /// How long after the deadline a reply is still read, so that a refusal's reason is heard and the
 /// connection can be used again. It doubles after each attempt that ran out of time.
@@ -21,12 +21,12 @@ pub struct Gateways {
 }
 
 impl Gateways {
-    pub fn new(access: Access) -> Result<Self, Error> {
-        Ok(Self { failover: Arc::new(Failover::new(access)?) })
+    pub fn new(credentials: Credentials) -> Result<Self, Error> {
+        Ok(Self { failover: Arc::new(Failover::new(credentials)?) })
     }
 
     pub(crate) fn tell(&self, why_again: &str) {
-        (self.failover.access.on_retry)(why_again);
+        (self.failover.credentials.on_retry)(why_again);
     }
 
     /// Searches one batch. The answer may be partial: see its coverage.

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use crate::failover::{Attempt, AttemptError, Failover, exchange};
-use crate::{Access, Error};
+use crate::{Credentials, Error};
 
 /// A node that takes no byte and gives no answer for this long is left for the next. The time
 /// doubles with each such attempt.
@@ -39,8 +39,8 @@ pub struct Upload<'a> {
 }
 
 impl Lab {
-    pub fn new(access: Access) -> Result<Self, Error> {
-        Ok(Self { failover: Failover::new(access)? })
+    pub fn new(credentials: Credentials) -> Result<Self, Error> {
+        Ok(Self { failover: Failover::new(credentials)? })
     }
 
     /// Returns once the deposit is saved. After an error it may still appear, whole; depositing

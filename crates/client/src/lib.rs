@@ -2,15 +2,15 @@
 //!
 //! ```no_run
 //! # async fn example(request: api::SearchRequest) -> Result<(), spectramesh_client::Error> {
-//! use spectramesh_client::{Access, Gateways};
+//! use spectramesh_client::{Credentials, Gateways};
 //!
-//! let gateways = Gateways::new(Access::new(vec!["http://127.0.0.1:7400".into()], "TOKEN"))?;
+//! let gateways = Gateways::new(Credentials::new(vec!["http://127.0.0.1:7400".into()], "TOKEN"))?;
 //! let answer = gateways.search(&request).await?;
 //! println!("{} labs are missing", answer.coverage.missing.len());
 //! # Ok(()) }
 //! ```
 
-mod access;
+mod credentials;
 mod error;
 mod failover;
 mod gateways;
@@ -23,7 +23,7 @@ mod summary;
 mod text;
 mod union;
 
-pub use access::{Access, RetryListener};
+pub use credentials::{Credentials, RetryListener};
 pub use error::Error;
 pub use gateways::Gateways;
 pub use lab::{Lab, Upload};

@@ -9,7 +9,9 @@ use axum::body::Bytes;
 use axum::response::IntoResponse;
 use futures::{StreamExt, TryStreamExt};
 use serde_json::{Value, json};
-use spectramesh_client::{Access, AnsweredBatch, Batch, Error, Gateways, Lab, RunPlan, Upload};
+use spectramesh_client::{
+    AnsweredBatch, Batch, Credentials, Error, Gateways, Lab, RunPlan, Upload,
+};
 
 #[derive(Clone)]
 enum Step {
@@ -63,8 +65,8 @@ impl Node {
 /// Nothing listens on port 1.
 const GONE: &str = "http://127.0.0.1:1";
 
-fn access(urls: &[&str]) -> Access {
-    Access::new(urls.iter().map(|url| url.to_string()).collect(), "token")
+fn credentials(urls: &[&str]) -> Credentials {
+    Credentials::new(urls.iter().map(|url| url.to_string()).collect(), "token")
 }
 
 fn request() -> SearchRequest {
@@ -100,7 +102,7 @@ async fn run(node: &Node, batches: usize, complete_within: Duration) -> Vec<Answ
         let spectra = vec![QuerySpectrum { id: number.to_string(), ..Default::default() }];
         Batch { places: vec![0], spectra, ..Default::default() }
     };
-    let gateways = Gateways::new(access(&[&node.url])).unwrap();
+    let gateways = Gateways::new(credentials(&[&node.url])).unwrap();
     let batches = futures::stream::iter(0..batches).map(batch);
     gateways.search_run(batches, &plan).try_collect().await.unwrap()
 }
@@ -111,7 +113,7 @@ async fn a_search_passes_dead_paused_and_refusing_gateways_and_stays_with_the_on
     let refusing = Node::following(vec![Step::Refuse(Problem::unavailable("no view"))]).await;
     let working = Node::following(vec![covering(&["a", "b"])]).await;
     let gateways =
-        Gateways::new(access(&[GONE, &paused.url, &refusing.url, &working.url])).unwrap();
+        Gateways::new(credentials(&[GONE, &paused.url, &refusing.url, &working.url])).unwrap();
     for _ in 0..3 {
         assert_eq!(gateways.search(&request()).await.unwrap().status, Status::Complete);
     }
@@ -123,7 +125,7 @@ async fn a_researcher_over_their_share_waits_instead_of_going_elsewhere() {
     let refusal = Step::Refuse(Problem::too_many_requests("slow down"));
     let limiting = Node::following(vec![refusal, covering(&["a"])]).await;
     let other = Node::following(vec![covering(&["a"])]).await;
-    let gateways = Gateways::new(access(&[&limiting.url, &other.url])).unwrap();
+    let gateways = Gateways::new(credentials(&[&limiting.url, &other.url])).unwrap();
     gateways.search(&request()).await.unwrap();
     assert_eq!((limiting.requests(), other.requests()), (2, 0));
 }
@@ -133,7 +135,8 @@ async fn a_late_answer_is_dropped_and_the_next_try_leaves_time_for_the_way() {
     let Step::Reply(complete) = covering(&["a", "b"]) else { unreachable!() };
     let late = Step::ReplyAfter(request().deadline(), complete);
     let node = Node::following(vec![late, covering(&["a"])]).await;
-    let answer = Gateways::new(access(&[&node.url])).unwrap().search(&request()).await.unwrap();
+    let answer =
+        Gateways::new(credentials(&[&node.url])).unwrap().search(&request()).await.unwrap();
     assert_eq!(answer.status, Status::Partial);
     let last: SearchRequest =
         serde_json::from_slice(node.bodies.lock().unwrap().last().unwrap()).unwrap();
@@ -143,15 +146,17 @@ async fn a_late_answer_is_dropped_and_the_next_try_leaves_time_for_the_way() {
 #[tokio::test]
 async fn a_wrong_request_is_not_repeated() {
     let node = Node::following(vec![Step::Refuse(Problem::bad_request("k is too large"))]).await;
-    let error = Gateways::new(access(&[&node.url])).unwrap().search(&request()).await.unwrap_err();
+    let error =
+        Gateways::new(credentials(&[&node.url])).unwrap().search(&request()).await.unwrap_err();
     assert!(matches!(&error, Error::Rejected(problem) if problem.detail == "k is too large"));
     assert_eq!(node.requests(), 1);
 }
 
 #[tokio::test]
 async fn patience_runs_out() {
-    let access = Access { time_limit: Duration::from_millis(200), ..access(&[GONE]) };
-    let error = Gateways::new(access).unwrap().search(&request()).await.unwrap_err();
+    let credentials =
+        Credentials { time_limit: Duration::from_millis(200), ..credentials(&[GONE]) };
+    let error = Gateways::new(credentials).unwrap().search(&request()).await.unwrap_err();
     assert!(matches!(&error, Error::GaveUp { last, .. } if last.contains(GONE)), "{error}");
 }
 
@@ -214,7 +219,7 @@ async fn a_deposit_is_sent_whole_to_each_node_until_one_confirms_it() {
     let receipt = json!({"lab": "a", "deposit": 3, "spectra": 5});
     let working = Node::following(vec![Step::Reply(receipt)]).await;
 
-    let lab = Lab::new(access(&[GONE, &refusing.url, &working.url])).unwrap();
+    let lab = Lab::new(credentials(&[GONE, &refusing.url, &working.url])).unwrap();
     let upload = Upload { file: file.as_file(), name: "run 7.mgf", skip_invalid: false };
     assert_eq!(lab.deposit(upload).await.unwrap().deposit, 3);
     for node in [refusing, working] {

@@ -44,4 +44,4 @@ pub use metrics::Metrics;
 pub use receiver::FrameReceiver;
 pub use redial::{redial, redial_and_report};
 pub use sender::{FrameSender, SendError};
-pub use traffic::{Lateness, Traffic};
+pub use traffic::{SimulatorLag, Traffic};

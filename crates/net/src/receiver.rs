@@ -84,7 +84,7 @@ impl FrameReceiver {
                 return arrival;
             }
             link.closed.run_until_cancelled(link.simulated.inward.opened()).await;
-            self.line.excuse_lateness(Instant::now());
+            self.line.excuse_lag(Instant::now());
         }
     }
 

@@ -202,7 +202,7 @@ impl Writer {
         loop {
             if outbox.link.simulated.outward.is_cut() {
                 outbox.link.simulated.outward.opened().await;
-                outbox.queue.lock().line.excuse_lateness(Instant::now());
+                outbox.queue.lock().line.excuse_lag(Instant::now());
             }
             let (next_arrival, finished) = self.take_due_frames();
             if !self.pieces.is_empty() {
@@ -246,7 +246,7 @@ impl Writer {
                 self.socket.write_all(&unwritten).await?;
                 let mut queue = self.outbox.queue.lock();
                 queue.blocked = false;
-                queue.line.excuse_lateness(Instant::now());
+                queue.line.excuse_lag(Instant::now());
             }
             tokio::task::consume_budget().await;
         }

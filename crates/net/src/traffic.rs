@@ -13,21 +13,21 @@ pub struct Traffic {
     pub frames_received: u64,
     pub wire_bytes_sent: u64,
     pub wire_bytes_received: u64,
-    pub lateness: Lateness,
+    pub simulator_lag: SimulatorLag,
 }
 
 /// How long after their simulated arrival frames were really handed on.
 #[derive(Clone, Debug, Default)]
-pub struct Lateness {
-    /// Frames per bucket of [`Lateness::BOUNDS_MS`], then those later than all.
+pub struct SimulatorLag {
+    /// Frames per bucket of [`SimulatorLag::BOUNDS_MS`], then those later than all.
     pub buckets: [u64; BUCKETS],
     pub total: Duration,
     pub max: Duration,
 }
 
-const BUCKETS: usize = Lateness::BOUNDS_MS.len() + 1;
+const BUCKETS: usize = SimulatorLag::BOUNDS_MS.len() + 1;
 
-impl Lateness {
+impl SimulatorLag {
     pub const BOUNDS_MS: [u64; 8] = [1, 2, 5, 10, 20, 50, 100, 250];
 
     pub fn frames(&self) -> u64 {
@@ -41,8 +41,8 @@ impl Traffic {
         metrics.counter("frames_received", "Frames received.", self.frames_received);
         metrics.counter("wire_bytes_sent", "Bytes sent.", self.wire_bytes_sent);
         metrics.counter("wire_bytes_received", "Bytes received.", self.wire_bytes_received);
-        let Lateness { buckets, total, max } = &self.lateness;
-        let bounds = Lateness::BOUNDS_MS.map(|bound_ms| bound_ms as f64 / 1e3);
+        let SimulatorLag { buckets, total, max } = &self.simulator_lag;
+        let bounds = SimulatorLag::BOUNDS_MS.map(|bound_ms| bound_ms as f64 / 1e3);
         let help = "How late the WAN simulator handed frames on.";
         metrics.histogram("wan_lateness_seconds", help, &bounds, buckets, total.as_secs_f64());
         metrics.gauge("wan_lateness_max_seconds", "The worst of those.", max.as_secs_f64());
@@ -61,9 +61,9 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
-    pub fn record_lateness(&self, lateness: Duration) {
-        let micros = lateness.as_micros() as u64;
-        let bucket = Lateness::BOUNDS_MS.partition_point(|bound_ms| bound_ms * 1000 < micros);
+    pub fn record_lag(&self, lag: Duration) {
+        let micros = lag.as_micros() as u64;
+        let bucket = SimulatorLag::BOUNDS_MS.partition_point(|bound_ms| bound_ms * 1000 < micros);
         self.late_frames[bucket].fetch_add(1, Relaxed);
         self.late_micros.fetch_add(micros, Relaxed);
         self.latest_micros.fetch_max(micros, Relaxed);
@@ -75,7 +75,7 @@ impl Counters {
             frames_received: self.frames_received.load(Relaxed),
             wire_bytes_sent: self.wire_bytes_sent.load(Relaxed),
             wire_bytes_received: self.wire_bytes_received.load(Relaxed),
-            lateness: Lateness {
+            simulator_lag: SimulatorLag {
                 buckets: self.late_frames.each_ref().map(|count| count.load(Relaxed)),
                 total: Duration::from_micros(self.late_micros.load(Relaxed)),
                 max: Duration::from_micros(self.latest_micros.load(Relaxed)),

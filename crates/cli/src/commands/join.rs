@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use admin::{Invitation, Joined, Joining, Placement};
+use admin::{Invitation, JoinOutcome, Joined, Placement};
 use node::config::{LabConfig, NodeConfig};
 
 use crate::logging::Logging;
@@ -54,18 +54,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let path = config.display();
     match outcome {
-        Joining::New(token) => println!(
+        JoinOutcome::New(token) => println!(
             "{name} is a member. Its node's configuration is {path}.\n\
              Every researcher of the mesh may make standard searches of it; `spectramesh policy` \
              changes that.\n\
              Its curators deposit with this token, which is shown only now:\n{}",
             token.secret
         ),
-        Joining::NewKey => println!(
+        JoinOutcome::NewKey => println!(
             "{name} is a member again, with a new key. Its deposits, its curators' tokens and \
              {path} are as they were. If its node is running, restart it."
         ),
-        Joining::Repeated => println!(
+        JoinOutcome::Repeated => println!(
             "{name} has joined on this invitation before, so nothing was changed in {path}. If \
              its certificate has been revoked since, ask for a new invitation."
         ),

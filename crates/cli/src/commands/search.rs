@@ -161,11 +161,11 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
         complete_within: (arguments.require_complete)
             .then_some(Duration::from_secs(arguments.time_limit.into())),
     };
-    let mut access = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
+    let mut credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     let progress = progress_bar(&arguments.files)?;
     let notices = progress.clone();
-    access.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
-    let gateways = Gateways::new(access)?;
+    credentials.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
+    let gateways = Gateways::new(credentials)?;
     let mut report = Report::new(format, arguments.files.clone(), plan.options.clone())?;
 
     let runtime =

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use api::{DeclineCounts, OptionsUsed, Searcher};
+use api::{DeclineCounts, OptionsUsed, SearchLogRow};
 use client::report::printable;
 use time::OffsetDateTime;
 
@@ -31,7 +31,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "day (UTC)   first  last      batches       spectra  budget used  declined  researcher"
     );
     for row in &log.searchers {
-        let Searcher { batches, spectra, budget_used, .. } = row;
+        let SearchLogRow { batches, spectra, budget_used, .. } = row;
         let first = OffsetDateTime::from_unix_timestamp(i64::try_from(row.first)?)?;
         let last = OffsetDateTime::from_unix_timestamp(i64::try_from(row.last)?)?;
         let [from, to] = [first, last].map(|at| format!("{:02}:{:02}", at.hour(), at.minute()));

@@ -128,7 +128,7 @@ impl AccessStore {
 
     /// The log has each budget as it stood at the researcher's last batch here. Other nodes may
     /// have charged more since.
-    pub fn fill_in_todays_use(&self, log: &mut [api::Searcher]) {
+    pub fn fill_in_todays_use(&self, log: &mut [api::SearchLogRow]) {
         let today = today();
         for row in log.iter_mut().filter(|row| row.last / SECONDS_PER_DAY == today) {
             row.budget_used = self.with(|access| access.budgets.used(&row.researcher));

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
-use api::Searcher;
+use api::SearchLogRow;
 use compact_str::CompactString;
 use search::{Decline, LogEntry};
 use serde::{Deserialize, Serialize};
@@ -125,7 +125,7 @@ impl SearchLog {
     }
 
     /// The rows of the last `days` days on which there were searches, latest first. Blocks.
-    pub fn read(&self, days: u32) -> Vec<Searcher> {
+    pub fn read(&self, days: u32) -> Vec<SearchLogRow> {
         self.save();
         let files = self.latest_first().into_iter().take(days as usize);
         let mut searchers: Vec<_> = (files.flat_map(|path| read_rows(&path).0))

@@ -1,6 +1,6 @@
 //! What the log keeps about one researcher on one day.
 
-use api::{DeclineCounts, OptionsUsed, Searcher};
+use api::{DeclineCounts, OptionsUsed, SearchLogRow};
 use search::{Decline, LogEntry};
 use serde::{Deserialize, Serialize};
 use spectra::{Distinct, FragmentTolerance, PrecursorTolerance, SearchOptions};
@@ -97,7 +97,7 @@ impl Row {
         }
     }
 
-    pub fn describe(self, researcher: String) -> Searcher {
+    pub fn describe(self, researcher: String) -> SearchLogRow {
         let Row { first, last, batches, spectra, budget_used, declined, .. } = self;
         let listed = self.with_options.iter().map(|(options, count)| (options.describe(), *count));
         let rest = [("defaults", self.with_defaults), ("other", self.with_other_options)];
@@ -106,7 +106,7 @@ impl Row {
             .map(|(options, batches)| OptionsUsed { options, batches })
             .collect();
         options.sort_by_key(|used| std::cmp::Reverse(used.batches));
-        Searcher { researcher, first, last, batches, spectra, budget_used, declined, options }
+        SearchLogRow { researcher, first, last, batches, spectra, budget_used, declined, options }
     }
 }
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
-use super::unsent::{Charge, Unsent};
+use super::unsent::{MemoryGuard, Unsent};
 
 /// An extension of every request. Where the kernel dates no packets, it is when they were read.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +51,7 @@ impl TimestampedStream {
         )
     }
 
-    pub fn next_charges(&self) -> Arc<Mutex<Vec<Charge>>> {
+    pub fn next_guards(&self) -> Arc<Mutex<Vec<MemoryGuard>>> {
         self.unsent.next.clone()
     }
 

@@ -34,7 +34,7 @@ use self::expiry::DeadlineStream;
 pub use self::expiry::Expiry;
 use self::paced_body::PacedBody;
 pub use self::status::{Monitored, bearer_token, serve_status, status_router};
-pub use self::unsent::Charge;
+pub use self::unsent::MemoryGuard;
 use self::unsent::limit_unsent_bytes;
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 use crate::{Endpoint, Result, socket, tls};
@@ -112,7 +112,7 @@ impl HttpListener {
     }
 
     /// Handlers can extract `ConnectInfo<SocketAddr>`, an [`Arrival`] and a [`Disconnect`], and
-    /// give an [`Expiry`] and a [`Charge`].
+    /// give an [`Expiry`] and a [`MemoryGuard`].
     pub async fn serve(self, router: Router) {
         self.serve_until(router, std::future::pending()).await;
     }
@@ -135,7 +135,7 @@ impl HttpListener {
                 let served = Served {
                     from,
                     arrival,
-                    charges: socket.next_charges(),
+                    guards: socket.next_guards(),
                     slot: slot.clone(),
                     identify,
                     router,
@@ -182,7 +182,7 @@ impl Https {
 struct Served {
     from: SocketAddr,
     arrival: Arc<Mutex<Arrival>>,
-    charges: Arc<Mutex<Vec<Charge>>>,
+    guards: Arc<Mutex<Vec<MemoryGuard>>>,
     slot: Arc<Slot>,
     identify: Identify,
     router: Router,
@@ -191,7 +191,7 @@ struct Served {
 
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    Served { from, arrival, charges, slot, identify, router, stopping }: Served,
+    Served { from, arrival, guards, slot, identify, router, stopping }: Served,
 ) {
     let (stream, expiry) = DeadlineStream::new(stream);
     let previous_arrival = Mutex::new(None);
@@ -206,14 +206,14 @@ async fn serve_connection(
         // A few bytes of pipelined requests buy a client much work, and no usual client sends any.
         let is_pipelined = previous_arrival.lock().replace(arrival.0) == Some(arrival.0);
         let (response, expiry) = (router.clone().call(request.map(PacedBody::new)), expiry.clone());
-        let charges = charges.clone();
+        let guards = guards.clone();
         async move {
             response.await.map(|mut response| {
                 if is_pipelined {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
                 *expiry.lock() = response.extensions().get().copied();
-                charges.lock().extend(response.extensions().get().cloned());
+                guards.lock().extend(response.extensions().get().cloned());
                 response
             })
         }
@@ -253,7 +253,7 @@ mod tests {
         let slot = Arc::new(ConnectionLimit::new(1).admit().await);
         let (identify, stopping): (Identify, _) = (Arc::new(|_| None), CancellationToken::new());
         let served =
-            Served { from, arrival, charges: Arc::default(), slot, identify, router, stopping };
+            Served { from, arrival, guards: Arc::default(), slot, identify, router, stopping };
         tokio::spawn(serve_connection(server, served));
 
         let mut reply = Vec::new();

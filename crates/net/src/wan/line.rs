@@ -59,7 +59,7 @@ pub(crate) struct Line<T> {
     path: Option<Path>,
     frames: VecDeque<InTransit<T>>,
     bytes: usize,
-    /// Until then frames were held up by something that is not the simulator's lateness.
+    /// Until then frames were held up by something that is not the simulator's lag.
     held_until: Option<Instant>,
     bottleneck: Bottleneck,
     /// When the last frame had passed the bottleneck, if there was one then.
@@ -115,7 +115,7 @@ impl<T> Line<T> {
         (self.frames, self.bytes) = (VecDeque::new(), 0);
     }
 
-    pub fn excuse_lateness(&mut self, until: Instant) {
+    pub fn excuse_lag(&mut self, until: Instant) {
         self.held_until = Some(until);
     }
 
@@ -164,14 +164,14 @@ impl<T> Line<T> {
     pub fn pop(&mut self, now: Instant, counters: &Counters) -> Option<T> {
         let is_slowed = self.bottleneck.time_for(0).is_some();
         if !is_slowed && self.passed_bottleneck.take().is_some() {
-            self.excuse_lateness(now);
+            self.excuse_lag(now);
         }
         if self.path.is_some() || is_slowed {
             let arrival = self.next_arrival().filter(|&arrival| arrival <= now)?;
             self.passed_bottleneck = is_slowed.then_some(arrival);
             let arrival = self.held_until.map_or(arrival, |held_until| held_until.max(arrival));
             self.held_until = Some(arrival);
-            counters.record_lateness(now.saturating_duration_since(arrival));
+            counters.record_lag(now.saturating_duration_since(arrival));
         }
         let flight = self.frames.pop_front()?;
         self.bytes -= flight.size;
@@ -272,7 +272,7 @@ mod tests {
         assert!(line.pop(start + ROUND_TRIP / 3, &counters).is_none());
         let now = start + ROUND_TRIP / 2 + Duration::from_millis(3);
         assert_eq!(std::iter::from_fn(|| line.pop(now, &counters)).count(), 1000);
-        assert_eq!(counters.read().lateness.max, Duration::from_millis(3));
+        assert_eq!(counters.read().simulator_lag.max, Duration::from_millis(3));
     }
 
     #[test]
@@ -322,7 +322,7 @@ mod tests {
         assert!(line.pop(start + Duration::from_millis(74), &counters).is_none());
         let now = start + Duration::from_millis(75);
         assert_eq!(std::iter::from_fn(|| line.pop(now, &counters)).count(), 2);
-        assert_eq!(counters.read().lateness.max, Duration::ZERO);
+        assert_eq!(counters.read().simulator_lag.max, Duration::ZERO);
     }
 
     #[test]

@@ -51,8 +51,8 @@ async fn both_directions_take_their_latency_and_their_rate() {
         assert!(start.elapsed() >= Duration::from_millis(125 + 80));
         assert_eq!(receiver.next().await.unwrap(), None);
     }
-    assert!(far.traffic().lateness.frames() >= 20);
-    assert_eq!(near.traffic().lateness.frames(), 0);
+    assert!(far.traffic().simulator_lag.frames() >= 20);
+    assert_eq!(near.traffic().simulator_lag.frames(), 0);
 }
 
 #[tokio::test]

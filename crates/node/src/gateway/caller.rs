@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use net::http::{Arrival, Charge, Disconnect, Expiry};
+use net::http::{Arrival, Disconnect, Expiry, MemoryGuard};
 use tokio_util::sync::CancellationToken;
 
 use super::deadline::{Deadline, refuse_after, too_late};
@@ -79,8 +79,8 @@ impl Caller {
         self.memory.resize(json.capacity()).map_err(out_of_memory)?;
         // Once an answer has been begun, only closing its connection frees it.
         self.memory.redirect(&self.disconnect).map_err(out_of_memory)?;
-        let charge = Extension(Charge(Arc::new(self.memory)));
-        Ok(([(header::CONTENT_TYPE, "application/json")], charge, json).into_response())
+        let guard = Extension(MemoryGuard(Arc::new(self.memory)));
+        Ok(([(header::CONTENT_TYPE, "application/json")], guard, json).into_response())
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use net::Lateness;
+use net::SimulatorLag;
 use serde::Serialize;
 
 use super::coverage::SlowLabs;
@@ -296,7 +296,7 @@ fn counters_per_s(all: &Share) -> Counters {
 /// The simulator's mean lateness and its 99th percentile, in milliseconds.
 fn lateness(all: &Share) -> (f64, Option<u64>) {
     let counted = |ending: &str| all.counted(None, &format!("wan_lateness_seconds_{ending}"));
-    let p99 = Lateness::BOUNDS_MS.into_iter().find(|&ms| {
+    let p99 = SimulatorLag::BOUNDS_MS.into_iter().find(|&ms| {
         counted(&format!("bucket{{le=\"{}\"}}", ms as f64 / 1e3)) >= 0.99 * counted("count")
     });
     (rounded(1e3 * ratio(counted("sum"), counted("count"))), p99)

@@ -11,7 +11,7 @@ mod removals;
 mod researchers;
 mod schedule;
 mod stage;
-mod timekeeper;
+mod timed_client;
 mod verdict;
 mod withdrawals;
 

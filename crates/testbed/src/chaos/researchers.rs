@@ -86,7 +86,7 @@ pub async fn send(
     let body = serde_json::to_vec(&request).expect("a request is plain data");
     let sent = stage.now();
     let token = &stage.mesh.file.researchers[0].token;
-    let reply = gateway.timekeeper.post("/v1/search", token, body.into(), TIMEOUT).await;
+    let reply = gateway.client.post("/v1/search", token, body.into(), TIMEOUT).await;
     let finished = stage.now();
     let waited = finished - sent;
     let took = reply.as_ref().map_or(waited, |(_, took)| *took);

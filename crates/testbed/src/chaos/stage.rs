@@ -11,7 +11,7 @@ use api::{MeshLab, NodeRole};
 use generator::{LabProfile, LabSource, World};
 
 use super::history::History;
-use super::timekeeper::Timekeeper;
+use super::timed_client::TimedClient;
 use crate::http::Http;
 use crate::mesh::{LocalMesh, Mesh};
 
@@ -34,7 +34,7 @@ pub struct Stage {
 
 pub struct Gateway {
     pub name: String,
-    pub timekeeper: Timekeeper,
+    pub client: TimedClient,
 }
 
 pub struct Lab {
@@ -71,7 +71,7 @@ impl Stage {
         let departing_labs = labs.split_off(labs.len() - departing_labs);
         let gateways = mesh.file.nodes.iter().filter(|node| node.role == NodeRole::Gateway);
         let gateways = gateways.zip(&mesh.file.gateways).map(|(node, url)| {
-            Ok(Gateway { name: node.name.clone(), timekeeper: Timekeeper::new(url)? })
+            Ok(Gateway { name: node.name.clone(), client: TimedClient::new(url)? })
         });
         Ok(Stage {
             labs,

@@ -69,16 +69,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let options =
         identify::search_options(&mut request).map_err(|problem| anyhow!(problem.detail))?;
-    let access = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
+    let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
     let batches: Vec<_> = (read_batches(file)?.into_iter())
-        .map(|spectra| (digest(&(&access.urls, &options, &spectra)), spectra))
+        .map(|spectra| (digest(&(&credentials.urls, &options, &spectra)), spectra))
         .collect();
     let state_path =
         arguments.state.clone().unwrap_or_else(|| file.with_added_extension("follow.json"));
     let mut state = State::load(&state_path)?;
     state.batches.retain(|saved, _| batches.iter().any(|(key, _)| key == saved));
     state.save(&state_path)?;
-    let (gateways, prints_json) = (Gateways::new(access)?, arguments.json);
+    let (gateways, prints_json) = (Gateways::new(credentials)?, arguments.json);
     let mut follower = Follower { gateways, request, options, state, state_path, prints_json };
 
     // A signal ends it only while it waits, and never between printing a match and saving that.

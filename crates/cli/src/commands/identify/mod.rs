@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use api::{Coverage, IdentifyAnswer, SearchRequest};
 use client::identification::{Checkpoint, Identification, Settings};
-use client::{Access, AnsweredBatch, Gateways, RunPlan};
+use client::{AnsweredBatch, Credentials, Gateways, RunPlan};
 use futures::TryStreamExt;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -116,12 +116,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (settings, folder) = (arguments.settings(earlier.as_ref())?, &arguments.output);
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
     let fasta = arguments.fasta.as_deref().map(open_fasta).transpose()?;
-    let access = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
-    let search = what_is_searched(&settings, &access)?;
+    let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
+    let search = what_is_searched(&settings, &credentials)?;
     let is_new = !folder.exists();
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
 
-    let outcome = identify_into_folder(&arguments, settings, access, &search, fasta, earlier);
+    let outcome = identify_into_folder(&arguments, settings, credentials, &search, fasta, earlier);
     if outcome.is_err() {
         if folder.join(Checkpoint::FILE_NAME).exists() {
             eprintln!("The results so far are saved. Run the same command again to continue.");
@@ -133,7 +133,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// A run is resumed only if all of this is unchanged. The FASTA file and --fdr may change.
-fn what_is_searched(settings: &Settings, access: &Access) -> anyhow::Result<serde_json::Value> {
+fn what_is_searched(
+    settings: &Settings,
+    credentials: &Credentials,
+) -> anyhow::Result<serde_json::Value> {
     let mut files = Vec::new();
     for path in &settings.files {
         let facts = formats::open(path)?.metadata()?;
@@ -145,13 +148,15 @@ fn what_is_searched(settings: &Settings, access: &Access) -> anyhow::Result<serd
     }
     let options = SearchRequest { deadline_ms: None, ..settings.request.clone() };
     let version = env!("CARGO_PKG_VERSION");
-    Ok(json!({"version": version, "files": files, "options": options, "gateways": access.urls}))
+    Ok(
+        json!({"version": version, "files": files, "options": options, "gateways": credentials.urls}),
+    )
 }
 
 fn identify_into_folder(
     arguments: &Arguments,
     settings: Settings,
-    access: Access,
+    credentials: Credentials,
     search: &serde_json::Value,
     fasta: Option<impl BufRead>,
     earlier: Option<EarlierSearch>,
@@ -169,7 +174,7 @@ fn identify_into_folder(
     }
     let mut checkpoint = Checkpoint::open(folder, search, is_kept).with_context(cannot_write)?;
     let RunReader { scans, skipped, .. } =
-        search_until_current(arguments, &settings, &access, &mut checkpoint)?;
+        search_until_current(arguments, &settings, &credentials, &mut checkpoint)?;
     ensure!(!scans.is_empty(), "there is no MS2 spectrum to search");
 
     let (request, fdr) = (settings.request.clone(), settings.fdr);
@@ -200,7 +205,7 @@ fn identify_into_folder(
 fn search_until_current(
     arguments: &Arguments,
     settings: &Settings,
-    access: &Access,
+    credentials: &Credentials,
     checkpoint: &mut Checkpoint,
 ) -> anyhow::Result<RunReader> {
     if let done @ 1.. = checkpoint.done().len() {
@@ -211,7 +216,8 @@ fn search_until_current(
     let mut pauses = PAUSES_BEFORE_REPEATING.into_iter();
     let mut pause = Duration::ZERO;
     loop {
-        let (reader, now) = search_files(arguments, settings, access.clone(), checkpoint, pause)?;
+        let (reader, now) =
+            search_files(arguments, settings, credentials.clone(), checkpoint, pause)?;
         let outdated = checkpoint.forget_outdated(now).context("cannot read the results")?;
         if outdated == 0 {
             return Ok(reader);
@@ -229,7 +235,7 @@ fn search_until_current(
 fn search_files(
     arguments: &Arguments,
     settings: &Settings,
-    mut access: Access,
+    mut credentials: Credentials,
     checkpoint: &mut Checkpoint,
     pause: Duration,
 ) -> anyhow::Result<(RunReader, Coverage)> {
@@ -242,8 +248,8 @@ fn search_files(
     let mut reader = RunReader::new(checkpoint.done(), arguments.skip_invalid);
     let progress = progress_bar(&arguments.files)?;
     let notices = progress.clone();
-    access.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
-    let gateways = Gateways::new(access)?;
+    credentials.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
+    let gateways = Gateways::new(credentials)?;
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;

@@ -22,16 +22,17 @@ use super::vitals::Vitals;
 
 const ENDING: &str = ".json.gz";
 
+/// Where one machine writes its results.
 #[derive(Clone)]
-pub struct Results {
+pub struct ResultsFolder {
     dir: PathBuf,
     machine: usize,
 }
 
-impl Results {
-    pub fn create(dir: &Path, machine: usize) -> anyhow::Result<Results> {
+impl ResultsFolder {
+    pub fn create(dir: &Path, machine: usize) -> anyhow::Result<ResultsFolder> {
         fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
-        Ok(Results { dir: dir.to_owned(), machine })
+        Ok(ResultsFolder { dir: dir.to_owned(), machine })
     }
 
     /// `step` counts from 0.

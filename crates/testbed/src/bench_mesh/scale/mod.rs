@@ -2,11 +2,11 @@
 //!
 //! Each machine fills its labs, starts its nodes, runs the steps, and writes its share after each.
 //! Nothing directs the machines: they work out the same plan and the same schedule from the same
-//! flags, and read the few figures that cannot be known beforehand from a `Bulletin`. A machine that
+//! flags, and read the few figures that cannot be known beforehand from a `Rendezvous`. A machine that
 //! is late or dead therefore holds nobody up. [`ScaleReport`] joins the shares afterwards, anywhere.
 
-mod bulletin;
 mod files;
+mod rendezvous;
 mod report;
 mod start;
 mod steps;
@@ -16,8 +16,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use bulletin::{Bulletin, Counts};
-use files::Results;
+use files::ResultsFolder;
+use rendezvous::{Counts, Rendezvous};
 pub use report::ScaleReport;
 use steps::{PassBy, Step};
 use vitals::VitalsRecorder;
@@ -68,22 +68,22 @@ pub async fn run(
     (scale, workload): (&ScaleOptions, &Workload),
     binary: &Path,
 ) -> anyhow::Result<()> {
-    let results = Results::create(&scale.results, options.machine)?;
+    let results = ResultsFolder::create(&scale.results, options.machine)?;
     let disks = [Some(dir.to_owned()), options.second_dir.clone()].into_iter().flatten();
     let vitals = VitalsRecorder::start(results.clone(), options.machine, disks.collect());
     let ranges = sample_ranges(&Plan::new(options)?, scale, workload);
     let mut mesh = Mesh::launch(dir, options, binary).await?;
-    let bulletin = Bulletin::open(&mesh).await?;
+    let rendezvous = Rendezvous::open(&mesh).await?;
     vitals.watch_labs(&mesh);
     eprintln!("{} nodes have started.", mesh.file.nodes.len());
 
-    let mut start_at = start::agree(&mesh, scale, &bulletin, &vitals).await;
+    let mut start_at = start::agree(&mesh, scale, &rendezvous, &vitals).await;
     for (number, step) in scale.steps.iter().enumerate() {
         let mean_batch = match step.mean_batch {
             Some(mean_batch) => mean_batch,
             None => {
                 start_at += TIME_TO_CHOOSE;
-                let counts = bulletin.counts_of_steps(number, start_at - GAP / 3).await;
+                let counts = rendezvous.counts_of_steps(number, start_at - GAP / 3).await;
                 steps::best_mean(&scale.steps, &counts, scale.pass_by)
             }
         };
@@ -97,7 +97,7 @@ pub async fn run(
             let as_step = AsStep { number: number as u64, ranges: ranges.clone() };
             let share = run_unchecked(&mesh, &workload, settings, Some(as_step)).await?;
             let counts = Counts::of(&share);
-            bulletin.post_counts(number, counts);
+            rendezvous.post_counts(number, counts);
             // Other machines need this one's labs more than its share.
             if let Err(error) = results.write_share(number, &share) {
                 eprintln!("{error:#}");

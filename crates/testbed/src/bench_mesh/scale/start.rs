@@ -8,7 +8,7 @@ use generator::QueryMix;
 use super::super::bodies::Requests;
 use super::super::skim;
 use super::super::workload::Batch;
-use super::bulletin::Bulletin;
+use super::rendezvous::Rendezvous;
 use super::vitals::VitalsRecorder;
 use super::{ScaleOptions, unix_seconds};
 use crate::checker::Members;
@@ -24,20 +24,21 @@ const PERIOD: Duration = Duration::from_secs(1);
 pub async fn agree(
     mesh: &LocalMesh,
     scale: &ScaleOptions,
-    bulletin: &Bulletin,
+    rendezvous: &Rendezvous,
     vitals: &VitalsRecorder,
 ) -> SystemTime {
-    let start = || bulletin.ready_at().map_or(u64::MAX, |ready| ready + NOTICE).min(scale.start_by);
+    let start =
+        || rendezvous.ready_at().map_or(u64::MAX, |ready| ready + NOTICE).min(scale.start_by);
     let listen = async {
         // Even a machine that is late reads once: the others may have started long ago.
-        bulletin.refresh().await;
+        rendezvous.refresh().await;
         while unix_seconds() + SETTLED < start() as f64 {
-            tokio::join!(bulletin.refresh(), tokio::time::sleep(PERIOD / 2));
+            tokio::join!(rendezvous.refresh(), tokio::time::sleep(PERIOD / 2));
         }
     };
     tokio::select! {
         () = listen => {}
-        never = watch_labs(mesh, scale, bulletin, vitals) => never,
+        never = watch_labs(mesh, scale, rendezvous, vitals) => never,
     }
     vitals.note_start(start());
     eprintln!("The first step starts at {}.", start());
@@ -48,7 +49,7 @@ pub async fn agree(
 async fn watch_labs(
     mesh: &LocalMesh,
     scale: &ScaleOptions,
-    bulletin: &Bulletin,
+    rendezvous: &Rendezvous,
     vitals: &VitalsRecorder,
 ) {
     let Some(gateway) = mesh.file.gateways.first() else { return std::future::pending().await };
@@ -69,7 +70,7 @@ async fn watch_labs(
             post_at = post_at.min(unix_seconds() + scale.stragglers_s as f64);
         }
         if ready == labs || unix_seconds() >= post_at {
-            bulletin.post_ready(unix_seconds() as u64);
+            rendezvous.post_ready(unix_seconds() as u64);
         }
     }
 }

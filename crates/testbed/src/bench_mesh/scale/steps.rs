@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use super::Workload;
-use super::bulletin::Counts;
+use super::rendezvous::Counts;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Step {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::super::run::local_curators;
 use super::super::usage::available_memory;
-use super::files::Results;
+use super::files::ResultsFolder;
 use super::unix_seconds;
 use crate::http::Http;
 use crate::mesh::{Duty, LocalMesh, Mesh};
@@ -45,10 +45,10 @@ pub struct Vitals {
 
 /// Keeps the vitals on disk as they grow, so that a machine that dies leaves some.
 #[derive(Clone)]
-pub struct VitalsRecorder(Arc<Mutex<Vitals>>, Results);
+pub struct VitalsRecorder(Arc<Mutex<Vitals>>, ResultsFolder);
 
 impl VitalsRecorder {
-    pub fn start(results: Results, machine: usize, disks: Vec<PathBuf>) -> VitalsRecorder {
+    pub fn start(results: ResultsFolder, machine: usize, disks: Vec<PathBuf>) -> VitalsRecorder {
         let processors = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
         let model = processors.lines().find_map(|line| line.strip_prefix("model name\t: "));
         let free = available_memory() as u64 >> 20;

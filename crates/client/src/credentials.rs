@@ -15,8 +15,9 @@ use crate::Error;
 /// Told why, each time that a request will be made again.
 pub type RetryListener = Arc<dyn Fn(&str) + Send + Sync>;
 
+/// The nodes to call, the token to show them, and how to know them.
 #[derive(Clone)]
-pub struct Access {
+pub struct Credentials {
     /// Nodes that can stand in for each other, in the order to try them.
     pub urls: Vec<String>,
     pub token: String,
@@ -27,7 +28,7 @@ pub struct Access {
     pub on_retry: RetryListener,
 }
 
-impl Access {
+impl Credentials {
     pub fn new(urls: Vec<String>, token: impl Into<String>) -> Self {
         Self {
             urls,

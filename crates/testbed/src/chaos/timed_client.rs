@@ -27,7 +27,7 @@ use crate::http::{self, IDLE_LIMIT, NoReply, Reply};
 /// Room for a whole answer, whose last byte would otherwise wait for the client to read its first.
 const RECEIVE_BYTES: u32 = 1 << 20;
 
-pub struct Timekeeper {
+pub struct TimedClient {
     address: SocketAddr,
     idle: RefCell<Vec<(Line, Instant)>>,
 }
@@ -43,10 +43,10 @@ struct Stamps {
     last_received: Option<SystemTime>,
 }
 
-impl Timekeeper {
-    pub fn new(url: &str) -> anyhow::Result<Timekeeper> {
+impl TimedClient {
+    pub fn new(url: &str) -> anyhow::Result<TimedClient> {
         let address = url.trim_start_matches("http://").parse()?;
-        Ok(Timekeeper { address, idle: RefCell::default() })
+        Ok(TimedClient { address, idle: RefCell::default() })
     }
 
     /// The reply, and how long it took.
@@ -178,7 +178,7 @@ mod tests {
         // The kernel starts dating packets in the background.
         setsockopt(&listener, sockopt::ReceiveTimestamp, &true).unwrap();
         sleep(DELAY);
-        let timekeeper = Timekeeper::new(&listener.local_addr().unwrap().to_string()).unwrap();
+        let client = TimedClient::new(&listener.local_addr().unwrap().to_string()).unwrap();
         let (asked, mut was_asked) = tokio::sync::mpsc::unbounded_channel();
         let (answered, was_answered) = channel();
         std::thread::spawn(move || {
@@ -201,7 +201,7 @@ mod tests {
                 sleep(DELAY);
                 written
             };
-            let post = timekeeper.post("/", "", Bytes::new(), Duration::from_secs(60));
+            let post = client.post("/", "", Bytes::new(), Duration::from_secs(60));
             let (reply, written) = tokio::join!(post, dawdle);
             let (reply, took) = reply.unwrap();
             assert_eq!(reply.body, "{}");

@@ -23,7 +23,7 @@ use crate::mesh::{Duty, LocalMesh};
 
 const READ_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_BYTES: u64 = 1 << 20;
-/// How many bulletins a machine without a gateway reads at a time.
+/// From how many others a machine without a gateway reads at a time.
 const FEW: usize = 3;
 
 /// Of the batches of one step.
@@ -45,7 +45,8 @@ struct Known {
     counts: BTreeMap<usize, BTreeMap<usize, Counts>>,
 }
 
-pub struct Bulletin {
+/// This machine's copy of those figures, which it shares with the others.
+pub struct Rendezvous {
     known: Arc<Mutex<Known>>,
     machine: usize,
     /// Those of the machines with a gateway.
@@ -54,8 +55,8 @@ pub struct Bulletin {
     _server: JoinSet<()>,
 }
 
-impl Bulletin {
-    pub async fn open(mesh: &LocalMesh) -> anyhow::Result<Bulletin> {
+impl Rendezvous {
+    pub async fn open(mesh: &LocalMesh) -> anyhow::Result<Rendezvous> {
         let (plan, machine) = (&mesh.plan, mesh.plan.options.machine);
         let gateways = plan.nodes.iter().filter(|node| node.duty == Duty::Gateway);
         let machines: BTreeSet<usize> = gateways.map(|node| node.machine).collect();
@@ -71,7 +72,7 @@ impl Bulletin {
             server.spawn(serve(listener, known.clone()));
         }
         let addresses = machines.iter().map(address).collect();
-        Ok(Bulletin { known, machine, addresses, has_gateway, _server: server })
+        Ok(Rendezvous { known, machine, addresses, has_gateway, _server: server })
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
