@@ -41,7 +41,7 @@ entries was once taken with `skip_invalid`, and is to be taken again.
 
 ## Compression
 
-Bytes a spectrum, from `examples/deposit_cost.rs` at 3b13781, which still has the zstd variants. They
+Bytes a spectrum, from `examples/deposit_cost.rs` at 3b13781, which still has the zstd variants. 76c8faa has its last form. They
 were measured on the same entries, and never wired into a log.
 
 | Spectra (peaks each) | zstd 1, MGF text | zstd 1, doubles | zstd 9, doubles | zstd 1, byte planes | Columns |

@@ -80,7 +80,7 @@ first is back, where plain Raft would go on. Deposits wait, and searches do not.
 
 ## Measurements
 
-`cargo run --release -p spectramesh-directory --example full_size -- global 2 4 7`: 2,000 labs with 48 KB
+`cargo run --release -p spectramesh-directory --example full_size -- global 2 4 7` (kept at 76c8faa): 2,000 labs with 48 KB
 of bins each, then 35 deposits a second, 64 gateways and 150 aggregators, on the simulated WAN. The replicas
 are 185, 250 and 250 ms apart, about the worst that the profile allows. The 32-core machine was busy with
 other work, at load averages from 20 to over 400, so the figures are rough. Each column is one run, with

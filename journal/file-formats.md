@@ -49,7 +49,7 @@ Peak memory was 3.8 MB for a 5.1 GB MGF of 5.4 million entries, and 3.8 MB for a
 
 ## Speed
 
-µs per MGF spectrum, from memory to checked entry on one core, by `cargo run --release --example read_speed`. Three alternating
+µs per MGF spectrum, from memory to checked entry on one core, by `cargo run --release --example read_speed` (kept at 76c8faa). Three alternating
 runs, on a machine that was busy with other work, which the spread shows.
 
 | File | Line by line, fast-float2 (`38939f2`) | In bulk, eight digits at a time (`0c93fcd`) |

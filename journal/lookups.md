@@ -17,7 +17,7 @@ Only the last option was built. The others were ruled out by argument, and have 
 The first look-up after a start reads every peptide once, and later ones do so only for new segments. If that outlasts the deadline, the
 lab is missing, and the segments that were done stay done. The hourly scrub does not check the fingerprints.
 
-The goal was under a second, at a full-size lab and at 2,000 labs. These are 40 look-ups in a row at c0b879d, by `scripts/time_lookups.py`, on an
+The goal was under a second, at a full-size lab and at 2,000 labs. These are 40 look-ups in a row at c0b879d, by `scripts/time_lookups.py` (kept at 76c8faa), on an
 otherwise idle guarded mesh on one machine of 8 cores, with the `global` WAN. Each mesh was run once, and every answer was complete.
 
 | Mesh | The first | Median of the rest | Longest of the rest |

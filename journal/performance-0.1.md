@@ -9,7 +9,7 @@ All machines were virtual, with AMD EPYC processors, and shared their hosts. **T
 hour to the next, and at times a host took far more.** A figure is from one run unless it says otherwise.
 [measurements.csv](measurements.csv) has the runs, the failed ones too, each with its commit; those that took turns are only here. No answer was wrong in any.
 
-Commands are arguments of `scripts/experiments`, after `cargo build --release`. `scripts/plot.py` draws the plots.
+Commands are arguments of `scripts/experiments`, after `cargo build --release`. `scripts/plot.py` draws the plots. Both are kept at 76c8faa.
 
 ## Against the baseline
 

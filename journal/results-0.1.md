@@ -48,7 +48,7 @@ code is d69c600. It differs from 537d191 only in when a lab saves its log of sea
 
 ## The mesh
 
-See [performance-0.1.md](performance-0.1.md) and [scale.md](scale.md). Commands are arguments of `scripts/experiments`.
+See [performance-0.1.md](performance-0.1.md) and [scale.md](scale.md). Commands are arguments of `scripts/experiments` (kept at 76c8faa).
 
 | Goal | Reached | Command |
 |---|---|---|

@@ -22,7 +22,7 @@ AES-128-GCM, carrying length-prefixed frames. What was left was how to drive it.
 
 ## Measurements
 
-`cargo run --release -p spectramesh-net --example fan_out -- LABS FRAME_BYTES 40` sends a frame to each
+`cargo run --release -p spectramesh-net --example fan_out -- LABS FRAME_BYTES 40` (kept at 76c8faa) sends a frame to each
 of many lab processes every 40 ms over `global`, and each answers with 2 KB. All figures are CPU
 microseconds for a frame and its reply, on 4 cores of a 32-core virtual machine whose other cores were
 compiling, so differences under 10% mean nothing.
