@@ -38,9 +38,9 @@ pub struct WanConfig {
     pub region: u32,
     /// Nodes of one site, such as a lab's replicas, have nothing simulated between them.
     pub site: String,
-    /// The node's rate in each direction: see [`crate::wan::Profile::lab_mbit_per_s`].
+    /// The node's rate in each direction: see the profile's `lab_mbit_per_s`.
     pub mbit_per_s: f64,
-    /// A file of [`crate::wan::Faults`], which the node watches while it listens.
+    /// A file of faults, which the node watches while it listens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub faults: Option<PathBuf>,
 }

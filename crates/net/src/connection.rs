@@ -5,7 +5,6 @@ use std::sync::Arc;
 use tokio::net::TcpStream;
 
 use crate::link::Link;
-use crate::wan::Route;
 use crate::{FrameReceiver, FrameSender, Identity, Service};
 
 pub struct Connection {
@@ -14,8 +13,6 @@ pub struct Connection {
     pub(crate) service: Service,
     /// What arrived together with the greeting.
     pub(crate) early_plaintext: Vec<u8>,
-    /// Set on the accepting side of a simulated path.
-    pub(crate) route: Option<Route>,
 }
 
 impl Connection {
@@ -33,9 +30,8 @@ impl Connection {
     /// goes on until the peer does the same.
     pub fn split(self, max_frame: usize) -> (FrameSender, FrameReceiver) {
         let (read_half, write_half) = self.socket.into_split();
-        let (outward, inward) = self.route.map(|route| (route.outward, route.inward)).unzip();
-        let sender = FrameSender::start(write_half, self.link.clone(), outward);
-        (sender, FrameReceiver::new(read_half, self.link, inward, max_frame, &self.early_plaintext))
+        let sender = FrameSender::start(write_half, self.link.clone());
+        (sender, FrameReceiver::new(read_half, self.link, max_frame, &self.early_plaintext))
     }
 }
 

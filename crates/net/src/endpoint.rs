@@ -118,7 +118,7 @@ impl Endpoint {
             service.check(self.identity(), &peer)?;
             secured.greet(&Hello { service, site: self.0.wan.as_ref().map(Wan::site) }).await?;
             secured.greeting::<Welcome>().await?.map_err(NetError::Refused)?;
-            self.register(secured, peer, service, None, |peers| &mut peers.dialled)
+            self.register(secured, peer, service, Route::default(), |peers| &mut peers.dialled)
         };
         let outcome = timeout(HANDSHAKE_TIMEOUT, Box::pin(dial)).await;
         outcome.map_err(|_| unreachable("it did not answer in time".into()))?
@@ -179,7 +179,7 @@ impl Endpoint {
         };
         let route = match &self.0.wan {
             Some(wan) => wan.delay_handshake(&peer.name, hello.site).await,
-            None => None,
+            None => Route::default(),
         };
         secured.greet(&Welcome::Ok(())).await?;
         let connection =
@@ -208,24 +208,18 @@ impl Endpoint {
         secured: Secured,
         peer: Identity,
         service: Service,
-        route: Option<Route>,
+        route: Route,
         list: fn(&mut Peers) -> &mut Vec<Weak<Link>>,
     ) -> Result<Connection> {
         let mut peers = self.0.peers.lock();
         if peers.revoked.covers(&peer) {
             return Err(NetError::Revoked(peer.to_string()));
         }
-        let link = Arc::new(Link::new(peer, secured.session, self.0.counters.clone()));
+        let link = Arc::new(Link::new(peer, secured.session, self.0.counters.clone(), route));
         let links = list(&mut peers);
         links.retain(|link| link.strong_count() > 0);
         links.push(Arc::downgrade(&link));
-        Ok(Connection {
-            socket: secured.socket,
-            link,
-            service,
-            early_plaintext: secured.plaintext,
-            route,
-        })
+        Ok(Connection { socket: secured.socket, link, service, early_plaintext: secured.plaintext })
     }
 }
 

@@ -31,6 +31,8 @@ pub enum NetError {
     Closed,
     #[error("the peer did not answer in time")]
     TimedOut,
+    #[error("this build has no WAN simulator; remove `[net.wan]` from the node's configuration")]
+    NoSimulator,
     #[error("TLS: {0}")]
     Tls(#[from] rustls::Error),
     #[error(transparent)]

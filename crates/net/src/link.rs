@@ -8,7 +8,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Identity;
 use crate::session::Session;
 use crate::traffic::Counters;
-use crate::wan::Impairments;
+use crate::wan::Route;
 
 pub(crate) struct Link {
     pub peer: Identity,
@@ -18,11 +18,11 @@ pub(crate) struct Link {
     pub closed: CancellationToken,
     /// Nothing more is written either. Implies `closed`.
     pub broken: CancellationToken,
-    pub simulated: Impairments,
+    pub route: Route,
 }
 
 impl Link {
-    pub fn new(peer: Identity, session: Session, counters: Arc<Counters>) -> Self {
+    pub fn new(peer: Identity, session: Session, counters: Arc<Counters>, route: Route) -> Self {
         let broken = CancellationToken::new();
         Self {
             peer,
@@ -30,7 +30,7 @@ impl Link {
             counters,
             closed: broken.child_token(),
             broken,
-            simulated: Impairments::default(),
+            route,
         }
     }
 }

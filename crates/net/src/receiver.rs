@@ -16,7 +16,7 @@ use tokio::time::Sleep;
 use crate::frame::Decoder;
 use crate::link::Link;
 use crate::session::HEADROOM;
-use crate::wan::{Line, Path};
+use crate::wan::Line;
 use crate::{NetError, Result};
 
 /// Bytes per system call: four records. More is no faster, and is resident in every lab.
@@ -41,12 +41,11 @@ impl FrameReceiver {
     pub(crate) fn new(
         socket: OwnedReadHalf,
         link: Arc<Link>,
-        path: Option<Path>,
         max_frame: usize,
         early_plaintext: &[u8],
     ) -> Self {
         let mut decoder = Decoder::new(max_frame);
-        let mut line = Line::new(path).through(&link.simulated.bottleneck);
+        let mut line = link.route.inward.line();
         let outcome = decode(&mut decoder, &mut line, early_plaintext);
         let mut receiver = Self { socket, link, decoder, line, reading: true, timer: None };
         if let Err(error) = outcome {
@@ -70,7 +69,7 @@ impl FrameReceiver {
                         Ok(None)
                     }));
                 }
-                if link.simulated.inward.is_cut() {
+                if link.route.inward.is_cut() {
                     return Poll::Ready(None);
                 }
                 self.poll_arrival(context).map(Some)
@@ -83,7 +82,7 @@ impl FrameReceiver {
                 }
                 return arrival;
             }
-            link.closed.run_until_cancelled(link.simulated.inward.opened()).await;
+            link.closed.run_until_cancelled(link.route.inward.opened()).await;
             self.line.excuse_lag(Instant::now());
         }
     }

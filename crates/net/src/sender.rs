@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout_at};
 use crate::Result;
 use crate::link::Link;
 use crate::session::{RECORD, Session};
-use crate::wan::{Line, Path};
+use crate::wan::Line;
 
 const DEFAULT_QUEUE_LIMIT: usize = 32 << 20;
 /// Plaintext per system call.
@@ -63,9 +63,9 @@ struct Queue {
 }
 
 impl FrameSender {
-    pub(crate) fn start(socket: OwnedWriteHalf, link: Arc<Link>, path: Option<Path>) -> Self {
+    pub(crate) fn start(socket: OwnedWriteHalf, link: Arc<Link>) -> Self {
         let queue = Queue {
-            line: Line::new(path).through(&link.simulated.bottleneck),
+            line: link.route.outward.line(),
             limit: DEFAULT_QUEUE_LIMIT,
             blocked: false,
             finished: false,
@@ -200,8 +200,8 @@ impl Writer {
     async fn write_until_finished(&mut self) -> Result<()> {
         let outbox = self.outbox.clone();
         loop {
-            if outbox.link.simulated.outward.is_cut() {
-                outbox.link.simulated.outward.opened().await;
+            if outbox.link.route.outward.is_cut() {
+                outbox.link.route.outward.opened().await;
                 outbox.queue.lock().line.excuse_lag(Instant::now());
             }
             let (next_arrival, finished) = self.take_due_frames();

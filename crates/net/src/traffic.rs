@@ -61,6 +61,7 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
+    #[cfg(feature = "simulator")]
     pub fn record_lag(&self, lag: Duration) {
         let micros = lag.as_micros() as u64;
         let bucket = SimulatorLag::BOUNDS_MS.partition_point(|bound_ms| bound_ms * 1000 < micros);

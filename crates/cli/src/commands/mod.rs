@@ -1,11 +1,17 @@
 //! One file per command. Each has its `Arguments` and a `run`.
 
 mod admin;
+#[cfg(feature = "testbed")]
 mod bench;
+#[cfg(feature = "testbed")]
 mod bench_lab;
+#[cfg(feature = "testbed")]
 mod bench_mesh;
+#[cfg(feature = "testbed")]
 mod bench_scale;
+#[cfg(feature = "testbed")]
 mod chaos;
+#[cfg(feature = "testbed")]
 mod demo;
 mod deposit;
 mod deposits;
@@ -22,6 +28,7 @@ mod search;
 mod searches;
 mod status;
 mod token;
+#[cfg(feature = "testbed")]
 mod up;
 mod watch;
 mod withdraw;
@@ -64,8 +71,10 @@ pub enum Command {
 
     // For whoever runs the mesh.
     /// Start a small mesh, search it, and show the ranked matches.
+    #[cfg(feature = "testbed")]
     Demo(demo::Arguments),
     /// Start a whole mesh on this machine, one process for each node.
+    #[cfg(feature = "testbed")]
     Up(Box<up::Arguments>),
     /// Run one node from its configuration file.
     Node(node::Arguments),
@@ -76,8 +85,10 @@ pub enum Command {
 
     // For developers.
     /// Measure one lab, or a whole mesh.
+    #[cfg(feature = "testbed")]
     Bench(bench::Arguments),
     /// Inject random faults into a mesh under load, and check every promise.
+    #[cfg(feature = "testbed")]
     Chaos(chaos::Arguments),
     /// Print the OpenAPI description of the HTTP API.
     Openapi(openapi::Arguments),
@@ -90,7 +101,9 @@ impl Command {
             Self::Join(arguments) => join::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Token => token::run(),
+            #[cfg(feature = "testbed")]
             Self::Bench(arguments) => bench::run(arguments),
+            #[cfg(feature = "testbed")]
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::Search(arguments) => search::run(*arguments),
             Self::Identify(arguments) => identify::run(*arguments),
@@ -103,7 +116,9 @@ impl Command {
             Self::Withdraw(arguments) => withdraw::run(arguments),
             Self::Leave(arguments) => leave::run(arguments),
             Self::Searches(arguments) => searches::run(arguments),
+            #[cfg(feature = "testbed")]
             Self::Demo(arguments) => demo::run(arguments),
+            #[cfg(feature = "testbed")]
             Self::Up(arguments) => up::run(*arguments),
             Self::Inspect(arguments) => inspect::run(arguments),
             Self::Node(arguments) => node::run(arguments),

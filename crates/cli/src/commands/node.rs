@@ -18,8 +18,12 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = NodeConfig::load(&arguments.config)?;
+    #[cfg(feature = "testbed")]
     testbed::mesh::follow_launcher();
     arguments.logging.start();
+    #[cfg(not(feature = "testbed"))]
+    let library = None;
+    #[cfg(feature = "testbed")]
     let library = testbed::mesh::prefill_own_lab(&arguments.config, &config)?;
     if library.is_some() {
         mimalloc::collect(true);

@@ -1,124 +1,26 @@
-//! The WAN simulator: latency, jitter, bandwidth, loss and cuts between sites.
+//! The seam between real connections and the WAN simulator.
 //!
-//! The side that accepts a connection simulates both of its directions, so a lab, which only
-//! dials, needs no timers. `docs/design/wan.md` states the model and its limits.
-//!
-//! An endpoint knows only its `Wan`, and has none unless its configuration asks for one.
+//! The rest of the crate knows only the types here. An endpoint has a [`Wan`] if its configuration
+//! asks for one. Each link has a [`Route`] of two directions, and frames wait in a direction's
+//! [`Line`] until they have arrived. Without the feature `simulator`, no frame waits for anything.
 
-mod bottleneck;
-mod faults;
-mod impairments;
-mod injector;
-mod line;
-mod profile;
+#[cfg(not(feature = "simulator"))]
+mod plain;
+#[cfg(feature = "simulator")]
+mod simulator;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use bottleneck::Bottleneck;
-pub use faults::{Cut, Faults, Reset, SlowLink};
-pub(crate) use impairments::Impairments;
-use injector::FaultInjector;
-use line::Pipe;
-pub(crate) use line::{Line, Path};
-pub use profile::Profile;
+#[cfg(not(feature = "simulator"))]
+pub(crate) use plain::{Line, Route, Wan};
 use serde::{Deserialize, Serialize};
+#[cfg(feature = "simulator")]
+pub use simulator::{Cut, Faults, Profile, Reset, SlowLink};
+#[cfg(feature = "simulator")]
+pub(crate) use simulator::{Line, Route, Wan};
 
-use crate::link::Link;
-use crate::{Result, WanConfig};
-
-/// What a dialer tells the acceptor about its place.
+/// What a dialer tells the acceptor about its place. It is part of the greeting in every build.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Site {
     region: u32,
     name: String,
     mbit_per_s: f64,
-}
-
-pub(crate) struct Wan {
-    profile: Profile,
-    site: Site,
-    uplink: Arc<Pipe>,
-    downlink: Arc<Pipe>,
-    faults: Arc<FaultInjector>,
-}
-
-/// Both directions of a connection, as its acceptor sees them.
-pub(crate) struct Route {
-    pub outward: Path,
-    pub inward: Path,
-}
-
-impl Wan {
-    pub fn new(config: &WanConfig, node: &str) -> Result<Self> {
-        Ok(Self {
-            profile: Profile::named(&config.profile)?,
-            site: Site {
-                region: config.region,
-                name: config.site.clone(),
-                mbit_per_s: config.mbit_per_s,
-            },
-            faults: FaultInjector::new(node, config.faults.clone()),
-            uplink: Arc::new(Pipe::new(bytes_per_s(config.mbit_per_s))),
-            downlink: Arc::new(Pipe::new(bytes_per_s(config.mbit_per_s))),
-        })
-    }
-
-    pub fn site(&self) -> Site {
-        self.site.clone()
-    }
-
-    /// Call it when the node starts to listen.
-    pub fn start(&self) {
-        self.faults.start();
-    }
-
-    /// Holds up a handshake for as long as the path would, and returns that path.
-    pub async fn delay_handshake(&self, peer: &str, site: Option<Site>) -> Option<Route> {
-        let route = site.and_then(|site| self.route_to(&site));
-        if let Some(route) = &route {
-            tokio::time::sleep(route.handshake_time()).await;
-        }
-        self.faults.wait_until_reachable(peer).await;
-        route
-    }
-
-    /// Subjects an accepted link to the faults, now and as they change.
-    pub fn attach(&self, link: &Arc<Link>) {
-        self.faults.add(link);
-    }
-
-    /// `None` if there is nothing to simulate.
-    fn route_to(&self, peer: &Site) -> Option<Route> {
-        if self.profile == Profile::lan() || peer.name == self.site.name {
-            return None;
-        }
-        let round_trip =
-            self.profile.round_trip((self.site.region, &self.site.name), (peer.region, &peer.name));
-        let window = self.profile.window_bytes;
-        let rate = bytes_per_s(peer.mbit_per_s)
-            .min(bytes_per_s(self.profile.connection_mbit_per_s))
-            .min(window as f64 / round_trip.as_secs_f64());
-        let path = |shared: &Arc<Pipe>| Path {
-            round_trip,
-            jitter: Duration::from_secs_f64(self.profile.jitter_ms / 1e3),
-            loss: self.profile.loss,
-            window,
-            shared: shared.clone(),
-            own: Pipe::new(rate),
-        };
-        Some(Route { outward: path(&self.uplink), inward: path(&self.downlink) })
-    }
-}
-
-impl Route {
-    /// A round trip each for TCP, TLS and the greetings.
-    fn handshake_time(&self) -> Duration {
-        3 * self.outward.round_trip
-    }
-}
-
-/// Zero stands for no limit. So does nonsense, which may come from a peer.
-fn bytes_per_s(mbit_per_s: f64) -> f64 {
-    if mbit_per_s >= 0.001 { mbit_per_s * 1e6 / 8.0 } else { f64::INFINITY }
 }

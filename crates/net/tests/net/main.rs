@@ -4,4 +4,5 @@ mod calls;
 mod frames;
 mod members;
 mod trust;
+#[cfg(feature = "simulator")]
 mod wan;

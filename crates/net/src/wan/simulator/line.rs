@@ -56,7 +56,7 @@ pub(crate) struct Path {
 
 /// Without a path, a plain queue.
 pub(crate) struct Line<T> {
-    path: Option<Path>,
+    path: Option<Arc<Path>>,
     frames: VecDeque<InTransit<T>>,
     bytes: usize,
     /// Until then frames were held up by something that is not the simulator's lag.
@@ -86,7 +86,7 @@ struct Hole {
 }
 
 impl<T> Line<T> {
-    pub fn new(path: Option<Path>) -> Self {
+    pub fn new(path: Option<Arc<Path>>) -> Self {
         Self {
             path,
             frames: VecDeque::new(),
@@ -146,7 +146,7 @@ impl<T> Line<T> {
     /// When the first frame arrives. A later frame can bring this forward, by exposing a loss.
     pub fn next_arrival(&self) -> Option<Instant> {
         let first = self.frames.front()?;
-        let repair = |hole| Some(self.repair_time(self.path.as_ref()?, first, hole));
+        let repair = |hole| Some(self.repair_time(self.path.as_deref()?, first, hole));
         let repairs = first.holes.iter().filter_map(repair);
         let arrival = repairs.fold(first.last_sent, Instant::max) + first.delay;
         let Some(passing) = self.bottleneck.time_for(first.size) else { return Some(arrival) };
@@ -258,7 +258,7 @@ mod tests {
 
     /// A line whose one frame, sent at `start`, has lost a segment.
     fn with_hole(length: usize, followers: usize, times_lost: u32, start: Instant) -> Line<()> {
-        let mut line = Line::new(Some(path(0.0, f64::INFINITY)));
+        let mut line = Line::new(Some(path(0.0, f64::INFINITY).into()));
         line.push((), length, start);
         line.frames[0].holes.push(Hole { sent: start, followers, times_lost });
         line
@@ -266,7 +266,7 @@ mod tests {
 
     #[test]
     fn latency_is_no_limit_on_throughput() {
-        let (mut line, start) = (Line::new(Some(path(0.0, f64::INFINITY))), Instant::now());
+        let (mut line, start) = (Line::new(Some(path(0.0, f64::INFINITY).into())), Instant::now());
         (0..1000).for_each(|_| _ = line.push((), 1000, start));
         let counters = Counters::default();
         assert!(line.pop(start + ROUND_TRIP / 3, &counters).is_none());
@@ -279,7 +279,8 @@ mod tests {
     fn a_rate_counts_headers_and_a_nodes_connections_share_its_link() {
         let (shared, start) = (Arc::new(Pipe::new(10e6)), Instant::now());
         let send = |own_rate| {
-            let mut line = Line::new(Some(Path { shared: shared.clone(), ..path(0.0, own_rate) }));
+            let path = Path { shared: shared.clone(), ..path(0.0, own_rate) };
+            let mut line = Line::new(Some(path.into()));
             line.push((), 1_000_000, start);
             arrival_ms(&line, start)
         };
@@ -329,7 +330,8 @@ mod tests {
     fn one_segment_in_a_thousand_is_lost_whatever_the_frame_size() {
         let mut rng = StdRng::seed_from_u64(1);
         for segments in [1, 10, 1000] {
-            let (mut line, now) = (Line::new(Some(path(0.001, f64::INFINITY))), Instant::now());
+            let (mut line, now) =
+                (Line::new(Some(path(0.001, f64::INFINITY).into())), Instant::now());
             let mut lost = 0;
             for _ in 0..2_000_000 / segments {
                 line.push_with((), segments * SEGMENT * 99 / 100 - 40, now, &mut rng);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::Faults;
+use super::{Faults, Route};
 use crate::link::Link;
 
 const POLL: Duration = Duration::from_millis(50);
@@ -78,9 +78,11 @@ impl FaultInjector {
 
     fn enforce(&self, faults: &Faults, link: &Link) {
         let (here, there) = (&self.node, &link.peer.name);
-        link.simulated.outward.set_cut(faults.cuts(here, there));
-        link.simulated.inward.set_cut(faults.cuts(there, here));
-        link.simulated.bottleneck.set(faults.slowest_link(here, there));
+        let Route { outward, inward } = &link.route;
+        for (direction, from, to) in [(outward, here, there), (inward, there, here)] {
+            direction.set_cut(faults.cuts(from, to));
+            direction.set_rate(faults.slowest_link(here, there));
+        }
     }
 }
 
