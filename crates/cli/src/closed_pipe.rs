@@ -1,4 +1,4 @@
-//! Ending quietly when nobody reads the output any more, as in `spectramesh deposits | head`.
+//! Ending quietly when nobody reads the output any more, as in `spectramesh lab deposits | head`.
 
 use std::io::{self, ErrorKind};
 use std::panic;

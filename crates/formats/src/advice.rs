@@ -118,6 +118,6 @@ pub(crate) fn for_folder(folder: &Path) -> &'static str {
     } else if ending == "raw" {
         WATERS
     } else {
-        "name the files in it, or run `spectramesh watch` on this folder"
+        "name the files in it, or run `spectramesh lab watch` on this folder"
     }
 }

@@ -14,23 +14,21 @@ mod chaos;
 #[cfg(feature = "testbed")]
 mod demo;
 mod deposit;
-mod deposits;
 mod follow;
 mod identify;
 mod inspect;
 mod join;
+mod lab;
 mod leave;
 mod lookup;
 mod node;
 mod openapi;
 mod policy;
 mod search;
-mod searches;
 mod status;
 mod token;
 #[cfg(feature = "testbed")]
 mod up;
-mod watch;
 mod withdraw;
 
 use std::process::ExitCode;
@@ -54,18 +52,15 @@ pub enum Command {
     Token,
     /// Add files to a lab's library.
     Deposit(deposit::Arguments),
-    /// Deposit the files that appear in a folder.
-    Watch(watch::Arguments),
-    /// List a lab's deposits.
-    Deposits(deposits::Arguments),
+    /// List a lab's deposits or who searched it, or deposit the files that appear in a folder.
+    #[command(subcommand)]
+    Lab(lab::Command),
     /// Show or change who may search a lab, and with which options.
     Policy(Box<policy::Arguments>),
     /// Take deposits back, and have the lab's nodes erase them.
     Withdraw(withdraw::Arguments),
     /// Take a lab out of the mesh permanently.
     Leave(leave::Arguments),
-    /// List who searched a lab.
-    Searches(searches::Arguments),
     /// Count a file's spectra and list what is wrong with it.
     Inspect(inspect::Arguments),
 
@@ -92,6 +87,17 @@ pub enum Command {
     Chaos(chaos::Arguments),
     /// Print the OpenAPI description of the HTTP API.
     Openapi(openapi::Arguments),
+
+    // Earlier names, which scripts may still use.
+    /// The same as `lab deposits`.
+    #[command(hide = true)]
+    Deposits(lab::deposits::Arguments),
+    /// The same as `lab log`.
+    #[command(hide = true)]
+    Searches(lab::log::Arguments),
+    /// The same as `lab watch`.
+    #[command(hide = true)]
+    Watch(lab::watch::Arguments),
 }
 
 impl Command {
@@ -110,12 +116,13 @@ impl Command {
             Self::Lookup(arguments) => lookup::run(arguments),
             Self::Follow(arguments) => follow::run(*arguments),
             Self::Deposit(arguments) => deposit::run(arguments),
-            Self::Watch(arguments) => watch::run(arguments),
-            Self::Deposits(arguments) => deposits::run(arguments),
+            Self::Lab(command) => command.run(),
+            Self::Watch(arguments) => lab::watch::run(arguments),
+            Self::Deposits(arguments) => lab::deposits::run(arguments),
             Self::Policy(arguments) => policy::run(*arguments),
             Self::Withdraw(arguments) => withdraw::run(arguments),
             Self::Leave(arguments) => leave::run(arguments),
-            Self::Searches(arguments) => searches::run(arguments),
+            Self::Searches(arguments) => lab::log::run(arguments),
             #[cfg(feature = "testbed")]
             Self::Demo(arguments) => demo::run(arguments),
             #[cfg(feature = "testbed")]

@@ -13,7 +13,7 @@ use crate::depositor::LabChoice;
 /// names. This cannot be undone, and the same bytes cannot be deposited again.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The deposits' numbers, as `spectramesh deposits` lists them.
+    /// The deposits' numbers, as `spectramesh lab deposits` lists them.
     #[arg(value_name = "NUMBER", required = true)]
     deposits: Vec<u32>,
     #[command(flatten)]
@@ -36,7 +36,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         for number in &arguments.deposits {
             let record = list.deposits.iter().find(|record| record.deposit == *number);
             let DepositRecord { name, spectra, withdrawn, .. } = record.with_context(|| {
-                format!("{} has no deposit {number}; see `spectramesh deposits`", list.lab)
+                format!("{} has no deposit {number}; see `spectramesh lab deposits`", list.lab)
             })?;
             let name = if *withdrawn { "withdrawn already" } else { name };
             eprintln!("Deposit {number}: {}, {spectra} spectra", printable(name));

@@ -98,7 +98,7 @@ async fn a_guarded_lab_answers_standard_searches_and_declines_any_other() {
     }
 
     let log: SearchLog =
-        serde_json::from_str(&run(&federation, "searches --lab lab-0000 --json")).unwrap();
+        serde_json::from_str(&run(&federation, "lab log --lab lab-0000 --json")).unwrap();
     let row = &log.searchers[0];
     assert_eq!((log.daily_budget, row.budget_used), (1_000_000, 4));
     assert!(row.declined.options >= others.len() as u64, "{row:?}");

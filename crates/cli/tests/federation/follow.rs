@@ -71,7 +71,7 @@ async fn each_match_is_printed_once_and_an_absent_labs_when_it_is_back() {
     await_counts(&federation, &[1, 0]).await;
     assert_eq!(round(&federation).await, (0, vec![format!("{} lab-0000", WANTED[0])]));
     let budget_used = async |federation: &Federation| {
-        let output = command(federation, "searches --lab lab-0000 --json").output().await.unwrap();
+        let output = command(federation, "lab log --lab lab-0000 --json").output().await.unwrap();
         serde_json::from_slice::<SearchLog>(&output.stdout).unwrap().searchers[0].budget_used
     };
     let used = budget_used(&federation).await;

@@ -100,7 +100,7 @@ async fn a_lookup_obeys_a_guarded_labs_budget_and_access_list() {
     assert!(is_complete(&lookup(&federation, "NEVERK").await));
     let answer = lookup(&federation, OXIDISED).await;
     assert_eq!((cause(&answer), counts(&answer)), (Some(DeclineCause::Budget), vec![]));
-    assert!(run(&federation, "searches --lab lab-0000").await.1.contains("lookup"));
+    assert!(run(&federation, "lab log --lab lab-0000").await.1.contains("lookup"));
 
     let researcher = &federation.mesh.file.researchers[0].name;
     let (status, text) =

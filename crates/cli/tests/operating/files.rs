@@ -78,7 +78,7 @@ async fn watch_never_brings_a_withdrawn_run_back() {
         format!("BEGIN IONS\nSCANS={scan}\nPEPMASS=235.634\nCHARGE=2+\n200.{scan} 5\nEND IONS\n")
     };
     let (run, lab) = (spectrum(1) + &spectrum(2), "--mesh mesh --lab lab-0000");
-    let watch = |flags| operator.start("watch", &format!("watch new --settle 1 {lab}{flags}"));
+    let watch = |flags| operator.start("watch", &format!("lab watch new --settle 1 {lab}{flags}"));
     let is_left = async |name: &str| {
         let read = async || fs::read_to_string(operator.path("watch.out")).unwrap();
         let (left, saved) = (format!("{name} is left: a deposit"), "as deposit 3");

@@ -118,7 +118,7 @@ async fn a_revoked_node_says_so_and_a_new_invitation_gives_it_a_new_key() {
     let covered =
         async || operator.standard_search(&query).await["coverage"]["covered"]["hill"].clone();
     eventually("its deposit is searched again", covered, |count| *count == 1).await;
-    operator.run(&format!("deposits --url http://{listen} --token {token}"));
+    operator.run(&format!("lab deposits --url http://{listen} --token {token}"));
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! `spectramesh deposits`: what a lab has deposited.
+//! `spectramesh lab deposits`: what a lab has deposited.
 
 use std::process::ExitCode;
 

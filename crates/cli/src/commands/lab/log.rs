@@ -1,4 +1,4 @@
-//! `spectramesh searches`: who searched a lab.
+//! `spectramesh lab log`: who searched a lab.
 
 use std::process::ExitCode;
 

@@ -1,4 +1,4 @@
-//! `spectramesh watch`: deposit the files that appear in a folder.
+//! `spectramesh lab watch`: deposit the files that appear in a folder.
 //!
 //! It polls, because instruments write to network shares, where change notices are not reliable.
 //! After a restart it sends everything again, which adds nothing, but for runs that were withdrawn.

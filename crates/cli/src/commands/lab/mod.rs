@@ -1,0 +1,27 @@
+//! `spectramesh lab`: what a lab holds, who has searched it, and what it is to deposit by itself.
+
+pub mod deposits;
+pub mod log;
+pub mod watch;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List a lab's deposits.
+    Deposits(deposits::Arguments),
+    /// List who searched a lab.
+    Log(log::Arguments),
+    /// Deposit the files that appear in a folder.
+    Watch(watch::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Deposits(arguments) => deposits::run(arguments),
+            Self::Log(arguments) => log::run(arguments),
+            Self::Watch(arguments) => watch::run(arguments),
+        }
+    }
+}
