@@ -6,7 +6,10 @@ use api::{DeclineCause, SearchAnswer, SearchLog, SearchRequest, Status};
 use serde_json::json;
 use testbed::mesh::MeshOptions;
 
-use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, hits, library, request, spectrum};
+use crate::fixture::{
+    BINARY, Federation, TIMEOUT, eventually, hits, keep_clear_of_midnight, library, request,
+    spectrum,
+};
 
 const PEAKS: [f64; 4] = [210.1, 320.2, 430.3, 640.4];
 const LAB: &str = "lab-0000";
@@ -68,6 +71,7 @@ fn with(request: &SearchRequest, options: serde_json::Value) -> SearchRequest {
 
 #[tokio::test]
 async fn a_guarded_lab_answers_standard_searches_and_declines_any_other() {
+    keep_clear_of_midnight().await;
     let (federation, plain) = guarded(MeshOptions { labs: 2, ..Default::default() }).await;
     let standard = [
         json!({}),
@@ -158,6 +162,7 @@ async fn a_policy_follows_groups_covers_peaks_and_outlasts_a_lost_disk() {
 
 #[tokio::test]
 async fn a_budget_and_a_policy_hold_across_restarts_and_a_labs_nodes() {
+    keep_clear_of_midnight().await;
     let set = vec!["lab.daily_budget=3".to_owned()];
     let options = MeshOptions { labs: 1, lab_replicas: 2, set, ..Default::default() };
     let (mut federation, one) = guarded(options).await;

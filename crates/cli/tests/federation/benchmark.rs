@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
+use testbed::mesh::PortReservation;
 use tokio::process::Command;
 
 use crate::launcher::{signal, spectramesh, up};
@@ -60,7 +61,8 @@ async fn the_shares_of_two_machines_make_one_report() {
     let dir = tempfile::tempdir().unwrap();
     let authority = dir.path().join("authority");
     net::Authority::generate().unwrap().save(&authority).unwrap();
-    let base_port = 8000 + 64 * (std::process::id() % 32);
+    let ports = PortReservation::new(64).unwrap();
+    let base_port = ports.base;
     let homes = [0, 1].map(|machine| (machine, dir.path().join(format!("machine-{machine}"))));
     let launchers = futures::future::join_all(homes.iter().map(|(machine, home)| async move {
         let flags = format!(
@@ -97,7 +99,8 @@ async fn the_shares_of_two_machines_make_one_report() {
 async fn a_machine_that_never_starts_counts_as_missing_and_holds_nobody_up() {
     let dir = tempfile::tempdir().unwrap();
     net::Authority::generate().unwrap().save(&dir.path().join("authority")).unwrap();
-    let base_port = 5000 + 160 * (std::process::id() % 16);
+    let ports = PortReservation::new(160).unwrap();
+    let base_port = ports.base;
     let start_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 60;
     let machines = [0, 2, 3, 4].map(async |machine| {
         let scale = format!(

@@ -119,3 +119,13 @@ fn read<T: serde::de::DeserializeOwned>(reply: Reply) -> Result<T, String> {
         status => panic!("status {status}: {text}"),
     }
 }
+
+/// Budgets start again at 00:00 UTC, so a test that counts their use waits until that is past.
+pub async fn keep_clear_of_midnight() {
+    const DAY_S: u64 = 86_400;
+    const LONGEST_TEST_S: u64 = 300;
+    let left = DAY_S - std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % DAY_S;
+    if left < LONGEST_TEST_S {
+        tokio::time::sleep(std::time::Duration::from_secs(left)).await;
+    }
+}

@@ -9,7 +9,9 @@ use testbed::oracle::Deposit;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
-use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, request, spectrum};
+use crate::fixture::{
+    BINARY, Federation, TIMEOUT, eventually, keep_clear_of_midnight, request, spectrum,
+};
 
 const WANTED: [&str; 3] = ["LVNELTEFAK", "AFTEVNALEK", "NVATEFLEVTK"];
 
@@ -64,6 +66,7 @@ async fn await_counts(federation: &Federation, counts: &[u32]) {
 
 #[tokio::test]
 async fn each_match_is_printed_once_and_an_absent_labs_when_it_is_back() {
+    keep_clear_of_midnight().await;
     let mut federation = start(MeshOptions { labs: 2, guarded: true, ..Default::default() }).await;
     let policy = command(&federation, "policy block nobody --lab lab-0000").output().await.unwrap();
     assert!(policy.status.success(), "{policy:?}");

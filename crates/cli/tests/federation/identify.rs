@@ -10,7 +10,9 @@ use generator::{LabProfile, QueryMix, World};
 use testbed::mesh::MeshOptions;
 use testbed::oracle::Deposit;
 
-use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, library, request, spectrum};
+use crate::fixture::{
+    BINARY, Federation, TIMEOUT, eventually, keep_clear_of_midnight, library, request, spectrum,
+};
 
 const QUERIES: u64 = 450;
 
@@ -43,6 +45,7 @@ fn names_in(folder: &Path) -> String {
 
 #[tokio::test]
 async fn a_run_that_a_budget_cuts_short_goes_on_where_it_stopped() {
+    keep_clear_of_midnight().await;
     let options = MeshOptions { labs: 1, guarded: true, ..Default::default() };
     let federation = Federation::with(options).await;
     let work = tempfile::tempdir().unwrap();
@@ -143,6 +146,7 @@ fn write_run(folder: &Path, spectrum: &spectra::Spectrum, copies: usize) {
 
 #[tokio::test]
 async fn a_resumed_run_keeps_no_match_from_a_withdrawn_deposit() {
+    keep_clear_of_midnight().await;
     let options = MeshOptions { labs: 1, guarded: true, ..Default::default() };
     let federation = Federation::with(options).await;
     let work = tempfile::tempdir().unwrap();

@@ -5,7 +5,9 @@ use spectra::{Entry, Spectrum};
 use testbed::mesh::MeshOptions;
 use testbed::oracle::Deposit;
 
-use crate::fixture::{BINARY, Federation, TIMEOUT, eventually, request, spectrum};
+use crate::fixture::{
+    BINARY, Federation, TIMEOUT, eventually, keep_clear_of_midnight, request, spectrum,
+};
 
 const OXIDISED: &str = "PEM[Oxidation]PK";
 const HIDDEN: &str = "PEK[Unheard]R";
@@ -89,6 +91,7 @@ async fn counts_are_exact_at_any_charge_and_mass_and_leave_out_what_was_withdraw
 
 #[tokio::test]
 async fn a_lookup_obeys_a_guarded_labs_budget_and_access_list() {
+    keep_clear_of_midnight().await;
     let options = MeshOptions { labs: 1, guarded: true, ..Default::default() };
     let federation = Federation::with(options).await;
     federation.deposit(0, file(&[(OXIDISED, 309.15, 2)])).await;

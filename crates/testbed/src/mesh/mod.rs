@@ -25,6 +25,7 @@ pub use launcher::Mesh;
 pub use local::LocalMesh;
 pub use options::{MeshOptions, StoredPeaks};
 pub use plan::{Duty, NodeId, Plan, PlannedLab, PlannedNode};
+pub use ports::PortReservation;
 pub use prefill::prefill_own_lab;
 pub use process::follow_launcher;
 pub use throttle::{Pinned, Stop, Stopper, Throttle, cpu_time};

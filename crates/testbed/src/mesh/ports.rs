@@ -17,6 +17,22 @@ pub struct Ports {
     _claims: Vec<UdpSocket>,
 }
 
+/// Free ports that are kept for launchers which will be given `--base-port`, as those of a mesh on
+/// several machines must be. It binds the UDP port of each block's second number.
+#[derive(Debug)]
+pub struct PortReservation {
+    pub base: u16,
+    _claims: Vec<UdpSocket>,
+}
+
+impl PortReservation {
+    pub fn new(count: u16) -> Result<PortReservation, LaunchError> {
+        let ports = Ports::find(None, count)?;
+        let claims = bind_blocks(ports.base + 1, count).ok_or(LaunchError::PortBusy(ports.base))?;
+        Ok(PortReservation { base: ports.base, _claims: claims })
+    }
+}
+
 impl Ports {
     pub fn exactly(base: u16, offsets: Range<u16>) -> Result<Ports, LaunchError> {
         let (first, count) = (base.saturating_add(offsets.start), offsets.end - offsets.start);
@@ -44,14 +60,16 @@ impl Ports {
         };
         let mut found = order.into_iter().chain(&bases);
         found
-            .find_map(|&base| Ports::claim(base, count)?.vacant(count).ok())
+            .find_map(|&base| {
+                let ports = Ports::claim(base, count)?.vacant(count).ok()?;
+                let is_reserved = bind_blocks(base + 1, count).is_none();
+                (!is_reserved).then_some(ports)
+            })
             .ok_or(LaunchError::NoPorts(count))
     }
 
     fn claim(base: u16, count: u16) -> Option<Ports> {
-        let blocks = (base..base.checked_add(count)?).step_by(BLOCK.into());
-        let claims = blocks.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok());
-        Some(Ports { base, _claims: claims.collect::<Option<_>>()? })
+        Some(Ports { base, _claims: bind_blocks(base, count)? })
     }
 
     fn vacant(self, count: u16) -> Result<Ports, LaunchError> {
@@ -61,6 +79,12 @@ impl Ports {
             None => Ok(self),
         }
     }
+}
+
+/// One UDP port for each block, from `first` on.
+fn bind_blocks(first: u16, count: u16) -> Option<Vec<UdpSocket>> {
+    let blocks = (first..first.checked_add(count)?).step_by(BLOCK.into());
+    blocks.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()).collect()
 }
 
 /// The longer run of ports beside those that the kernel gives to `outgoing` connections, one of which
