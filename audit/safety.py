@@ -25,8 +25,9 @@ class History:
         self.lookups = [lookup for lookup in self["lookup"] if lookup["status"] == 200]
         self.acks = [deposit for deposit in self["deposit"] if deposit["status"] in (200, 201)]
         self.first_sent = {upload["name"]: upload["at"] for upload in reversed(self["upload"])}
-        self.retired = {(each["lab"], each["deposit"]): each["at"] for each in self["retirement"]}
+        self.retired = {(each["lab"], each["deposit"]): each["at"] for each in reversed(self["retirement"])}
         self.withdrawn = {(each["lab"], each["deposit"]) for each in self["withdrawal"]}
+        self.gone = {each["lab"]: each["at"] for each in reversed(self["departure"])}
         self.claims = [(ack["lab"], ack["body"]["deposit"], ack["name"], ack["got"]) for ack in self.acks]
         self.claims += [(listing["lab"], each["deposit"], each["name"], listing["got"])
                         for listing in self["listing"] if listing["status"] == 200
@@ -51,7 +52,7 @@ def numbers(history):
 
 def saved(history):
     finals = [listing for listing in history["listing"] if listing["final"]]
-    for lab in set(history.members) - {listing["lab"] for listing in finals}:
+    for lab in set(history.members) - {listing["lab"] for listing in finals} - set(history.gone):
         yield "S1", None, f"{lab} was never listed at the end"
     for listing in finals:
         lab, at = listing["lab"], listing["got"]
@@ -91,7 +92,9 @@ def coverage(history):
         body, at, who = search["body"], search["began"], f"{search['gateway']} {search['name']}"
         covered, missing = body["coverage"]["covered"], body["coverage"]["missing"]
         is_stale = body["coverage"].get("stale_members", False)
-        if sorted([*covered, *missing]) != history.members or not REASONS.issuperset(missing.values()):
+        members = [lab for lab in history.members
+                   if lab in covered or lab in missing or history.gone.get(lab, 1e99) > search["got"]]
+        if sorted([*covered, *missing]) != members or not REASONS.issuperset(missing.values()):
             yield "E2", at, f"{who}: the coverage is {body['coverage']}"
         if body["status"] != ("partial" if missing or is_stale else "complete"):
             yield "E3", at, f"{who}: {body['status']} with {body['coverage']}"
