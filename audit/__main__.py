@@ -1,6 +1,7 @@
 """python3 -m audit: see audit/README.md."""
 
 import argparse
+import fcntl
 import json
 import sys
 import time
@@ -20,6 +21,8 @@ SCENES = ["lost_reply", "mass_pause", "starvation", "long_texts", "revocation",
           "unasked_pause", "blind_gateways"]
 # A new deposit is owed to searches after 10 s.
 SETTLE_SECONDS = 11
+# Judging labs of more spectra takes so much memory that runs side by side take turns.
+LARGE_BULK = 500000
 
 
 def start(options, flags):
@@ -66,7 +69,10 @@ def run(options):
             scenes.membership()
     finally:
         mesh.stop()
-    return report([options.record])
+    with open(options.dir.parent / "judging.lock", "w") as lock:
+        if options.bulk > LARGE_BULK:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        return report([options.record])
 
 
 def machine(options):

@@ -1,5 +1,10 @@
 """What the administrator removes: tokens, members of groups, labs and their nodes."""
 
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
 from .stage import GROUP, LAB, LABS, case
 
 
@@ -72,6 +77,40 @@ def token_revoked_while_the_gateways_disks_are_full(stage):
     stage.watch(10)
     stage.start(*others)
     stage.watch(3)
+
+
+@case()
+def token_among_thousands_of_revocations(stage):
+    """Only one gateway has them, and the other must get them all through the restored directory."""
+    backup, (_, *others) = stage.back_up(), stage.gateways
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda _: stage.mesh.command("admin", "add-researcher", "bo"), range(4000)))
+    revoke_token(stage)
+    stage.watch(11)
+    stage.put_back(None, *others)
+    stage.restore(backup)
+    stage.watch(10)
+    stage.start(*others)
+    stage.watch(5)
+
+
+@case()
+def token_whose_record_is_damaged_at_every_gateway(stage):
+    """The directory still has it, so the gateways must mend their copies in time for a later restore."""
+    backup = stage.back_up()
+    revoke_token(stage)
+    stage.watch(11)
+    stage.kill(*stage.gateways)
+    for path in (path for name in stage.gateways for path in Path(stage.mesh.nodes[name]["data_dir"]).iterdir()):
+        data = bytearray(path.read_bytes() or b"?")
+        data[len(data) // 2] ^= 1
+        path.write_bytes(data)
+    stage.start(*stage.gateways)
+    stage.watch(10)
+    stage.kill(*stage.gateways)
+    stage.restore(backup)
+    stage.start(*stage.gateways)
+    stage.watch(10)
 
 
 @case()
@@ -208,6 +247,32 @@ def lab_revoked_behind_blind_gateways(stage):
         stage.start(*stage.aggregators)
         stage.watch(10)
     stage.watch(10)
+
+
+@case()
+def lab_revoked_again_after_the_directory_forgot_it(stage):
+    """The lab joins after the backup, and nobody remembers its revocation."""
+    folder, binary, backup = stage.mesh.folder, stage.mesh.binary, stage.back_up()
+    with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as two:
+        registrar, address = (f"127.0.0.1:{each.getsockname()[1]}" for each in (one, two))
+    processes = [stage.mesh.spawn([binary, "admin", "serve", "--listen", registrar, "--mesh", folder / "mesh"], "registrar")]
+    try:
+        stage.watch(1)
+        stage.record.note("renumbering")  # The members change too.
+        stage.admin("invite", "newcomer", "--registrar", registrar, "-o", str(folder / "invitation"))
+        subprocess.run([binary, "join", folder / "invitation", "--dir", folder / "newcomer", "--listen", address, "--no-start"],
+                       capture_output=True, check=True)
+        with stage.blind(*stage.mesh.named("lab")):
+            stage.admin("revoke-lab", "newcomer")
+            stage.forget_outside_the_lab(backup)
+            stage.admin("revoke-lab", "newcomer")
+        processes.append(stage.mesh.spawn([binary, "node", "--config", folder / "newcomer" / "node.toml"], "newcomer"))
+        stage.watch()
+        coverage = stage.search("client", [])["body"]["coverage"]
+        stage.expect("R4", "the members", sorted([*coverage["covered"], *coverage["missing"]]), LABS)
+    finally:
+        for process in processes:
+            process.kill()
 
 
 @case(idle=[LAB])
