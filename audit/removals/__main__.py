@@ -19,10 +19,10 @@ from .stage import CASES, LAB, LABS, Stage
 
 
 def play(options, name):
-    (steps, nodes, idle), folder = CASES[name], options.dir.resolve() / name
+    (steps, nodes, idle, flags), folder = CASES[name], options.dir.resolve() / name
     folder.mkdir(parents=True)
     mesh = Mesh(options.binary.resolve(), folder, ["--labs", str(len(LABS)), "--researchers", "8", "--network-faults",
-                                                   "--lab-replicas", str(nodes), "--wan", options.wan])
+                                                   "--lab-replicas", str(nodes), "--wan", options.wan, *flags])
     notes = record.Record(folder / "record.jsonl")
     try:
         load = Load(mesh, notes, options.seed, LABS)

@@ -1,5 +1,6 @@
 """What a curator removes: deposits, the lab itself, and researchers."""
 
+import itertools
 import shutil
 
 from .stage import LAB, case
@@ -243,6 +244,56 @@ def number_given_again_while_a_node_remembers_the_old_one(stage):
     stage.restart(*stage.replicas)
     stage.watch()
     stage.served(name)
+
+
+def give_numbers_again(stage, cut):
+    """Leaves and gateways keep running, and know the bins and ceilings of five deposits that are then forgotten."""
+    disks, backup = [stage.back_up(node) for node in stage.nodes], stage.back_up()
+    for _ in range(5):
+        stage.deposit()
+    stage.watch(5)
+    stage.record.note("renumbering")
+    with cut:
+        for disk, node in zip(disks, stage.nodes):
+            stage.put_back(disk, node)
+        stage.restore(backup)
+        stage.start(*stage.nodes)
+        names = []
+        for more in (2, 3, 2):  # Fewer than were forgotten, as many, and more.
+            for _ in range(more):
+                names.append(f"{stage.seed}.{LAB}.secret{len(names)}.again.bulk40")
+                is_saved = stage.within(20, lambda: stage.load.deposit(LAB, names[-1]) in (200, 201))
+                stage.expect("R8", f"{names[-1]} is saved", is_saved, True)
+            stage.watch(10)
+            for gateway, name in itertools.product(stage.gateways, names):
+                answer = stage.load.search(gateway, "sweep.again", [name], stage.record.now())["body"]
+                is_lacking = LAB in answer["coverage"]["covered"] and not answer["results"][0]["hits"]
+                stage.expect("F1", f"{gateway} covers the lab without {name}: {answer['coverage']}", is_lacking, False)
+    stage.secrets += names
+    for name in names:
+        stage.served(name)
+
+
+@case(idle=[LAB], flags=["--set", "leaf.ceilings_from=0"])
+def numbers_given_again_under_running_leaves(stage):
+    give_numbers_again(stage, stage.blind())
+
+
+@case(nodes=2, idle=[LAB], flags=["--set", "leaf.ceilings_from=0"])
+def numbers_given_again_under_running_leaves_and_a_blind_gateway(stage):
+    give_numbers_again(stage, stage.blind(stage.gateways[0]))
+
+
+@case(idle=[LAB])
+def numbers_given_again_while_the_leaves_are_cut_off(stage):
+    """They cannot hear of the new deposits, and must not rule the lab out by the forgotten ones."""
+    give_numbers_again(stage, stage.faults.cut((stage.nodes, stage.aggregators), (stage.aggregators, stage.nodes)))
+
+
+@case(idle=[LAB])
+def numbers_given_again_while_leaves_and_a_gateway_are_cut_off(stage):
+    near, far = [*stage.nodes, *stage.replicas], [*stage.aggregators, stage.gateways[0]]
+    give_numbers_again(stage, stage.faults.cut((near, far), (far, near)))
 
 
 @case(nodes=3, idle=[LAB])

@@ -22,10 +22,10 @@ CALM = 5
 CASES = {}
 
 
-def case(nodes=1, idle=()):
+def case(nodes=1, idle=(), flags=()):
     """`nodes` in each lab. The `idle` labs take no deposits of the load, as when one will leave or lose its only disk."""
     def register(play):
-        CASES[play.__name__] = (play, nodes, idle)
+        CASES[play.__name__] = (play, nodes, idle, flags)
     return register
 
 
