@@ -15,6 +15,7 @@ is stopped just as it writes answers late. Two runs [built to hit that instant](
 
 That was version 0.1, as is all that follows up to [the audit of version 0.2](#version-02). That one added policies, withdrawals, restored
 backups and slow labs. It made one more finding, which is fixed, and its repeat on the final code gave no violation.
+[The audit of removals](#removals) came later and made four more findings, of which one was a silently incomplete answer.
 
 ## Findings
 
@@ -268,3 +269,47 @@ Each was read for whether it is as strict as before.
 | The seeded simulation gained retirements | Stricter checks, but 9% fewer faults and batches in each schedule. **Restored** with 22 steps for 20 |
 | The client's retry was compared by ids alone | **Loosened, and restored:** its spectra must be equal |
 | Three warnings about a hostile lab were reworded | As strict |
+
+## Removals
+
+Faults that brought removed things back were found at 76c8faa, though the audit above had passed. It restored the directory, but never together
+with a lab's disk or a node that had missed something, and it had no lab leave. After [the rule for removals](../docs/design/removals.md) was written
+and built, someone who wrote none of that code listed its promises from the documents, as [R1 to R8](../audit/promises.md#removed), and wrote
+54 cases for them. Each plays on its own mesh of three labs under load, on a machine of 8 cores.
+
+| Code | What ran | Outcome |
+|---|---|---|
+| 76c8faa | The first 50 cases | 33 fail. Each of R1 to R8 is broken in at least one, so each check can fail |
+| b4a154b | Seeds 1, 11 (without `starvation`), 31, 41, 43, 44 and 48: 244 faults and 211,433 spectra | No violation |
+| b4a154b | The two random cases, with three seeds | No violation |
+| b6aa59b | The 54 cases | **Three fail: findings 11 and 13** |
+| b6aa59b | Seeds 1 to 4: 393 faults and 143,314 spectra, beside six meshes of those cases | **Seed 4: finding 14** |
+| b6aa59b | Six removals made under 76c8faa, an upgrade, and a restore of that release's backup | All six stayed |
+
+11. **A retirement was lost with a restore** (seen at b4a154b). The administrator retired a deposit while its lab was down, and both gateways obeyed.
+    After a restore the deposit was in `complete` answers again. The guide said that `retire` need not be repeated, but only the lab gave retirements
+    back. The case is `retirement_while_the_lab_is_down`.
+12. **A repeated withdrawal can take another deposit** (seen at b6aa59b, by hand). A curator names a deposit by its number, against the first part of the rule.
+    After a lab and the directory had both gone back, repeating `withdraw 1 --yes` gave 404. Once a new deposit had got number 1, it withdrew that one.
+13. **Complete answers lacked acknowledged deposits** (seen at b6aa59b). A lab and the directory both went back by five deposits. The lab then took
+    new ones while it was cut off from its leaves. Answers covered it at the new count, without their hits, until the count passed the old one.
+    The author of `chaos` had suspected from the code that a leaf keeps the bins of the forgotten deposits. Two cases without that cut passed, and so
+    would have cleared the suspicion wrongly. The cases are `numbers_given_again_while_the_leaves_are_cut_off` and the one after it.
+14. **Two long answers ended late in a surge** (seen at b6aa59b). Of 135 answers of some megabytes, two ended 69 and 2 ms after their deadline. Their first
+    bytes came with 84 and 78 ms left, and the rest took 152 and 80 ms. Ten meshes shared 8 cores, which is more than this seed had borne before. The record
+    cannot tell a starved gateway from a starved reader. The first is the gap of finding 7. The run was not repeated.
+
+The audit was wrong twice, and neither mistake hid a fault. It dated a withdrawal from its last try and not its first, so it called an answer wrong that obeyed a
+try which had got 503. And it expected the load's tokens to work at a directory that had begun again on empty disks. Those cases now issue new tokens, and excuse 401 only
+until 10 s after that. The random cases pass on 76c8faa too, so they have yet to show that they find anything.
+
+### Tests that changed with the removals
+
+| Test | Verdict |
+|---|---|
+| `a_gateway_that_remembers_nothing_waits_for_a_lab_that_is_down` also starts the lab's other node, on an empty disk | The old one was wrong. It required a node of two that had been down to confirm alone, and such a node cannot know that it missed no withdrawal. As strict: no answer may be stale, and one disk must still bring back all three deposits. The lab is now missing for longer, as the documents say |
+| `a_lab_that_missed_the_directorys_last_words_hears_them_from_a_gateway` | The old one was wrong: it required a gateway's word to retire a deposit for good. Stricter: the answer must list the retirement, and the lab must not |
+| Two tests of the directory read revocations in their new form | Stricter: they compare the whole list, and not one kind |
+| `chaos` spoils labs' disks during restores again | Stricter. Its floors, limits and seeds are the same. Its one new excuse is for a lone node that loses its ledger during a restore, which the old one never met. It did not find 13 |
+| The checker lets a departed lab be in neither list | As strict for every other lab, and for that one before it departs. `complete` with a missing lab still fails |
+| Tests of budgets wait until midnight is past, and tests with several launchers reserve their ports | As strict. Budgets do start again at midnight |
