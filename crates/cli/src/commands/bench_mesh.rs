@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use testbed::bench_mesh::{self, Report, RunSettings, Workload};
-use testbed::mesh::{LocalMesh, Mesh, MeshOptions};
+use testbed::mesh::{Cores, LocalMesh, Mesh, MeshOptions};
 
 use super::up::stop_signal;
 
@@ -27,12 +27,15 @@ pub struct Arguments {
     /// The length of each trial of --find-max. The rate found is then proved for --seconds.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     step_seconds: u64,
+    /// Stop as soon as 99% good is out of reach.
+    #[arg(long, conflicts_with = "share")]
+    give_up_early: bool,
     /// Keep the mesh in this folder, or resume the one that is there. [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
     /// Use the mesh that `up` runs in this folder, as it is. Only this benchmark may have made
     /// deposits to it.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "MeshOptions"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "MeshOptions", "load_cores"])]
     mesh: Option<PathBuf>,
     /// Start at this Unix time. All machines of a mesh need the same.
     #[arg(long, value_name = "SECONDS", requires = "mesh")]
@@ -59,6 +62,7 @@ pub struct MergeArguments {
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     prepare_for(&arguments.workload, &mut arguments.options);
     let scratch = tempfile::Builder::new().prefix("spectramesh-bench-").tempdir()?;
+    let load_cores = arguments.workload.load_cores.map(Cores::set_aside).transpose()?;
     let threads = std::thread::available_parallelism()?.get().min(4);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
@@ -68,6 +72,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         let dir = arguments.dir.as_deref().unwrap_or(scratch.path());
         let mut mesh = Mesh::start(dir, &arguments.options, &std::env::current_exe()?).await?;
+        load_cores.inspect(|cores| cores.hold(std::process::id()));
         let outcome = if arguments.find_max {
             let report =
                 bench_mesh::find_max(&mut mesh, &arguments.workload, arguments.step_seconds);
@@ -108,7 +113,7 @@ async fn measure(mesh: &LocalMesh, arguments: &Arguments) -> anyhow::Result<Exit
         (None, None) => 1,
     };
     let start_at = arguments.start_at.map(|start| UNIX_EPOCH + Duration::from_secs(start));
-    let settings = RunSettings { query_stream, start_at, give_up_early: false };
+    let settings = RunSettings { query_stream, start_at, give_up_early: arguments.give_up_early };
     let share = bench_mesh::run(mesh, &arguments.workload, settings).await?;
     let Some(path) = &arguments.share else {
         return print(&Report::new(vec![share])?, arguments.json);

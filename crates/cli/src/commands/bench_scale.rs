@@ -7,7 +7,7 @@ use anyhow::{bail, ensure};
 use clap::Arg;
 use testbed::bench_mesh::Workload;
 use testbed::bench_mesh::scale::{self, ScaleOptions, ScaleReport};
-use testbed::mesh::MeshOptions;
+use testbed::mesh::{Cores, MeshOptions};
 
 use super::bench_mesh::prepare_for;
 use super::up::stop_signal;
@@ -93,13 +93,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // Labs then fill themselves, so that a slow machine's other nodes and its load need not wait.
     options.set.insert(0, "lab.index_in_memory=true".to_owned());
 
+    let load_cores = workload.load_cores.map(Cores::set_aside).transpose()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let binary = std::env::current_exe()?;
     runtime.block_on(async {
         let stop = stop_signal()?;
         tokio::select! {
-            outcome = scale::run(&dir, &options, (&scale, &workload), &binary) => outcome?,
+            outcome = scale::run(&dir, &options, (&scale, &workload), &binary, load_cores) => outcome?,
             () = stop => bail!("the benchmark was stopped"),
         }
         Ok(ExitCode::SUCCESS)

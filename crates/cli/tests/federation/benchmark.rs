@@ -43,6 +43,19 @@ async fn a_lab_whose_link_carries_next_to_nothing_is_missed_and_counted_apart() 
     assert!(slow < 0.7 && (3.0 * all - slow - 2.0 * others).abs() < 1e-9, "{figures}");
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_load_on_its_own_core_repeats_its_batches_and_slows_a_leaf() {
+    let bench = format!(
+        "bench mesh --labs 3 --spectra-per-lab 5000 --researchers 20 --wan lan {LOAD} \
+         --load-cores 1 --distinct-batches 20 --slow-node leaf-0-0 --slow-cpu 0.5"
+    );
+    let (success, figures) = figures(&mut spectramesh(&bench)).await;
+    assert!(success && figures["offered_batches"] == 40, "{figures}");
+    assert_eq!(figures["cores"], testbed::mesh::Cores::ours().count() - 1);
+    assert!(figures["slow_node"]["cores_needed"].as_f64().unwrap() > 0.0, "{figures}");
+}
+
 #[tokio::test]
 async fn a_mesh_that_holds_other_spectra_than_it_should_is_found_wrong() {
     let dir = tempfile::tempdir().unwrap();

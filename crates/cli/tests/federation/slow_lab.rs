@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use api::{SearchRequest, Status};
-use testbed::mesh::{MeshOptions, Stopper, Throttle};
+use testbed::mesh::{Cores, MeshOptions, Stopper, Throttle};
 
 use crate::fixture::{Federation, TIMEOUT, eventually, request, spectrum};
 
@@ -31,7 +31,7 @@ async fn a_lab_that_is_short_of_cpu_sheds_batches_and_tells_its_operator() {
     answer_with(None).await;
 
     let pid = federation.mesh.pids_of(0).next().unwrap();
-    let throttle = Throttle::start(&Stopper::default(), &[(pid, 0.005)]);
+    let throttle = Throttle::start(&Stopper::default(), &Cores::ours(), &[(pid, 0.005)]);
     let researcher = async |_| {
         loop {
             let _ = federation.search(&batch).await;

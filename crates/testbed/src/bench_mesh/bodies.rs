@@ -1,4 +1,6 @@
-//! Request bodies, made cheaply and ahead of time, because the load shares its cores with the mesh.
+//! Request bodies, made cheaply and ahead of time, because the load may share its cores with the mesh.
+
+use std::collections::{HashMap, HashSet};
 
 use api::{MAX_BATCH_SPECTRA, QuerySpectrum, SearchRequest};
 use bytes::Bytes;
@@ -105,6 +107,7 @@ fn write_decimal<const DECIMALS: usize>(json: &mut Vec<u8>, number: f64) {
 }
 
 /// The bodies of a run's batches, in order. As many as fit in memory are made before it starts.
+/// If batches repeat, all are.
 pub struct Supply {
     ready: mpsc::Receiver<(Batch, Bytes)>,
 }
@@ -113,15 +116,25 @@ impl Supply {
     pub fn start(requests: Requests, batches: Vec<Batch>, memory: usize, threads: usize) -> Supply {
         let bytes: usize = batches.iter().map(|batch| batch.spectra * BYTES_PER_SPECTRUM).sum();
         let room = (batches.len() as f64 * memory as f64 / bytes.max(1) as f64) as usize;
-        let (sender, ready) = mpsc::channel(room.min(batches.len()).max(1));
+        let mut numbers = HashSet::new();
+        let is_new: Vec<bool> = batches.iter().map(|batch| numbers.insert(batch.number)).collect();
+        let repeats = numbers.len() < batches.len();
+        let room = if repeats { batches.len() } else { room.min(batches.len()) };
+        let (sender, ready) = mpsc::channel(room.max(1));
         tokio::spawn(async move {
-            let make = |batch| {
+            let make = |(batch, is_new): (Batch, bool)| {
                 let requests = requests.clone();
-                tokio::task::spawn_blocking(move || (batch, requests.body(&batch)))
+                tokio::task::spawn_blocking(move || (batch, is_new.then(|| requests.body(&batch))))
             };
-            let mut bodies = futures::stream::iter(batches).map(make).buffered(threads);
-            while let Some(Ok(body)) = bodies.next().await {
-                if sender.send(body).await.is_err() {
+            let batches = futures::stream::iter(batches.into_iter().zip(is_new));
+            let mut bodies = batches.map(make).buffered(threads);
+            let mut earlier = HashMap::<u64, Bytes>::new();
+            while let Some(Ok((batch, body))) = bodies.next().await {
+                let body = body.unwrap_or_else(|| earlier[&batch.number].clone());
+                if repeats {
+                    earlier.insert(batch.number, body.clone());
+                }
+                if sender.send((batch, body)).await.is_err() {
                     return;
                 }
             }

@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use super::coverage::SlowLabs;
 use super::sample::Exactness;
+use super::slow_labs::SlowUsage;
 use super::tally::{BatchTally, add_all};
 use super::usage::{Counters, DutyUsage, Gauge, LOAD, MachineUsage};
 use super::{Share, Workload};
@@ -35,6 +36,8 @@ pub struct Report {
     pub coverage_share_by_second: Vec<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slow_labs: Option<SlowLabs>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slow_node: Option<SlowUsage>,
     pub machine_busy: Vec<f64>,
     pub machine_stolen: Vec<f64>,
     pub machine_received_mbit_per_s: Vec<f64>,
@@ -223,6 +226,7 @@ impl Report {
             refused_share_by_second: by_second(&all.batches.refused),
             coverage_share_by_second: all.batches.coverage.share_by_second(),
             slow_labs: all.batches.coverage.apart(all.slow_usage),
+            slow_node: workload.slowdown.slow_node.as_ref().map(|_| all.slow_usage),
             machine_busy: by_machine(|usage| usage.busy),
             machine_stolen: by_machine(|usage| usage.stolen),
             machine_received_mbit_per_s: by_machine(|usage| usage.mbit_per_s[0]),

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::report::{Batches, GOOD_SHARE_NEEDED, Report};
+use super::slow_labs::SlowUsage;
 use super::usage::DutyUsage;
 
 impl fmt::Display for Batches {
@@ -30,6 +31,9 @@ impl fmt::Display for Report {
         )?;
         writeln!(f, "{}", self.batches)?;
         self.slow_labs.iter().try_for_each(|slow| writeln!(f, "{slow}"))?;
+        if let Some(SlowUsage { cores_needed, cores_used, .. }) = self.slow_node {
+            writeln!(f, "the slow node needed {cores_needed:.2} cores and used {cores_used:.2}")?;
+        }
         if let Some(greedy) = &self.greedy {
             writeln!(f, "the greedy researcher, {greedy}")?;
         }

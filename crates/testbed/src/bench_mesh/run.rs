@@ -27,7 +27,7 @@ use super::workload::Batch;
 use super::{Clock, Workload};
 use crate::checker::{Freshness, Promise, Violation};
 use crate::http::Http;
-use crate::mesh::{Duty, LIVE_DEPOSIT_SPECTRA, LocalMesh, MeshOptions, Stopper};
+use crate::mesh::{Cores, Duty, LIVE_DEPOSIT_SPECTRA, LocalMesh, MeshOptions, Pinned, Stopper};
 
 /// Time to read every node's counters just before an agreed start.
 const LEAD_TIME: Duration = Duration::from_secs(1);
@@ -35,8 +35,9 @@ const LEAD_TIME: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// The same for a step, which must keep to the clock.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
-/// Machines that run steps are full of labs, and have little memory for request bodies.
-const STEP_MEMORY: usize = 200 << 20;
+/// For request bodies. Machines that run steps are full of labs, and a load that has cores of its
+/// own takes nothing from the nodes by making them as it goes.
+const LITTLE_MEMORY: usize = 200 << 20;
 
 /// Makes a run one of several that follow one another by the clock. It starts late if it must, and
 /// goes on without the labs that are not ready.
@@ -63,6 +64,7 @@ pub struct Share {
     pub options: MeshOptions,
     pub workload: Workload,
     pub query_stream: u64,
+    /// Those that the nodes may run on.
     pub(super) cores: usize,
     /// For how long the load ran, warm-up included.
     pub(super) seconds: f64,
@@ -99,6 +101,9 @@ pub async fn run(
     settings: RunSettings,
 ) -> anyhow::Result<Share> {
     let mut share = run_unchecked(mesh, workload, settings, None).await?;
+    // The nodes are idle now, so the check may use their cores.
+    let ours = Cores::ours();
+    let _everywhere = Pinned::to(std::process::id(), &ours.and(&mesh.cores()), &ours);
     let requests = Requests::new(&mesh.plan, workload, settings.query_stream);
     let (plan, runs) = (mesh.plan.clone(), [(requests, std::mem::take(&mut share.sample))]);
     let exactness =
@@ -135,12 +140,14 @@ pub(super) async fn run_unchecked(
     let give_up_after = if settings.give_up_early { one_percent } else { u64::MAX };
 
     let (is_step, ranges) = (step.is_some(), step.and_then(|step| step.ranges));
-    let (timeout, memory) =
-        if is_step { (STEP_TIMEOUT, STEP_MEMORY) } else { (TIMEOUT, usize::MAX) };
+    let timeout = if is_step { STEP_TIMEOUT } else { TIMEOUT };
     let requests = Requests::new(plan, workload, settings.query_stream);
-    let cores = std::thread::available_parallelism()?.get();
+    let (cores, ours) = (mesh.cores(), Cores::ours());
+    let is_apart = ours.is_apart_from(&cores);
+    let memory = if is_step || is_apart { LITTLE_MEMORY } else { usize::MAX };
     let memory = memory.min(available_memory() / 8);
-    let supply = Supply::start(requests.clone(), batches, memory, cores.div_ceil(2));
+    let threads = if is_apart { ours.count() } else { ours.count().div_ceil(2) };
+    let supply = Supply::start(requests.clone(), batches, memory, threads);
     let sample = Sample::new(sample_size, requests, ranges);
     let researchers = Researchers::new(mesh, workload, &schedule, sample);
     let http = Http::default();
@@ -161,14 +168,14 @@ pub(super) async fn run_unchecked(
     let (mut slow_usage, mut slowed) = (SlowUsage::default(), Ok(()));
     let searching = async {
         let (stopper, stalls) = (&Stopper::default(), &schedule.stalls[..]);
-        let (mut cpu_before, mut killed) = (CpuReading::take(mesh), Vec::new());
+        let (mut cpu_before, mut killed) = (CpuReading::take(mesh, &cores), Vec::new());
         let beside_the_load = async {
             let slowing = async {
                 slowed = slow_labs(mesh, workload, (stopper, stalls), clock, &mut slow_usage).await;
             };
             tokio::join!(stall_labs(mesh, stopper, stalls, clock), slowing, async {
                 clock.sleep_until(workload.measured().start).await;
-                cpu_before = CpuReading::take(mesh);
+                cpu_before = CpuReading::take(mesh, &cores);
                 if let Some(second) = workload.kill_at {
                     let time = workload.measured().start + Duration::from_secs(second);
                     killed = kill_at(mesh, clock, time).await;
@@ -181,7 +188,8 @@ pub(super) async fn run_unchecked(
             never = beside_the_load => never,
             observations = tokio::spawn(researchers.run(supply, clock, give_up_after)) => observations,
         };
-        let ran = (observations, clock.now(), CpuReading::take(mesh).since(&cpu_before), killed);
+        let ran =
+            (observations, clock.now(), CpuReading::take(mesh, &cores).since(&cpu_before), killed);
         end_run.send_replace(true);
         (ran, read_gauges(mesh, timeout).await)
     };
@@ -204,7 +212,7 @@ pub(super) async fn run_unchecked(
         options: options.clone(),
         workload: workload.clone(),
         query_stream: settings.query_stream,
-        cores,
+        cores: cores.count(),
         seconds: ran_for.min(workload.measured().end).as_secs_f64(),
         scheduled_batches: schedule.batches.iter().filter(is_measured).count() as u64,
         batches: observations.batches,

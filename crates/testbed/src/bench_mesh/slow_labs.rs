@@ -26,6 +26,9 @@ pub struct Slowdown {
     /// The slow labs are this share of all, drawn at random.
     #[arg(long, value_name = "SHARE", group = "chosen")]
     pub slow_lab_share: Option<f64>,
+    /// This node is slow in place of any labs, as in `leaf-0-1` or `regional-2-0`.
+    #[arg(long, value_name = "NAME", group = "chosen")]
+    pub slow_node: Option<String>,
     /// The slow labs of a machine are held to this many cores, which they share.
     #[arg(long, value_name = "CORES", requires = "chosen", conflicts_with = "slow_cpu")]
     pub slow_cores: Option<usize>,
@@ -89,6 +92,9 @@ impl Slowdown {
             shares.iter().chain([&self.slow_lab_share]).flatten().all(|&s| s > 0.0 && s <= 1.0),
             "--slow-lab-share, --slow-cpu and --slow-link must be over 0 and at most 1"
         );
+        if let Some(name) = &self.slow_node {
+            ensure!(plan.nodes.iter().any(|node| node.name == *name), "there is no node {name}");
+        }
         ensure!(warm_up > 0 || shares == [None; 2], "--slow-cpu and --slow-link need a --warm-up");
         ensure!(
             self.slow_link.is_none() || plan.options.network_faults,
@@ -98,7 +104,7 @@ impl Slowdown {
     }
 }
 
-/// A slow lab's process on this machine.
+/// A slow node's process on this machine.
 struct SlowNode<'a> {
     name: &'a str,
     pid: u32,
@@ -132,11 +138,13 @@ pub async fn slow_labs(
     let during = second(slowdown.slow_from)..slowdown.slow_until.map_or(measured.end, second);
     clock.sleep_until(during.start).await;
     let cpu_before: f64 = cpu_seconds(&nodes).into_iter().flatten().sum();
-    let pin = |cores| Vec::from_iter(nodes.iter().map(|node| Pinned::to(node.pid, cores, 0)));
-    let _pins = slowdown.slow_cores.map(pin);
+    let home = mesh.cores();
+    let _pins = slowdown.slow_cores.map(|count| {
+        Vec::from_iter(nodes.iter().map(|node| Pinned::to(node.pid, &home.some(count, 0), &home)))
+    });
     let _throttle = slowdown.slow_cpu.map(|share| {
         let shares = nodes.iter().zip(&cores).map(|(node, cores)| (node.pid, share * cores));
-        Throttle::start(stopper, &Vec::from_iter(shares))
+        Throttle::start(stopper, &home, &Vec::from_iter(shares))
     });
     let mean_mbit_per_s = usage.mbit_per_s_needed / nodes.len() as f64;
     let slow_links = |share: f64| SlowLinks::start(mesh, &nodes, share * mean_mbit_per_s);
@@ -162,7 +170,9 @@ fn local_nodes<'a>(
         let running = warm_up.saturating_sub(stalled);
         nodes.map(move |node| SlowNode { name: &node.name, pid: node.pid, running })
     };
-    slowdown.labs(&mesh.plan).into_iter().flat_map(nodes_of).collect()
+    let named = slowdown.slow_node.as_ref().and_then(|name| mesh.node(name));
+    let named = named.map(|node| SlowNode { name: &node.name, pid: node.pid, running: warm_up });
+    slowdown.labs(&mesh.plan).into_iter().flat_map(nodes_of).chain(named).collect()
 }
 
 fn cpu_seconds(nodes: &[SlowNode]) -> Vec<Option<f64>> {

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
 use super::tally::add_all;
-use crate::mesh::LocalMesh;
+use crate::mesh::{Cores, LocalMesh};
 
 /// The duty under which the benchmark's own process is listed.
 pub const LOAD: &str = "load";
@@ -40,13 +40,32 @@ pub struct CpuReading {
     network_bytes: [u64; 2],
 }
 
+#[derive(Default)]
 struct MachineTicks {
     busy: u64,
     stolen: u64,
     all: u64,
 }
 
-/// Shares of a machine's time.
+impl MachineTicks {
+    /// Adds up the rows that `/proc/stat` has for these cores.
+    fn of(cores: &Cores, stat: &str) -> MachineTicks {
+        let rows = stat.lines().filter_map(|row| row.strip_prefix("cpu")?.split_once(' '));
+        let mut sum = MachineTicks::default();
+        for (_, row) in rows.filter(|(core, _)| core.parse().is_ok_and(|core| cores.contains(core)))
+        {
+            let ticks: Vec<u64> = row.split_whitespace().take(8).flat_map(str::parse).collect();
+            let (all, idle) =
+                (ticks.iter().sum::<u64>(), ticks.iter().skip(3).take(2).sum::<u64>());
+            sum.all += all;
+            sum.busy += all - idle;
+            sum.stolen += ticks.get(7).unwrap_or(&0);
+        }
+        sum
+    }
+}
+
+/// Shares of the time of the cores that a machine's nodes may run on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct MachineUsage {
     /// With anything at all.
@@ -58,7 +77,7 @@ pub struct MachineUsage {
 }
 
 impl CpuReading {
-    pub fn take(mesh: &LocalMesh) -> CpuReading {
+    pub fn take(mesh: &LocalMesh, cores: &Cores) -> CpuReading {
         let nodes = mesh.nodes().map(|(planned, listed)| (listed.pid, planned.duty.name()));
         let processes = nodes.chain([(std::process::id(), LOAD)]).filter_map(|(pid, duty)| {
             let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
@@ -68,18 +87,11 @@ impl CpuReading {
             Some((pid, (duty, field(14)? + field(15)?, field(24)?)))
         });
         let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        let ticks: Vec<u64> =
-            stat.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
-        let (all, idle) = (ticks.iter().sum::<u64>(), ticks.iter().skip(3).take(2).sum::<u64>());
         CpuReading {
             taken: Instant::now(),
             processes: processes.collect(),
             network_bytes: network_bytes(),
-            machine: MachineTicks {
-                busy: all - idle,
-                stolen: ticks.get(7).copied().unwrap_or(0),
-                all,
-            },
+            machine: MachineTicks::of(cores, &stat),
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a run asks of the mesh, and when. All of it follows from the flags, so that several
 //! machines agree on it without talking, and two commits get the same.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -54,6 +55,13 @@ pub struct Workload {
     /// At this second, kill the directory's leader, a gateway, and an aggregator of each tier.
     #[arg(long, value_name = "SECOND")]
     pub kill_at: Option<u64>,
+    /// Make only so many batches, beforehand, and send them again and again. It is for rates at
+    /// which the load could not make them fast enough.
+    #[arg(long, value_name = "N")]
+    pub distinct_batches: Option<NonZeroUsize>,
+    /// Keep the load on the last N cores, and the nodes on the others.
+    #[arg(long, value_name = "N")]
+    pub load_cores: Option<usize>,
     #[command(flatten)]
     #[serde(default)]
     pub slowdown: Slowdown,
@@ -61,6 +69,7 @@ pub struct Workload {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Batch {
+    /// Batches with one number have the same body.
     pub number: u64,
     pub scheduled: Duration,
     pub researcher: u32,
@@ -121,6 +130,11 @@ impl Workload {
             }
         }
         batches.sort_by_key(|batch| batch.scheduled);
+        let distinct = self.distinct_batches.map_or(batches.len(), usize::from);
+        for later in distinct..batches.len() {
+            let Batch { number, spectra, .. } = batches[later - distinct];
+            batches[later] = Batch { number, spectra, ..batches[later] };
+        }
         batches
     }
 

@@ -19,7 +19,7 @@ use super::ports::Ports;
 use super::prefill::{is_filling, prefill};
 use super::readiness::Readiness;
 use super::setup::Setup;
-use super::{Folder, LaunchError, LocalMesh, MeshOptions, Plan, packing, process};
+use super::{Cores, Folder, LaunchError, LocalMesh, MeshOptions, Plan, packing, process};
 
 const DEFAULT_PORT_ON_MANY_MACHINES: u16 = 7400;
 /// How long a starting mesh may go without progress.
@@ -35,6 +35,8 @@ const SHUTDOWN_GRACE: Duration = Duration::from_secs(5);
 pub struct Mesh {
     local: LocalMesh,
     running: HashMap<String, Child>,
+    /// Those that the launcher had at first. It may have moved since.
+    cores: Cores,
     _ports: Ports,
     _lock: File,
 }
@@ -130,7 +132,13 @@ impl Mesh {
             super::old_logs::remove_file_names(&log).map_err(LaunchError::at(&log))?;
         }
         let local = LocalMesh { folder, plan, file, base_port };
-        Ok(Mesh { local, running: HashMap::new(), _ports: ports, _lock: lock })
+        Ok(Mesh {
+            local,
+            running: HashMap::new(),
+            cores: Cores::ours(),
+            _ports: ports,
+            _lock: lock,
+        })
     }
 
     fn spawn(&mut self, name: &str) -> Result<(), LaunchError> {
@@ -138,9 +146,9 @@ impl Mesh {
         let labs = self.file.nodes.iter().filter(|node| node.lab.is_some()).count();
         let node = self.local.file.nodes.iter_mut().find(|node| node.name == name);
         let node = node.unwrap_or_else(|| panic!("there is no node {name} here"));
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = self.cores.count();
         let niceness = if node.lab.is_some() { process::lab_niceness(labs, cores) } else { 0 };
-        let child = process::spawn(&node.argv, &log, niceness)
+        let child = process::spawn(&node.argv, &log, niceness, &self.cores)
             .map_err(LaunchError::at(node.argv[0].as_ref()))?;
         node.pid = child.id();
         self.running.insert(name.to_owned(), child);

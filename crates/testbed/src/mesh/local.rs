@@ -10,7 +10,7 @@ use net::{Endpoint, NetConfig};
 use rustix::process::Signal;
 
 use super::plan::researcher_name;
-use super::{Folder, LaunchError, Plan, PlannedNode, process};
+use super::{Cores, Folder, LaunchError, Plan, PlannedNode, process};
 use crate::http::Http;
 
 #[derive(Clone, Debug)]
@@ -41,6 +41,11 @@ impl LocalMesh {
 
     pub fn node(&self, name: &str) -> Option<&MeshNode> {
         self.file.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// The cores that this machine's nodes may run on.
+    pub fn cores(&self) -> Cores {
+        Cores::of(self.file.nodes.iter().map(|node| node.pid))
     }
 
     /// The processes of a lab that run on this machine.

@@ -2,6 +2,7 @@
 //! started, and stopped. A launcher only ever starts processes on its own machine.
 
 mod collection;
+mod cores;
 mod error;
 mod folder;
 mod launcher;
@@ -19,6 +20,7 @@ mod setup;
 mod throttle;
 
 pub use collection::{Collection, LIVE_DEPOSIT_SPECTRA};
+pub use cores::{Cores, Pinned};
 pub use error::LaunchError;
 pub use folder::{Folder, Launch};
 pub use launcher::Mesh;
@@ -28,4 +30,4 @@ pub use plan::{Duty, NodeId, Plan, PlannedLab, PlannedNode};
 pub use ports::PortReservation;
 pub use prefill::prefill_own_lab;
 pub use process::follow_launcher;
-pub use throttle::{Pinned, Stop, Stopper, Throttle, cpu_time};
+pub use throttle::{Stop, Stopper, Throttle, cpu_time};

@@ -32,6 +32,7 @@ pub struct MeshOptions {
     /// stands for 45 labs of one size and 3 of another.
     #[arg(long, value_parser = parse_lab_sizes, default_value = "", hide_default_value = true)]
     #[arg(value_name = "SPECTRA", help_heading = "Labs")]
+    #[serde(default)]
     pub lab_sizes: LabSizes,
     /// Keep only this share of every lab's spectra, in a few narrow ranges of precursors, and put all
     /// queries there. A query meets as many candidates as in whole labs, whose sizes the flags still give.

@@ -8,6 +8,8 @@ use std::sync::{LazyLock, mpsc};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
+use super::Cores;
+
 /// Holds the launcher's process id. It is not in a node's `argv`, so a node that someone starts
 /// again by hand is theirs.
 const LAUNCHER: &str = "SPECTRAMESH_LAUNCHER";
@@ -42,14 +44,21 @@ pub(super) fn lab_niceness(labs: usize, cores: usize) -> i32 {
     if labs <= FEW_LABS { 0 } else { (steps as i32).clamp(0, 19) }
 }
 
-pub(super) fn spawn(argv: &[String], log: &Path, niceness: i32) -> io::Result<Child> {
+pub(super) fn spawn(
+    argv: &[String],
+    log: &Path,
+    niceness: i32,
+    cores: &Cores,
+) -> io::Result<Child> {
     // The kernel signals a child when the *thread* that started it ends, so one that never ends
     // starts them all.
-    type Order = (Command, mpsc::SyncSender<io::Result<Child>>);
+    type Order = (Command, Cores, mpsc::SyncSender<io::Result<Child>>);
     static PARENT: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {
         let (orders, queue) = mpsc::sync_channel::<Order>(0);
         std::thread::spawn(move || {
-            for (mut command, reply) in queue {
+            for (mut command, cores, reply) in queue {
+                // A child begins on the cores of this thread.
+                cores.hold_this_thread();
                 let _ = reply.send(command.spawn());
             }
         });
@@ -62,7 +71,7 @@ pub(super) fn spawn(argv: &[String], log: &Path, niceness: i32) -> io::Result<Ch
     command.env(NICENESS, niceness.to_string());
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let (reply, child) = mpsc::sync_channel(1);
-    PARENT.send((command, reply)).expect("the thread never ends");
+    PARENT.send((command, cores.clone(), reply)).expect("the thread never ends");
     child.recv().expect("the thread never ends")
 }
 

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use super::process::signal;
+use super::{Cores, Pinned};
 
 /// How often a throttled process's use of CPU is read.
 const PERIOD: Duration = Duration::from_millis(4);
@@ -63,10 +64,12 @@ struct Account {
 }
 
 impl Throttle {
-    /// Takes each process's id, and the cores that it may use.
-    pub fn start(stopper: &Stopper, shares: &[(u32, f64)]) -> Throttle {
+    /// Takes each process's id, and how many cores it may use. `home` is where they run otherwise.
+    pub fn start(stopper: &Stopper, home: &Cores, shares: &[(u32, f64)]) -> Throttle {
         // On all cores at once, a process would spend a long time's share within one period.
-        let pins = shares.iter().map(|&(pid, cores)| Pinned::to(pid, cores.ceil() as usize, pid));
+        let pins = shares.iter().map(|&(pid, cores)| {
+            Pinned::to(pid, &home.some(cores.ceil() as usize, pid as usize), home)
+        });
         let pins = pins.collect();
         let accounts = shares.iter().map(|&(pid, cores)| {
             let used = cpu_time(pid).as_secs_f64();
@@ -109,50 +112,12 @@ impl Drop for Throttle {
     }
 }
 
-/// All threads of a process are held to some of our cores until this is dropped.
-pub struct Pinned(u32);
-
-impl Pinned {
-    /// Processes with the same `first` share their cores.
-    pub fn to(pid: u32, cores: usize, first: u32) -> Pinned {
-        set_cores(pid, cores.max(1), first as usize);
-        Pinned(pid)
-    }
-}
-
-impl Drop for Pinned {
-    fn drop(&mut self) {
-        set_cores(self.0, usize::MAX, 0);
-    }
-}
-
-#[cfg(target_os = "linux")]
-fn set_cores(pid: u32, count: usize, first: usize) {
-    use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
-    let Ok(ours) = sched_getaffinity(None) else { return };
-    let mut ours: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| ours.is_set(core)).collect();
-    let first = first % ours.len();
-    ours.rotate_left(first);
-    let mut cores = CpuSet::new();
-    ours.into_iter().take(count).for_each(|core| cores.set(core));
-    // The second pass catches the threads that began during the first.
-    for _ in 0..2 {
-        for task in std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
-            let id = task.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
-            let _ = id.map(|id| sched_setaffinity(Some(id), &cores));
-        }
-    }
-}
-
 /// All the CPU time that a process has used; zero if there is no such process.
 #[cfg(target_os = "linux")]
 pub fn cpu_time(pid: u32) -> Duration {
     let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32));
     clock.and_then(nix::time::clock_gettime).map_or(Duration::ZERO, Duration::from)
 }
-
-#[cfg(not(target_os = "linux"))]
-fn set_cores(_: u32, _: usize, _: usize) {}
 
 #[cfg(not(target_os = "linux"))]
 pub fn cpu_time(_: u32) -> Duration {
@@ -174,7 +139,7 @@ mod tests {
             std::thread::sleep(Duration::from_millis(ms));
             (cpu_time(pid) - before).div_duration_f64(began.elapsed())
         };
-        let throttle = Throttle::start(&stopper, &[(pid, 0.05)]);
+        let throttle = Throttle::start(&stopper, &Cores::ours(), &[(pid, 0.05)]);
         let throttled = share_over(1000);
         let stop = stopper.stop(pid);
         drop(throttle);

@@ -26,7 +26,7 @@ use super::bodies::Requests;
 use super::run::{AsStep, run_unchecked};
 use super::sample_ranges::SampleRanges;
 use super::{RunSettings, Workload};
-use crate::mesh::{Mesh, MeshOptions, Plan};
+use crate::mesh::{Cores, Mesh, MeshOptions, Plan};
 
 /// From the end of a step to the next one's warm-up: time for the last answers, and to write a share.
 const GAP: Duration = Duration::from_secs(3);
@@ -61,18 +61,21 @@ pub struct ScaleOptions {
     pub check_ranges: usize,
 }
 
-/// `workload` gives what the steps have in common. Its `check` is for the longest of them.
+/// `workload` gives what the steps have in common. Its `check` is for the longest of them. This
+/// process moves to `load_cores` once the nodes run.
 pub async fn run(
     dir: &Path,
     options: &MeshOptions,
     (scale, workload): (&ScaleOptions, &Workload),
     binary: &Path,
+    load_cores: Option<Cores>,
 ) -> anyhow::Result<()> {
     let results = ResultsFolder::create(&scale.results, options.machine)?;
     let disks = [Some(dir.to_owned()), options.second_dir.clone()].into_iter().flatten();
     let vitals = VitalsRecorder::start(results.clone(), options.machine, disks.collect());
     let ranges = sample_ranges(&Plan::new(options)?, scale, workload);
     let mut mesh = Mesh::launch(dir, options, binary).await?;
+    load_cores.inspect(|cores| cores.hold(std::process::id()));
     let rendezvous = Rendezvous::open(&mesh).await?;
     vitals.watch_labs(&mesh);
     eprintln!("{} nodes have started.", mesh.file.nodes.len());

@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Nemesis;
-use crate::mesh::{Stopper, Throttle, cpu_time};
+use crate::mesh::{Cores, Stopper, Throttle, cpu_time};
 
 /// For how long a node's use of CPU is watched, to learn what it needs.
 const WATCH: Duration = Duration::from_millis(500);
@@ -34,7 +34,8 @@ impl Nemesis<'_> {
             let shares = pids.iter().zip(before).map(|(&pid, before)| {
                 (pid, share * cpu_time(pid).saturating_sub(before).div_duration_f64(WATCH))
             });
-            let _throttle = Throttle::start(&Stopper::default(), &Vec::from_iter(shares));
+            let _throttle =
+                Throttle::start(&Stopper::default(), &Cores::ours(), &Vec::from_iter(shares));
             std::thread::sleep(lasts);
         });
         throttling.await.expect("throttling does not panic");
