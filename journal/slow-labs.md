@@ -1,6 +1,6 @@
 # Slow labs: who sheds, and what
 
-The commands are those of `scripts/slow-labs`. Each figure is one run, on a machine of 32 cores unless it says otherwise, and no answer was wrong in any.
+The commands are those of `scripts/slow-labs` at 76c8faa. Each figure is one run, on a machine of 32 cores unless it says otherwise, and no answer was wrong in any.
 [The design](../docs/design/slow-labs.md) has the final figures.
 
 ## The problem
