@@ -98,7 +98,12 @@ impl LeafLink {
         access: &mut Access,
         now: Instant,
     ) -> FrameActions {
+        access.budgets.prefetch(messages.iter().filter_map(|message| match message {
+            Down::Request(request) => Some(&request.params.researcher),
+            _ => None,
+        }));
         let mut actions = FrameActions::default();
+        actions.log.reserve(messages.len());
         for message in messages {
             match message {
                 Down::Timestamp { micros, is_ping } => {

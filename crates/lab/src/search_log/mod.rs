@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use spectra::SearchOptions;
 use tokio::sync::Notify;
 
-use self::row::{Row, RowOfFormat1};
+use self::row::{Row, RowOfFormat1, UsualBatch};
 use crate::synced_file;
 
 const VERSION: u8 = 2;
@@ -28,6 +28,8 @@ const MAX_ROWS: usize = 10_000;
 const MAX_NAME_BYTES: usize = 128;
 /// Stands for all researchers of a day beyond [`MAX_ROWS`].
 const OTHERS: &str = "(others)";
+/// Five seconds of a full mesh.
+const MAX_PENDING: usize = 2048;
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
@@ -46,11 +48,43 @@ impl Rows {
     }
 }
 
+/// What has been noted since the last save.
+#[derive(Default)]
+struct Unsaved {
+    /// By day. It holds more than one only around midnight, or when the clock jumps.
+    days: Vec<(u64, Rows)>,
+    /// These go into their rows many at a time. One by one, each would find its row out of the
+    /// processor's cache.
+    pending: Vec<(CompactString, UsualBatch)>,
+}
+
+impl Unsaved {
+    fn add(&mut self, time: u64, researcher: &str, row: Row) {
+        let today = time / SECONDS_PER_DAY;
+        let place = self.days.iter().position(|(day, _)| *day == today).unwrap_or_else(|| {
+            self.days.push((today, Rows::default()));
+            self.days.len() - 1
+        });
+        self.days[place].1.add(researcher, row);
+    }
+
+    fn add_pending(&mut self) {
+        let mut pending = std::mem::take(&mut self.pending);
+        for (researcher, batch) in pending.drain(..) {
+            self.add(batch.time, &researcher, batch.into());
+        }
+        self.pending = pending;
+    }
+
+    fn is_empty(&self) -> bool {
+        self.days.is_empty() && self.pending.is_empty()
+    }
+}
+
 pub struct SearchLog {
     folder: PathBuf,
     default_options: SearchOptions,
-    /// By day. It holds more than one only around midnight, or when the clock jumps.
-    unsaved: Mutex<Vec<(u64, Rows)>>,
+    unsaved: Mutex<Unsaved>,
     has_unsaved: Notify,
     saving: Mutex<()>,
 }
@@ -68,25 +102,35 @@ impl SearchLog {
     }
 
     pub fn note(&self, batches: &[LogEntry], declined_fetches: &[(CompactString, Decline)]) {
-        let time = now();
-        for entry in batches {
-            let row = Row::of_batch(time, entry, &self.default_options);
-            self.note_at(time, &entry.params.researcher, row);
-        }
-        for (researcher, decline) in declined_fetches {
-            self.note_at(time, researcher, Row::of_decline(time, *decline));
-        }
+        self.note_at(now(), batches, declined_fetches);
     }
 
-    fn note_at(&self, time: u64, researcher: &str, row: Row) {
-        let today = time / SECONDS_PER_DAY;
+    fn note_at(
+        &self,
+        time: u64,
+        batches: &[LogEntry],
+        declined_fetches: &[(CompactString, Decline)],
+    ) {
         let mut unsaved = self.unsaved.lock().unwrap();
-        let place = unsaved.iter().position(|(day, _)| *day == today).unwrap_or_else(|| {
+        let was_empty = unsaved.is_empty();
+        for entry in batches {
+            let researcher = &entry.params.researcher;
+            match UsualBatch::of(time, entry, &self.default_options) {
+                Some(batch) => unsaved.pending.push((researcher.clone(), batch)),
+                None => {
+                    unsaved.add(time, researcher, Row::of_batch(time, entry, &self.default_options))
+                }
+            }
+            if unsaved.pending.len() == MAX_PENDING {
+                unsaved.add_pending();
+            }
+        }
+        for (researcher, decline) in declined_fetches {
+            unsaved.add(time, researcher, Row::of_decline(time, *decline));
+        }
+        if was_empty && !unsaved.is_empty() {
             self.has_unsaved.notify_one();
-            unsaved.push((today, Rows::default()));
-            unsaved.len() - 1
-        });
-        unsaved[place].1.add(researcher, row);
+        }
     }
 
     /// Each node has its own moment in the minute. One batch reaches all labs together, and
@@ -105,8 +149,9 @@ impl SearchLog {
     /// Blocks.
     pub fn save(&self) {
         let _saving = self.saving.lock().unwrap();
-        let unsaved = std::mem::take(&mut *self.unsaved.lock().unwrap());
-        for (day, rows) in unsaved {
+        let mut unsaved = std::mem::take(&mut *self.unsaved.lock().unwrap());
+        unsaved.add_pending();
+        for (day, rows) in unsaved.days {
             if let Err(error) = self.add_to_file(day, rows) {
                 tracing::warn!(%error, "the last minute of the search log is lost");
             }
@@ -165,11 +210,14 @@ fn now() -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use search::BatchParams;
+
     use super::*;
 
     fn note(log: &SearchLog, time: u64, researcher: &str, spectra: u32) {
-        let entry = LogEntry { params: Arc::default(), spectra, has_after: false, outcome: Ok(0) };
-        log.note_at(time, researcher, Row::of_batch(time, &entry, &log.default_options));
+        let params = Arc::new(BatchParams { researcher: researcher.into(), ..Default::default() });
+        let entry = LogEntry { params, spectra, has_after: false, outcome: Ok(0) };
+        log.note_at(time, &[entry], &[]);
     }
 
     #[test]

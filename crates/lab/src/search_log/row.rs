@@ -42,6 +42,30 @@ impl From<RowOfFormat1> for Row {
     }
 }
 
+/// A batch that was searched with the default options, as nearly all are.
+pub struct UsualBatch {
+    pub time: u64,
+    spectra: u32,
+    budget_used: u64,
+}
+
+impl UsualBatch {
+    pub fn of(time: u64, entry: &LogEntry, defaults: &SearchOptions) -> Option<UsualBatch> {
+        let budget_used = entry.outcome.ok().filter(|_| has_defaults(entry, defaults))?;
+        Some(UsualBatch { time, spectra: entry.spectra, budget_used })
+    }
+}
+
+impl From<UsualBatch> for Row {
+    fn from(UsualBatch { time, spectra, budget_used }: UsualBatch) -> Row {
+        Row { batches: 1, spectra: spectra.into(), budget_used, with_defaults: 1, ..Row::at(time) }
+    }
+}
+
+fn has_defaults(LogEntry { params, has_after, .. }: &LogEntry, defaults: &SearchOptions) -> bool {
+    params.options == *defaults && !params.as_of && !has_after && !params.work.is_lookup()
+}
+
 impl Row {
     fn at(time: u64) -> Row {
         Row { first: time, last: time, ..Row::default() }
@@ -57,7 +81,7 @@ impl Row {
         let (search, has_as_of, has_after) =
             (&entry.params.options, entry.params.as_of, entry.has_after);
         let is_lookup = entry.params.work.is_lookup();
-        if search == defaults && !has_as_of && !has_after && !is_lookup {
+        if has_defaults(entry, defaults) {
             row.with_defaults = 1;
         } else {
             row.with_options =

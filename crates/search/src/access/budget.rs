@@ -9,17 +9,14 @@
 //!
 //! A clock can step to another day and back, so a day's counts are kept for a while after it ends.
 
-use std::collections::VecDeque;
-
 use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::recent_batches::RecentBatches;
 use crate::Decline;
 
-/// Five seconds of a full mesh. A hedge follows its batch within a fraction of one.
-const RECENT_BATCHES: usize = 2048;
 /// A change is urgent once a researcher has spent one part in this many of the budget since the
 /// last. That bounds what a crash can forget, and what another node can be unaware of.
 const URGENT_PARTS: u64 = 100;
@@ -119,17 +116,15 @@ pub struct Budgets {
     /// Today comes first, and then the day that the clock showed before it.
     days: Vec<Day>,
     /// The batches that are paid for: here, or else at another node.
-    paid: FxHashMap<u64, Option<Charge>>,
-    /// Their order of arrival.
-    recent: VecDeque<u64>,
+    paid: RecentBatches<Option<Charge>>,
     revision: u64,
     urgent_revision: u64,
 }
 
 impl Budgets {
     pub fn new(limit: u64, node: u64, day: u64) -> Budgets {
-        let (days, (paid, recent)) = (vec![Day::new(day)], Default::default());
-        Budgets { limit, node, days, paid, recent, revision: 0, urgent_revision: 0 }
+        let (days, paid) = (vec![Day::new(day)], RecentBatches::new());
+        Budgets { limit, node, days, paid, revision: 0, urgent_revision: 0 }
     }
 
     /// Every budget starts again on a new day, and goes on where it was on a day that comes back.
@@ -156,6 +151,15 @@ impl Budgets {
         self.days[0].accounts.get(researcher).map_or(0, Account::used)
     }
 
+    /// Brings these researchers' accounts into the processor's cache. In one tight loop the waits
+    /// for memory overlap, where each charge would otherwise wait by itself.
+    pub(crate) fn prefetch<'a>(&self, researchers: impl Iterator<Item = &'a CompactString>) {
+        let accounts = &self.days[0].accounts;
+        let revisions =
+            researchers.filter_map(|researcher| Some(accounts.get(researcher)?.revision));
+        std::hint::black_box(revisions.max());
+    }
+
     /// Rises with every change.
     pub fn revision(&self) -> u64 {
         self.revision
@@ -175,7 +179,7 @@ impl Budgets {
         spectra: u32,
     ) -> Result<u64, Decline> {
         let used = self.used(researcher);
-        if self.paid.contains_key(&batch) {
+        if self.paid.get_mut(batch).is_some() {
             return Ok(used);
         }
         let used = used.saturating_add(spectra.into());
@@ -185,7 +189,7 @@ impl Budgets {
         let own = self.node;
         self.change(0, researcher, |all| all.count_of(own).charged += u64::from(spectra));
         let charge = Charge { researcher: researcher.clone(), spectra, revision: self.revision };
-        self.remember(batch, Some(charge));
+        self.paid.push(batch, Some(charge));
         Ok(used)
     }
 
@@ -228,8 +232,8 @@ impl Budgets {
         }
         let own = self.node;
         for batch in usage.batches {
-            let Some(charge) = self.paid.get_mut(&batch) else {
-                self.remember(batch, None);
+            let Some(charge) = self.paid.get_mut(batch) else {
+                self.paid.push(batch, None);
                 continue;
             };
             if let Some(Charge { researcher, spectra, .. }) = charge.take_if(|_| own > usage.node) {
@@ -268,15 +272,5 @@ impl Budgets {
         if account.since_urgent >= self.limit / URGENT_PARTS {
             (account.since_urgent, self.urgent_revision) = (0, self.revision);
         }
-    }
-
-    fn remember(&mut self, batch: u64, charge: Option<Charge>) {
-        if self.recent.len() == RECENT_BATCHES
-            && let Some(oldest) = self.recent.pop_front()
-        {
-            self.paid.remove(&oldest);
-        }
-        self.recent.push_back(batch);
-        self.paid.insert(batch, charge);
     }
 }

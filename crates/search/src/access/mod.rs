@@ -3,6 +3,7 @@
 mod budget;
 mod decisions;
 mod policy;
+mod recent_batches;
 
 pub use budget::{Budgets, Usage, UsageOfOneDay};
 pub use decisions::{Decisions, PolicyEdit};
