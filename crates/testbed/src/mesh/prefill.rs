@@ -3,10 +3,10 @@
 //! The launcher does it, except for a lab whose index is in memory alone. That index would be lost
 //! with the launcher's copy, so such a lab finds an order beside its configuration and fills itself.
 
-use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
+use std::{fs, io};
 
 use library::{Library, Prefilled};
 use node::config::{NodeConfig, RoleConfig};
@@ -66,6 +66,7 @@ pub(super) fn prefill(
         empty(&data)?;
         let library = Library::open(&data)?;
         fill(&library, plan.options.seed, &lab.name, &lab.collection, threads, abandoned)?;
+        write_back(&data).map_err(LaunchError::at(&data))?;
         mark_filled(&folder.node(&node.name))
     })
 }
@@ -140,6 +141,15 @@ fn empty(folder: &Path) -> Result<(), LaunchError> {
         })
     };
     remove_all().map_err(LaunchError::at(folder))
+}
+
+/// A small lab does not sync its index. The kernel would write those of all labs in one go, at some
+/// moment of the run: 9 GB for 2,000 labs.
+fn write_back(folder: &Path) -> io::Result<()> {
+    fs::read_dir(folder)?.try_for_each(|entry| match entry?.path() {
+        path if path.is_dir() => write_back(&path),
+        path => fs::File::open(path)?.sync_data(),
+    })
 }
 
 fn mark_filled(node_folder: &Path) -> Result<(), LaunchError> {
