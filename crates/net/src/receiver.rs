@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
@@ -14,7 +14,7 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::Sleep;
 
 use crate::frame::Decoder;
-use crate::link::Link;
+use crate::link::{End, Half, Link};
 use crate::session::HEADROOM;
 use crate::wan::Line;
 use crate::{NetError, Result};
@@ -57,32 +57,33 @@ impl FrameReceiver {
     /// The next frame, or `None` once either side has closed. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
         tokio::task::consume_budget().await;
-        let link = self.link.clone();
         loop {
-            let mut closed = pin!(link.closed.cancelled());
             let arrival = poll_fn(|context| {
-                if closed.as_mut().poll(context).is_ready() {
-                    let broken = link.broken.is_cancelled();
+                if self.link.poll_end(End::Closed, Half::Reading, context).is_ready() {
+                    let broken = self.link.is(End::Broken);
                     return Poll::Ready(Some(if broken {
                         Err(NetError::Closed)
                     } else {
                         Ok(None)
                     }));
                 }
-                if link.route.inward.is_cut() {
+                if self.link.route.inward.is_cut() {
                     return Poll::Ready(None);
                 }
                 self.poll_arrival(context).map(Some)
             });
             if let Some(arrival) = arrival.await {
                 match &arrival {
-                    Ok(Some(_)) => drop(link.counters.frames_received.fetch_add(1, Relaxed)),
+                    Ok(Some(_)) => drop(self.link.counters.frames_received.fetch_add(1, Relaxed)),
                     Ok(None) => {}
-                    Err(_) => link.broken.cancel(),
+                    Err(_) => self.link.end(End::Broken),
                 }
                 return arrival;
             }
-            link.closed.run_until_cancelled(link.route.inward.opened()).await;
+            tokio::select! {
+                () = self.link.closed() => {}
+                () = self.link.route.inward.opened() => {}
+            }
             self.line.excuse_lag(Instant::now());
         }
     }

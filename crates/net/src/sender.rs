@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout_at};
 
 use crate::Result;
-use crate::link::Link;
+use crate::link::{End, Half, Link};
 use crate::session::{RECORD, Session};
 use crate::wan::Line;
 
@@ -137,16 +138,16 @@ impl FrameSender {
     /// Ends the connection in both directions. Frames already queued are still delivered.
     pub fn close(&self) {
         self.outbox().finish();
-        self.outbox().link.closed.cancel();
+        self.outbox().link.end(End::Closed);
     }
 
     pub fn is_closed(&self) -> bool {
-        self.outbox().link.closed.is_cancelled()
+        self.outbox().link.is(End::Closed)
     }
 
     /// Returns once the connection has been closed here, or has failed.
     pub async fn closed(&self) {
-        self.outbox().link.closed.cancelled().await;
+        self.outbox().link.closed().await;
     }
 }
 
@@ -179,17 +180,18 @@ struct Writer {
 
 impl Writer {
     async fn run(mut self) {
-        let link = self.outbox.link.clone();
+        let link = &self.outbox.link.clone();
+        let reaches = |end| poll_fn(move |context| link.poll_end(end, Half::Writing, context));
         let given_up = async {
-            link.closed.cancelled().await;
+            reaches(End::Closed).await;
             sleep(LINGER).await;
         };
         tokio::select! {
             biased;
-            () = link.broken.cancelled() => {}
+            () = reaches(End::Broken) => {}
             outcome = self.write_until_finished() => if let Err(error) = outcome {
                 tracing::debug!(peer = %link.peer, %error, "cannot write");
-                link.broken.cancel();
+                link.end(End::Broken);
             },
             () = given_up => {}
         }
