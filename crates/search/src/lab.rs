@@ -103,7 +103,8 @@ impl LeafLink {
             _ => None,
         }));
         let mut actions = FrameActions::default();
-        actions.log.reserve(messages.len());
+        let message_count = messages.len();
+        actions.log.reserve(message_count);
         for message in messages {
             match message {
                 Down::Timestamp { micros, is_ping } => {
@@ -128,7 +129,7 @@ impl LeafLink {
                     let verdict = self.admit(&request, state, access);
                     actions.add_to_log(&request, verdict);
                     match verdict {
-                        Ok(_) => actions.add_search(request),
+                        Ok(_) => actions.add_search(request, message_count),
                         Err(reason) => actions.refuse(&request, reason),
                     }
                 }
@@ -213,7 +214,8 @@ impl FrameActions {
         });
     }
 
-    fn add_search(&mut self, request: Request) {
+    /// The first group usually gets all of a frame's requests, so it has room for that many.
+    fn add_search(&mut self, request: Request, message_count: usize) {
         let is_alike = |group: &&mut Vec<Request>| {
             group[0].targets[0].pin == request.targets[0].pin
                 && group[0].params.options == request.params.options
@@ -221,7 +223,10 @@ impl FrameActions {
         };
         match self.searches.iter_mut().find(is_alike).filter(|_| !request.params.is_costly()) {
             Some(group) => group.push(request),
-            None => self.searches.push(vec![request]),
+            None => {
+                let room = if self.searches.is_empty() { message_count } else { 1 };
+                self.searches.push_mut(Vec::with_capacity(room)).push(request);
+            }
         }
     }
 

@@ -19,6 +19,8 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 pub(crate) const FULL_FRAME_BYTES: usize = MAX_FRAME_BYTES / 2;
 /// A relay handles a frame in one go, while all its other links wait.
 const MAX_FRAME_MESSAGES: usize = 1 << 17;
+/// For a guess at how many messages a frame has.
+const SMALL_REQUEST_BYTES: usize = 512;
 const MAX_BUDGET_MS: u32 = 120_000;
 const MAX_K: u16 = 1000;
 
@@ -98,7 +100,8 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
 }
 
 pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
-    let (mut rest, mut messages, mut previous_params) = (body(frame)?, Vec::new(), None);
+    let (mut rest, mut previous_params) = (body(frame)?, None);
+    let mut messages = Vec::with_capacity((1 + frame.len() / SMALL_REQUEST_BYTES).min(64));
     while !rest.is_empty() {
         let head: Head<Arc<BatchParams>, SmallVec<[Target; 1]>, PeaksFetch>;
         (head, rest) = postcard::take_from_bytes(rest)?;
