@@ -61,17 +61,7 @@ impl Http {
         self.send(Method::POST, url, token, body, limit).await
     }
 
-    pub async fn patch(
-        &self,
-        url: &str,
-        token: &str,
-        body: Bytes,
-        limit: Duration,
-    ) -> Result<Reply, NoReply> {
-        self.send(Method::PATCH, url, token, body, limit).await
-    }
-
-    async fn send(
+    pub(crate) async fn send(
         &self,
         method: Method,
         url: &str,

@@ -7,5 +7,6 @@ pub mod chaos;
 pub mod checker;
 pub mod hostile_lab;
 pub mod http;
+mod load;
 pub mod mesh;
 pub mod oracle;

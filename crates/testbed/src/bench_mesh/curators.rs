@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use api::{DepositList, DepositReceipt, MeshLab};
-use bytes::Bytes;
+use api::{DepositReceipt, MeshLab};
 use tokio::sync::watch;
 
-use super::Clock;
-use crate::http::{Http, Reply};
+use crate::http::Http;
+use crate::load::{Clock, Curator, file_of};
 use crate::mesh::Collection;
 
 /// Longer than a stall, which a deposit simply sits out.
 const ATTEMPT: Duration = Duration::from_secs(45);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-pub struct Curator {
+/// What one lab has deposited, and what it deposits next.
+pub struct LabDeposits {
     pub lab: usize,
     pub listed: MeshLab,
     pub collection: Collection,
@@ -30,19 +30,18 @@ pub struct SentFile {
     pub receipt: Option<(Duration, DepositReceipt)>,
 }
 
-impl Curator {
+impl LabDeposits {
     pub async fn new(
         http: &Http,
         lab: usize,
         listed: MeshLab,
         collection: Collection,
         timeout: Duration,
-    ) -> anyhow::Result<Curator> {
-        let url = format!("{}/v1/deposits", listed.deposit_url);
+    ) -> anyhow::Result<LabDeposits> {
+        let list = Curator { http, lab: &listed, timeout }.list(0).await;
         let unlisted = || format!("{} does not list its deposits; is it running?", listed.name);
-        let reply = http.get(&url, &listed.token, timeout).await.with_context(unlisted)?;
-        let list: DepositList = serde_json::from_slice(&reply.body).with_context(unlisted)?;
-        Ok(Curator { lab, listed, collection, earlier: list.deposits.len() as u32 })
+        let earlier = list.with_context(unlisted)?.deposits.len() as u32;
+        Ok(LabDeposits { lab, listed, collection, earlier })
     }
 
     pub fn is_filled(&self) -> bool {
@@ -59,6 +58,7 @@ impl Curator {
         mut over: watch::Receiver<bool>,
         grace: Duration,
     ) -> Vec<SentFile> {
+        let curator = Curator { http, lab: &self.listed, timeout: ATTEMPT };
         let mut files = Vec::new();
         for (number, &due) in (self.earlier + 1..).zip(due) {
             tokio::select! {
@@ -66,36 +66,22 @@ impl Curator {
                 _ = over.wait_for(|&over| over) => break,
                 () = clock.sleep_until(due) => {}
             }
-            let deposit = self.collection.deposit(number);
-            let file = tokio::task::spawn_blocking(move || deposit.to_mgf()).await;
-            let file = Bytes::from(file.expect("generating a file does not panic"));
+            let (name, file) =
+                (format!("run-{number}.mgf"), file_of(self.collection.deposit(number)).await);
+            let attempt = async |node| curator.deposit(node, &name, file.clone()).await;
             let sent = clock.now();
             let out_of_grace = async {
                 drop(over.wait_for(|&over| over).await);
                 tokio::time::sleep(grace).await;
             };
             let receipt = tokio::select! {
-                receipt = self.send(http, number, file) => Some((clock.now(), receipt)),
+                receipt = curator.try_each_node(0, RETRY_PAUSE, || false, attempt) => {
+                    receipt.ok().map(|receipt| (clock.now(), receipt))
+                }
                 () = out_of_grace => None,
             };
             files.push(SentFile { number, sent, receipt });
         }
         files
-    }
-
-    async fn send(&self, http: &Http, number: u32, file: Bytes) -> DepositReceipt {
-        let urls = self.listed.urls();
-        let mut attempt = 0;
-        loop {
-            let url = format!("{}/v1/deposits?name=run-{number}.mgf", urls[attempt % urls.len()]);
-            if let Ok(Reply { status: 200 | 201, body, .. }) =
-                http.post(&url, &self.listed.token, file.clone(), ATTEMPT).await
-            {
-                // An unreadable receipt names deposit 0, which the run reports as wrong.
-                return serde_json::from_slice(&body).unwrap_or_default();
-            }
-            attempt += 1;
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
     }
 }

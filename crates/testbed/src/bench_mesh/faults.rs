@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 
-use super::Clock;
 use super::workload::Stall;
+use crate::load::Clock;
 use crate::mesh::{Duty, LocalMesh, Stop, Stopper};
 
 /// Every stalled lab is woken when this future is dropped, however the run ends.

@@ -21,32 +21,7 @@ mod tally;
 mod usage;
 mod workload;
 
-use std::time::{Duration, Instant, SystemTime};
-
 pub use find_max::find_max;
 pub use report::Report;
 pub use run::{RunSettings, Share, run};
 pub use workload::Workload;
-
-/// Time since the start of a run's warm-up.
-#[derive(Clone, Copy, Debug)]
-struct Clock(Instant);
-
-impl Clock {
-    fn starting_at(start: SystemTime) -> Clock {
-        Clock(match start.duration_since(SystemTime::now()) {
-            Ok(ahead) => Instant::now() + ahead,
-            Err(behind) => Instant::now() - behind.duration(),
-        })
-    }
-
-    fn now(self) -> Duration {
-        self.0.elapsed()
-    }
-
-    async fn sleep_until(self, time: Duration) {
-        if Instant::now() < self.0 + time {
-            tokio::time::sleep_until((self.0 + time).into()).await;
-        }
-    }
-}

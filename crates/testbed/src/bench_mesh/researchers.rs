@@ -2,20 +2,22 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::task::JoinSet;
 
 use super::bodies::Supply;
 use super::coverage::Covered;
 use super::sample::Sample;
+use super::skim;
 use super::tally::{BatchTally, add_all};
 use super::workload::{Batch, Schedule, Workload};
-use super::{Clock, skim};
 use crate::checker::{Freshness, GOOD_WAIT, LabFaults, Members, Promise, Shortfall, Violation};
-use crate::http::{Http, NoReply, Reply};
+use crate::http::{Http, Reply};
+use crate::load::{Clock, Researcher};
 use crate::mesh::LocalMesh;
 
 /// A researcher gives up this long after a batch's time. It bounds the batches under way.
@@ -30,16 +32,9 @@ pub struct Observations {
     pub violations: Vec<Violation>,
 }
 
-struct Researcher {
-    token: String,
-    /// Those on this machine, in the order to try them.
-    search_urls: Vec<String>,
-    /// To the gateway and back. It is added to each wait, not slept.
-    round_trip: Duration,
-}
-
 pub struct Researchers {
-    researchers: Vec<Researcher>,
+    /// Each with the time to their gateway and back, which is added to each wait and not slept.
+    researchers: Vec<(Researcher, Duration)>,
     workload: Workload,
     members: Members,
     machine_of_lab: Vec<usize>,
@@ -54,10 +49,8 @@ pub struct Researchers {
 
 impl Researchers {
     pub fn new(mesh: &LocalMesh, workload: &Workload, schedule: &Schedule, sample: Sample) -> Self {
-        let researchers = (0..).zip(&mesh.file.researchers).map(|(number, listed)| Researcher {
-            token: listed.token.clone(),
-            search_urls: listed.gateways.iter().map(|url| format!("{url}/v1/search")).collect(),
-            round_trip: mesh.researcher_round_trip(number),
+        let researchers = (0..).zip(&mesh.file.researchers).map(|(number, listed)| {
+            (Researcher::new(&listed.token, &listed.gateways), mesh.researcher_round_trip(number))
         });
         let mut faults = LabFaults::default();
         schedule.stalls.iter().for_each(|stall| faults.insert(stall.lab, stall.during.clone()));
@@ -85,41 +78,37 @@ impl Researchers {
     }
 
     /// Stops early once more than `give_up_after` batches were not good.
-    pub async fn run(self, mut supply: Supply, clock: Clock, give_up_after: u64) -> Observations {
-        let shared = Arc::new(self);
-        let mut under_way = JoinSet::new();
-        let mut hopeless = false;
-        while !hopeless && let Some((batch, body)) = supply.next().await {
-            clock.sleep_until(batch.scheduled).await;
+    pub async fn run(self, supply: Supply, clock: Clock, give_up_after: u64) -> Observations {
+        let (shared, is_hopeless) = (Arc::new(self), &AtomicBool::new(false));
+        let batches = futures::stream::unfold(supply, move |mut supply| async move {
+            let (batch, body) = supply.next().await.filter(|_| !is_hopeless.load(Relaxed))?;
+            Some(((batch.scheduled, (batch, body)), supply))
+        });
+        let sending = clock.open_loop(batches, None, |(batch, body)| {
+            // A task of its own, so that answers are read and judged on all cores.
             let researchers = shared.clone();
-            under_way.spawn(async move { researchers.ask(batch, body, clock).await });
-            while let Some(finished) = under_way.try_join_next() {
-                hopeless |= finished.expect("judging a batch does not panic") > give_up_after;
+            let asking = tokio::spawn(async move { researchers.ask(batch, body, clock).await });
+            async move {
+                let not_good = asking.await.expect("judging a batch does not panic");
+                is_hopeless.fetch_or(not_good > give_up_after, Relaxed);
             }
-        }
-        if !hopeless {
+        });
+        sending.await;
+        if !is_hopeless.load(Relaxed) {
             // A machine without a gateway sends nothing, and still takes part to the end.
             clock.sleep_until(shared.workload.measured().end).await;
         }
-        under_way.join_all().await;
         let researchers = Arc::into_inner(shared).expect("every batch has finished");
         researchers.observations.into_inner().expect("judging a batch does not panic")
     }
 
     /// Returns how many batches were not good so far.
     async fn ask(&self, batch: Batch, body: Bytes, clock: Clock) -> u64 {
-        let researcher = &self.researchers[batch.researcher as usize];
+        let (researcher, round_trip) = &self.researchers[batch.researcher as usize];
         let sent = clock.now();
-        let mut reply = Err(NoReply::TimedOut);
-        for url in &researcher.search_urls {
-            let Some(limit) = (batch.scheduled + TIMEOUT).checked_sub(clock.now()) else { break };
-            reply = self.http.post(url, &researcher.token, body.clone(), limit).await;
-            if !matches!(reply, Err(NoReply::Broken(_))) {
-                break;
-            }
-        }
+        let reply = researcher.search(&self.http, body, clock, batch.scheduled + TIMEOUT).await;
         let during = sent..clock.now();
-        let wait = during.end.saturating_sub(batch.scheduled) + researcher.round_trip;
+        let wait = during.end.saturating_sub(batch.scheduled) + *round_trip;
         let listing = match &reply {
             Ok(Reply { status: 200, body, .. }) => Some(skim::listing(body, &self.members)),
             _ => None,

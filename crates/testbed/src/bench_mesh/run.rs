@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
 use api::MeshLab;
@@ -11,8 +11,9 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::Workload;
 use super::bodies::{Requests, Supply};
-use super::curators::{Curator, SentFile};
+use super::curators::{LabDeposits, SentFile};
 use super::faults::{kill_at, stall_labs};
 use super::researchers::Researchers;
 use super::sample::{self, Sample, Sampled};
@@ -24,9 +25,9 @@ use super::usage::{
     read_gauges,
 };
 use super::workload::Batch;
-use super::{Clock, Workload};
 use crate::checker::{Freshness, Promise, Violation};
 use crate::http::Http;
+use crate::load::Clock;
 use crate::mesh::{Cores, Duty, LIVE_DEPOSIT_SPECTRA, LocalMesh, MeshOptions, Pinned, Stopper};
 
 /// Time to read every node's counters just before an agreed start.
@@ -152,14 +153,14 @@ pub(super) async fn run_unchecked(
     let researchers = Researchers::new(mesh, workload, &schedule, sample);
     let http = Http::default();
     let curators = local_curators(mesh, &http, timeout).await.into_iter();
-    let curators: Vec<Curator> = match is_step {
-        true => curators.flatten().filter(Curator::is_filled).collect(),
+    let curators: Vec<LabDeposits> = match is_step {
+        true => curators.flatten().filter(LabDeposits::is_filled).collect(),
         false => curators.collect::<Result<_, _>>()?,
     };
     let is_on_time = await_start(&supply, settings.start_at).await;
     ensure!(is_on_time || is_step, "--start-at is too soon");
     let counters_before = CounterReading::take(mesh, timeout).await;
-    let clock = settings.start_at.map_or_else(|| Clock(Instant::now()), Clock::starting_at);
+    let clock = settings.start_at.map_or_else(Clock::start, Clock::starting_at);
 
     let (end_run, over) = watch::channel(false);
     let depositing = curators.iter().map(|curator| {
@@ -244,9 +245,9 @@ pub(super) async fn local_curators(
     mesh: &LocalMesh,
     http: &Http,
     timeout: Duration,
-) -> Vec<anyhow::Result<Curator>> {
+) -> Vec<anyhow::Result<LabDeposits>> {
     let curators = local_labs(mesh).map(|(lab, listed)| {
-        Curator::new(http, lab, listed.clone(), mesh.plan.labs[lab].collection.clone(), timeout)
+        LabDeposits::new(http, lab, listed.clone(), mesh.plan.labs[lab].collection.clone(), timeout)
     });
     futures::stream::iter(Vec::from_iter(curators)).buffered(64).collect().await
 }
@@ -266,7 +267,7 @@ async fn await_start(supply: &Supply, start_at: Option<SystemTime>) -> bool {
 impl Deposits {
     fn note(
         &mut self,
-        curator: &Curator,
+        curator: &LabDeposits,
         files: Vec<SentFile>,
         freshness: &mut Freshness,
         violations: &mut Vec<Violation>,

@@ -13,8 +13,9 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use super::Workload;
 use super::workload::Stall;
-use super::{Clock, Workload};
+use crate::load::Clock;
 use crate::mesh::{LocalMesh, Pinned, Plan, Stop, Stopper, Throttle, cpu_time};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{DepositList, DepositReceipt, DepositRecord};
+use api::DepositRecord;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -11,11 +11,9 @@ use tokio::time::sleep;
 use super::history::Attempt;
 use super::stage::{Lab, Stage};
 use crate::checker::{Promise, SentDeposit};
-use crate::http::Reply;
+use crate::load::{Refusal, file_of};
 use crate::oracle::Deposit;
 
-pub const TIMEOUT: Duration = Duration::from_secs(10);
-pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A lab has several, so that its deposits race, and new files come while others are in doubt.
 pub const CURATORS_PER_LAB: u64 = 2;
 
@@ -57,30 +55,24 @@ pub async fn deposit_new(stage: &Stage, lab: &Lab, first_node: usize, spectra: u
         });
         files.len() - 1
     };
-    let mut refusal = send(stage, lab, first_node, file).await.err();
-    let (node, during) = (lab.nodes[first_node].clone(), start..stage.now());
-    if let Some(reason) = &refusal {
-        stage.note(format_args!(
-            "{node} did not take {}, sent at {start:.3?}: {reason}",
-            file_name(file)
-        ));
-    }
-    stage.history().first_attempts.push(Attempt {
-        lab: lab.place,
-        node,
-        during,
-        refusal: refusal.clone(),
-    });
-
-    let mut node = first_node;
-    while let Some(reason) = refusal {
-        if stage.is_out_of_time() {
-            stage.fail(format!("{} never took {}: {reason}", lab.listed.name, file_name(file)));
-            break;
+    let mut is_first = true;
+    let sending = stage.try_each_node(lab, first_node, async |node| {
+        let outcome = send(stage, lab, node, file).await;
+        if std::mem::take(&mut is_first) {
+            let (node, during) = (lab.nodes[node].clone(), start..stage.now());
+            let refusal = outcome.clone().err();
+            if let Some(reason) = &refusal {
+                let name = file_name(file);
+                stage.note(format_args!(
+                    "{node} did not take {name}, sent at {start:.3?}: {reason}"
+                ));
+            }
+            stage.history().first_attempts.push(Attempt { lab: lab.place, node, during, refusal });
         }
-        sleep(RETRY_PAUSE).await;
-        node = (node + 1) % lab.nodes.len();
-        refusal = send(stage, lab, node, file).await.err();
+        outcome
+    });
+    if let Err(reason) = sending.await {
+        stage.fail(format!("{} never took {}: {reason}", lab.listed.name, file_name(file)));
     }
     file
 }
@@ -92,29 +84,21 @@ pub fn file_name(file: usize) -> String {
 /// One attempt. A receipt goes on record.
 async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), String> {
     let spectra = u64::from(stage.history().files[file].content.spectra());
-    let body = contents(stage, file).await;
-    let url = format!("{}/v1/deposits?name={}", lab.listed.urls()[node], file_name(file));
-    let reply = stage.http.post(&url, &lab.listed.token, body, TIMEOUT).await;
-    let Reply { status, body, .. } = reply.map_err(|error| error.to_string())?;
-    let text = format!("{status} {}", String::from_utf8_lossy(&body));
-    match (status, serde_json::from_slice::<DepositReceipt>(&body)) {
-        (200 | 201, Ok(receipt))
-            if receipt.lab == lab.listed.name && receipt.spectra == spectra =>
-        {
+    let (name, body) = (file_name(file), contents(stage, file).await);
+    let text = match stage.curator(lab).deposit(node, &name, body).await {
+        Ok(receipt) if receipt.lab == lab.listed.name && receipt.spectra == spectra => {
             stage.history().files[file].receipts.push((stage.now(), receipt.deposit));
             return Ok(());
         }
-        (429 | 503, _) => {}
-        (409, _) if stage.history().is_withdrawn(file) => {}
-        _ => {
-            let detail = format!(
-                "{} answered {}, of {spectra} spectra, with {text}",
-                lab.nodes[node],
-                file_name(file)
-            );
-            stage.history().violations.push(Promise::Saved.broken(detail));
+        Ok(receipt) => format!("{receipt:?}"),
+        Err(refusal) if refusal.is_transient() => return Err(refusal.into()),
+        Err(refusal @ Refusal { status: Some(409), .. }) if stage.history().is_withdrawn(file) => {
+            return Err(refusal.into());
         }
-    }
+        Err(refusal) => refusal.into(),
+    };
+    let detail = format!("{} answered {name}, of {spectra} spectra, with {text}", lab.nodes[node]);
+    stage.history().violations.push(Promise::Saved.broken(detail));
     Err(text)
 }
 
@@ -122,7 +106,7 @@ async fn send(stage: &Stage, lab: &Lab, node: usize, file: usize) -> Result<(), 
 pub async fn deposit_again(stage: &Stage, lab: &Lab, file: usize) -> Result<(), String> {
     let Err(refusal) = send(stage, lab, 0, file).await else { return Ok(()) };
     let digest = digest(stage, file).await;
-    let records = list(stage, lab, 0).await.into_iter().flat_map(|list| list.deposits);
+    let records = stage.curator(lab).list(0).await.into_iter().flat_map(|list| list.deposits);
     let mut withdrawn = records.filter(|record| record.withdrawn);
     let record = withdrawn.find(|record| record.digest == digest).ok_or(refusal)?;
     stage.history().files[file].receipts.push((stage.now(), record.deposit));
@@ -135,15 +119,7 @@ async fn digest(stage: &Stage, file: usize) -> String {
 
 async fn contents(stage: &Stage, file: usize) -> Bytes {
     let content = stage.history().files[file].content.clone();
-    let body = tokio::task::spawn_blocking(move || content.to_mgf()).await;
-    Bytes::from(body.expect("generating a file does not panic"))
-}
-
-/// A node lists its deposits only once it has read the directory.
-pub async fn list(stage: &Stage, lab: &Lab, node: usize) -> Option<DepositList> {
-    let url = format!("{}/v1/deposits", lab.listed.urls()[node]);
-    let reply = stage.http.get(&url, &lab.listed.token, TIMEOUT).await.ok()?;
-    serde_json::from_slice(&reply.body).ok()
+    file_of(content).await
 }
 
 /// The lab's operator sends again the files that its nodes ask for. Returns how many they took.
@@ -176,7 +152,7 @@ async fn recognise(stage: &Stage, lab: &Lab, lost: &DepositRecord) -> Option<usi
 
 /// Newest first, since any order must do.
 async fn restore(stage: &Stage, lab: &Lab, node: usize, safe_until: Duration) -> usize {
-    let Some(list) = list(stage, lab, node).await else { return 0 };
+    let Ok(list) = stage.curator(lab).list(node).await else { return 0 };
     let mut restored = 0;
     for lost in list.deposits.iter().rev().filter(|record| record.restore.is_some()) {
         let Some(file) = recognise(stage, lab, lost).await else { continue };
@@ -200,7 +176,7 @@ async fn restore(stage: &Stage, lab: &Lab, node: usize, safe_until: Duration) ->
 /// Whether the node lists exactly the acknowledged files, each under its receipt's number, and the
 /// withdrawn ones as such and without their names.
 pub async fn audit(stage: &Stage, lab: &Lab, node: usize) -> Result<(), String> {
-    let list = list(stage, lab, node).await.ok_or("it does not list its deposits")?;
+    let list = stage.curator(lab).list(node).await?;
     let listed: Vec<_> = list
         .deposits
         .into_iter()

@@ -11,7 +11,6 @@ mod removals;
 mod researchers;
 mod schedule;
 mod stage;
-mod timed_client;
 mod verdict;
 mod withdrawals;
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use api::{Coverage, Distinct, QuerySpectrum, SearchAnswer, SearchRequest, Status};
-use futures::StreamExt;
 use generator::{QueryMix, QuerySource, World};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -27,20 +26,12 @@ pub async fn search(stage: &Stage, seed: u64, batches_per_s: f64) {
         scheduled += Duration::from_secs_f64(gap);
         let gateway = stage.gateways.choose(&mut random)?;
         let request = draw_request(stage, &queries, &mut next_query, &mut random);
-        (!stage.is_closed()).then_some((gateway, request, scheduled))
+        (!stage.is_closed()).then_some((scheduled, (gateway, request, scheduled)))
     });
-    futures::stream::iter(batches)
-        .then(async |batch| {
-            // Even an empty sleep yields, and a client that is behind would never catch up.
-            if let Some(wait) = batch.2.checked_sub(stage.now()) {
-                tokio::time::sleep(wait).await;
-            }
-            batch
-        })
-        .for_each_concurrent(MAX_UNDER_WAY, async |(gateway, request, scheduled)| {
-            send(stage, gateway, request, scheduled).await;
-        })
-        .await;
+    let send = async |(gateway, request, scheduled)| {
+        send(stage, gateway, request, scheduled).await;
+    };
+    stage.clock.open_loop(futures::stream::iter(batches), Some(MAX_UNDER_WAY), send).await;
 }
 
 /// The labs are small, so most requests have wide windows or a small k: only then do candidates

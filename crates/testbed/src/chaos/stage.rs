@@ -7,16 +7,19 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use api::{MeshLab, NodeRole};
+use api::{MeshLab, NodeRole, SearchRequest};
 use generator::{LabProfile, LabSource, World};
 
 use super::history::History;
-use super::timed_client::TimedClient;
-use crate::http::Http;
+use crate::http::{Http, Reply};
+use crate::load::{Clock, Curator, Researcher, TimedClient};
 use crate::mesh::{LocalMesh, Mesh};
 
 /// How long anything may take to come right once nothing is wrong with it.
 pub const HEALING_LIMIT: Duration = Duration::from_secs(60);
+/// How long a curator waits for a reply, and then before trying again.
+const CURATOR_TIMEOUT: Duration = Duration::from_secs(10);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Stage {
     pub mesh: LocalMesh,
@@ -24,11 +27,11 @@ pub struct Stage {
     pub labs: Vec<Lab>,
     /// Further labs, which get one deposit and then leave the mesh or are revoked.
     pub departing_labs: Vec<Lab>,
-    pub http: Http,
+    pub clock: Clock,
+    http: Http,
     processes: Arc<Mutex<Mesh>>,
     history: RefCell<History>,
     diary: SyncSender<String>,
-    start: Instant,
     closed_at: Cell<Option<Duration>>,
 }
 
@@ -80,7 +83,7 @@ impl Stage {
             http: Http::default(),
             history: RefCell::default(),
             diary: keep_diary(File::create(mesh.folder.path().join("chaos.log"))?),
-            start: Instant::now(),
+            clock: Clock::start(),
             closed_at: Cell::new(None),
             mesh: LocalMesh::clone(&mesh),
             processes: Arc::new(Mutex::new(mesh)),
@@ -95,8 +98,38 @@ impl Stage {
         self.mesh.file.researchers[researcher].name.clone()
     }
 
+    pub fn curator<'a>(&'a self, lab: &'a Lab) -> Curator<'a> {
+        Curator { http: &self.http, lab: &lab.listed, timeout: CURATOR_TIMEOUT }
+    }
+
+    /// Tries the lab's nodes in turn, until an attempt succeeds or the run is out of time.
+    pub async fn try_each_node(
+        &self,
+        lab: &Lab,
+        first_node: usize,
+        attempt: impl AsyncFnMut(usize) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let gives_up = || self.is_out_of_time();
+        self.curator(lab).try_each_node(first_node, RETRY_PAUSE, gives_up, attempt).await
+    }
+
+    /// One search beside the main load, by the researcher and at the gateway of these places.
+    pub async fn probe(
+        &self,
+        researcher: usize,
+        gateway: usize,
+        request: &SearchRequest,
+        timeout: Duration,
+    ) -> Option<Reply> {
+        let mesh = &self.mesh.file;
+        let body = serde_json::to_vec(request).expect("a request is plain data").into();
+        let researcher =
+            Researcher::new(&mesh.researchers[researcher].token, [&mesh.gateways[gateway]]);
+        researcher.search(&self.http, body, self.clock, self.now() + timeout).await.ok()
+    }
+
     pub fn now(&self) -> Duration {
-        self.start.elapsed()
+        self.clock.now()
     }
 
     pub fn history(&self) -> RefMut<'_, History> {

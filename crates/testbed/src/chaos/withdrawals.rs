@@ -9,11 +9,10 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::curators::{RETRY_PAUSE, TIMEOUT, file_name};
+use super::curators::file_name;
 use super::disks;
-use super::stage::{Lab, Stage, eventually};
+use super::stage::{Lab, RETRY_PAUSE, Stage, eventually};
 use crate::checker::{FRESHNESS, Outcome, Promise, SentSearch, Violation};
-use crate::http::Reply;
 use crate::oracle::Deposit;
 
 #[derive(Clone)]
@@ -39,14 +38,10 @@ pub async fn withdraw(stage: &Stage, lab: &Lab, seed: u64) {
             return;
         }
         let Some(place) = choose(stage, lab, &mut random) else { continue };
-        let mut node = random.random_range(0..lab.nodes.len());
-        while let Err(reason) = send_unless_in_doubt(stage, lab, node, place).await {
-            if stage.is_out_of_time() {
-                return stage
-                    .fail(format!("{} never took a withdrawal: {reason}", lab.listed.name));
-            }
-            sleep(RETRY_PAUSE).await;
-            node = (node + 1) % lab.nodes.len();
+        let first_node = random.random_range(0..lab.nodes.len());
+        let attempt = async |node| send_unless_in_doubt(stage, lab, node, place).await;
+        if let Err(reason) = stage.try_each_node(lab, first_node, attempt).await {
+            return stage.fail(format!("{} never took a withdrawal: {reason}", lab.listed.name));
         }
     }
 }
@@ -101,16 +96,13 @@ async fn send_unless_in_doubt(
 async fn send(stage: &Stage, lab: &Lab, node: usize, place: usize) -> Result<(), String> {
     let file = stage.history().withdrawals[place].file;
     let number = stage.history().number_of(file).ok_or("the deposit has no number")?;
-    let url = format!("{}/v1/deposits/{number}", lab.listed.urls()[node]);
-    let reply = stage.http.delete(&url, &lab.listed.token, TIMEOUT).await;
-    let Reply { status, body, .. } = reply.map_err(|error| error.to_string())?;
-    let text = format!("{status} {}", String::from_utf8_lossy(&body));
-    if ![200, 204, 429, 503].contains(&status) {
-        let detail = format!("{} answered the withdrawal of {number} with {text}", lab.nodes[node]);
-        stage.history().violations.push(Promise::Withdrawn.broken(detail));
-    }
-    if status >= 300 {
-        return Err(text);
+    if let Err(refusal) = stage.curator(lab).withdraw(node, number).await {
+        if !refusal.is_transient() {
+            let node = &lab.nodes[node];
+            let detail = format!("{node} answered the withdrawal of {number} with {refusal}");
+            stage.history().violations.push(Promise::Withdrawn.broken(detail));
+        }
+        return Err(refusal.into());
     }
     stage.note(format_args!("{} withdrew deposit {number}", lab.nodes[node]));
     stage.history().withdrawals[place].confirmed = Some(stage.now());

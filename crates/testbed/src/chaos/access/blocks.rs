@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use super::{policy_of, post_change};
+use super::curator;
 use crate::chaos::stage::{Lab, Stage, eventually};
 use crate::checker::Promise;
 
@@ -63,7 +63,9 @@ pub async fn keep_blocking(stage: &Stage, lab: &Lab, seed: u64) {
         let change = PolicyChange { researchers, ..Default::default() };
         let first = random.random_range(0..lab.nodes.len());
         for node in (first..lab.nodes.len()).chain(0..first) {
-            let Ok(policy) = post_change(stage, lab, node, &change).await else { continue };
+            let Ok(policy) = curator(stage, lab).change_policy(node, &change).await else {
+                continue;
+            };
             stage.history().blocks += 1;
             blocks.accept(node, &name, &policy);
             if let Some(lost) = blocks.see(node, &policy) {
@@ -76,7 +78,7 @@ pub async fn keep_blocking(stage: &Stage, lab: &Lab, seed: u64) {
     let all = blocks.all();
     for (node, name) in lab.nodes.iter().enumerate() {
         let has_all = eventually(async || {
-            let policy = policy_of(stage, lab, node).await.ok_or("a policy to show")?;
+            let policy = curator(stage, lab).policy(node).await.map_err(|_| "a policy to show")?;
             first_lacking(&all, &policy).map_or(Ok(()), |lost| Err(format!("the block of {lost}")))
         });
         if let Err(lack) = has_all.await {

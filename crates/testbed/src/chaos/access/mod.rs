@@ -9,9 +9,7 @@ mod check;
 use std::ops::Range;
 use std::time::Duration;
 
-use api::{
-    DeclineCause, LabPolicy, Permission, PolicyChange, QuerySpectrum, SearchAnswer, SearchRequest,
-};
+use api::{DeclineCause, Permission, PolicyChange, QuerySpectrum, SearchAnswer, SearchRequest};
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -21,6 +19,7 @@ use tokio::time::sleep;
 pub use self::check::violations;
 use super::stage::{Lab, Stage, eventually};
 use crate::checker::Promise;
+use crate::load::Curator;
 use crate::oracle::Deposit;
 
 /// Places among the mesh's researchers.
@@ -117,7 +116,7 @@ pub async fn check_final_policies(stage: &Stage) {
     join_all(last.into_iter().map(async |(lab, wanted)| {
         let lab = &stage.labs[lab];
         for (place, node) in lab.nodes.iter().enumerate() {
-            let held = policy_of(stage, lab, place).await.map(|policy| {
+            let held = curator(stage, lab).policy(place).await.ok().map(|policy| {
                 *policy
                     .researchers
                     .get(&stage.researcher_name(CHANGING))
@@ -146,24 +145,20 @@ async fn keep_changing(stage: &Stage, lab: &Lab, mut random: ChaCha8Rng) -> Vec<
         let permission = *others.choose(&mut random).expect("two are left");
         let researchers = [(stage.researcher_name(CHANGING), Some(permission))].into();
         let change = PolicyChange { researchers, ..Default::default() };
-        let (sent, mut node) = (stage.now(), random.random_range(0..lab.nodes.len()));
-        while let Err(reason) = send_change(stage, lab, node, &change).await {
-            if stage.is_out_of_time() {
-                stage.fail(format!("{} never took a policy: {reason}", lab.listed.name));
-                changes.push(Change { permission, during: sent..Duration::MAX });
-                return changes;
-            }
-            sleep(Duration::from_millis(250)).await;
-            node = (node + 1) % lab.nodes.len();
+        let (sent, first_node) = (stage.now(), random.random_range(0..lab.nodes.len()));
+        let attempt = async |node| send_change(stage, lab, node, &change).await;
+        if let Err(reason) = stage.try_each_node(lab, first_node, attempt).await {
+            stage.fail(format!("{} never took a policy: {reason}", lab.listed.name));
+            changes.push(Change { permission, during: sent..Duration::MAX });
+            return changes;
         }
         stage.note(format_args!("{} has {permission:?}, sent at {sent:.3?}", lab.listed.name));
         changes.push(Change { permission, during: sent..stage.now() });
     }
 }
 
-async fn policy_of(stage: &Stage, lab: &Lab, node: usize) -> Option<LabPolicy> {
-    let url = format!("{}/v1/policy", lab.listed.urls()[node]);
-    serde_json::from_slice(&stage.http.get(&url, &lab.listed.token, TIMEOUT).await.ok()?.body).ok()
+fn curator<'a>(stage: &'a Stage, lab: &'a Lab) -> Curator<'a> {
+    Curator { timeout: TIMEOUT, ..stage.curator(lab) }
 }
 
 /// Succeeds only if all the lab's nodes have the change.
@@ -173,26 +168,8 @@ async fn send_change(
     node: usize,
     change: &PolicyChange,
 ) -> Result<(), String> {
-    let unreached = post_change(stage, lab, node, change).await?.unreached_nodes;
+    let unreached = curator(stage, lab).change_policy(node, change).await?.unreached_nodes;
     if unreached.is_empty() { Ok(()) } else { Err(format!("{unreached:?} could not be told")) }
-}
-
-/// Returns the node's new policy, if it has accepted the change.
-async fn post_change(
-    stage: &Stage,
-    lab: &Lab,
-    node: usize,
-    change: &PolicyChange,
-) -> Result<LabPolicy, String> {
-    let url = format!("{}/v1/policy", lab.listed.urls()[node]);
-    let body = serde_json::to_vec(change).expect("a change is plain data").into();
-    match stage.http.patch(&url, &lab.listed.token, body, TIMEOUT).await {
-        Ok(reply) if [200, 202].contains(&reply.status) => {
-            serde_json::from_slice(&reply.body).map_err(|error| error.to_string())
-        }
-        Ok(reply) => Err(format!("{} {}", reply.status, String::from_utf8_lossy(&reply.body))),
-        Err(error) => Err(error.to_string()),
-    }
 }
 
 /// One search at a time, of this lab alone, for a copy of an entry of its oldest deposit.
@@ -202,7 +179,7 @@ async fn keep_searching(
     researcher: usize,
     mut random: ChaCha8Rng,
 ) -> Vec<Search> {
-    let (lab, token) = (&lab.listed.name, &stage.mesh.file.researchers[researcher].token);
+    let lab = &lab.listed.name;
     let mut searches = Vec::new();
     while !stage.is_closed() {
         sleep(Duration::from_millis(random.random_range(300..1_000))).await;
@@ -215,11 +192,10 @@ async fn keep_searching(
             k: (!is_standard).then_some(11),
             ..SearchRequest::default()
         };
-        let gateway = stage.mesh.file.gateways.choose(&mut random).expect("a mesh has gateways");
-        let body = serde_json::to_vec(&request).expect("a request is plain data").into();
-        let sent = stage.now();
-        let reply = stage.http.post(&format!("{gateway}/v1/search"), token, body, TIMEOUT).await;
-        let answer = reply.ok().and_then(|reply| serde_json::from_slice(&reply.body).ok());
+        let gateways = Vec::from_iter(0..stage.gateways.len());
+        let (gateway, sent) = (gateways.choose(&mut random).expect("there are some"), stage.now());
+        let reply = stage.probe(researcher, *gateway, &request, TIMEOUT).await;
+        let answer = reply.and_then(|reply| serde_json::from_slice(&reply.body).ok());
         let outcome = answer.map_or(SearchOutcome::Unknown, outcome_of);
         searches.push(Search { is_standard, during: sent..stage.now(), outcome });
     }

@@ -10,10 +10,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Nemesis;
+use crate::chaos::disks;
 use crate::chaos::losses::SpoiltLedger;
 use crate::chaos::schedule::Harm;
 use crate::chaos::stage::Lab;
-use crate::chaos::{curators, disks};
 
 /// Lets deposits land between a backup and the return to it.
 const BACKUP_AGE: Duration = Duration::from_secs(2);
@@ -62,7 +62,7 @@ impl Nemesis<'_> {
     ) -> Result<bool, String> {
         let (stage, name) = (self.stage, &lab.listed.name);
         let Some(started) = lab.in_doubt_since.get() else { return Ok(false) };
-        curators::list(stage, lab, 0).await.ok_or("it does not list its deposits")?;
+        stage.curator(lab).list(0).await?;
         let ledger = SpoiltLedger { intact_until, down: crashed..started, reconciled: stage.now() };
         let Some(loss) = stage.history().loss_by(name, &ledger) else {
             lab.in_doubt_since.set(None);

@@ -13,8 +13,7 @@ use tokio::time::sleep;
 
 pub use self::check::violations;
 use super::access;
-use super::curators::{RETRY_PAUSE, TIMEOUT};
-use super::stage::{Lab, Stage, eventually};
+use super::stage::{Lab, RETRY_PAUSE, Stage, eventually};
 use crate::checker::{FRESHNESS, Promise};
 
 /// The mesh has these labs beyond those that get deposits and faults. One leaves, and one is revoked.
@@ -198,9 +197,7 @@ async fn send(stage: &Stage, subject: Subject) -> anyhow::Result<()> {
         }
         Subject::RevokedLab { lab } => directory.revoke_lab(&labs[lab].name).await?,
         Subject::LeavingLab { lab } => {
-            let url = format!("{}/v1/membership", labs[lab].deposit_url);
-            let reply = stage.http.delete(&url, &labs[lab].token, TIMEOUT).await?;
-            anyhow::ensure!(reply.status == 200, "{}", String::from_utf8_lossy(&reply.body));
+            stage.curator(&stage.departing_labs[lab - stage.labs.len()]).leave(0).await?;
         }
     }
     Ok(())
@@ -213,7 +210,7 @@ async fn probe(stage: &Stage, subject: Subject, gateway: usize) -> Option<Probe>
         Subject::GroupMember { researcher, trusting_lab } => (researcher, trusting_lab),
         Subject::LeavingLab { lab } | Subject::RevokedLab { lab } => (0, lab),
     };
-    let (mesh, lab) = (&stage.mesh.file, &stage.mesh.file.labs[lab].name);
+    let lab = &stage.mesh.file.labs[lab].name;
     let first_file = stage.history().files_of(lab).next()?;
     let spectrum = stage.history().files[first_file].content.entry(0).spectrum;
     let request = SearchRequest {
@@ -223,10 +220,8 @@ async fn probe(stage: &Stage, subject: Subject, gateway: usize) -> Option<Probe>
         k: Some(11),
         ..SearchRequest::default()
     };
-    let body = serde_json::to_vec(&request).expect("a request is plain data").into();
-    let (url, sent) = (format!("{}/v1/search", mesh.gateways[gateway]), stage.now());
-    let reply = stage.http.post(&url, &mesh.researchers[researcher].token, body, PROBE_TIMEOUT);
-    let reply = reply.await.ok()?;
+    let sent = stage.now();
+    let reply = stage.probe(researcher, gateway, &request, PROBE_TIMEOUT).await?;
     let effect = effect_of(subject, lab, reply.status, serde_json::from_slice(&reply.body).ok())?;
     Some(Probe { gateway: stage.gateways[gateway].name.clone(), during: sent..stage.now(), effect })
 }
