@@ -10,7 +10,7 @@ from pathlib import Path
 
 from . import hostile, record, spectra
 from .faults import CALM_SECONDS, Faults
-from .frailty import Frailty
+from .slow_labs import SlowLabs
 from .load import Load
 from .mesh import Mesh
 from .verdict import judge
@@ -49,7 +49,7 @@ def run(options):
         if options.surge:
             hostile.surge(mesh, notes)
             time.sleep(2 * CALM_SECONDS)
-        scenes = Frailty(faults, options.seed)
+        scenes = SlowLabs(faults, options.seed)
         for name in options.scene:
             getattr(scenes, name)()
         for number in range(options.rounds):

@@ -1,4 +1,4 @@
-"""Scenes in which labs, the administrator and researchers choose what is searched. consent.py checks the record."""
+"""Scenes in which labs, the administrator and researchers choose what is searched. check_policy.py checks the record."""
 
 import json
 import os
@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from . import spectra, wire
-from .consent import DEFAULT_BUDGET, GROUP
+from .check_policy import DEFAULT_BUDGET, GROUP
 from .faults import CALM_SECONDS
 from .upkeep import Upkeep
 

@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from . import oracle, spectra
 
 REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid",
-           "declined", "excluded", "suspended"}  # consent.py says when these three are allowed.
+           "declined", "excluded", "suspended"}  # check_policy.py says when these three are allowed.
 
 
 class History:

@@ -7,7 +7,7 @@ from . import spectra
 
 GRACE = 5
 FLOOR = 0.9
-# Somebody chose these, and consent.py checks that they did.
+# Somebody chose these, and check_policy.py checks that they did.
 CHOSEN = {"declined", "excluded", "suspended"}
 RESTARTS = {"crash", "old", "empty", "corrupt", "truncated", "bad_index", "power"}
 

@@ -2,14 +2,14 @@
 
 import statistics
 
-from . import consent, safety
+from . import check_policy, safety
 from .service import Service
 
 
 def judge(events):
     history = safety.History(events)
     service = Service(history)
-    found = [each for check in safety.CHECKS + consent.CHECKS for each in check(history)]
+    found = [each for check in safety.CHECKS + check_policy.CHECKS for each in check(history)]
     found += [each for check in service.checks() for each in check()]
     origin, violations = events["mesh"][0]["at"], []
     for promise, at, what in found:

@@ -123,7 +123,7 @@ lost a second or less, presumably because other files' syncs took it along. So n
 
 ## The gap before the write
 
-The starvation scene met finding 7 only once in the three rounds before the fix, so it cannot judge the fix. [`audit.brink`](../audit/README.md#at-the-brink) puts
+The starvation scene met finding 7 only once in the three rounds before the fix, so it cannot judge the fix. [`audit.late_answers`](../audit/README.md#late-answers) puts
 thousands of answers a second at their cut-off, 20 ms before the deadline, and takes the gateways' cores away. Times are the kernel's.
 
 | The gateways are | Code | Seconds | Answered | Refused | Late | Late by |
@@ -179,7 +179,7 @@ where none had covered under ten.
 
 ## The checker can fail
 
-`audit.forgeries` plants 26 breaches in a real record, down to a score's last digit, a tie in the wrong order and one millisecond.
+`audit.planted_bugs` plants 26 breaches in a real record, down to a score's last digit, a tie in the wrong order and one millisecond.
 There is at least one for each promise, but O1 to O7 share theirs. All are caught. The scorer reproduces 60 worked scores from the specification.
 
 A scene's pass counts only if the scene can fail, so they were also played against older code:
@@ -211,7 +211,7 @@ Each change was checked by someone who did not write it.
 ## Version 0.2
 
 The new promises were again listed from the documents alone, by someone who wrote none of the code. The runs were on four machines of
-8 cores, with up to ten meshes on one, and the floods on a machine of their own. `audit.brink` and the run with power losses were not repeated,
+8 cores, with up to ten meshes on one, and the floods on a machine of their own. `audit.late_answers` and the run with power losses were not repeated,
 so finding 7 stands.
 
 | Code | What ran | Faults | Spectra checked | Look-ups | Good batches, worst run | Failures |

@@ -52,7 +52,7 @@ and 11 of 315 honest batches were lost. A small buffer for everybody would have 
 [the gap at its write](overload.md#the-gap-before-the-write). So an answer now stays charged until the kernel has sent it, and all other responses get a small buffer (5e64904).
 The same flood then got 79 answers, and all sockets together held 101 MB.
 
-**That fix made gateways late.** It raised the socket's limit just before the write, which put a system call after the last look at the clock. `audit.brink` counted
+**That fix made gateways late.** It raised the socket's limit just before the write, which put a system call after the last look at the clock. `audit.late_answers` counted
 53 late answers of 128,372, a gap of 34 us. The limit is now high between responses, and is lowered for those that are not charged. In three runs of 20 s, in turn with
 b58e5a5, it had 0, 0 and 1 late answers of about 88,000 each, against 1, 2 and 2 of about 92,000. All fourteen floods passed again.
 

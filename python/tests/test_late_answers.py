@@ -1,6 +1,6 @@
 """A gateway that is stopped at its write answers late. None of our clients hands such an answer on.
 
-`audit.brink` counts how often that happens by chance. Here it is staged: a proxy stops the gateway
+`audit.late_answers` counts how often that happens by chance. Here it is staged: a proxy stops the gateway
 as soon as an answer's head has come, and lets it go on just after the deadline. The answer is too
 large for the sockets' buffers, so the gateway is in the middle of writing it.
 """

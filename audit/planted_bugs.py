@@ -1,4 +1,4 @@
-"""Shows that the checker can fail. Each forgery plants one breach in a real record of a full run."""
+"""Shows that the checker can fail. Each planted bug is one breach in a real record of a full run."""
 
 import copy
 import sys
@@ -7,11 +7,11 @@ from collections import Counter
 from . import record, spectra
 from .verdict import judge
 
-FORGERIES = []
+PLANTED_BUGS = []
 
 
 def breaks(promise):
-    return lambda forge: FORGERIES.append((promise, forge))
+    return lambda forge: PLANTED_BUGS.append((promise, forge))
 
 
 def answers(events):
@@ -249,10 +249,10 @@ def searching_the_withdrawn(events):
 
 def main(path):
     events = record.read([path])
-    # Only the last searches are kept, or each forgery would repeat the whole brute-force search.
+    # Only the last searches are kept, or each planted bug would repeat the whole brute-force search.
     events["search"] = [each for each in events["search"] if each["began"] > events["fault"][-1]["start"]]
     before, missed = Counter(each["promise"] for each in judge(events)["violations"]), 0
-    for promise, forge in FORGERIES:
+    for promise, forge in PLANTED_BUGS:
         forged = copy.deepcopy(events)
         forge(forged)
         caught = sum(each["promise"] == promise for each in judge(forged)["violations"]) > before[promise]

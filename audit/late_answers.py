@@ -119,7 +119,7 @@ def measure(mesh, options):
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="python3 -m audit.brink")
+    parser = argparse.ArgumentParser(prog="python3 -m audit.late_answers")
     parser.add_argument("--binary", type=Path, default=Path("target/release/spectramesh"))
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--seconds", type=float, default=60)

@@ -17,7 +17,7 @@ while os.getppid() == int(sys.argv[2]):
     os.kill(int(sys.argv[1]), signal.SIGCONT); time.sleep(0.0003)"""
 
 
-class Frailty(Control):
+class SlowLabs(Control):
     @contextmanager
     def throttled(self, node):
         process = subprocess.Popen([sys.executable, "-c", THROTTLE, str(self.mesh.nodes[node]["pid"]), str(os.getpid())])
