@@ -23,7 +23,7 @@ use futures::future::{join_all, try_join_all};
 use nemesis::Nemesis;
 use removals::{DEPARTING_LABS, Subject};
 use schedule::Track;
-use stage::{HEALING_LIMIT, Stage, eventually};
+use stage::{HEALING_LIMIT, Stage};
 pub use verdict::Report;
 
 use crate::checker::Promise;
@@ -153,23 +153,26 @@ pub async fn run(options: &ChaosOptions, dir: &Path, binary: &Path) -> anyhow::R
 async fn check_healing(stage: &Stage) -> Result<(), String> {
     let has_departed =
         |lab: &String| stage.departing_labs.iter().any(|one| one.listed.name == *lab);
-    eventually(async || {
-        for lab in &stage.labs {
-            curators::operate(stage, lab, Duration::MAX).await;
-        }
-        for node in &stage.mesh.file.nodes {
-            if !node.lab.as_ref().is_some_and(has_departed) {
-                stage.complaint_of(&node.name).await.map_or(Ok(()), Err)?;
+    stage
+        .eventually(async || {
+            for lab in &stage.labs {
+                curators::operate(stage, lab, Duration::MAX).await;
             }
-        }
-        Ok(())
-    })
-    .await?;
+            for node in &stage.mesh.file.nodes {
+                if !node.lab.as_ref().is_some_and(has_departed) {
+                    stage.complaint_of(&node.name).await.map_or(Ok(()), Err)?;
+                }
+            }
+            Ok(())
+        })
+        .await?;
 
     let audits =
         stage.labs.iter().flat_map(|lab| (0..lab.nodes.len()).map(move |node| (lab, node)));
     join_all(audits.map(async |(lab, node)| {
-        if let Err(detail) = eventually(async || curators::audit(stage, lab, node).await).await {
+        if let Err(detail) =
+            stage.eventually(async || curators::audit(stage, lab, node).await).await
+        {
             let detail = format!("at the end, of {}: {detail}", lab.nodes[node]);
             stage.history().violations.push(Promise::Saved.broken(detail));
         }
@@ -184,22 +187,24 @@ async fn check_healing(stage: &Stage) -> Result<(), String> {
     let batches = spectra.chunks(MAX_BATCH_SPECTRA / 4);
     let turns = batches.len().max(stage.gateways.len());
     for (batch, gateway) in batches.cycle().zip(stage.gateways.iter().cycle()).take(turns) {
-        eventually(async || {
-            let request = SearchRequest { spectra: batch.to_vec(), ..SearchRequest::default() };
-            let coverage = researchers::send(stage, gateway, request, stage.now()).await;
-            let covered = coverage.map(|coverage| coverage.covered.values().sum::<u32>() as usize);
-            if covered == Some(files.len()) {
-                return Ok(());
-            }
-            // These answers count towards the floor, so a quick series must not outweigh the run.
-            tokio::time::sleep(Duration::from_millis(500)).await;
-            Err(format!(
-                "{} gives no complete answer over all {} deposits",
-                gateway.name,
-                files.len()
-            ))
-        })
-        .await?;
+        stage
+            .eventually(async || {
+                let request = SearchRequest { spectra: batch.to_vec(), ..SearchRequest::default() };
+                let coverage = researchers::send(stage, gateway, request, stage.now()).await;
+                let covered =
+                    coverage.map(|coverage| coverage.covered.values().sum::<u32>() as usize);
+                if covered == Some(files.len()) {
+                    return Ok(());
+                }
+                // These answers count towards the floor, so a quick series must not outweigh the run.
+                tokio::time::sleep(Duration::from_millis(500)).await;
+                Err(format!(
+                    "{} gives no complete answer over all {} deposits",
+                    gateway.name,
+                    files.len()
+                ))
+            })
+            .await?;
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::Write;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use api::{MeshLab, NodeRole, SearchRequest};
 use generator::{LabProfile, LabSource, World};
@@ -17,6 +17,8 @@ use crate::mesh::{LocalMesh, Mesh};
 
 /// How long anything may take to come right once nothing is wrong with it.
 pub const HEALING_LIMIT: Duration = Duration::from_secs(60);
+const NOTE_WAITING_EVERY: Duration = Duration::from_secs(10);
+
 /// How long a curator waits for a reply, and then before trying again.
 const CURATOR_TIMEOUT: Duration = Duration::from_secs(10);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -184,6 +186,27 @@ impl Stage {
         outcome
     }
 
+    /// Tries until the attempt succeeds, and gives its last error after [`HEALING_LIMIT`]. A long wait
+    /// shows in `chaos.log` meanwhile.
+    pub async fn eventually(
+        &self,
+        mut attempt: impl AsyncFnMut() -> Result<(), String>,
+    ) -> Result<(), String> {
+        let (start, mut noted) = (self.now(), self.now());
+        loop {
+            match attempt().await {
+                Err(lack) if self.now() < start + HEALING_LIMIT => {
+                    if self.now() > noted + NOTE_WAITING_EVERY {
+                        self.note(format_args!("waiting since {start:.3?}: {lack}"));
+                        noted = self.now();
+                    }
+                    tokio::time::sleep(Duration::from_millis(50)).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// What the node says is wrong with it, if anything.
     pub async fn complaint_of(&self, node: &str) -> Option<String> {
         let url = self.mesh.node(node).and_then(|node| node.status_url.clone()).unwrap_or_default();
@@ -202,19 +225,4 @@ fn keep_diary(mut file: File) -> SyncSender<String> {
     let (diary, lines) = sync_channel::<String>(1 << 16);
     std::thread::spawn(move || lines.iter().try_for_each(|line| file.write_all(line.as_bytes())));
     diary
-}
-
-/// Tries until the attempt succeeds, and gives its last error after [`HEALING_LIMIT`].
-pub async fn eventually(
-    mut attempt: impl AsyncFnMut() -> Result<(), String>,
-) -> Result<(), String> {
-    let start = Instant::now();
-    loop {
-        match attempt().await {
-            Err(_) if start.elapsed() < HEALING_LIMIT => {
-                tokio::time::sleep(Duration::from_millis(50)).await
-            }
-            outcome => return outcome,
-        }
-    }
 }

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::curators::file_name;
 use super::disks;
-use super::stage::{Lab, RETRY_PAUSE, Stage, eventually};
+use super::stage::{Lab, RETRY_PAUSE, Stage};
 use crate::checker::{FRESHNESS, Outcome, Promise, SentSearch, Violation};
 use crate::oracle::Deposit;
 
@@ -166,7 +166,7 @@ pub async fn check_erased(stage: &Stage) {
             None => (0..stage.history().files.len()).map(file_name).collect(),
         });
     }
-    let erased = eventually(async || {
+    let erased = stage.eventually(async || {
         for (node, marks) in stage.mesh.file.nodes.iter().zip(&marks) {
             look_for(stage, &node.name, marks.clone()).await?;
         }

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 use super::curator;
-use crate::chaos::stage::{Lab, Stage, eventually};
+use crate::chaos::stage::{Lab, Stage};
 use crate::checker::Promise;
 
 /// The blocks that each of a lab's nodes is known to have saved.
@@ -77,7 +77,7 @@ pub async fn keep_blocking(stage: &Stage, lab: &Lab, seed: u64) {
     }
     let all = blocks.all();
     for (node, name) in lab.nodes.iter().enumerate() {
-        let has_all = eventually(async || {
+        let has_all = stage.eventually(async || {
             let policy = curator(stage, lab).policy(node).await.map_err(|_| "a policy to show")?;
             first_lacking(&all, &policy).map_or(Ok(()), |lost| Err(format!("the block of {lost}")))
         });

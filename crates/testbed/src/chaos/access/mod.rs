@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 pub use self::check::violations;
-use super::stage::{Lab, Stage, eventually};
+use super::stage::{Lab, Stage};
 use crate::checker::Promise;
 use crate::load::Curator;
 use crate::oracle::Deposit;
@@ -81,7 +81,10 @@ pub async fn set_budget(stage: &Stage, lab: &Lab) -> anyhow::Result<()> {
 
 /// Sends a change until all the lab's nodes have it.
 pub async fn set_policy(stage: &Stage, lab: &Lab, change: &PolicyChange) -> anyhow::Result<()> {
-    eventually(async || send_change(stage, lab, 0, change).await).await.map_err(anyhow::Error::msg)
+    stage
+        .eventually(async || send_change(stage, lab, 0, change).await)
+        .await
+        .map_err(anyhow::Error::msg)
 }
 
 /// Until the stage is closed. Leaves its record in the history.

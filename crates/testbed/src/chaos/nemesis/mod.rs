@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use super::history::Blow;
 use super::schedule::{Apart, Direction, Fault, Harm, LAB_TRACKS, Reach, Track};
-use super::stage::{Lab, Stage, eventually};
+use super::stage::{Lab, Stage};
 use super::{curators, losses, withdrawals};
 use crate::checker::Outcome;
 use crate::mesh::Duty;
@@ -163,25 +163,26 @@ impl<'a> Nemesis<'a> {
         let mut end = stage.now();
         stage.note(format_args!("{name}: let go"));
         let mut has_lost = false;
-        let recovery = eventually(async || {
-            if let Some(lab) = target.lab {
-                has_lost = has_lost || self.look_for_loss(lab, start, intact_until).await?;
-                let is_alone = lab.nodes.len() == 1;
-                let safe_until = if is_alone { intact_until } else { Duration::MAX };
-                if (is_alone || stage.now() > end + SELF_REPAIR)
-                    && curators::operate(stage, lab, safe_until).await > 0
-                {
-                    end = stage.now();
+        let recovery = stage
+            .eventually(async || {
+                if let Some(lab) = target.lab {
+                    has_lost = has_lost || self.look_for_loss(lab, start, intact_until).await?;
+                    let is_alone = lab.nodes.len() == 1;
+                    let safe_until = if is_alone { intact_until } else { Duration::MAX };
+                    if (is_alone || stage.now() > end + SELF_REPAIR)
+                        && curators::operate(stage, lab, safe_until).await > 0
+                    {
+                        end = stage.now();
+                    }
+                    if has_lost && lab.in_doubt_since.get().is_some() {
+                        losses::repeat_forgotten(stage, lab).await?;
+                        lab.in_doubt_since.set(None);
+                        end = stage.now();
+                    }
                 }
-                if has_lost && lab.in_doubt_since.get().is_some() {
-                    losses::repeat_forgotten(stage, lab).await?;
-                    lab.in_doubt_since.set(None);
-                    end = stage.now();
-                }
-            }
-            self.check_recovery(track, target, end).await
-        })
-        .await;
+                self.check_recovery(track, target, end).await
+            })
+            .await;
         match &recovery {
             Ok(()) => stage.note(format_args!("{name}: recovered in {:.3?}", stage.now() - end)),
             Err(lack) => stage

@@ -18,7 +18,7 @@ use super::Nemesis;
 use crate::chaos::disks;
 use crate::chaos::history::{Blow, Restore};
 use crate::chaos::schedule::{Fault, Harm, Reach, Track};
-use crate::chaos::stage::{Lab, eventually};
+use crate::chaos::stage::Lab;
 use crate::mesh::Duty;
 
 /// The time from a backup to the return to it, in milliseconds. It outlasts the 10 s of the
@@ -93,22 +93,23 @@ impl<'a> Nemesis<'a> {
 
         let (end, admin) = (stage.now(), stage.mesh.directory()?);
         self.restart(&self.departed_nodes()).await?;
-        let recovery = eventually(async || {
-            for node in replicas {
-                stage.complaint_of(node).await.map_or(Ok(()), Err)?;
-            }
-            let roster = admin.roster().await.map_err(|error| error.to_string())?;
-            let confirmed = &mut stage.history().restores[place].confirmed;
-            for lab in roster.labs.iter().filter(|lab| lab.is_confirmed) {
-                confirmed.entry(lab.name.clone()).or_insert(stage.now());
-            }
-            let mut names = stage.labs.iter().map(|lab| &lab.listed.name);
-            if let Some(lab) = names.find(|&lab| !confirmed.contains_key(lab)) {
-                return Err(format!("{lab} has not confirmed its records"));
-            }
-            roster.loss_reported_by.map(drop).ok_or("nobody has told the administrator".into())
-        })
-        .await;
+        let recovery = stage
+            .eventually(async || {
+                for node in replicas {
+                    stage.complaint_of(node).await.map_or(Ok(()), Err)?;
+                }
+                let roster = admin.roster().await.map_err(|error| error.to_string())?;
+                let confirmed = &mut stage.history().restores[place].confirmed;
+                for lab in roster.labs.iter().filter(|lab| lab.is_confirmed) {
+                    confirmed.entry(lab.name.clone()).or_insert(stage.now());
+                }
+                let mut names = stage.labs.iter().map(|lab| &lab.listed.name);
+                if let Some(lab) = names.find(|&lab| !confirmed.contains_key(lab)) {
+                    return Err(format!("{lab} has not confirmed its records"));
+                }
+                roster.loss_reported_by.map(drop).ok_or("nobody has told the administrator".into())
+            })
+            .await;
         match &recovery {
             Ok(()) => {
                 stage.note(format_args!("the directory: recovered in {:.3?}", stage.now() - end))

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 pub use self::check::violations;
 use super::access;
-use super::stage::{Lab, RETRY_PAUSE, Stage, eventually};
+use super::stage::{Lab, RETRY_PAUSE, Stage};
 use crate::checker::{FRESHNESS, Promise};
 
 /// The mesh has these labs beyond those that get deposits and faults. One leaves, and one is revoked.
@@ -159,7 +159,7 @@ async fn check_repeating(stage: &Stage, place: usize) {
     command(stage, place).await;
     let subject = stage.history().removals[place].subject;
     for gateway in 0..stage.gateways.len() {
-        let is_in_force = eventually(async || {
+        let is_in_force = stage.eventually(async || {
             let probe = probe(stage, subject, gateway).await;
             let effect = probe.as_ref().map(|probe| probe.effect);
             stage.history().removals[place].probes.extend(probe);
