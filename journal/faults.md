@@ -185,6 +185,9 @@ That lasted a second, and would have lasted as long as a gateway was cut off. Ea
 for the deposit by its digest, as its guide says, and the operator that `chaos` plays knew only names. It now compares digests too, but
 only after a restore.
 
+**A name that stayed unknown.** Seeds 2 and 22 later failed 9 runs of 12 at the last check. After such a deposit was sent again, the lab
+listed it without a name until its next start, because it remembered only the names in files that it had read. It now remembers those that it writes.
+
 ## Can it fail?
 
 The first runs were clean, which proves nothing. So five bugs were planted in a scratch copy of the real

@@ -98,7 +98,7 @@ impl Library {
     ) -> Result<Manifest, Error> {
         let (digest, manifest) =
             (writer.digest, Manifest { name: name.to_owned(), spectra, bins, order });
-        self.log.commit(writer.finish(&manifest)?, &digest)?;
+        self.log.commit(writer.finish(&manifest)?, &digest, name)?;
         Ok(manifest)
     }
 
@@ -109,7 +109,7 @@ impl Library {
         let mut builder = self.index.builder();
         let manifest = file::replay(copy.read()?, &digest, |entry| builder.push(entry))?;
         let segment = builder.finish()?;
-        self.log.commit(copy, &digest)?;
+        self.log.commit(copy, &digest, &manifest.name)?;
         self.staged.lock().unwrap().insert(digest, segment);
         Ok(manifest)
     }
@@ -117,7 +117,7 @@ impl Library {
     /// The same for the log alone. A node that lacks many deposits indexes them together afterwards.
     pub fn restore(&self, digest: Digest, copy: TempFile) -> Result<Manifest, Error> {
         let manifest = file::replay(copy.read()?, &digest, |_| ())?;
-        self.log.commit(copy, &digest)?;
+        self.log.commit(copy, &digest, &manifest.name)?;
         Ok(manifest)
     }
 
@@ -211,7 +211,7 @@ impl Library {
         })
     }
 
-    /// The name in a deposit's file, if that has been read since the library was opened.
+    /// The name in a deposit's file, if that has been read or written since the library was opened.
     pub fn name_of(&self, digest: &Digest) -> Option<String> {
         self.log.name_of(digest)
     }

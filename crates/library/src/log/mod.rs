@@ -134,12 +134,13 @@ impl Log {
         self.files.lock().unwrap().len()
     }
 
-    /// Makes a finished temporary file durable under its deposit's name.
-    pub fn commit(&self, temp_file: TempFile, digest: &Digest) -> io::Result<()> {
+    /// Makes a finished temporary file durable under its deposit's digest. `name` is the one inside it.
+    pub fn commit(&self, temp_file: TempFile, digest: &Digest, name: &str) -> io::Result<()> {
         temp_file.sync()?;
         let _naming = self.naming.lock().unwrap();
         if self.condition(digest) != Some(Condition::Sound) {
             temp_file.rename(&self.path(digest))?;
+            self.names.lock().unwrap().insert(*digest, name.to_owned());
         }
         // After a failure the name is not trusted: the next copy is renamed over it, and synced.
         self.sync_names()?;

@@ -51,7 +51,8 @@ fn a_corrupt_deposit_is_given_up_until_it_is_staged_again() {
     assert!(library.verify(&digest(1)).is_err());
     assert_eq!(library.damage_of(&digest(1)), Damage::Corrupt);
     assert!(!library.holds(&digest(1)));
-    stage(&library, 1, 20).unwrap();
+    let manifest = stage(&library, 1, 20).unwrap();
+    assert_eq!(library.name_of(&digest(1)), Some(manifest.name));
     assert_eq!(replayed(&library, 1).unwrap(), entries(1, 20));
 }
 
