@@ -186,7 +186,8 @@ for the deposit by its digest, as its guide says, and the operator that `chaos` 
 only after a restore.
 
 **A name that stayed unknown.** Seeds 2 and 22 later failed 9 runs of 12 at the last check. After such a deposit was sent again, the lab
-listed it without a name until its next start, because it remembered only the names in files that it had read. It now remembers those that it writes.
+listed it without a name until its next start, because it remembered only the names in files that it had read. It now remembers those that it writes,
+and those seeds passed six runs of six. So did seeds 23 to 25, and 26 and 27 on `global`.
 
 ## Can it fail?
 
