@@ -1,8 +1,8 @@
 //! The seam between real connections and the WAN simulator.
 //!
-//! The rest of the crate knows only the types here. An endpoint has a [`Wan`] if its configuration
-//! asks for one. Each link has a [`Route`] of two directions, and frames wait in a direction's
-//! [`Line`] until they have arrived. Without the feature `simulator`, no frame waits for anything.
+//! The rest of the crate knows only the types here. An endpoint has a `Wan` if its configuration
+//! asks for one. Each link has a `Route` of two directions, and frames wait in a direction's
+//! `Line` until they have arrived. Without the feature `simulator`, no frame waits for anything.
 
 #[cfg(not(feature = "simulator"))]
 mod plain;
