@@ -284,6 +284,7 @@ and built, someone who wrote none of that code listed its promises from the docu
 | b4a154b | The two random cases, with three seeds | No violation |
 | b6aa59b | The 54 cases | **Three fail: findings 11 and 13** |
 | b6aa59b | Seeds 1 to 4: 393 faults and 143,314 spectra, beside six meshes of those cases | **Seed 4: finding 14** |
+| b6aa59b | Seeds 11 to 14, 18, 19, 31 and 32: 143 faults and 183,437 spectra | **Seed 11: finding 14** |
 | b6aa59b | Six removals made under 76c8faa, an upgrade, and a restore of that release's backup | All six stayed |
 
 11. **A retirement was lost with a restore** (seen at b4a154b). The administrator retired a deposit while its lab was down, and both gateways obeyed.
@@ -295,9 +296,10 @@ and built, someone who wrote none of that code listed its promises from the docu
     new ones while it was cut off from its leaves. Answers covered it at the new count, without their hits, until the count passed the old one.
     The author of `chaos` had suspected from the code that a leaf keeps the bins of the forgotten deposits. Two cases without that cut passed, and so
     would have cleared the suspicion wrongly. The cases are `numbers_given_again_while_the_leaves_are_cut_off` and the one after it.
-14. **Two long answers ended late in a surge** (seen at b6aa59b). Of 135 answers of some megabytes, two ended 69 and 2 ms after their deadline. Their first
+14. **Three long answers ended late in surges** (seen at b6aa59b). Of seed 4's 135 answers of some megabytes, two ended 69 and 2 ms after their deadline. Their first
     bytes came with 84 and 78 ms left, and the rest took 152 and 80 ms. Ten meshes shared 8 cores, which is more than this seed had borne before. The record
-    cannot tell a starved gateway from a starved reader. The first is the gap of finding 7. The run was not repeated.
+    cannot tell a starved gateway from a starved reader. The first is the gap of finding 7. Seed 11 then had one more, among 40: it began with 90 ms left and ended
+    14 ms late, at the gateway that the scene does not starve. That was with the same ten meshes as in earlier audits. Neither run was repeated.
 
 The audit was wrong twice, and neither mistake hid a fault. It dated a withdrawal from its last try and not its first, so it called an answer wrong that obeyed a
 try which had got 503. And it expected the load's tokens to work at a directory that had begun again on empty disks. Those cases now issue new tokens, and excuse 401 only
