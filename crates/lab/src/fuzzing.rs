@@ -2,40 +2,35 @@
 
 use std::path::Path;
 
+use net::DualClockInstant;
 use search::Budgets;
 
-use crate::access::{budget_file, policy_file};
-use crate::deposits::names::Names;
-use crate::ledger::Ledger;
-use crate::ledger::file::LedgerFile;
+use crate::access::budget_file;
+use crate::machine::{Boot, Event, LabMachine, Request, RequestId};
 use crate::replication::link::Message;
 use crate::search_log::SearchLog;
+use crate::storage::ledger_file::LedgerFile;
+use crate::storage::names::Names;
+use crate::storage::policy_file;
 
 /// What the nodes of one lab say to each other.
 pub fn lab_messages(bytes: &[u8]) {
-    let (records, shared) = match Message::decode(bytes) {
-        Ok(Message::Compare { news, shared, .. }) => (Vec::from_iter(news), shared),
-        Ok(Message::Records { records, shared, .. }) => (records, shared),
-        _ => return,
-    };
-    let mut ledger = Ledger::default();
-    for record in records {
-        Names::of_node("key").open(&record);
-        let _ = ledger.learn(record);
-    }
-    ledger.learn_retired(&ledger.numbers_of(&shared.retired));
-    ledger.learn_withdrawn(&shared.withdrawn);
-    use_ledger(ledger);
+    let Ok(Message::Compare(theirs, _)) = Message::decode(bytes) else { return };
+    theirs.records.iter().for_each(|record| drop(Names::of_node("key").open(record)));
+    start_and_handle(Boot::default(), Event::Request(RequestId(0), Request::Compare(*theirs)));
 }
 
-fn use_ledger(mut ledger: Ledger) {
-    let _ = (ledger.highest(), ledger.through(), ledger.unsearchable(), ledger.extent());
-    let _ = (ledger.erasable(ledger.retired().len()), ledger.take_unsaved(false));
+fn start_and_handle(boot: Boot, event: Event) {
+    let now = DualClockInstant::now();
+    let mut machine = LabMachine::new(boot, now);
+    machine.handle(event, now);
+    machine.assert_consistent();
 }
 
 /// The folder holds a ledger, the days of a search log, and `budgets`.
 pub fn lab_files(folder: &Path) {
-    use_ledger(Ledger::from_facts(LedgerFile::open(folder).1));
+    let (facts, is_ledger_whole) = LedgerFile::in_folder(folder).read();
+    start_and_handle(Boot { facts, is_ledger_whole, ..Boot::default() }, Event::Timer);
     SearchLog::in_folder(folder.to_owned()).read(1);
     let (usage, mut budgets) = (budget_file::read(&folder.join("budgets")), Budgets::new(10, 0, 0));
     budgets.merge(usage);

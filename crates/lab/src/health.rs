@@ -3,31 +3,37 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
-use net::Metrics;
 use net::http::Monitored;
+use directory::{DirectoryClient, HeldRevocations, News, NodeStatus, check_in};
+use net::{Endpoint, Metrics};
 
-use crate::deposits::error::DepositError;
-use crate::store::indexing::Scrubs;
-use crate::store::{DepositStore, Health};
+use crate::chores::index::ScrubCounts;
+use crate::driver::Driver;
+use crate::machine::{Event, Health, LabMachine, Refusal, Report};
+use crate::serving::lab::Lab;
 
 /// How many deposits a health report names.
 const MAX_NAMED: usize = 20;
 
 /// Checks in with the directory, and at once whenever the node's health changes.
 pub async fn report_forever(
-    store: Arc<DepositStore>,
+    driver: Arc<Driver>,
+    endpoint: Endpoint,
     directory: DirectoryClient,
     revocations: Arc<HeldRevocations>,
 ) {
-    let report = || NodeStatus {
-        problem: summary(store.health()).map(String::from),
-        ..NodeStatus::default()
+    let health = || driver.status().borrow().health;
+    let report =
+        || NodeStatus { problem: summary(health()).map(String::from), ..NodeStatus::default() };
+    let report_changed = || {
+        let reported = health();
+        driver.until(move |status| status.health != reported)
     };
-    let report_changed = || store.wakeups.report_health.notified();
-    let on_reply = |reply: &_| store.handle_check_in_reply(reply);
+    let on_reply = |&News { cursor, withdrawn, has_left, .. }: &News| {
+        driver.send(Event::CheckedIn { era: cursor.era, withdrawn, has_left });
+    };
     check_in::forever_with_hooks(
-        store.endpoint.clone(),
+        endpoint,
         directory,
         revocations,
         report,
@@ -47,57 +53,66 @@ fn summary(health: Health) -> Option<&'static str> {
     }
 }
 
-impl Monitored for DepositStore {
+pub struct LabMonitor {
+    pub lab: Arc<Lab>,
+    pub scrubs: Arc<ScrubCounts>,
+}
+
+impl Monitored for LabMonitor {
     /// Needs no token, so it gives the numbers of lost deposits and not their names.
     fn problem(&self) -> Option<String> {
-        let state = self.state();
-        if state.ledger.has_left() {
-            return Some(DepositError::Left.to_string());
+        let (report, status) =
+            self.lab.driver.query(|machine| (machine.report(), machine.status()));
+        let Report { has_left, cannot_erase, lost, cannot_catch_up, .. } = report;
+        if has_left {
+            return Some(Refusal::Left.to_string());
         }
-        if let Some(reason) = &state.cannot_erase {
+        if let Some(reason) = cannot_erase {
             return Some(format!("a withdrawn deposit cannot be erased: {reason}"));
         }
-        let lost = state.ledger.lost();
         if !lost.is_empty() {
             let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();
             return Some(format!(
                 "the lab is damaged: {} of its deposits must be restored ({}{}); \
-                 `spectramesh deposits` names their files, to be deposited again in any order",
+                 `spectramesh lab deposits` names their files, to be deposited again in any order",
                 lost.len(),
                 named.join(", "),
                 if lost.len() > MAX_NAMED { ", ..." } else { "" },
             ));
         }
-        let cut_off = || self.leaf_links.problem();
-        state.catch_up_problem().or_else(cut_off).or_else(|| {
-            match (*self.is_open.borrow(), state.has_caught_up) {
-                (true, true) => None,
-                (true, false) => Some("the lab is refilling or rebuilding its index".to_owned()),
-                (false, _) => Some(DepositError::NotReconciled.to_string()),
+        let stuck = cannot_catch_up.map(|reason| Refusal::Stuck(reason).to_string());
+        stuck.or_else(|| self.lab.leaf_links.problem()).or_else(|| {
+            match (status.is_open, status.health) {
+                (true, Health::Sound) => None,
+                (true, _) => Some("the lab is refilling or rebuilding its index".to_owned()),
+                (false, _) => Some(Refusal::NotReconciled.to_string()),
             }
         })
     }
 
     fn warning(&self) -> Option<String> {
-        self.load.warning()
+        self.lab.load.warning()
     }
 
     fn measure(&self, metrics: &mut Metrics) {
-        let (state, queries) = (self.state(), self.queries_received.load(Relaxed));
-        let ledger = &state.ledger;
-        metrics.gauge("deposits_recorded", "The highest deposit known.", ledger.highest());
-        metrics.gauge("deposits_searchable_through", "Deposits before a gap.", ledger.through());
-        metrics.gauge("deposits_to_restore", "Deposits that are lost.", ledger.lost().len());
-        let is_stuck = u32::from(state.catch_up_error.is_some());
+        let Report { recorded, searchable_through, uncommitted, lost, cannot_catch_up, .. } =
+            self.lab.driver.query(LabMachine::report);
+        metrics.gauge("deposits_recorded", "The highest deposit known.", recorded);
+        metrics.gauge("deposits_searchable_through", "Deposits before a gap.", searchable_through);
+        metrics.gauge("deposits_to_restore", "Deposits that are lost.", lost.len());
+        let is_stuck = u32::from(cannot_catch_up.is_some());
         metrics.gauge("catching_up_stuck", "1 while a peer or the disk prevents it.", is_stuck);
-        metrics.gauge("deposits_unsettled", "Deposits without a number.", state.uncommitted.len());
-        metrics.gauge("spectra_indexed", "Spectra in the index.", state.snapshot.spectra());
-        metrics.gauge("index_bytes", "The memory that the index takes.", state.snapshot.bytes());
-        let Scrubs { passes, repaired_files, rebuilds } = state.scrubs;
+        metrics.gauge("deposits_unsettled", "Deposits without a number.", uncommitted);
+        let snapshot = self.lab.driver.searchable().borrow().snapshot.clone();
+        metrics.gauge("spectra_indexed", "Spectra in the index.", snapshot.spectra());
+        metrics.gauge("index_bytes", "The memory that the index takes.", snapshot.bytes());
+        let ScrubCounts { passes, repaired_files, rebuilds } = &*self.scrubs;
+        let [passes, repaired_files, rebuilds, queries] =
+            [passes, repaired_files, rebuilds, &self.lab.queries_received].map(|n| n.load(Relaxed));
         metrics.counter("index_scrubs", "Checks of the whole index.", passes);
         metrics.counter("index_files_repaired", "Damaged files written again.", repaired_files);
         metrics.counter("index_rebuilds", "Rebuilds after damage in memory.", rebuilds);
         metrics.counter("queries_received", "Query spectra received.", queries);
-        self.load.measure(metrics);
+        self.lab.load.measure(metrics);
     }
 }

@@ -1,46 +1,49 @@
 //! A lab's node: it takes deposits, copies them to the lab's other nodes, repairs what a crash or a
 //! bad disk has left undone, and searches the deposits for its leaves.
+//!
+//! [`machine`] decides. `driver` carries that out with `storage` and `replication`. Above the driver,
+//! `curators`, `peer_service` and `serving` face those who ask, and `chores` look after the disk.
 
 mod access;
+mod chores;
 mod config;
-mod deposits;
+mod curators;
+mod driver;
 #[doc(hidden)]
 pub mod fuzzing;
 mod health;
-mod ledger;
-mod repair;
+pub mod machine;
+mod peer_service;
 mod replication;
 mod search_log;
 mod serving;
-mod store;
+mod storage;
 mod synced_file;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use directory::{DirectoryClient, HeldRevocations};
 use library::Library;
+use net::http::HttpListener;
 use net::{Endpoint, redial_and_report};
 use search::Route;
-use spectra::LabId;
+use tokio::task::spawn_blocking;
 
 use crate::access::AccessStore;
+use crate::chores::index::ScrubCounts;
 pub use crate::config::LabConfig;
-use crate::serving::peaks_service::PeaksService;
-use crate::serving::route_costs::RouteCosts;
-use crate::serving::scheduler::Scheduler;
+use crate::curators::context::{CuratorApi, Curators};
+use crate::driver::Driver;
+use crate::health::LabMonitor;
+use crate::machine::Boot;
+use crate::replication::budgets;
+use crate::replication::peer::Peer;
+use crate::search_log::SearchLog;
+use crate::serving::lab::Lab;
 use crate::serving::uplink;
-use crate::store::DepositStore;
-
-struct Lab {
-    id: LabId,
-    store: Arc<DepositStore>,
-    scheduler: Scheduler,
-    peaks_service: PeaksService,
-    route_costs: RouteCosts,
-    publishes_summary: bool,
-}
+use crate::storage::{Storage, policy_file};
 
 /// Runs until `shutdown` is ready. It opens its own `library`, unless the caller has just filled one.
 pub async fn run(
@@ -51,50 +54,104 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let id = endpoint.identity().lab_id().context("the certificate names no lab")?;
+    let (id, name) = endpoint.identity().lab.clone().context("the certificate names no lab")?;
+    ensure!(
+        config.peers.is_empty() || config.peer_listen.is_some(),
+        "a lab's node with `peers` needs `peer_listen` too"
+    );
+    let curators = Curators::from_hex(&config.curator_token_hashes)?;
     let revocations = HeldRevocations::open(data_dir, &endpoint)?;
+    // Before the disk is touched: a second copy of a running node must stop here.
+    let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
+    let (storage, boot) = open_disk(config, data_dir, library, &endpoint, &name).await?;
+    // Before the directory is read. A peer that finds this port closed relies on that.
+    let peer_listener = match &config.peer_listen {
+        Some(address) => Some(endpoint.listen(address).await?),
+        None => None,
+    };
+
     let directory = DirectoryClient::new(endpoint.clone(), directory.to_vec());
-    let access = AccessStore::open(config, data_dir, &endpoint)?;
-    let store =
-        DepositStore::start(config, library, endpoint.clone(), directory.clone(), data_dir, access)
-            .await?;
-    // Before any leaf is dialled: the policy may have changed while this node was down.
-    store.catch_up_on_access().await;
-    tokio::spawn(health::report_forever(store.clone(), directory, revocations));
-    let scheduler = Scheduler::new(config.search_threads.unwrap_or(cores().min(16)));
-    let peaks_service = PeaksService::new(config.peaks_shown_per_hour);
-    let lab = Arc::new(Lab {
-        id,
-        store,
-        scheduler,
-        peaks_service,
-        route_costs: RouteCosts::default(),
-        publishes_summary: !config.withhold_summary,
-    });
+    let access = AccessStore::open(config, data_dir, &endpoint, &boot.decisions);
+    let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
+    let driver = Driver::start(boot, storage.clone(), directory.clone(), peers, access.clone());
+    if let Some(listener) = peer_listener {
+        let own = endpoint.identity().clone();
+        tokio::spawn(peer_service::serve(listener, own, driver.clone(), access.clone()));
+    }
+    for peer in driver.peers() {
+        tokio::spawn(budgets::follow_forever(peer.clone(), access.clone()));
+    }
+
+    let searches = Arc::new(SearchLog::in_folder(data_dir.join("searches")));
+    let scrubs = Arc::new(ScrubCounts::default());
+    tokio::spawn(searches.clone().save_forever());
+    tokio::spawn(access.clone().save_budgets_forever());
+    tokio::spawn(chores::index::merge_forever(driver.clone(), scrubs.clone()));
+    tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
+    tokio::spawn(chores::log_scrub::run(driver.clone()));
+    tokio::spawn(chores::naming::run(driver.clone(), directory.clone()));
+
+    let lab = Lab::new(id, config, driver.clone(), access.clone(), searches.clone());
+    let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });
+    let api = CuratorApi::new(name, curators, driver.clone(), access.clone(), searches.clone());
+    let router =
+        curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
+    tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
+
+    budgets::catch_up(driver.peers(), &access).await;
+    tokio::spawn(health::report_forever(driver, endpoint.clone(), directory, revocations));
     for (leaf, place) in config.leaves.iter().zip(0..Route::DOWN / 2) {
-        let (lab, store) = (lab.clone(), lab.store.clone());
-        let departure = store.departure();
-        let link = redial_and_report(
-            endpoint.clone(),
-            leaf.clone(),
-            1,
-            move |mut stripes| uplink::serve(lab.clone(), stripes.remove(0), place),
-            move |error| store.leaf_links.note_failure(error),
-        );
-        // A gateway that is cut off from the directory would go on asking a lab that has left.
-        tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                () = departure => {}
-                _ = link => {}
-            }
-        });
+        tokio::spawn(link_to_leaf(lab.clone(), endpoint.clone(), leaf.clone(), place));
     }
     shutdown.await;
-    lab.store.close().await;
+    // The last minute of the budgets and the search log. Deposits need no such care.
+    let _ = spawn_blocking(move || (access.save_budgets(), searches.save())).await;
     Ok(())
 }
 
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+/// It fails on a policy that cannot be read, since any guess might let somebody in.
+async fn open_disk(
+    config: &LabConfig,
+    data_dir: &Path,
+    library: Option<Library>,
+    endpoint: &Endpoint,
+    lab: &str,
+) -> anyhow::Result<(Arc<Storage>, Boot)> {
+    let (config, data_dir) = (config.clone(), data_dir.to_owned());
+    let (endpoint, lab) = (endpoint.clone(), lab.to_owned());
+    let opening = spawn_blocking(move || {
+        let storage = Storage::open(&config, &data_dir, library, &endpoint, &lab)?;
+        chores::log_scrub::check_at_start(&storage.library);
+        let (facts, is_ledger_whole) = storage.ledger_file.read();
+        let boot = Boot {
+            peers: config.peers.len(),
+            author: format!("{:016x}", rand::random::<u64>()),
+            decisions: policy_file::read(&storage.policy_path)?,
+            facts,
+            is_ledger_whole,
+            files: storage.library.digests(),
+            ..Boot::default()
+        };
+        Ok((Arc::new(storage), boot))
+    });
+    opening.await?
+}
+
+/// `place` is 0 for the lab's first choice of leaf.
+async fn link_to_leaf(lab: Arc<Lab>, endpoint: Endpoint, leaf: String, place: u8) {
+    lab.driver.until(|status| status.may_serve).await;
+    let (served, failed) = (lab.clone(), lab.clone());
+    let link = redial_and_report(
+        endpoint,
+        leaf,
+        1,
+        move |mut stripes| uplink::serve(served.clone(), stripes.remove(0), place),
+        move |error| failed.leaf_links.note_failure(error),
+    );
+    // A gateway that is cut off from the directory would go on asking a lab that has left.
+    tokio::select! {
+        biased;
+        () = lab.driver.until(|status| !status.may_serve) => {}
+        _ = link => {}
+    }
 }

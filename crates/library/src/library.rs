@@ -187,16 +187,6 @@ impl Library {
         self.log.digests()
     }
 
-    /// Does the slow part of [`install`](Self::install), if it has one.
-    pub fn prepare(&self, digest: &Digest, number: u32) -> Result<(), Error> {
-        let is_indexed = self.index.digest_of(number).is_some();
-        if !is_indexed && !self.staged.lock().unwrap().contains_key(digest) {
-            let segment = self.rebuild(digest)?;
-            self.staged.lock().unwrap().insert(*digest, segment);
-        }
-        Ok(())
-    }
-
     /// Makes a deposit searchable under its number. Doing so again changes nothing.
     pub fn install(&self, digest: &Digest, number: u32) -> Result<(), Error> {
         let segment = self.staged.lock().unwrap().remove(digest);
@@ -222,8 +212,9 @@ impl Library {
         Ok(self.log.remove(digest)?)
     }
 
-    /// Drops the segment of a deposit that will never be installed.
+    /// Drops what is kept in memory for a deposit that need not be installed.
     pub fn unstage(&self, digest: &Digest) {
+        self.prefilled.lock().unwrap().remove(digest);
         self.staged.lock().unwrap().remove(digest);
     }
 

@@ -39,7 +39,7 @@ mod wave;
 pub mod wire;
 
 pub use access::{
-    Access, Budgets, Decisions, Permission, Policy, PolicyEdit, Usage, UsageOfOneDay,
+    Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, Usage, UsageOfOneDay,
 };
 pub use admission::{Admission, AdmissionError, LatencySample, Permit};
 pub use catch_up_hint::CatchUpHint;

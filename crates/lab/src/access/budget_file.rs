@@ -4,17 +4,13 @@
 //! hundredth of a budget, and otherwise within a minute, so a crash forgets less than that.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
 use std::{fs, io};
 
 use search::{Usage, UsageOfOneDay};
 
-use super::AccessStore;
 use crate::synced_file;
 
 const VERSION: u8 = 2;
-const LONGEST_DELAY: Duration = Duration::from_secs(60);
 
 /// A file that is absent or damaged gives no usage. The lab's other nodes may still have it.
 pub fn read(path: &Path) -> Usage {
@@ -32,38 +28,10 @@ pub fn read(path: &Path) -> Usage {
     })
 }
 
-fn write(path: &Path, usage: &Usage) -> io::Result<()> {
+pub fn write(path: &Path, usage: &Usage) -> io::Result<()> {
     let body = postcard::to_stdvec(&(VERSION, usage)).map_err(io::Error::other)?;
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
     synced_file::replace(path, &path.with_extension("draft"), &bytes)
-}
-
-impl AccessStore {
-    /// The delay is random: one batch reaches all labs together, and thousands that then saved
-    /// together would stall the machines that they share.
-    pub async fn save_budgets_forever(self: Arc<Self>) {
-        let mut urgent = self.urgent_revision.subscribe();
-        loop {
-            self.has_unsaved_usage.notified().await;
-            let delay = LONGEST_DELAY.mul_f64(rand::random_range(0.5..1.0));
-            let _ = tokio::time::timeout(delay, urgent.changed()).await;
-            let store = self.clone();
-            let _ = tokio::task::spawn_blocking(move || store.save_budgets()).await;
-        }
-    }
-
-    /// Blocks.
-    pub fn save_budgets(&self) {
-        let mut saved = self.saved_revision.lock();
-        let usage = self.with(|access| access.budgets.usage_since(0, usize::MAX));
-        if usage.revision == *saved {
-            return;
-        }
-        match write(&self.budget_path, &usage) {
-            Ok(()) => *saved = usage.revision,
-            Err(error) => tracing::warn!(%error, "cannot save the day's budgets"),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -1,13 +1,10 @@
-//! The lab's policy and the day's budgets, as this node keeps them. `search::Access` decides.
+//! The policy in force and the day's budgets, as this node's searches use them. `search::Access` decides.
 
 pub mod budget_file;
-pub mod endpoint;
-pub mod policy_change;
-pub mod policy_file;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use net::Endpoint;
 use parking_lot::Mutex;
@@ -18,8 +15,9 @@ use tokio::sync::{Notify, watch};
 use crate::config::LabConfig;
 
 const DEFAULT_DAILY_BUDGET: u64 = 1_000_000;
+const LONGEST_DELAY: Duration = Duration::from_secs(60);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
-/// With the longest names and 16 nodes, these and a policy still fit a frame between peers.
+/// With the longest names and 16 nodes, these still fit a frame between peers.
 const ACCOUNTS_PER_PAGE: usize = 512;
 
 /// How much of another node's knowledge a node has taken in.
@@ -28,43 +26,30 @@ pub struct Cursor {
     /// The other node's revisions start again when it does.
     boot: u64,
     revision: u64,
-    policy_revision: u64,
 }
 
 /// What a node knows beyond a [`Cursor`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AccessNews {
+pub struct UsageNews {
     boot: u64,
-    policy_revision: u64,
-    decisions: Option<Decisions>,
     usage: Usage,
 }
 
-impl AccessNews {
+impl UsageNews {
     pub fn is_partial(&self) -> bool {
         self.usage.is_partial
     }
 }
 
-/// The decisions that are in the node's file and in force.
-pub struct SavedPolicy {
-    /// Rises with every change, from 0 at the node's start.
-    revision: u64,
-    decisions: Decisions,
-    pub guard: Guard,
-}
-
 pub struct AccessStore {
-    /// Stands for this start of the node, and so is the author of its edits.
+    /// Stands for this start of the node.
     boot: u64,
     configured_budget: u64,
     configured_everyone: Permission,
-    policy_path: PathBuf,
     budget_path: PathBuf,
     access: Mutex<Access>,
-    /// The policy in `access`, which is in the file first.
-    policy: watch::Sender<SavedPolicy>,
-    saving_policy: tokio::sync::Mutex<()>,
+    /// That of the policy in `access`.
+    guard: watch::Sender<Guard>,
     /// As [`Budgets::urgent_revision`].
     urgent_revision: watch::Sender<u64>,
     has_unsaved_usage: Notify,
@@ -72,16 +57,14 @@ pub struct AccessStore {
 }
 
 impl AccessStore {
-    /// Blocks. It fails on a policy that cannot be read, since any guess might let somebody in.
+    /// Blocks.
     pub fn open(
         lab: &LabConfig,
         data_dir: &Path,
         endpoint: &Endpoint,
-    ) -> anyhow::Result<Arc<Self>> {
-        let policy_path = (lab.policy_file.clone())
-            .unwrap_or_else(|| endpoint.config().certificate.with_file_name("policy.toml"));
+        decisions: &Decisions,
+    ) -> Arc<Self> {
         let everyone = if lab.trust_everyone { Permission::Trusted } else { Permission::Standard };
-        let decisions = policy_file::read(&policy_path)?;
         let policy = decisions.policy(everyone);
 
         let hash = *blake3::hash(endpoint.identity().name.as_bytes()).as_bytes();
@@ -92,23 +75,17 @@ impl AccessStore {
         let mut budgets = Budgets::new(limit, number, today());
         let budget_path = data_dir.join("budgets");
         budgets.merge(budget_file::read(&budget_path));
-        Ok(Arc::new(AccessStore {
+        Arc::new(AccessStore {
             boot: rand::random(),
             configured_budget,
             configured_everyone: everyone,
-            policy_path,
             budget_path,
             saved_revision: Mutex::new(budgets.revision()),
             urgent_revision: watch::Sender::new(budgets.urgent_revision()),
-            policy: watch::Sender::new(SavedPolicy {
-                revision: 0,
-                decisions,
-                guard: policy.guard(),
-            }),
+            guard: watch::Sender::new(policy.guard()),
             access: Mutex::new(Access { policy, budgets }),
-            saving_policy: tokio::sync::Mutex::default(),
             has_unsaved_usage: Notify::new(),
-        }))
+        })
     }
 
     /// Lends today's state, and sees to it that what `work` charges is saved and passed on.
@@ -135,66 +112,67 @@ impl AccessStore {
         }
     }
 
-    pub fn watch_policy(&self) -> watch::Receiver<SavedPolicy> {
-        self.policy.subscribe()
+    pub fn watch_guard(&self) -> watch::Receiver<Guard> {
+        self.guard.subscribe()
     }
 
-    pub fn decisions(&self) -> Decisions {
-        self.policy.borrow().decisions.clone()
-    }
-
-    /// Merges a peer's decisions with this node's, saves the outcome and puts it in force.
-    pub async fn adopt(&self, theirs: &Decisions) -> anyhow::Result<()> {
-        let _turn = self.saving_policy.lock().await;
-        let own = self.decisions();
-        if own.includes(theirs) { Ok(()) } else { self.install(own.merged(theirs)).await }
-    }
-
-    /// Only while `saving_policy` is held.
-    async fn install(&self, decisions: Decisions) -> anyhow::Result<()> {
-        let (path, copy) = (self.policy_path.clone(), decisions.clone());
-        tokio::task::spawn_blocking(move || policy_file::write(&path, copy)).await??;
+    /// Puts decisions in force that have been saved.
+    pub fn enforce(&self, decisions: &Decisions) {
         let policy = decisions.policy(self.configured_everyone);
         tracing::info!(?policy, "the lab's policy has changed");
-        let (revision, guard) = (self.policy.borrow().revision + 1, policy.guard());
+        let guard = policy.guard();
         self.with(|access| {
             access.budgets.limit = policy.daily_budget.unwrap_or(self.configured_budget);
             access.policy = policy;
         });
-        self.policy.send_replace(SavedPolicy { revision, decisions, guard });
-        Ok(())
+        self.guard.send_replace(guard);
     }
 
     /// Returns once there is news beyond `cursor` that should not wait.
     pub async fn urgent_news(&self, cursor: Cursor) {
-        if cursor.boot != self.boot {
-            return;
-        }
-        let (mut policy, mut urgent) = (self.policy.subscribe(), self.urgent_revision.subscribe());
-        tokio::select! {
-            _ = policy.wait_for(|policy| policy.revision > cursor.policy_revision) => {}
-            _ = urgent.wait_for(|revision| *revision > cursor.revision) => {}
+        if cursor.boot == self.boot {
+            let mut urgent = self.urgent_revision.subscribe();
+            let _ = urgent.wait_for(|revision| *revision > cursor.revision).await;
         }
     }
 
-    pub fn news(&self, cursor: Cursor) -> AccessNews {
+    pub fn news(&self, cursor: Cursor) -> UsageNews {
         let revision = if cursor.boot == self.boot { cursor.revision } else { 0 };
         let usage = self.with(|access| access.budgets.usage_since(revision, ACCOUNTS_PER_PAGE));
-        let policy = self.policy.borrow();
-        let is_new = cursor.boot != self.boot || policy.revision > cursor.policy_revision;
-        let decisions = is_new.then(|| policy.decisions.clone());
-        AccessNews { boot: self.boot, policy_revision: policy.revision, decisions, usage }
+        UsageNews { boot: self.boot, usage }
     }
 
     /// Takes in a peer's news, and returns the cursor to ask it with next.
-    pub async fn learn(&self, news: AccessNews) -> anyhow::Result<Cursor> {
-        let AccessNews { boot, policy_revision, decisions, usage } = news;
+    pub fn learn(&self, UsageNews { boot, usage }: UsageNews) -> Cursor {
         let revision = usage.revision;
         self.with(|access| access.budgets.merge(usage));
-        if let Some(decisions) = decisions {
-            self.adopt(&decisions).await?;
+        Cursor { boot, revision }
+    }
+
+    /// The delay is random: one batch reaches all labs together, and thousands that then saved
+    /// together would stall the machines that they share.
+    pub async fn save_budgets_forever(self: Arc<Self>) {
+        let mut urgent = self.urgent_revision.subscribe();
+        loop {
+            self.has_unsaved_usage.notified().await;
+            let delay = LONGEST_DELAY.mul_f64(rand::random_range(0.5..1.0));
+            let _ = tokio::time::timeout(delay, urgent.changed()).await;
+            let store = self.clone();
+            let _ = tokio::task::spawn_blocking(move || store.save_budgets()).await;
         }
-        Ok(Cursor { boot, revision, policy_revision })
+    }
+
+    /// Blocks.
+    pub fn save_budgets(&self) {
+        let mut saved = self.saved_revision.lock();
+        let usage = self.with(|access| access.budgets.usage_since(0, usize::MAX));
+        if usage.revision == *saved {
+            return;
+        }
+        match budget_file::write(&self.budget_path, &usage) {
+            Ok(()) => *saved = usage.revision,
+            Err(error) => tracing::warn!(%error, "cannot save the day's budgets"),
+        }
     }
 }
 

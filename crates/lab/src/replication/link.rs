@@ -7,41 +7,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use directory::RecordedDeposit;
 use library::{Digest, TempFile};
 use net::{Connection, FrameReceiver, FrameSender, Identity};
-use search::Decisions;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::access::{AccessNews, Cursor};
-use crate::deposits::names::NameKey;
-use crate::deposits::upload;
-use crate::store::DepositStore;
+use crate::access::{Cursor, UsageNews};
+use crate::machine::SyncState;
+use crate::storage::names::NameKey;
+use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Room for the digests of a lab that has withdrawn every deposit that it may record.
-const MAX_FRAME_BYTES: usize = 72 << 20;
+const MAX_FRAME_BYTES: usize = 48 << 20;
 /// How long a peer may be silent when it owes a message.
 pub const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// "I have records 1 to `listed`, and this is news. What have you?" Answered by `Records`.
-    Compare {
-        listed: u32,
-        news: Option<RecordedDeposit>,
-        shared: Shared,
-    },
-    /// Some of the records that the asker lacks, among them the highest.
-    Records {
-        reconciled: bool,
-        records: Vec<RecordedDeposit>,
-        shared: Shared,
-        /// What the asker told is in the sender's ledger file.
-        is_saved: bool,
-    },
+    /// "This is what I know. What do you?" Answered in kind. With the key to the sender's names.
+    Compare(Box<SyncState>, NameKey),
     /// "Keep this deposit." Answered by `Kept`, or by `Lacking` and after the file by `Kept`.
     Offer(Digest),
     /// "Send me this deposit." Answered by the file, or by `Lacking`.
@@ -54,46 +40,13 @@ pub enum Message {
     End,
     /// Sent each second by a node that owes a message and is waiting for its disk.
     Working,
-    /// "What do you know of the policy and the budgets beyond this?" Answered by `Access`; if the
-    /// asker `waits`, only once there is urgent news or a second has passed.
-    AskAccess {
+    /// "What do you know of the budgets beyond this?" Answered by `Usage`; if the asker `waits`,
+    /// only once there is urgent news or a second has passed.
+    AskUsage {
         cursor: Cursor,
         waits: bool,
     },
-    Access(Box<AccessNews>),
-    /// Answered by `PolicySaved`, with the decisions that the peer then has.
-    MergePolicy(Box<Decisions>),
-    PolicySaved(Box<Decisions>),
-}
-
-/// What each node tells the other whenever they compare their records.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Shared {
-    /// In order of retirement. Not by number, for one of the two may be from before a restore.
-    pub retired: Vec<Digest>,
-    pub withdrawn: Vec<Digest>,
-    has_left: bool,
-    name_key: NameKey,
-}
-
-impl Shared {
-    pub fn of(store: &DepositStore) -> Shared {
-        let ledger = &store.state().ledger;
-        let retired = ledger.digests_of(ledger.retired());
-        let withdrawn = ledger.withdrawn().iter().copied().collect();
-        Shared { retired, withdrawn, has_left: ledger.has_left(), name_key: store.names.own_key }
-    }
-
-    /// After the records that came with it. Says whether both are now in the ledger file.
-    pub async fn take_in(self, store: &DepositStore) -> bool {
-        if self.has_left {
-            store.note_departure().await;
-        }
-        store.names.add_peers_key(self.name_key);
-        let retired = store.state().ledger.numbers_of(&self.retired);
-        store.learn_retirements(&retired, &self.withdrawn);
-        store.save_ledger().await
-    }
+    Usage(Box<UsageNews>),
 }
 
 impl Message {
@@ -116,8 +69,6 @@ pub enum LinkError {
     Connection(String),
     #[error("the peer is not running")]
     NotRunning,
-    #[error("the peer cannot write to its disk")]
-    Unsaved,
     #[error("the peer did not answer in time")]
     Silent,
     #[error("{0} is not another node of this lab; correct the list of peers")]
@@ -126,7 +77,7 @@ pub enum LinkError {
     Version(u8),
     #[error("the peer sent an unexpected message")]
     Unexpected,
-    #[error("the deposit may have been withdrawn")]
+    #[error("the deposit may have been withdrawn, or too many are waiting for the directory")]
     Withheld,
     #[error(transparent)]
     Library(#[from] library::Error),
@@ -138,22 +89,22 @@ impl LinkError {
     }
 }
 
-pub struct Link {
+pub struct PeerLink {
     /// The name on the other node's certificate.
     pub peer: String,
     sender: FrameSender,
     receiver: FrameReceiver,
 }
 
-impl Link {
+impl PeerLink {
     /// Both ends make this check, so spectra never leave the lab, and one disk never counts as two.
-    pub fn new(connection: Connection, own: &Identity) -> Result<Link, LinkError> {
+    pub fn new(connection: Connection, own: &Identity) -> Result<PeerLink, LinkError> {
         let peer = connection.peer().clone();
         if peer.lab != own.lab || peer.name == own.name {
             return Err(LinkError::Stranger(peer.name));
         }
         let (sender, receiver) = connection.split(MAX_FRAME_BYTES);
-        Ok(Link { peer: peer.name, sender, receiver })
+        Ok(PeerLink { peer: peer.name, sender, receiver })
     }
 
     pub async fn send(&self, message: Message) -> Result<(), LinkError> {
@@ -190,15 +141,11 @@ impl Link {
         }
     }
 
-    pub async fn send_file(
-        &self,
-        store: &Arc<DepositStore>,
-        digest: Digest,
-    ) -> Result<(), LinkError> {
-        let file = Arc::new(store.blocking(move |library| library.export(&digest)).await?);
+    pub async fn send_file(&self, storage: &Arc<Storage>, digest: Digest) -> Result<(), LinkError> {
+        let file = Arc::new(storage.blocking(move |disk| disk.library.export(&digest)).await?);
         loop {
             let (file, mut chunk) = (file.clone(), Vec::new());
-            let read = store
+            let read = storage
                 .blocking(move |_| file.take(CHUNK_BYTES).read_to_end(&mut chunk).map(|_| chunk));
             match self.while_working(read).await.map_err(library::Error::from)? {
                 chunk if chunk.is_empty() => return self.send(Message::End).await,
@@ -210,17 +157,17 @@ impl Link {
     /// Receives the file that begins with `message`.
     pub async fn receive_file(
         &mut self,
-        store: &Arc<DepositStore>,
+        storage: &Arc<Storage>,
         mut message: Message,
     ) -> Result<TempFile, LinkError> {
-        let mut file = store.blocking(|library| library.temp_file()).await?;
+        let mut file = storage.blocking(|disk| disk.library.temp_file()).await?;
         let mut length = 0;
         while let Message::Chunk(chunk) = message {
             length += chunk.len() as u64;
-            if chunk.is_empty() || length > upload::MAX_BYTES {
+            if chunk.is_empty() || length > MAX_DEPOSIT_BYTES {
                 return Err(LinkError::Unexpected);
             }
-            let write = store.blocking(move |_| file.append(&chunk).map(|()| file));
+            let write = storage.blocking(move |_| file.append(&chunk).map(|()| file));
             file = self.while_working(write).await.map_err(library::Error::from)?;
             message = self.receive(TIMEOUT).await?;
         }
@@ -237,20 +184,13 @@ mod tests {
     use super::*;
 
     fn messages() -> Vec<Message> {
-        let record = RecordedDeposit {
-            number: 7,
-            digest: [7; 32],
-            name: directory::SealedName(vec![7]),
-            spectra: 9,
-        };
+        let name = directory::SealedName(vec![7]);
+        let record = directory::RecordedDeposit { number: 7, digest: [7; 32], name, spectra: 9 };
+        let (records, withdrawn) = (vec![record; 2], Some(vec![[7; 32]]));
+        let state = SyncState { records, withdrawn, ..SyncState::default() };
         vec![
-            Message::Compare { listed: 6, news: Some(record.clone()), shared: Shared::default() },
-            Message::Records {
-                reconciled: true,
-                records: vec![record; 2],
-                shared: Shared::default(),
-                is_saved: true,
-            },
+            Message::Compare(Box::default(), [3; 32]),
+            Message::Compare(Box::new(state), [3; 32]),
             Message::Offer([1; 32]),
             Message::Chunk(vec![200; 40].into()),
         ]

@@ -2,6 +2,7 @@
 //! [`Searchable`](crate::store::Searchable).
 
 pub mod cancellation;
+pub mod lab;
 pub mod leaf_links;
 pub mod load;
 pub mod peaks_service;

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use search::{PeaksFetch, PeaksReply, Up, wire};
 use tokio::sync::Semaphore;
 
-use crate::store::Searchable;
+use crate::driver::Searchable;
 
 const PERIOD: Duration = Duration::from_secs(3600);
 /// No researcher gets more than one part in this many of the quota.

@@ -3,21 +3,22 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use net::{Connection, FrameReceiver, FrameSender};
+use net::{Connection, DualClockInstant, FrameReceiver, FrameSender};
 use search::{Down, HEARTBEAT, LabState, LeafLink, Route, SendLimit, Up, wire};
 use tokio::time::{sleep_until, timeout};
 
 use super::cancellation::Cancellations;
+use super::lab::Lab;
 use super::search_job::{Replies, SearchJob};
-use crate::Lab;
-use crate::store::Searchable;
+use crate::driver::Searchable;
+use crate::machine::Event;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
 
 /// `place` is 0 on the lab's first choice of leaf.
 pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
-    let _open = lab.store.leaf_links.open();
+    let _open = lab.leaf_links.open();
     let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
     let outcome = tokio::select! {
         outcome = publish(&lab, &sender, place) => outcome,
@@ -29,9 +30,9 @@ pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> a
 
 /// Sends the lab's outline, offers the lab for searches, and then sends what each deposit adds.
 async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<()> {
-    let mut searchable = lab.store.searchable();
+    let mut searchable = lab.driver.searchable();
     let mut choice = lab.route_costs.link(place);
-    let mut policy = lab.store.access.watch_policy();
+    let mut guards = lab.access.watch_guard();
     let (mut published, mut offered) = (None, None);
     let (mut most_published, mut next_outline) = (None, Instant::now());
     loop {
@@ -60,7 +61,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             drop(snapshot);
         }
         let cost = Route::cost_of(choice.cost(), is_catching_up);
-        let guard = policy.borrow_and_update().guard;
+        let guard = *guards.borrow_and_update();
         let route = Route { lab: lab.id, cost, guard };
         if offered.replace(route) != Some(route) {
             let routes = vec![route];
@@ -68,7 +69,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
         }
         tokio::select! {
             changed = searchable.changed() => changed?,
-            changed = policy.changed() => changed?,
+            changed = guards.changed() => changed?,
             () = choice.changed() => {}
             () = sleep_until(next_outline.into()), if has_news(published) => {}
         }
@@ -105,28 +106,32 @@ fn handle_frame(
     cancellations: &mut Cancellations,
     messages: Vec<Down>,
 ) {
-    let searchable = lab.store.searchable().borrow().clone();
+    let searchable = lab.driver.searchable().borrow().clone();
     let state = LabState {
         through: searchable.through,
         retired: &searchable.retired,
         retired_at_least: searchable.retired_at_least,
         damaged: searchable.damaged,
-        leased_count: &|| lab.store.leased_through(),
-        was_complete_lately: &|pin| lab.store.was_complete_lately(pin),
+        leased_count: &|| {
+            lab.driver.query(|machine| machine.leased_through(DualClockInstant::now()))
+        },
+        was_complete_lately: &|pin| {
+            lab.driver.query(|machine| machine.was_complete_lately(pin, DualClockInstant::now()))
+        },
     };
-    let actions = (lab.store.access)
-        .with(|access| link.handle_frame(messages, &state, access, Instant::now()));
-    lab.store.note_searches(&actions);
+    let actions =
+        lab.access.with(|access| link.handle_frame(messages, &state, access, Instant::now()));
+    lab.note_searches(&actions);
     if !actions.replies.is_empty() {
         replies.send_or_close(wire::encode_up(&actions.replies));
     }
     if actions.needs_sync {
-        lab.store.request_sync();
+        lab.driver.send(Event::SyncRequested);
     }
     if let Some(catch_up_hint) = actions.catch_up_hint {
-        lab.store.hint_catch_up(catch_up_hint);
+        lab.driver.send(Event::Hint(catch_up_hint));
     }
-    lab.store.load.note_frame(&actions.searches, actions.shed);
+    lab.load.note_frame(&actions.searches, actions.shed);
     for (id, fetch) in actions.fetches {
         lab.peaks_service.attend(id, fetch, searchable.clone(), FrameSender::clone(replies));
     }

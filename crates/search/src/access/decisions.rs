@@ -44,14 +44,25 @@ struct Decision<T> {
 type Setting<T> = BTreeSet<Decision<T>>;
 type List = BTreeMap<CompactString, Setting<Permission>>;
 
+/// Which edits a node has seen: the number of each author's latest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct PolicyVersion(BTreeMap<CompactString, u64>);
+
+impl PolicyVersion {
+    /// Whether every edit of `other` is among these.
+    pub fn includes(&self, other: &PolicyVersion) -> bool {
+        other.0.iter().all(|(author, number)| self.0.get(author) >= Some(number))
+    }
+}
+
 /// All that one node knows of its curators' decisions. Nodes that have merged the same edits have
 /// the same policy, whatever the order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Decisions {
-    /// The number of each author's latest edit. A decision that is within these and is not held has
-    /// been replaced.
-    seen: BTreeMap<CompactString, u64>,
+    /// A decision that is within this and is not held has been replaced.
+    seen: PolicyVersion,
     everyone: Setting<Permission>,
     daily_budget: Setting<u64>,
     groups: List,
@@ -78,7 +89,7 @@ impl Decisions {
         fn only<T: Ord>(author: &str, number: u64, value: Option<T>) -> Setting<T> {
             [Decision { author: author.into(), number, value }].into()
         }
-        self.seen.insert(author.into(), number);
+        self.seen.0.insert(author.into(), number);
         if edit.everyone.is_some() {
             self.everyone = only(author, number, edit.everyone);
         }
@@ -104,9 +115,9 @@ impl Decisions {
             merged.filter(|(_, setting)| !setting.is_empty()).collect()
         };
         let latest = |author| self.latest_of(author).max(other.latest_of(author));
-        let authors = self.seen.keys().chain(other.seen.keys());
+        let authors = self.seen.0.keys().chain(other.seen.0.keys());
         Decisions {
-            seen: authors.map(|author| (author.clone(), latest(author))).collect(),
+            seen: PolicyVersion(authors.map(|author| (author.clone(), latest(author))).collect()),
             everyone: standing(both, both.map(|one| &one.everyone)),
             daily_budget: standing(both, both.map(|one| &one.daily_budget)),
             groups: list(both.map(|one| &one.groups)),
@@ -116,7 +127,12 @@ impl Decisions {
 
     /// Whether every edit of `other` is among these.
     pub fn includes(&self, other: &Decisions) -> bool {
-        other.seen.iter().all(|(author, number)| self.latest_of(author) >= *number)
+        self.seen.includes(&other.seen)
+    }
+
+    /// Which edits these are the outcome of.
+    pub fn version(&self) -> &PolicyVersion {
+        &self.seen
     }
 
     /// How many researchers and groups have been named, whether or not they still have an entry.
@@ -140,7 +156,7 @@ impl Decisions {
     }
 
     fn latest_of(&self, author: &str) -> u64 {
-        self.seen.get(author).copied().unwrap_or(0)
+        self.seen.0.get(author).copied().unwrap_or(0)
     }
 }
 

@@ -6,7 +6,7 @@ mod policy;
 mod recent_batches;
 
 pub use budget::{Budgets, Usage, UsageOfOneDay};
-pub use decisions::{Decisions, PolicyEdit};
+pub use decisions::{Decisions, PolicyEdit, PolicyVersion};
 pub use policy::{Permission, Policy};
 
 use crate::{BatchParams, Decline, PeaksFetch};

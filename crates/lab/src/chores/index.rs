@@ -1,0 +1,77 @@
+//! Keeps the index merged, and free of damage.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::driver::Driver;
+use crate::storage::Storage;
+
+const PAUSE_AFTER_FAILED_MERGE: Duration = Duration::from_secs(30);
+const DEFAULT_SCRUB_EVERY_S: u64 = 3600;
+/// After each segment the scrub rests this many times as long as it worked.
+const SCRUB_REST: u32 = 3;
+
+#[derive(Default)]
+pub struct ScrubCounts {
+    pub passes: AtomicU64,
+    pub repaired_files: AtomicU64,
+    pub rebuilds: AtomicU64,
+}
+
+pub async fn merge_forever(driver: Arc<Driver>, counts: Arc<ScrubCounts>) {
+    let (storage, mut searchable) = (driver.storage(), driver.searchable());
+    let damage = Arc::new(Notify::new());
+    let alarm = damage.clone();
+    storage.library.index().on_damage(move || alarm.notify_one());
+    loop {
+        searchable.mark_unchanged();
+        match storage.blocking(|disk| disk.library.index().merge_step()).await {
+            Ok(true) => driver.note_index().await,
+            Ok(false) => tokio::select! {
+                _ = searchable.changed() => {}
+                () = damage.notified() => {}
+            },
+            // The machine installs again whatever the index lacks.
+            Err(error @ index::Error::Damaged(_)) => {
+                tracing::warn!(%error, "rebuilding the index from the log");
+                counts.rebuilds.fetch_add(1, Relaxed);
+                storage.blocking(|disk| disk.library.clear_index()).await;
+                driver.note_index().await;
+                sleep(PAUSE_AFTER_FAILED_MERGE).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "a merge failed; searches go on over the old segments");
+                sleep(PAUSE_AFTER_FAILED_MERGE).await;
+            }
+        }
+    }
+}
+
+/// Damage in memory raises the index's alarm, and so is left to [`merge_forever`].
+pub async fn scrub_forever(storage: Arc<Storage>, counts: Arc<ScrubCounts>, every_s: Option<u64>) {
+    let interval = Duration::from_secs(every_s.unwrap_or(DEFAULT_SCRUB_EVERY_S));
+    let mut last_began = Instant::now();
+    loop {
+        sleep(interval.saturating_sub(last_began.elapsed())).await;
+        last_began = Instant::now();
+        let scrub = |disk: &Storage| {
+            let mut since = Instant::now();
+            disk.library.index().scrub(|| {
+                // Capped, for the scrub may have waited for a merge, or the process been paused.
+                std::thread::sleep((since.elapsed() * SCRUB_REST).min(Duration::from_secs(1)));
+                since = Instant::now();
+            })
+        };
+        match storage.blocking(scrub).await {
+            Ok(scrubbed) => {
+                counts.passes.fetch_add(1, Relaxed);
+                counts.repaired_files.fetch_add(scrubbed.repaired_files, Relaxed);
+            }
+            Err(error) => tracing::warn!(%error, "the index failed its check"),
+        }
+    }
+}

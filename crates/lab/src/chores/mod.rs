@@ -1,0 +1,5 @@
+//! Work that runs beside the machine, and tells it only what it has found.
+
+pub mod index;
+pub mod log_scrub;
+pub mod naming;

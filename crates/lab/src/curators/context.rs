@@ -1,0 +1,77 @@
+//! What all the endpoints share, and who may call them.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use api::Problem;
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::http::HeaderMap;
+use tokio::sync::Semaphore;
+
+use crate::access::AccessStore;
+use crate::driver::Driver;
+use crate::search_log::SearchLog;
+
+const MAX_UPLOADS: usize = 32;
+/// Each takes a thread, and memory for a run of the index.
+const MAX_PARSERS: usize = 2;
+
+/// The hashes of the curators' tokens.
+pub struct Curators(Vec<blake3::Hash>);
+
+impl Curators {
+    pub fn from_hex(hashes: &[String]) -> anyhow::Result<Curators> {
+        let hashes = hashes.iter().map(blake3::Hash::from_hex).collect::<Result<_, _>>();
+        hashes.map(Curators).context("each of `curator_token_hashes` must be 64 hexadecimal digits")
+    }
+}
+
+pub struct CuratorApi {
+    pub(super) lab: String,
+    pub(super) driver: Arc<Driver>,
+    pub(super) access: Arc<AccessStore>,
+    pub(super) searches: Arc<SearchLog>,
+    pub(super) uploads: Arc<Semaphore>,
+    pub(super) parsers: Semaphore,
+    curators: Curators,
+}
+
+impl CuratorApi {
+    pub fn new(
+        lab: String,
+        curators: Curators,
+        driver: Arc<Driver>,
+        access: Arc<AccessStore>,
+        searches: Arc<SearchLog>,
+    ) -> Arc<CuratorApi> {
+        let (uploads, parsers) =
+            (Arc::new(Semaphore::new(MAX_UPLOADS)), Semaphore::new(MAX_PARSERS));
+        Arc::new(CuratorApi { lab, driver, access, searches, uploads, parsers, curators })
+    }
+
+    /// Names a curator by the hash of their token.
+    pub fn curator_of(&self, headers: &HeaderMap) -> Option<Arc<str>> {
+        let hash = blake3::Hash::from(directory::token_hash(net::http::bearer_token(headers)?));
+        // Comparing hashes of the token takes a time that tells nothing about the token.
+        self.curators.0.contains(&hash).then(|| hash.to_hex().as_str().into())
+    }
+
+    pub(super) fn authorize(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        if net::http::bearer_token(headers).is_none() {
+            return Err(Problem::unauthorized(
+                "send a curator's token: Authorization: Bearer TOKEN",
+            ));
+        }
+        self.curator_of(headers).map(drop).ok_or_else(|| {
+            let lab = &self.lab;
+            Problem::unauthorized(format!(
+                "this is not a curator's token for {lab}; ask its operator"
+            ))
+        })
+    }
+}
+
+pub fn parameters<T>(query: Result<Query<T>, QueryRejection>) -> Result<T, Problem> {
+    query.map(|query| query.0).map_err(|rejection| Problem::bad_request(rejection.body_text()))
+}

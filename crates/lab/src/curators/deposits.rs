@@ -1,0 +1,129 @@
+//! Depositing, listing and withdrawing, and leaving the mesh.
+
+use std::sync::Arc;
+
+use api::{Departure, DepositList, DepositReceipt, DepositRecord, Problem, Withdrawal};
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode};
+use directory::MAX_DEPOSIT_NAME;
+use serde::Deserialize;
+
+use super::context::{CuratorApi, parameters};
+use super::error::DepositError;
+use super::parse::{self, DepositRequest, ParseReport};
+use super::upload;
+use crate::machine::{Event, ListedDeposit, Request, Response};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    name: Option<String>,
+    #[serde(default)]
+    skip_invalid: bool,
+}
+
+pub async fn deposit(
+    State(api): State<Arc<CuratorApi>>,
+    query: Result<Query<Parameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(StatusCode, Json<DepositReceipt>), Problem> {
+    upload::check_length(body.size_hint().lower())?;
+    api.authorize(&headers)?;
+    let Parameters { name, skip_invalid } = parameters(query)?;
+    let name = name.unwrap_or_else(|| "unnamed".to_owned());
+    if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {
+        let detail = format!("a name has 1 to {MAX_DEPOSIT_NAME} bytes and no control character");
+        return Err(Problem::bad_request(detail));
+    }
+    let place = (api.uploads.clone().try_acquire_owned())
+        .map_err(|_| Problem::unavailable("the lab is busy with other deposits; try again"))?;
+    api.driver.request(Request::Admit).await?;
+    let upload = upload::receive(api.driver.storage(), &mut body.into_data_stream()).await?;
+    // In a task of its own, so that a client which hangs up cannot stop it between two steps.
+    let saving = tokio::spawn(async move {
+        let saved = save(&api, DepositRequest { name, skip_invalid, upload }).await;
+        drop(place);
+        saved.inspect_err(|refusal| {
+            tracing::warn!(reason = refusal.for_the_log(), "refused a deposit")
+        })
+    });
+    let stopping = |_| Problem::unavailable("the lab is stopping; try again");
+    let (receipt, is_new) = saving.await.map_err(stopping)??;
+    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(receipt)))
+}
+
+/// Says too whether this node had not known these bytes by their number.
+async fn save(
+    api: &CuratorApi,
+    request: DepositRequest,
+) -> Result<(DepositReceipt, bool), DepositError> {
+    let (driver, digest) = (&api.driver, request.upload.digest);
+    let known = driver.query(|machine| machine.check_deposit(&digest))?;
+    let is_new = known.is_none();
+
+    let turn = api.parsers.acquire().await;
+    let staged =
+        driver.storage().blocking(|disk| parse::stage(&disk.library, request, known)).await;
+    drop(turn);
+    driver.note_file(digest);
+    let (manifest, ParseReport { decoys, skipped, problems, warnings }) = staged?;
+
+    let (spectra, described) = (manifest.spectra, driver.storage().describe(digest, manifest));
+    let Response::Saved(deposit) = driver.request(Request::Deposit(described)).await? else {
+        unreachable!("a deposit is answered with its number")
+    };
+    tracing::info!(deposit, spectra, is_new, "saved a deposit");
+    let lab = api.lab.clone();
+    Ok((DepositReceipt { lab, deposit, spectra, decoys, skipped, problems, warnings }, is_new))
+}
+
+pub async fn withdraw(
+    State(api): State<Arc<CuratorApi>>,
+    Path(number): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Withdrawal>, Problem> {
+    api.authorize(&headers)?;
+    let wrong = |_| Problem::bad_request("name the deposit by its number, as in /v1/deposits/3");
+    let deposit = number.parse().map_err(wrong)?;
+    api.driver.request(Request::Withdraw(deposit)).await?;
+    Ok(Json(Withdrawal { lab: api.lab.clone(), deposit }))
+}
+
+pub async fn leave(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<Departure>, Problem> {
+    api.authorize(&headers)?;
+    api.driver.request(Request::Leave).await?;
+    Ok(Json(Departure { lab: api.lab.clone() }))
+}
+
+pub async fn list(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<DepositList>, Problem> {
+    api.authorize(&headers)?;
+    // So that the next list shows a retirement, even at a lab that nobody searches.
+    api.driver.send(Event::SyncRequested);
+    let (listed, storage) = (api.driver.query(|machine| machine.list())?, api.driver.storage());
+    let is_unchecked = |row: &&ListedDeposit| storage.library.is_unchecked(&row.record.digest);
+    let unchecked = listed.iter().filter(is_unchecked).count() as u32;
+    let describe = |ListedDeposit { record, is_retired, is_withdrawn, is_lost }| {
+        let name = storage.names.open(&record).or_else(|| storage.library.name_of(&record.digest));
+        DepositRecord {
+            deposit: record.number,
+            name: name.filter(|_| !is_withdrawn).unwrap_or_default(),
+            spectra: record.spectra,
+            digest: library::hex(&record.digest),
+            retired: is_retired,
+            withdrawn: is_withdrawn,
+            restore: is_lost.then(|| storage.library.damage_of(&record.digest).to_string()),
+        }
+    };
+    let deposits = listed.into_iter().map(describe).collect();
+    Ok(Json(DepositList { lab: api.lab.clone(), deposits, unchecked }))
+}

@@ -1,0 +1,76 @@
+//! Why a deposit got no receipt, and the status that each refusal has.
+
+use api::Problem;
+use axum::http::StatusCode;
+
+use crate::machine::Refusal;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DepositError {
+    #[error("{0}")]
+    Unreadable(String),
+    #[error(
+        "{0}. Nothing was deposited: correct the file, or leave such entries out with \
+         --skip-invalid (skip_invalid=true)"
+    )]
+    FaultyEntry(String),
+    #[error(
+        "{name} has no spectrum to deposit ({decoys} decoys and {skipped} faulty entries were left out){first}"
+    )]
+    Empty { name: String, decoys: u64, skipped: u64, first: String },
+    #[error(
+        "this file is deposit {number} of {recorded} spectra, but this release reads {found} in \
+         it; restore it with the release that took it, or ask the administrator to run \
+         `spectramesh admin retire`"
+    )]
+    ReadDifferently { number: u32, recorded: u64, found: u64 },
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Library(#[from] library::Error),
+}
+
+impl DepositError {
+    /// The node's log must hold neither a file's name nor its peptides, which may be withdrawn.
+    pub fn for_the_log(&self) -> String {
+        match self {
+            DepositError::Unreadable(_)
+            | DepositError::FaultyEntry(_)
+            | DepositError::Empty { .. } => {
+                "the file is faulty, and its curator was told how".to_owned()
+            }
+            other => other.to_string(),
+        }
+    }
+}
+
+impl From<DepositError> for Problem {
+    fn from(error: DepositError) -> Problem {
+        let status = match error {
+            DepositError::Refused(refusal) => return refusal.into(),
+            DepositError::Unreadable(_)
+            | DepositError::FaultyEntry(_)
+            | DepositError::Empty { .. }
+            | DepositError::Library(library::Error::Inadmissible(_)) => StatusCode::BAD_REQUEST,
+            DepositError::ReadDifferently { .. } => StatusCode::CONFLICT,
+            DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Problem::new(status, error.to_string())
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Problem {
+        let status = match &refusal {
+            Refusal::PolicyTooLarge => StatusCode::BAD_REQUEST,
+            Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
+            Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
+            Refusal::Left => StatusCode::FORBIDDEN,
+            Refusal::Directory(error) | Refusal::NotRecorded(error) if !error.is_transient() => {
+                StatusCode::FORBIDDEN
+            }
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Problem::new(status, refusal.to_string())
+    }
+}

@@ -1,0 +1,41 @@
+//! The HTTP API for a lab's curators: deposits, removals, the policy and who searched.
+
+pub mod context;
+mod deposits;
+mod error;
+mod parse;
+mod policy;
+mod searches;
+mod upload;
+
+use std::sync::Arc;
+
+use api::Problem;
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::{delete, get};
+
+use self::context::CuratorApi;
+
+/// `status` serves `/healthz` and `/metrics`.
+pub fn router(api: Arc<CuratorApi>, status: Router) -> Router {
+    Router::new()
+        .route("/v1/deposits", get(deposits::list).post(deposits::deposit))
+        .route("/v1/deposits/{number}", delete(deposits::withdraw))
+        .route("/v1/membership", delete(deposits::leave))
+        .route("/v1/searches", get(searches::list))
+        .route("/v1/policy", get(policy::show).patch(policy::change))
+        .with_state(api)
+        .merge(status)
+        .method_not_allowed_fallback(async || {
+            Problem::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "this path takes another method; see `spectramesh openapi`",
+            )
+        })
+        .fallback(async || {
+            Problem::not_found(
+                "a lab serves /v1/deposits, /v1/searches, /v1/policy, /healthz and /metrics",
+            )
+        })
+}

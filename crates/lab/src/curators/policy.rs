@@ -1,0 +1,103 @@
+//! `GET` and `PATCH /v1/policy`, for the lab's curators.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{LabPolicy, PolicyChange, Problem};
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use compact_str::CompactString;
+use search::{Permission, PolicyEdit};
+
+use super::context::CuratorApi;
+use crate::machine::{Request, Response};
+
+const MAX_BODY_BYTES: usize = 1 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The largest that a TOML file can hold.
+const MAX_BUDGET: u64 = i64::MAX as u64;
+
+pub async fn show(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<LabPolicy>, Problem> {
+    api.authorize(&headers)?;
+    Ok(Json(describe(&api, Vec::new())))
+}
+
+pub async fn change(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(StatusCode, Json<LabPolicy>), Problem> {
+    api.authorize(&headers)?;
+    let request = Request::ChangePolicy(to_edit(read(body).await?)?);
+    let Response::PolicyChanged(unreached) = api.driver.request(request).await? else {
+        unreachable!("a change of policy is answered with the peers that lack it")
+    };
+    let status = if unreached.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED };
+    let addresses = unreached.into_iter().map(|peer| api.driver.peers()[peer].address.clone());
+    Ok((status, Json(describe(&api, addresses.collect()))))
+}
+
+fn describe(api: &CuratorApi, unreached_nodes: Vec<String>) -> LabPolicy {
+    let listed = |entries: &BTreeMap<CompactString, Permission>| {
+        entries.iter().map(|(name, given)| (name.to_string(), to_api(*given))).collect()
+    };
+    api.access.with(|access| LabPolicy {
+        lab: api.lab.clone(),
+        everyone: to_api(access.policy.everyone),
+        groups: listed(&access.policy.groups),
+        researchers: listed(&access.policy.researchers),
+        daily_budget: access.budgets.limit,
+        unreached_nodes,
+    })
+}
+
+async fn read(body: Body) -> Result<PolicyChange, Problem> {
+    let bytes = tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(body, MAX_BODY_BYTES))
+        .await
+        .map_err(|_| Problem::unavailable("the request took too long to arrive; resend it"))?
+        .map_err(|_| Problem::bad_request("the body was cut off, or is over 1 MiB"))?;
+    serde_json::from_slice(&bytes).map_err(|error| {
+        Problem::bad_request(format!(
+            "the body is not a change of policy: {:.500}",
+            error.to_string()
+        ))
+    })
+}
+
+/// Fails on a name that no researcher or group could have.
+fn to_edit(change: PolicyChange) -> Result<PolicyEdit, Problem> {
+    let entry = |(name, permission): (String, Option<api::Permission>)| {
+        directory::check_name(&name).map_err(|error| {
+            Problem::bad_request(format!("{name:.80} is not a valid name: {error}"))
+        })?;
+        Ok((name.into(), permission.map(from_api)))
+    };
+    Ok(PolicyEdit {
+        everyone: change.everyone.map(from_api),
+        daily_budget: change.daily_budget.map(|budget| budget.min(MAX_BUDGET)),
+        groups: change.groups.into_iter().map(entry).collect::<Result<_, Problem>>()?,
+        researchers: change.researchers.into_iter().map(entry).collect::<Result<_, Problem>>()?,
+    })
+}
+
+fn from_api(permission: api::Permission) -> Permission {
+    match permission {
+        api::Permission::Blocked => Permission::Blocked,
+        api::Permission::Standard => Permission::Standard,
+        api::Permission::Trusted => Permission::Trusted,
+    }
+}
+
+fn to_api(permission: Permission) -> api::Permission {
+    match permission {
+        Permission::Blocked => api::Permission::Blocked,
+        Permission::Standard => api::Permission::Standard,
+        Permission::Trusted => api::Permission::Trusted,
+    }
+}

@@ -1,0 +1,65 @@
+//! A request's body, taken to disk and hashed before anything reads it.
+//!
+//! So a slow client holds neither a thread nor a turn at parsing, and the digest is known first: it
+//! decides whether the file is new, a retry, or the restoration of a lost deposit. The HTTP server
+//! ends a body that only trickles.
+
+use std::sync::Arc;
+
+use api::Problem;
+use axum::body::BodyDataStream;
+use axum::http::StatusCode;
+use futures::StreamExt;
+use library::{Digest, TempFile};
+
+use super::error::DepositError;
+use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
+
+const WRITE_BYTES: usize = 256 << 10;
+
+pub struct Upload {
+    pub digest: Digest,
+    pub file: TempFile,
+}
+
+pub fn check_length(bytes: u64) -> Result<(), Problem> {
+    if bytes <= MAX_DEPOSIT_BYTES {
+        return Ok(());
+    }
+    let most = MAX_DEPOSIT_BYTES >> 30;
+    Err(Problem::too_large(format!("a deposit may have at most {most} GiB; split the file")))
+}
+
+pub async fn receive(storage: &Arc<Storage>, body: &mut BodyDataStream) -> Result<Upload, Problem> {
+    let mut file =
+        storage.blocking(|disk| disk.library.temp_file()).await.map_err(DepositError::from)?;
+    let mut hasher = Box::new(blake3::Hasher::new());
+    loop {
+        let bytes = next_bytes(body).await?;
+        check_length(hasher.count() + bytes.len() as u64)?;
+        let is_last = bytes.len() < WRITE_BYTES;
+        let write = storage.blocking(move |_| {
+            file.append(&bytes)?;
+            hasher.update(&bytes);
+            Ok((file, hasher))
+        });
+        (file, hasher) = write.await.map_err(DepositError::Library)?;
+        if is_last {
+            return Ok(Upload { digest: hasher.finalize().into(), file });
+        }
+    }
+}
+
+/// Enough bytes to be worth a write, or fewer at the body's end.
+async fn next_bytes(body: &mut BodyDataStream) -> Result<Vec<u8>, Problem> {
+    let mut bytes = Vec::new();
+    while bytes.len() < WRITE_BYTES
+        && let Some(chunk) = body.next().await
+    {
+        bytes.extend_from_slice(&chunk.map_err(|error| {
+            let detail = format!("the upload was interrupted ({error}); send the file again");
+            Problem::new(StatusCode::REQUEST_TIMEOUT, detail)
+        })?);
+    }
+    Ok(bytes)
+}

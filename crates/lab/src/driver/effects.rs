@@ -1,0 +1,160 @@
+//! Carries out the actions that take time.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use directory::DirectoryClient;
+use library::{Digest, Error};
+
+use crate::machine::{Action, DirectoryChange, Event, FileDescription, Store};
+use crate::replication::peer::Peer;
+use crate::storage::{Storage, policy_file};
+
+/// Whom an action tells of what it has touched, before it ends.
+pub trait Witness: Sync {
+    fn file(&self, digest: Digest);
+    fn index(&self) -> impl Future<Output = ()> + Send;
+}
+
+pub struct Effects {
+    pub storage: Arc<Storage>,
+    pub directory: DirectoryClient,
+    pub peers: Vec<Arc<Peer>>,
+}
+
+impl Effects {
+    /// Returns the event in which the action ends, if it has one.
+    pub async fn perform(&self, action: Action, witness: &impl Witness) -> Option<Event> {
+        let Effects { storage, directory, peers } = self;
+        Some(match action {
+            Action::Reply(..) | Action::EnforcePolicy(_) | Action::Unstage(_) => {
+                unreachable!("these are done at once")
+            }
+            Action::ReportLoss => {
+                let _ = directory.report_loss().await;
+                return None;
+            }
+            Action::Read { after } => Event::Read(directory.ledger(after).await),
+            Action::Change(change) => Event::Changed(match change {
+                DirectoryChange::Restore(era, lost) => directory.in_era(era).restore(lost).await,
+                DirectoryChange::Rejoin => directory.rejoin().await,
+                DirectoryChange::Leave => directory.leave().await,
+            }),
+            Action::Record(era, deposit) => {
+                let digest = deposit.digest;
+                Event::Recorded {
+                    digest,
+                    era,
+                    number: directory.in_era(era).record_deposit(deposit).await,
+                }
+            }
+            Action::Compare(peer, own) => Event::Compared(peer, peers[peer].compare(own).await),
+            Action::Offer(peer, digest) => {
+                let outcome = peers[peer].offer(digest).await;
+                let outcome =
+                    outcome.inspect_err(|error| tracing::debug!(%error, "an offer failed"));
+                Event::Offered { peer, digest, is_kept: outcome.is_ok() }
+            }
+            Action::Fetch(peer, digest) => {
+                let outcome = peers[peer].fetch(digest).await;
+                witness.file(digest);
+                Event::Fetched(outcome)
+            }
+            Action::Describe(purpose, digests) => {
+                Event::Described(purpose, self.describe(digests, witness).await)
+            }
+            Action::SaveLedger { facts, replaces } => {
+                let saving = storage.blocking(move |disk| match replaces {
+                    true => disk.ledger_file.replace(&facts),
+                    false => disk.ledger_file.append(&facts),
+                });
+                Event::LedgerSaved(saving.await.map_err(|error| error.to_string()))
+            }
+            Action::SavePolicy(decisions) => {
+                let saving =
+                    storage.blocking(|disk| policy_file::write(&disk.policy_path, decisions));
+                Event::PolicySaved(saving.await.map_err(|error| format!("{error:#}")))
+            }
+            Action::Install(deposits) => {
+                let outcome = self.install(&deposits, witness).await;
+                witness.index().await;
+                Event::Installed(deposits, outcome)
+            }
+            Action::ClearIndex => {
+                storage.blocking(|disk| disk.library.clear_index()).await;
+                witness.index().await;
+                Event::IndexCleared
+            }
+            Action::Erase(store, digests) => {
+                let outcome = match store {
+                    Store::Log => self.erase_files(digests, witness).await,
+                    Store::Index => self.purge_index(digests, witness).await,
+                };
+                Event::Erased(store, outcome.map_err(|error| error.to_string()))
+            }
+        })
+    }
+
+    async fn describe(&self, digests: Vec<Digest>, witness: &impl Witness) -> Vec<FileDescription> {
+        let mut files = Vec::new();
+        for digest in digests {
+            match self.storage.blocking(move |disk| disk.library.verify_and_sync(&digest)).await {
+                Ok(manifest) => {
+                    let order = manifest.order;
+                    files.push(FileDescription {
+                        deposit: self.storage.describe(digest, manifest),
+                        order,
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(digest = library::hex(&digest), %error, "a file failed its check");
+                    witness.file(digest);
+                }
+            }
+        }
+        files
+    }
+
+    async fn install(&self, all: &[(u32, Digest)], witness: &impl Witness) -> Result<(), String> {
+        if all.len() > 1 {
+            let (all, threads) =
+                (all.to_vec(), std::thread::available_parallelism().map_or(1, usize::from));
+            let building =
+                self.storage.blocking(move |disk| disk.library.rebuild_all(&all, threads));
+            if let Err(error) = building.await {
+                tracing::warn!(%error, "cannot build the index in one piece");
+            }
+        }
+        for &(number, digest) in all {
+            match self.storage.blocking(move |disk| disk.library.install(&digest, number)).await {
+                Ok(()) => {}
+                Err(Error::Damaged(_)) => witness.file(digest),
+                // A full disk, say, which would fail the others too.
+                Err(error) => return Err(format!("it cannot index deposit {number}: {error}")),
+            }
+        }
+        Ok(())
+    }
+
+    async fn erase_files(&self, digests: Vec<Digest>, witness: &impl Witness) -> Result<(), Error> {
+        for digest in digests {
+            self.storage.blocking(move |disk| disk.library.erase(&digest)).await?;
+            witness.file(digest);
+        }
+        Ok(())
+    }
+
+    /// Rewrites the index without these deposits, while the others stay searchable. After that, no
+    /// file of the index holds anything of them. It costs nothing if none did.
+    async fn purge_index(&self, digests: Vec<Digest>, witness: &impl Witness) -> Result<(), Error> {
+        let digests = Arc::new(HashSet::from_iter(digests));
+        loop {
+            let digests = digests.clone();
+            if !self.storage.blocking(move |disk| disk.library.index().purge_step(&digests)).await?
+            {
+                return Ok(());
+            }
+            witness.index().await;
+        }
+    }
+}

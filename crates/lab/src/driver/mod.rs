@@ -1,0 +1,209 @@
+//! Gives the [machine](crate::machine) its clock, its disk and its sockets. It decides nothing.
+
+mod effects;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use directory::DirectoryClient;
+use index::Snapshot;
+use library::Digest;
+use net::DualClockInstant;
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+
+use self::effects::{Effects, Witness};
+use crate::access::AccessStore;
+use crate::machine::{
+    Action, Boot, Event, Health, IndexContents, LabMachine, Refusal, Request, RequestId, Response,
+    Status,
+};
+use crate::replication::peer::Peer;
+use crate::storage::Storage;
+
+/// What this node can search. The fields are as in [`Status`].
+#[derive(Clone)]
+pub struct Searchable {
+    /// It may also hold deposits beyond `through`, which are not to be searched.
+    pub snapshot: Arc<Snapshot>,
+    pub through: u32,
+    pub retired: Arc<[u32]>,
+    pub retired_at_least: usize,
+    /// A recorded deposit is lost, and waits for the operator to restore it.
+    pub damaged: bool,
+    /// The node has not had all its lab's deposits since it started, or has lost some.
+    pub is_catching_up: bool,
+}
+
+impl Searchable {
+    fn new(snapshot: Arc<Snapshot>, status: Status) -> Searchable {
+        let Status { through, retired, retired_at_least, health, .. } = status;
+        let (damaged, is_catching_up) = (health == Health::Damaged, health != Health::Sound);
+        Searchable { snapshot, through, retired, retired_at_least, damaged, is_catching_up }
+    }
+}
+
+struct Locked {
+    machine: LabMachine,
+    last_request: u64,
+    waiting: HashMap<RequestId, oneshot::Sender<Result<Response, Refusal>>>,
+}
+
+pub struct Driver {
+    locked: Mutex<Locked>,
+    effects: Effects,
+    access: Arc<AccessStore>,
+    wake_at: watch::Sender<Option<Instant>>,
+    status: watch::Sender<Status>,
+    searchable: watch::Sender<Searchable>,
+    /// Held from taking a snapshot until the machine knows of it, so that they stay in order.
+    refreshing: tokio::sync::Mutex<()>,
+}
+
+impl Driver {
+    /// `boot` has all but the index. Nothing is searchable until the directory has been read.
+    pub fn start(
+        boot: Boot,
+        storage: Arc<Storage>,
+        directory: DirectoryClient,
+        peers: Vec<Arc<Peer>>,
+        access: Arc<AccessStore>,
+    ) -> Arc<Driver> {
+        let snapshot = storage.library.index().snapshot();
+        let boot = Boot { index: contents_of(&snapshot), ..boot };
+        let machine = LabMachine::new(boot, DualClockInstant::now());
+        let driver = Arc::new(Driver {
+            wake_at: watch::Sender::new(machine.wake_at()),
+            status: watch::Sender::new(machine.status()),
+            searchable: watch::Sender::new(Searchable::new(snapshot, machine.status())),
+            locked: Mutex::new(Locked { machine, last_request: 0, waiting: HashMap::new() }),
+            effects: Effects { storage, directory, peers },
+            access,
+            refreshing: tokio::sync::Mutex::default(),
+        });
+        tokio::spawn(driver.clone().keep_time());
+        driver
+    }
+
+    pub fn storage(&self) -> &Arc<Storage> {
+        &self.effects.storage
+    }
+
+    pub fn peers(&self) -> &[Arc<Peer>] {
+        &self.effects.peers
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.status.subscribe()
+    }
+
+    pub fn searchable(&self) -> watch::Receiver<Searchable> {
+        self.searchable.subscribe()
+    }
+
+    /// Returns once the status passes `test`.
+    pub async fn until(&self, test: impl FnMut(&Status) -> bool) {
+        let _ = self.status().wait_for(test).await;
+    }
+
+    /// Asks the machine something that changes nothing.
+    pub fn query<T>(&self, question: impl FnOnce(&LabMachine) -> T) -> T {
+        question(&self.locked.lock().machine)
+    }
+
+    pub fn send(self: &Arc<Self>, event: Event) {
+        self.handle(&mut self.locked.lock(), event, None);
+    }
+
+    /// The request runs to its end even if the caller stops waiting.
+    pub async fn request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut locked = self.locked.lock();
+            locked.last_request += 1;
+            let id = RequestId(locked.last_request);
+            locked.waiting.insert(id, sender);
+            self.handle(&mut locked, Event::Request(id, request), None);
+        }
+        receiver.await.expect("the machine answers every request")
+    }
+
+    /// To be called after a deposit's file was written or read.
+    pub fn note_file(self: &Arc<Self>, digest: Digest) {
+        // Looked up under the lock, so that an older word cannot overtake a newer one.
+        let mut locked = self.locked.lock();
+        let is_held = self.storage().library.holds(&digest);
+        self.handle(&mut locked, Event::File { digest, is_held }, None);
+    }
+
+    /// To be called after the index has changed. The index holds its lock while it writes a file,
+    /// so even taking a snapshot is work for the disk.
+    pub async fn note_index(self: &Arc<Self>) {
+        let turn = self.refreshing.lock().await;
+        let taking = self.storage().blocking(|disk| {
+            let snapshot = disk.library.index().snapshot();
+            (contents_of(&snapshot), snapshot)
+        });
+        let (contents, snapshot) = taking.await;
+        let before = self.searchable.borrow().snapshot.clone();
+        self.handle(&mut self.locked.lock(), Event::Index(contents), Some(snapshot));
+        drop(turn);
+        // Handing memory back to the system takes milliseconds.
+        self.storage().blocking(move |_| drop(before)).await;
+    }
+
+    fn handle(self: &Arc<Self>, locked: &mut Locked, event: Event, index: Option<Arc<Snapshot>>) {
+        let actions = locked.machine.handle(event, DualClockInstant::now());
+        let (status, wake_at) = (locked.machine.status(), locked.machine.wake_at());
+        let is_new = *self.status.borrow() != status;
+        if is_new || index.is_some() {
+            let snapshot = index.unwrap_or_else(|| self.searchable.borrow().snapshot.clone());
+            self.searchable.send_replace(Searchable::new(snapshot, status.clone()));
+            self.status.send_replace(status);
+        }
+        self.wake_at.send_if_modified(|time| std::mem::replace(time, wake_at) != wake_at);
+        for action in actions {
+            match action {
+                Action::Reply(id, outcome) => {
+                    let _ = locked.waiting.remove(&id).expect("it is answered once").send(outcome);
+                }
+                Action::EnforcePolicy(decisions) => self.access.enforce(&decisions),
+                Action::Unstage(digest) => self.storage().library.unstage(&digest),
+                action => drop(tokio::spawn(self.clone().perform(action))),
+            }
+        }
+    }
+
+    async fn perform(self: Arc<Self>, action: Action) {
+        if let Some(event) = self.effects.perform(action, &self).await {
+            self.send(event);
+        }
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        let mut changes = self.wake_at.subscribe();
+        loop {
+            let wake_at = *changes.borrow_and_update();
+            let alarm = tokio::time::sleep_until(wake_at.unwrap_or_else(Instant::now).into());
+            tokio::select! {
+                () = alarm, if wake_at.is_some() => self.send(Event::Timer),
+                _ = changes.changed() => {}
+            }
+        }
+    }
+}
+
+impl Witness for Arc<Driver> {
+    fn file(&self, digest: Digest) {
+        self.note_file(digest);
+    }
+
+    async fn index(&self) {
+        self.note_index().await;
+    }
+}
+
+fn contents_of(snapshot: &Snapshot) -> IndexContents {
+    IndexContents { deposits: snapshot.deposits(), spectra: snapshot.spectra() }
+}

@@ -1,0 +1,86 @@
+//! Removes withdrawn deposits from the log and the index.
+//!
+//! It is a standing rule and not a step of a withdrawal. So it also covers an old disk, a crash in
+//! the middle, and a copy that was on its way from a peer.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use library::Digest;
+
+use super::inventory::Inventory;
+use super::protocol::{Action, Store};
+use super::turn::Turn;
+
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+
+/// Erases from one of the two.
+pub struct Eraser {
+    store: Store,
+    erasing: Vec<Digest>,
+    /// The numbers under which the index had those.
+    indexed: Vec<u32>,
+    /// Why the latest try failed, and when to try again.
+    failure: Option<(String, Instant)>,
+}
+
+impl Eraser {
+    pub fn of(store: Store) -> Eraser {
+        Eraser { store, erasing: Vec::new(), indexed: Vec::new(), failure: None }
+    }
+
+    /// After a step: whether it is at work, and not merely trying again.
+    pub fn is_busy(&self) -> bool {
+        !self.erasing.is_empty() && self.failure.is_none()
+    }
+
+    pub fn failure(&self) -> Option<&String> {
+        self.failure.as_ref().map(|(reason, _)| reason)
+    }
+
+    /// No search counts the `expired` deposits any more.
+    pub fn step(&mut self, expired: &[u32], inventory: &mut Inventory, turn: &mut Turn) {
+        if !self.erasing.is_empty()
+            || inventory.unerased(self.store).is_empty()
+            || self.failure.as_ref().is_some_and(|(_, retry_at)| !turn.has_reached(*retry_at))
+        {
+            return;
+        }
+        let (ledger, expired) = (inventory.ledger(), BTreeSet::from_iter(expired));
+        let is_due = |digest: &&Digest| {
+            assert!(ledger.is_withdrawn(digest), "only what the lab has withdrawn is erased");
+            ledger.has_left() || ledger.number_of(digest).is_none_or(|one| expired.contains(&one))
+        };
+        self.erasing = inventory.unerased(self.store).iter().filter(is_due).copied().collect();
+        if self.erasing.is_empty() {
+            return;
+        }
+        let is_erased = |digest: &Digest| self.erasing.binary_search(digest).is_ok();
+        inventory.unerased_mut(self.store).retain(|digest| !is_erased(digest));
+        if self.store == Store::Index {
+            let indexed = inventory.index().deposits.iter().filter(|(_, one)| is_erased(one));
+            self.indexed = indexed.map(|(number, _)| *number).collect();
+        }
+        turn.act(Action::Erase(self.store, self.erasing.clone()));
+    }
+
+    pub fn on_erased(
+        &mut self,
+        outcome: Result<(), String>,
+        inventory: &mut Inventory,
+        turn: &Turn,
+    ) {
+        let (erased, indexed) =
+            (std::mem::take(&mut self.erasing), std::mem::take(&mut self.indexed));
+        self.failure = outcome.err().map(|reason| (reason, turn.after(PAUSE_AFTER_FAILURE)));
+        match &self.failure {
+            Some((reason, _)) => {
+                tracing::error!(reason, "cannot erase a withdrawn deposit");
+                inventory.unerased_mut(self.store).extend(erased);
+            }
+            None => indexed.into_iter().for_each(|deposit| {
+                tracing::info!(deposit, "erased a withdrawn deposit");
+            }),
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The ledger beside what the log and the index hold, and the gaps between the three.
+//!
+//! Every change goes through here, so that the lists of gaps are always true. The other parts of
+//! the machine each close one kind of gap.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::{Duration, Instant};
+
+use directory::RecordedDeposit;
+use library::Digest;
+
+use super::ledger::Ledger;
+use super::protocol::{Action, IndexContents, Store};
+use super::refusal::Refusal;
+use super::turn::Turn;
+
+/// How long a new file is left to the request that brought it, on whichever node.
+const LEFT_TO_ITS_REQUEST: Duration = Duration::from_secs(10);
+
+pub struct Inventory {
+    ledger: Ledger,
+    /// The files that the log holds whole, for all that is known.
+    files: HashSet<Digest>,
+    index: IndexContents,
+    /// Recorded, not retired, and not both in the log and in the index.
+    unsearchable: BTreeSet<u32>,
+    /// Those of the unsearchable that the log lacks, and every peer has said that it does.
+    lost: BTreeSet<u32>,
+    /// Files that have no record and are not withdrawn, and when to go and make one.
+    uncommitted: BTreeMap<Digest, Instant>,
+    /// By [`Store`]: the withdrawn deposits of which it may hold something.
+    unerased: [BTreeSet<Digest>; 2],
+}
+
+impl Inventory {
+    pub fn new(ledger: Ledger, files: Vec<Digest>, index: IndexContents, turn: &Turn) -> Self {
+        let is_uncommitted =
+            |file: &&Digest| ledger.number_of(file).is_none() && !ledger.is_withdrawn(file);
+        let uncommitted = files.iter().filter(is_uncommitted);
+        let mut inventory = Inventory {
+            uncommitted: uncommitted.map(|file| (*file, turn.now.monotonic)).collect(),
+            unerased: [ledger.withdrawn().clone(), ledger.withdrawn().clone()],
+            files: files.into_iter().collect(),
+            unsearchable: BTreeSet::new(),
+            lost: BTreeSet::new(),
+            ledger,
+            index,
+        };
+        let numbers = 1..=inventory.ledger.count();
+        inventory.unsearchable = numbers.filter(|&number| inventory.is_needed(number)).collect();
+        inventory
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Only for changes that concern no deposit.
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        &mut self.ledger
+    }
+
+    pub fn index(&self) -> &IndexContents {
+        &self.index
+    }
+
+    pub fn holds(&self, digest: &Digest) -> bool {
+        self.files.contains(digest)
+    }
+
+    /// Whether this file is in the log, and in the index under this number.
+    pub fn can_search(&self, number: u32, digest: &Digest) -> bool {
+        self.holds(digest) && self.index.digest_of(number) == Some(digest)
+    }
+
+    /// In order of number.
+    pub fn unsearchable(&self) -> impl Iterator<Item = (u32, Digest)> {
+        self.unsearchable.iter().map(|&number| (number, self.digest_of(number)))
+    }
+
+    /// Every deposit from 1 to this is searchable or retired.
+    pub fn through(&self) -> u32 {
+        self.unsearchable.first().map_or(self.ledger.count(), |first| first - 1)
+    }
+
+    pub fn lost(&self) -> &BTreeSet<u32> {
+        &self.lost
+    }
+
+    pub fn uncommitted(&self) -> &BTreeMap<Digest, Instant> {
+        &self.uncommitted
+    }
+
+    pub fn unerased(&self, store: Store) -> &BTreeSet<Digest> {
+        &self.unerased[store as usize]
+    }
+
+    pub fn unerased_mut(&mut self, store: Store) -> &mut BTreeSet<Digest> {
+        &mut self.unerased[store as usize]
+    }
+
+    /// As [`Ledger::append`].
+    pub fn append(&mut self, record: RecordedDeposit, turn: &mut Turn) -> bool {
+        let (digest, count) = (record.digest, self.ledger.count());
+        let fits = self.ledger.append(record);
+        if self.ledger.count() > count {
+            self.review(digest, turn);
+        }
+        fits
+    }
+
+    /// Gives up the numbers beyond `count`. Their files will be recorded anew.
+    pub fn truncate(&mut self, count: u32, turn: &mut Turn) {
+        self.unsearchable.retain(|&number| number <= count);
+        self.lost.retain(|&number| number <= count);
+        self.ledger.truncate(count).into_iter().for_each(|digest| self.review(digest, turn));
+    }
+
+    /// As [`Ledger::set_retired`]. Says whether any was new.
+    pub fn set_retired(&mut self, retired: &[u32], turn: &mut Turn) -> bool {
+        let new = self.ledger.set_retired(retired);
+        new.iter().for_each(|&number| self.review(self.digest_of(number), turn));
+        !new.is_empty()
+    }
+
+    /// Says whether that was news.
+    pub fn withdraw(&mut self, digest: Digest) -> bool {
+        let is_new = self.ledger.withdraw(digest);
+        if is_new {
+            self.uncommitted.remove(&digest);
+            self.unerased.iter_mut().for_each(|unerased| _ = unerased.insert(digest));
+        }
+        is_new
+    }
+
+    /// Says whether that was news.
+    pub fn leave(&mut self) -> bool {
+        let is_new = self.ledger.leave();
+        if is_new {
+            tracing::warn!("{}", Refusal::Left);
+        }
+        is_new
+    }
+
+    pub fn note_file(&mut self, digest: Digest, is_held: bool, turn: &mut Turn) {
+        if !is_held {
+            self.files.remove(&digest);
+        } else {
+            self.files.insert(digest);
+            // A copy may have been on its way when the deposit was withdrawn.
+            let is_withdrawn = self.ledger.is_withdrawn(&digest);
+            self.unerased_mut(Store::Log).extend(is_withdrawn.then_some(digest));
+        }
+        self.review(digest, turn);
+    }
+
+    /// Says whether the index has lost a deposit that was searchable.
+    pub fn note_index(&mut self, index: IndexContents, turn: &mut Turn) -> bool {
+        let old = std::mem::replace(&mut self.index, index);
+        let pairs = old.deposits.iter().zip(&self.index.deposits);
+        let same = pairs.take_while(|(old, new)| old == new).count();
+        let only_in = |one: &IndexContents, other: &IndexContents| {
+            let later = one.deposits[same..].iter().copied();
+            Vec::from_iter(
+                later.filter(|(number, digest)| other.digest_of(*number) != Some(digest)),
+            )
+        };
+        let (gone, new) = (only_in(&old, &self.index), only_in(&self.index, &old));
+        let before = self.unsearchable.len();
+        gone.into_iter().for_each(|(_, digest)| self.review(digest, turn));
+        let has_lost_some = self.unsearchable.len() > before;
+        for (_, digest) in new {
+            let is_withdrawn = self.ledger.is_withdrawn(&digest);
+            self.unerased_mut(Store::Index).extend(is_withdrawn.then_some(digest));
+            self.review(digest, turn);
+        }
+        has_lost_some
+    }
+
+    /// Says whether that changed anything.
+    pub fn set_lost(&mut self, digest: &Digest, is_lost: bool) -> bool {
+        let Some(number) = self.ledger.number_of(digest) else { return false };
+        match is_lost && self.unsearchable.contains(&number) && !self.holds(digest) {
+            true => self.lost.insert(number),
+            false => self.lost.remove(&number),
+        }
+    }
+
+    fn digest_of(&self, number: u32) -> Digest {
+        self.ledger.record(number).expect("the number is within the ledger").digest
+    }
+
+    fn is_needed(&self, number: u32) -> bool {
+        !self.ledger.is_retired(number) && !self.can_search(number, &self.digest_of(number))
+    }
+
+    /// Puts one deposit on the lists where it belongs, and takes it off the others.
+    fn review(&mut self, digest: Digest, turn: &mut Turn) {
+        let (number, is_held) = (self.ledger.number_of(&digest), self.holds(&digest));
+        if number.is_none() && is_held && !self.ledger.is_withdrawn(&digest) {
+            self.uncommitted.entry(digest).or_insert(turn.after(LEFT_TO_ITS_REQUEST));
+            return;
+        }
+        self.uncommitted.remove(&digest);
+        let is_needed = number.is_some_and(|number| self.is_needed(number));
+        if !(is_needed && is_held) {
+            turn.act(Action::Unstage(digest));
+        }
+        let Some(number) = number else { return };
+        if is_needed {
+            self.unsearchable.insert(number);
+        } else {
+            self.unsearchable.remove(&number);
+        }
+        if is_held || !is_needed {
+            self.lost.remove(&number);
+        }
+    }
+
+    /// Works the lists out afresh, which takes a time in proportion to the lab's deposits.
+    pub fn assert_consistent(&self) {
+        let needed = (1..=self.ledger.count()).filter(|&number| self.is_needed(number));
+        assert!(needed.eq(self.unsearchable.iter().copied()), "the unsearchable are listed");
+        assert!(self.lost.is_subset(&self.unsearchable), "what is lost is unsearchable");
+        let is_uncommitted = |digest: &&Digest| {
+            self.ledger.number_of(digest).is_none() && !self.ledger.is_withdrawn(digest)
+        };
+        let uncommitted = BTreeSet::from_iter(self.files.iter().filter(is_uncommitted));
+        assert!(self.uncommitted.keys().eq(uncommitted), "the files without a record are listed");
+    }
+}

@@ -1,0 +1,280 @@
+//! What a node knows of its lab's deposits and removals, and keeps across restarts.
+//!
+//! Every number here was given by the directory, whoever passed it on, and the numbers have no gap.
+//! But the directory may since have been restored from a backup and given a number again. So two
+//! lists of records are the same history only if their running hashes agree.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use directory::{RecordedDeposit, SealedName, extend_running_hash};
+use library::Digest;
+
+/// One line of the ledger file.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fact {
+    Joined,
+    Recorded(RecordedDeposit),
+    Retired(u32),
+    Withdrawn(Digest),
+    Left,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    /// Deposit `n` is at `n - 1`, with the running hash up to it.
+    records: Vec<(RecordedDeposit, [u8; 32])>,
+    numbers: HashMap<Digest, u32>,
+    /// In the order in which the directory retired them.
+    retired: Arc<[u32]>,
+    retired_set: BTreeSet<u32>,
+    /// By digest, so that a withdrawal holds whatever number the file has or gets. It only grows.
+    withdrawn: BTreeSet<Digest>,
+    /// The exclusive or of those digests, by which two nodes see that they have the same.
+    withdrawn_sum: Digest,
+    has_joined: bool,
+    has_left: bool,
+    /// How often records were dropped.
+    truncations: u64,
+    unsaved: Vec<Fact>,
+    /// The file is damaged, or something was dropped or reordered, which appending cannot say.
+    needs_rewrite: bool,
+}
+
+impl Ledger {
+    /// A file that is not `is_whole` has lost lines. What depends on a lost line is dropped too.
+    pub fn from_facts(facts: Vec<Fact>, is_whole: bool) -> Ledger {
+        let (mut ledger, mut records, mut retired) = (Ledger::default(), BTreeMap::new(), vec![]);
+        for fact in facts {
+            match fact {
+                Fact::Joined => ledger.join(),
+                Fact::Recorded(record) => drop(records.insert(record.number, record)),
+                Fact::Retired(number) => retired.push(number),
+                Fact::Withdrawn(digest) => drop(ledger.withdraw(digest)),
+                Fact::Left => drop(ledger.leave()),
+            }
+        }
+        let (listed, mut seen) = (records.len() + retired.len(), BTreeSet::new());
+        records.into_values().for_each(|record| _ = ledger.append(record));
+        retired.retain(|&number| ledger.record(number).is_some() && seen.insert(number));
+        ledger.set_retired(&retired);
+        ledger.unsaved.clear();
+        ledger.needs_rewrite = !is_whole || ledger.records.len() + retired.len() < listed;
+        ledger
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        self.needs_rewrite || !self.unsaved.is_empty()
+    }
+
+    /// The facts that the file lacks, and whether they replace it.
+    pub fn take_unsaved(&mut self) -> (Vec<Fact>, bool) {
+        let unsaved = std::mem::take(&mut self.unsaved);
+        if !std::mem::take(&mut self.needs_rewrite) {
+            return (unsaved, false);
+        }
+        let all = (self.has_joined.then_some(Fact::Joined).into_iter())
+            .chain(self.records_after(0).cloned().map(Fact::Recorded))
+            .chain(self.retired.iter().copied().map(Fact::Retired))
+            .chain(self.withdrawn.iter().copied().map(Fact::Withdrawn))
+            .chain(self.has_left.then_some(Fact::Left));
+        (all.collect(), true)
+    }
+
+    /// A write has failed, so nothing is known of the file.
+    pub fn distrust_file(&mut self) {
+        self.needs_rewrite = true;
+    }
+
+    /// Takes in the next record or a known one, and says no to any other.
+    pub fn append(&mut self, mut record: RecordedDeposit) -> bool {
+        if self.is_withdrawn(&record.digest) {
+            record.name = SealedName::default();
+        }
+        match self.number_of(&record.digest) {
+            // The file has no names, so they come later.
+            Some(number) if number == record.number && record.name.0.is_empty() => {}
+            Some(number) if number == record.number => self.records[number as usize - 1].0 = record,
+            None if record.number == self.count() + 1 => {
+                let hash = extend_running_hash(&self.running_hash(), &record.digest);
+                self.numbers.insert(record.digest, record.number);
+                self.unsaved.push(Fact::Recorded(record.clone()));
+                self.records.push((record, hash));
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Drops the records beyond `count`, and returns their digests.
+    pub fn truncate(&mut self, count: u32) -> Vec<Digest> {
+        let dropped = self.records.drain(count as usize..).map(|(record, _)| record.digest);
+        let dropped = Vec::from_iter(dropped);
+        dropped.iter().for_each(|digest| _ = self.numbers.remove(digest));
+        self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
+        self.retired_set.retain(|&number| number <= count);
+        (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
+        dropped
+    }
+
+    /// Takes over a list that has all of this one's, and returns the numbers that are new.
+    /// Any other list is older, or from a directory that has yet to be repaired.
+    pub fn set_retired(&mut self, retired: &[u32]) -> Vec<u32> {
+        if *retired == *self.retired {
+            return Vec::new();
+        }
+        let all = BTreeSet::from_iter(retired.iter().copied());
+        let is_sound = all.len() == retired.len() && all.iter().all(|&n| self.record(n).is_some());
+        if !is_sound || !all.is_superset(&self.retired_set) {
+            return Vec::new();
+        }
+        match retired.strip_prefix(&self.retired[..]) {
+            Some(later) => self.unsaved.extend(later.iter().copied().map(Fact::Retired)),
+            None => self.needs_rewrite = true,
+        }
+        let new = all.difference(&self.retired_set).copied().collect();
+        (self.retired, self.retired_set) = (retired.into(), all);
+        new
+    }
+
+    /// Says whether that was news.
+    pub fn withdraw(&mut self, digest: Digest) -> bool {
+        if !self.withdrawn.insert(digest) {
+            return false;
+        }
+        self.withdrawn_sum.iter_mut().zip(digest).for_each(|(sum, byte)| *sum ^= byte);
+        if let Some(number) = self.number_of(&digest) {
+            self.records[number as usize - 1].0.name = SealedName::default();
+        }
+        self.unsaved.push(Fact::Withdrawn(digest));
+        true
+    }
+
+    pub fn join(&mut self) {
+        self.unsaved.extend((!self.has_joined).then_some(Fact::Joined));
+        self.has_joined = true;
+    }
+
+    /// Says whether that was news.
+    pub fn leave(&mut self) -> bool {
+        self.unsaved.extend((!self.has_left).then_some(Fact::Left));
+        !std::mem::replace(&mut self.has_left, true)
+    }
+
+    pub fn count(&self) -> u32 {
+        self.records.len() as u32
+    }
+
+    pub fn record(&self, number: u32) -> Option<&RecordedDeposit> {
+        Some(&self.records.get(number.checked_sub(1)? as usize)?.0)
+    }
+
+    pub fn records_after(&self, number: u32) -> impl Iterator<Item = &RecordedDeposit> {
+        self.records.iter().skip(number as usize).map(|(record, _)| record)
+    }
+
+    pub fn number_of(&self, digest: &Digest) -> Option<u32> {
+        self.numbers.get(digest).copied()
+    }
+
+    pub fn running_hash(&self) -> [u8; 32] {
+        self.records.last().map_or([0; 32], |(_, hash)| *hash)
+    }
+
+    /// The running hash of the first `count` records, if there are so many.
+    pub fn running_hash_at(&self, count: u32) -> Option<[u8; 32]> {
+        let Some(place) = count.checked_sub(1) else { return Some([0; 32]) };
+        Some(self.records.get(place as usize)?.1)
+    }
+
+    /// The number of the first of these records that has another digest here.
+    pub fn first_difference(&self, records: &[RecordedDeposit]) -> Option<u32> {
+        let differs = |theirs: &&RecordedDeposit| {
+            self.record(theirs.number).is_some_and(|own| own.digest != theirs.digest)
+        };
+        records.iter().find(differs).map(|record| record.number)
+    }
+
+    pub fn retired(&self) -> &Arc<[u32]> {
+        &self.retired
+    }
+
+    pub fn is_retired(&self, number: u32) -> bool {
+        self.retired_set.contains(&number)
+    }
+
+    pub fn withdrawn(&self) -> &BTreeSet<Digest> {
+        &self.withdrawn
+    }
+
+    pub fn withdrawn_sum(&self) -> Digest {
+        self.withdrawn_sum
+    }
+
+    pub fn is_withdrawn(&self, digest: &Digest) -> bool {
+        self.withdrawn.contains(digest)
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.has_joined
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.has_left
+    }
+
+    pub fn truncations(&self) -> u64 {
+        self.truncations
+    }
+}
+
+/// Those of `numbers` that `others` lacks, in their order.
+pub fn absent_from(others: &[u32], numbers: &[u32]) -> Vec<u32> {
+    if others.starts_with(numbers) {
+        return Vec::new();
+    }
+    let others = BTreeSet::from_iter(others);
+    numbers.iter().copied().filter(|number| !others.contains(number)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record(number: u32) -> RecordedDeposit {
+        let (digest, name) = ([number as u8; 32], SealedName::default());
+        RecordedDeposit { number, digest, name, spectra: 1 }
+    }
+
+    #[test]
+    fn a_number_keeps_its_digest_a_digest_its_number_and_there_is_no_gap() {
+        let mut ledger = Ledger::default();
+        assert!(ledger.append(record(1)) && ledger.append(record(1)));
+        let other_bytes = RecordedDeposit { digest: [9; 32], ..record(1) };
+        let other_number = RecordedDeposit { number: 2, ..record(1) };
+        for refused in [other_bytes, other_number, record(0), record(3)] {
+            assert!(!ledger.append(refused));
+        }
+    }
+
+    #[test]
+    fn a_file_is_read_in_any_order_up_to_its_first_gap() {
+        let records = [2, 1, 4].map(|number| Fact::Recorded(record(number)));
+        let facts = records.into_iter().chain([Fact::Retired(4), Fact::Retired(2)]).collect();
+        let mut ledger = Ledger::from_facts(facts, true);
+        assert_eq!((ledger.count(), &ledger.retired()[..]), (2, &[2][..]));
+        assert!(ledger.take_unsaved().1, "the file must be written again");
+    }
+
+    #[test]
+    fn a_withdrawal_outlasts_its_number() {
+        let mut ledger = Ledger::default();
+        (1..=3).for_each(|number| assert!(ledger.append(record(number))));
+        ledger.set_retired(&[3, 1]);
+        ledger.withdraw([3; 32]);
+        ledger.truncate(2);
+        let read = Ledger::from_facts(ledger.take_unsaved().0, true);
+        assert!(read.is_withdrawn(&[3; 32]) && read.number_of(&[3; 32]).is_none());
+        assert_eq!(read.retired()[..], [1]);
+    }
+}

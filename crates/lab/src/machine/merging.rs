@@ -1,0 +1,63 @@
+//! Taking what a peer says into the ledger.
+//!
+//! Withdrawals and a departure are always taken, for they name what they remove by identity. Records
+//! and retirements are taken only from a peer with the same history. A peer never makes a node drop
+//! anything.
+
+use super::inventory::Inventory;
+use super::ledger::absent_from;
+use super::sync_state::SyncState;
+use super::turn::Turn;
+
+/// How the ledger stands to a peer's, after it has taken in what it could.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fit {
+    /// It has all of the peer's records.
+    Includes,
+    /// The peer has more than its message could bring.
+    Lacks,
+    /// The two give some number up to this one to different files.
+    Differs(u32),
+}
+
+pub struct Merged {
+    pub fit: Fit,
+    /// The peer told of a removal, or the two disagree. Either way the directory should be read.
+    pub needs_read: bool,
+}
+
+pub fn merge(inventory: &mut Inventory, theirs: &SyncState, turn: &mut Turn) -> Merged {
+    let fit = merge_records(inventory, theirs, turn);
+    let mut needs_read = matches!(fit, Fit::Differs(_));
+    if fit == Fit::Includes {
+        let (own, retired) = (inventory.ledger().retired().clone(), &theirs.summary.retired);
+        // Which of two orders is right, only the directory can say.
+        if retired.len() > own.len() {
+            inventory.set_retired(retired, turn);
+        }
+        needs_read |= !absent_from(&own, retired).is_empty();
+    }
+    for &digest in theirs.withdrawn.iter().flatten() {
+        needs_read |= inventory.withdraw(digest);
+    }
+    needs_read |= theirs.summary.has_left && inventory.leave();
+    Merged { fit, needs_read }
+}
+
+fn merge_records(inventory: &mut Inventory, theirs: &SyncState, turn: &mut Turn) -> Fit {
+    let (ledger, (base, base_hash)) = (inventory.ledger(), theirs.base);
+    let differs = Fit::Differs(ledger.count().min(theirs.summary.count));
+    match ledger.running_hash_at(base) {
+        None => return Fit::Lacks,
+        Some(own) if own != base_hash => return differs,
+        Some(_) => {}
+    }
+    if !theirs.records.iter().all(|record| inventory.append(record.clone(), turn)) {
+        return differs;
+    }
+    match inventory.ledger().running_hash_at(theirs.summary.count) {
+        None => Fit::Lacks,
+        Some(own) if own != theirs.summary.running_hash => differs,
+        Some(_) => Fit::Includes,
+    }
+}

@@ -1,0 +1,289 @@
+//! All that a lab's node decides about deposits, peers, leases, removals, its policy and restores, as
+//! a state machine with no sockets, no files and no clock. [`Event`]s and the time go in, and
+//! [`Action`]s come out.
+//!
+//! An event only changes what some part knows. Then every part takes a step: it looks at what is
+//! left to do, and begins what it can. So no part wakes another, and a restart is no special case.
+//!
+//! # Invariants
+//!
+//! - Nothing is searched before the ledger has been checked against a confirmed directory.
+//! - A curator is told that something is safe only when it is on the disks of the directory and of
+//!   two nodes, or of as many as [`requests::confirmation`] allows.
+//! - Withdrawals, a departure and the curators' decisions are never forgotten. Only a curator makes
+//!   them, and only what was withdrawn is erased.
+
+mod eraser;
+mod grace;
+mod hints;
+mod indexer;
+mod inventory;
+mod lease;
+mod ledger;
+mod merging;
+mod peers;
+mod policy;
+mod protocol;
+mod reconciler;
+mod refill;
+mod refusal;
+mod requests;
+mod restoration;
+mod rounds;
+mod saver;
+mod services;
+mod settler;
+mod status;
+mod sync_state;
+mod turn;
+mod upkeep;
+
+use std::time::Instant;
+
+use directory::RecordedDeposit;
+use library::Digest;
+use net::DualClockInstant;
+use search::{Decisions, Pin};
+
+use self::inventory::Inventory;
+use self::lease::PastCounts;
+pub use self::ledger::Fact;
+use self::ledger::Ledger;
+use self::peers::Peers;
+use self::policy::PolicyKeeper;
+pub use self::protocol::*;
+pub use self::refusal::Refusal;
+use self::requests::admission::MAX_UNCOMMITTED;
+use self::requests::{Requests, commit, comparison};
+use self::services::Services;
+pub use self::status::{Health, ListedDeposit, Report, Status};
+pub use self::sync_state::SyncState;
+use self::turn::Turn;
+use self::upkeep::Upkeep;
+
+/// What a node finds when it starts.
+#[derive(Default)]
+pub struct Boot {
+    /// How many other nodes the lab has.
+    pub peers: usize,
+    /// A name that no other start of any node has. It signs the changes of policy.
+    pub author: String,
+    pub decisions: Decisions,
+    pub facts: Vec<Fact>,
+    /// The ledger file has no damaged line, and can be appended to.
+    pub is_ledger_whole: bool,
+    pub files: Vec<Digest>,
+    pub index: IndexContents,
+}
+
+/// One node of a lab.
+pub struct LabMachine {
+    services: Services,
+    requests: Requests,
+    upkeep: Upkeep,
+    past_counts: PastCounts,
+    wake_at: Option<Instant>,
+}
+
+impl LabMachine {
+    /// It wants to be woken at once.
+    pub fn new(boot: Boot, now: DualClockInstant) -> LabMachine {
+        let (ledger, turn) = (Ledger::from_facts(boot.facts, boot.is_ledger_whole), Turn::at(now));
+        let mut services = Services {
+            inventory: Inventory::new(ledger, boot.files, boot.index, &turn),
+            saver: Default::default(),
+            policy: PolicyKeeper::new(boot.decisions, boot.author),
+            peers: Peers::new(boot.peers),
+            reconciler: Default::default(),
+            indexer: Default::default(),
+        };
+        services.reconciler.request();
+        let upkeep = Upkeep::new(&mut services, &turn);
+        let (requests, past_counts) = Default::default();
+        LabMachine { services, requests, upkeep, past_counts, wake_at: Some(now.monotonic) }
+    }
+
+    /// Afterwards, [`status`](Self::status) must be published before any of the actions is begun.
+    pub fn handle(&mut self, event: Event, now: DualClockInstant) -> Vec<Action> {
+        let (mut turn, ledger) = (Turn::at(now), self.services.inventory.ledger());
+        let before = (ledger.withdrawn().len(), ledger.has_left(), ledger.truncations());
+        self.note_counts(now);
+        self.apply(event, &mut turn);
+        self.step(&mut turn);
+        self.wake_at = turn.wake_at;
+
+        let ledger = self.services.inventory.ledger();
+        assert!(ledger.withdrawn().len() >= before.0, "no withdrawal is ever forgotten");
+        assert!(ledger.has_left() >= before.1, "a lab that has left stays away");
+        if ledger.truncations() != before.2 {
+            self.past_counts = PastCounts::default();
+        }
+        turn.actions
+    }
+
+    fn apply(&mut self, event: Event, turn: &mut Turn) {
+        let LabMachine { services, requests, upkeep, .. } = self;
+        let Services { inventory, saver, policy, peers, reconciler, indexer } = services;
+        match event {
+            Event::Timer => {}
+            Event::Request(id, request) => requests.begin(id, request, services, turn),
+            Event::SyncRequested => reconciler.request(),
+            Event::CheckedIn { era, withdrawn, has_left } => {
+                reconciler.on_check_in(era, withdrawn, has_left, inventory.ledger());
+            }
+            Event::Hint(hint) => upkeep.on_hint(hint, services, turn),
+            Event::File { digest, is_held } => inventory.note_file(digest, is_held, turn),
+            Event::Index(index) => upkeep.has_caught_up &= !inventory.note_index(index, turn),
+            Event::Read(page) => reconciler.on_read(page, inventory, peers, turn),
+            Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
+            Event::Recorded { digest, era, number } => {
+                let commits = requests.commits().chain(&mut upkeep.settler.commit);
+                commits.for_each(|commit| commit.on_recorded(&digest, era, &number));
+            }
+            Event::Compared(peer, Ok((name, theirs))) => {
+                let fit = comparison::take_in(&theirs, services, turn);
+                services.peers.on_answer(peer, name, theirs, fit, services.inventory.ledger());
+            }
+            Event::Compared(peer, Err(failure)) => peers.on_failure(peer, failure),
+            Event::Offered { peer, digest, is_kept } => {
+                let commits = requests.commits().chain(&mut upkeep.settler.commit);
+                commits.for_each(|commit| commit.on_offered(peer, &digest, is_kept));
+            }
+            Event::Fetched(outcome) => upkeep.refill.on_fetched(outcome, inventory, turn),
+            Event::Described(Purpose::Restoring, files) => {
+                reconciler.on_described(files, inventory.ledger(), turn);
+            }
+            Event::Described(Purpose::Settling, files) => upkeep.settler.on_described(files, turn),
+            Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
+            Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
+            Event::Installed(deposits, outcome) => indexer.on_installed(&deposits, outcome, turn),
+            Event::IndexCleared => indexer.on_cleared(),
+            Event::Erased(store, outcome) => {
+                upkeep.erasers[store as usize].on_erased(outcome, inventory, turn);
+            }
+        }
+    }
+
+    /// Each part comes after those that ask things of it.
+    fn step(&mut self, turn: &mut Turn) {
+        let LabMachine { services, requests, upkeep, .. } = self;
+        services.reconciler.hear_peers(&mut services.inventory, &services.peers, turn);
+        upkeep.erase_and_settle(services, turn);
+        // One request may fill the gap in the ledger for which another waits.
+        loop {
+            let count = services.inventory.ledger().count();
+            requests.step(upkeep.settler.is_open(), services, turn);
+            if count == services.inventory.ledger().count() {
+                break;
+            }
+        }
+        upkeep.catch_up(services, turn);
+        let Services { inventory, saver, policy, peers, reconciler, .. } = services;
+        reconciler.step(inventory.ledger(), turn);
+        peers.step(inventory.ledger(), reconciler.is_reconciled(), policy.saved(), turn);
+        saver.step(inventory.ledger_mut(), turn);
+        policy.step(turn);
+    }
+
+    /// Called before the counts may change, so that the node can still vouch for the old ones.
+    fn note_counts(&mut self, now: DualClockInstant) {
+        let Services { inventory, peers, reconciler, .. } = &self.services;
+        if let Some(as_of) = peers.leases.complete_as_of(now).filter(|_| reconciler.is_reconciled())
+        {
+            let ledger = inventory.ledger();
+            let (deposits, retired) = (ledger.count(), ledger.retired().len() as u32);
+            self.past_counts.note(Pin { deposits, retired, after: 0 }, as_of);
+        }
+    }
+
+    /// When the machine wants an [`Event::Timer`], unless another event comes first.
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.wake_at
+    }
+
+    /// What searches may rely on now.
+    pub fn status(&self) -> Status {
+        self.upkeep.status(&self.services)
+    }
+
+    /// `Some(n)`: deposits 1 to `n` are recorded and searchable, and no other was acknowledged more
+    /// than 4 s ago. It needs no directory; `lease` has the argument.
+    pub fn leased_through(&self, now: DualClockInstant) -> Option<u32> {
+        let Services { inventory, peers, .. } = &self.services;
+        let Status { through, is_ready, .. } = self.status();
+        (is_ready && through >= inventory.ledger().count() && peers.leases.suffice(now))
+            .then_some(through)
+    }
+
+    /// Whether `pin` lacks nothing that was acknowledged 8 s ago.
+    pub fn was_complete_lately(&self, pin: Pin, now: DualClockInstant) -> bool {
+        self.past_counts.excuse(pin, now)
+    }
+
+    /// The record that a file has already, unless such a deposit would be refused.
+    pub fn check_deposit(&self, digest: &Digest) -> Result<Option<RecordedDeposit>, Refusal> {
+        let ledger = self.services.inventory.ledger();
+        commit::refuse_removed(digest, ledger)?;
+        Ok(ledger.number_of(digest).and_then(|number| ledger.record(number)).cloned())
+    }
+
+    /// Whether the node keeps a file that a peer offers.
+    pub fn may_keep(&self, digest: &Digest) -> bool {
+        let inventory = &self.services.inventory;
+        let has_room = inventory.uncommitted().len() < 2 * MAX_UNCOMMITTED;
+        !inventory.ledger().is_withdrawn(digest) && (has_room || inventory.holds(digest))
+    }
+
+    /// Whether a peer may have a file, or be told that there is none. A node that has not checked
+    /// its ledger cannot know what was withdrawn.
+    pub fn may_send(&self, digest: &Digest) -> bool {
+        let Services { inventory, reconciler, .. } = &self.services;
+        !inventory.ledger().is_withdrawn(digest)
+            && (reconciler.is_reconciled() || !inventory.holds(digest))
+    }
+
+    /// The lab's records as this node knows them, whatever state it is in.
+    pub fn records(&self) -> impl Iterator<Item = &RecordedDeposit> {
+        self.services.inventory.ledger().records_after(0)
+    }
+
+    /// Whoever restores what one list calls lost has restored everything. So there is no list while
+    /// the node is still looking for a file.
+    pub fn list(&self) -> Result<Vec<ListedDeposit>, Refusal> {
+        let inventory = &self.services.inventory;
+        let (ledger, lost) = (inventory.ledger(), inventory.lost());
+        if ledger.has_left() {
+            return Err(Refusal::Left);
+        }
+        if !self.status().is_ready {
+            return Err(Refusal::NotReconciled);
+        }
+        if !inventory.unsearchable().all(|(n, file)| inventory.holds(&file) || lost.contains(&n)) {
+            return Err(self.report().cannot_catch_up.map_or(Refusal::Refilling, Refusal::Stuck));
+        }
+        let listed = |record: &RecordedDeposit| ListedDeposit {
+            record: record.clone(),
+            is_retired: ledger.is_retired(record.number),
+            is_withdrawn: ledger.is_withdrawn(&record.digest),
+            is_lost: lost.contains(&record.number),
+        };
+        Ok(self.records().map(listed).collect())
+    }
+
+    /// For `/healthz` and the metrics.
+    pub fn report(&self) -> Report {
+        self.upkeep.report(&self.services)
+    }
+
+    /// The checks that take too long to be made after every event of a real lab.
+    pub fn assert_consistent(&self) {
+        let (inventory, status) = (&self.services.inventory, self.status());
+        inventory.assert_consistent();
+        let left_out = &status.retired[..status.retired_at_least];
+        let needed = self.records().take(status.through as usize);
+        for record in needed.filter(|record| !left_out.contains(&record.number)) {
+            let indexed = inventory.index().digest_of(record.number);
+            assert_eq!(indexed, Some(&record.digest), "the index has all that a search may need");
+        }
+    }
+}

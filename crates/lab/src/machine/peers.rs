@@ -1,0 +1,206 @@
+//! The other nodes of the lab. They need no leader: the directory orders the deposits, so nodes only
+//! pass on what they know. Each asks each other once a second, and at once when something waits.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use net::DualClockInstant;
+use search::{Decisions, PolicyVersion};
+
+use super::lease::PeerLeases;
+use super::ledger::{Ledger, absent_from};
+use super::merging::Fit;
+use super::protocol::{Action, PeerFailure, PeerId};
+use super::rounds::Ticket;
+use super::sync_state::{Summary, SyncState};
+use super::turn::Turn;
+
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
+
+/// A comparison that is under way.
+struct Question {
+    round: Ticket,
+    asked_at: DualClockInstant,
+    sent: Summary,
+    has_sent_withdrawn: bool,
+}
+
+/// Each ticket is that of the latest comparison with such an outcome.
+#[derive(Default)]
+struct Peer {
+    name: String,
+    /// What it last said of itself.
+    summary: Option<Summary>,
+    question: Option<Question>,
+    /// With none, it is asked at once.
+    next_at: Option<Instant>,
+    answered: Ticket,
+    /// This node then had all the peer's records and withdrawals.
+    heard: Ticket,
+    /// The peer's disk then had all that this node's ledger had when it asked.
+    told: Ticket,
+    /// The two gave some number up to this one to different files.
+    differed: (Ticket, u32),
+    /// It gave no answer, or could not write to its disk.
+    failed: Ticket,
+    stopped: Ticket,
+    /// The latest comparison got no answer.
+    is_down: bool,
+}
+
+pub struct Peers {
+    all: Vec<Peer>,
+    /// Comparisons that begin now count for the tickets up to this.
+    round: Ticket,
+    pub leases: PeerLeases,
+}
+
+impl Peers {
+    pub fn new(count: usize) -> Peers {
+        let all = (0..count).map(|_| Peer::default()).collect();
+        Peers { all, round: Ticket::default().next(), leases: PeerLeases::among(count) }
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    /// Those that answered last time come first.
+    pub fn by_promise(&self) -> Vec<PeerId> {
+        let mut ids = Vec::from_iter(0..self.all.len());
+        ids.sort_by_key(|&id| self.all[id].is_down);
+        ids
+    }
+
+    /// Has every peer asked anew, as soon as it can be.
+    pub fn ask_all(&mut self) -> Ticket {
+        self.all.iter_mut().for_each(|peer| peer.next_at = None);
+        self.round = self.round.next();
+        self.round
+    }
+
+    pub fn has_any_answered(&self, ticket: Ticket) -> bool {
+        self.all.iter().any(|peer| peer.answered >= ticket)
+    }
+
+    pub fn is_any_told(&self, ticket: Ticket) -> bool {
+        self.all.iter().any(|peer| peer.told >= ticket)
+    }
+
+    /// Whether the lab has two nodes, and the other's process is not running.
+    pub fn is_the_other_stopped(&self, ticket: Ticket) -> bool {
+        matches!(&self.all[..], [other] if other.stopped >= ticket)
+    }
+
+    pub fn have_all_failed(&self, ticket: Ticket) -> bool {
+        self.all.iter().all(|peer| peer.failed >= ticket)
+    }
+
+    /// Whether each has answered or failed.
+    pub fn are_all_tried(&self, ticket: Ticket) -> bool {
+        self.all.iter().all(|peer| peer.answered.max(peer.failed) >= ticket)
+    }
+
+    /// Whether nothing more is to be had from any of them.
+    pub fn are_all_heard_out(&self, ticket: Ticket) -> bool {
+        self.all.iter().all(|peer| peer.heard.max(peer.failed).max(peer.differed.0) >= ticket)
+    }
+
+    /// By name, so that two addresses of one node count once.
+    pub fn heard(&self, ticket: Ticket) -> usize {
+        let heard = self.all.iter().filter(|peer| peer.heard >= ticket);
+        BTreeSet::from_iter(heard.map(|peer| &peer.name)).len()
+    }
+
+    /// If every peer has another history: a number from which on none has this node's records.
+    pub fn alone_from(&self, ticket: Ticket) -> Option<u32> {
+        let differs_at = |peer: &Peer| (peer.differed.0 >= ticket).then_some(peer.differed.1);
+        self.all.iter().map(differs_at).collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    /// Those that have not said that they have saved this policy, each with whether it has failed.
+    pub fn lacking(&self, policy: &PolicyVersion, ticket: Ticket) -> Vec<(PeerId, bool)> {
+        let has_it = |peer: &Peer| {
+            peer.answered >= ticket
+                && peer.summary.as_ref().is_some_and(|summary| summary.policy.includes(policy))
+        };
+        let lacking = self.all.iter().enumerate().filter(|(_, peer)| !has_it(peer));
+        lacking.map(|(id, peer)| (id, peer.failed >= ticket)).collect()
+    }
+
+    pub fn step(&mut self, ledger: &Ledger, is_reconciled: bool, own: &Decisions, turn: &mut Turn) {
+        for (id, peer) in self.all.iter_mut().enumerate() {
+            if peer.question.is_some() || peer.next_at.is_some_and(|at| !turn.has_reached(at)) {
+                continue;
+            }
+            let theirs = peer.summary.as_ref();
+            let state = SyncState::of(ledger, is_reconciled, theirs).with_policy(own, theirs);
+            peer.question = Some(Question {
+                round: self.round,
+                asked_at: turn.now,
+                sent: state.summary.clone(),
+                has_sent_withdrawn: state.withdrawn.is_some(),
+            });
+            peer.next_at = Some(turn.after(COMPARE_EVERY));
+            turn.act(Action::Compare(id, state));
+        }
+    }
+
+    /// After the answer has been merged into the ledger.
+    pub fn on_answer(
+        &mut self,
+        id: PeerId,
+        name: String,
+        state: SyncState,
+        fit: Fit,
+        own: &Ledger,
+    ) {
+        let peer = &mut self.all[id];
+        let Question { round, asked_at, sent, has_sent_withdrawn } =
+            peer.question.take().expect("only a question is answered");
+        let SyncState { summary: theirs, is_reconciled, is_saved, .. } = state;
+        if std::mem::take(&mut peer.is_down) {
+            tracing::info!(peer = name, "reached a peer");
+        }
+        let is_told = fit == Fit::Includes
+            && is_saved
+            && theirs.count >= sent.count
+            && own.running_hash_at(sent.count) == Some(sent.running_hash)
+            && absent_from(&theirs.retired, &sent.retired).is_empty()
+            && (has_sent_withdrawn || theirs.withdrawn_sum == sent.withdrawn_sum);
+        if is_reconciled
+            && fit == Fit::Includes
+            && absent_from(own.retired(), &theirs.retired).is_empty()
+        {
+            self.leases.note(name.clone(), asked_at);
+        }
+        match fit {
+            Fit::Includes => peer.heard = round,
+            Fit::Lacks => {}
+            Fit::Differs(number) => peer.differed = (round, number),
+        }
+        if is_told {
+            peer.told = round;
+        } else if !is_saved {
+            peer.failed = round;
+        }
+        // The question was made for a peer that knew more or less than this one does.
+        let is_unfinished = !is_told || !theirs.policy.includes(&sent.policy);
+        if fit == Fit::Lacks || is_unfinished && peer.summary.as_ref() != Some(&theirs) {
+            peer.next_at = None;
+        }
+        (peer.name, peer.summary, peer.answered) = (name, Some(theirs), round);
+    }
+
+    pub fn on_failure(&mut self, id: PeerId, failure: PeerFailure) {
+        let peer = &mut self.all[id];
+        let round = peer.question.take().expect("only a question can fail").round;
+        if !std::mem::replace(&mut peer.is_down, true) {
+            tracing::warn!(peer = id, name = peer.name, ?failure, "lost a peer");
+        }
+        peer.failed = round;
+        if matches!(failure, PeerFailure::Stopped) {
+            peer.stopped = round;
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What goes into the machine, and what comes out of it.
+
+use directory::{DepositPage, DirectoryError, Era, NewDeposit, Restoration};
+use library::Digest;
+use search::{CatchUpHint, Decisions, PolicyEdit};
+
+use super::ledger::Fact;
+use super::refusal::Refusal;
+use super::sync_state::SyncState;
+
+/// The driver's name for a request. Each gets exactly one [`Action::Reply`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// A peer's place in the node's list of peers.
+pub type PeerId = usize;
+
+/// What a curator or a peer asks of the node.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Would the node take a deposit now? It is asked before any of the file is read.
+    Admit,
+    /// Saves a deposit whose file is durable in this node's log.
+    Deposit(NewDeposit),
+    Withdraw(u32),
+    Leave,
+    ChangePolicy(PolicyEdit),
+    /// A peer says what it knows, and asks what this node does.
+    Compare(SyncState),
+}
+
+/// The answer to a [`Request`] that was not refused.
+#[derive(Clone, Debug)]
+pub enum Response {
+    Done,
+    /// The deposit's number.
+    Saved(u32),
+    /// With the peers that do not have the new policy yet.
+    PolicyChanged(Vec<PeerId>),
+    Compared(SyncState),
+}
+
+/// Something that has happened. From `Read` on, each ends the [`Action`] that names it.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The time that [`wake_at`](super::LabMachine::wake_at) gave has come.
+    Timer,
+    Request(RequestId, Request),
+    /// Somebody expects more than what is searchable, so the directory should be read.
+    SyncRequested,
+    /// What the directory said of this lab when the node checked in.
+    CheckedIn {
+        era: Era,
+        withdrawn: u32,
+        has_left: bool,
+    },
+    Hint(CatchUpHint),
+    /// A deposit's file was written or read, and the log now holds it whole, or does not.
+    File {
+        digest: Digest,
+        is_held: bool,
+    },
+    /// Searches now get an index with these contents.
+    Index(IndexContents),
+
+    Read(Result<DepositPage, DirectoryError>),
+    Changed(Result<(), DirectoryError>),
+    Recorded {
+        digest: Digest,
+        era: Era,
+        number: Result<u32, DirectoryError>,
+    },
+    /// With the name on the peer's certificate.
+    Compared(PeerId, Result<(String, SyncState), PeerFailure>),
+    Offered {
+        peer: PeerId,
+        digest: Digest,
+        is_kept: bool,
+    },
+    /// Whether the peer had the file, or else what the operator should be told.
+    Fetched(Result<bool, String>),
+    /// Files that are not whole are left out.
+    Described(Purpose, Vec<FileDescription>),
+    LedgerSaved(Result<(), String>),
+    PolicySaved(Result<(), String>),
+    Installed(Vec<(u32, Digest)>, Result<(), String>),
+    IndexCleared,
+    Erased(Store, Result<(), String>),
+}
+
+/// Something that the driver must do. Actions may run side by side and end in any order.
+///
+/// One that touches a file or the index reports that with [`Event::File`] or [`Event::Index`]
+/// before it ends.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// At once, and after the actions before it have begun.
+    Reply(RequestId, Result<Response, Refusal>),
+    /// At once: searches keep to this policy from now on.
+    EnforcePolicy(Decisions),
+    /// At once: the deposit will not be installed, so its segment need not be kept.
+    Unstage(Digest),
+    /// Tells the administrator that the directory has gone back. Nothing waits for it.
+    ReportLoss,
+
+    /// A linearizable read of the lab's records. Ends in [`Event::Read`].
+    Read { after: u32 },
+    /// Ends in [`Event::Changed`].
+    Change(DirectoryChange),
+    /// Ends in [`Event::Recorded`].
+    Record(Era, NewDeposit),
+    /// Ends in [`Event::Compared`].
+    Compare(PeerId, SyncState),
+    /// Has the peer make a file durable. Ends in [`Event::Offered`].
+    Offer(PeerId, Digest),
+    /// Copies a peer's file into the log. Ends in [`Event::Fetched`].
+    Fetch(PeerId, Digest),
+    /// Checks and syncs these files. Ends in [`Event::Described`].
+    Describe(Purpose, Vec<Digest>),
+    /// Adds to the ledger file, or replaces it, and syncs it. Ends in [`Event::LedgerSaved`].
+    SaveLedger { facts: Vec<Fact>, replaces: bool },
+    /// Ends in [`Event::PolicySaved`].
+    SavePolicy(Decisions),
+    /// Indexes these files under these numbers. Ends in [`Event::Installed`].
+    Install(Vec<(u32, Digest)>),
+    /// Ends in [`Event::IndexCleared`].
+    ClearIndex,
+    /// Ends in [`Event::Erased`].
+    Erase(Store, Vec<Digest>),
+}
+
+/// What brings the directory in line with the node's ledger.
+#[derive(Clone, Debug)]
+pub enum DirectoryChange {
+    Restore(Era, Restoration),
+    Rejoin,
+    Leave,
+}
+
+#[derive(Clone, Debug)]
+pub enum PeerFailure {
+    /// Its port refuses connections.
+    Stopped,
+    Other(String),
+}
+
+/// Who has asked for files to be described.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Restoring,
+    Settling,
+}
+
+/// A file in the log that is whole and durable.
+#[derive(Clone, Debug)]
+pub struct FileDescription {
+    pub deposit: NewDeposit,
+    /// Files that came later have a higher one.
+    pub order: u32,
+}
+
+/// The two places that hold a deposit's spectra.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Store {
+    Log,
+    Index,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct IndexContents {
+    /// In order of number.
+    pub deposits: Vec<(u32, Digest)>,
+    pub spectra: u64,
+}
+
+impl IndexContents {
+    /// The digest of the deposit that is held under this number.
+    pub fn digest_of(&self, number: u32) -> Option<&Digest> {
+        let place = self.deposits.binary_search_by_key(&number, |(number, _)| *number);
+        Some(&self.deposits[place.ok()?].1)
+    }
+}

@@ -1,0 +1,369 @@
+//! Brings the ledger and the directory in line with each other.
+//!
+//! A *pass* reads the lab's records, and gives the directory whatever it lacks: a new withdrawal, or
+//! all that it has lost in a restore. A directory that has restarted may be a backup, so the pass
+//! then also hears from enough peers, and *confirms* the lab. A pass succeeds once a confirmed
+//! directory has all that the ledger had when the pass began.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use directory::{DepositPage, DirectoryError, Era, RecordedDeposit, extend_running_hash};
+
+use super::inventory::Inventory;
+use super::ledger::{Ledger, absent_from};
+use super::peers::Peers;
+use super::protocol::{Action, DirectoryChange, FileDescription, Purpose};
+use super::restoration;
+use super::rounds::{Rounds, Ticket};
+use super::turn::{RETRY, Turn};
+
+/// Bounds what a lab costs the directory if every batch asks for a read.
+const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(200);
+/// Peers beyond the needed ones are given this long, for a needed one may have an old disk.
+const WAIT_FOR_THE_REST: Duration = Duration::from_millis(500);
+/// A directory that has not let a pass succeed in this time counts as silent.
+const SILENT_AFTER: Duration = Duration::from_millis(500);
+
+/// What the ledger had when a read began. Whatever of it the reply lacks has been lost.
+struct Known {
+    count: u32,
+    running_hash: [u8; 32],
+    retired: Arc<[u32]>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Reading {
+        after: u32,
+        known: Known,
+    },
+    Hearing {
+        page: DepositPage,
+        ticket: Ticket,
+        rest_until: Option<Instant>,
+    },
+    Describing(DepositPage),
+    /// The `records` are new to the ledger, if the directory takes them.
+    Restoring {
+        page: DepositPage,
+        records: Vec<RecordedDeposit>,
+        then: AfterRestoring,
+    },
+    Rejoining,
+    Leaving,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum AfterRestoring {
+    /// It only confirmed the lab.
+    Succeed,
+    /// The numbers were granted as asked. So searches need not wait for one more read, by which time
+    /// the directory may be gone again.
+    SearchAndRead,
+    /// Only the directory knows the place of a new retirement among the others.
+    Read,
+}
+
+#[derive(Default)]
+pub struct Reconciler {
+    stage: Stage,
+    passes: Rounds,
+    /// Since when a pass has been wanted, without one succeeding.
+    wanted_since: Option<Instant>,
+    is_wanted: bool,
+    pause_until: Option<Instant>,
+    /// Why the latest pass failed, if it did.
+    failure: Option<DirectoryError>,
+    /// The ledger has all that was acknowledged before the node started. Until then it may be old.
+    is_reconciled: bool,
+    era: Option<Era>,
+    /// The directory's counts of deposits and withdrawals at the latest pass that succeeded.
+    recorded: (u32, usize),
+}
+
+impl Reconciler {
+    pub fn is_reconciled(&self) -> bool {
+        self.is_reconciled
+    }
+
+    /// The era in which the directory was found to lack nothing. Deposits are recorded only in that
+    /// one, or else a backup could give out a number that the lab has had already.
+    pub fn era(&self) -> Option<Era> {
+        self.era
+    }
+
+    pub fn recorded_count(&self) -> u32 {
+        self.recorded.0
+    }
+
+    pub fn is_silent(&self, turn: &Turn) -> bool {
+        self.wanted_since.is_some_and(|since| since + SILENT_AFTER <= turn.now.monotonic)
+    }
+
+    /// There will be a pass soon. Cheap to repeat.
+    pub fn request(&mut self) {
+        self.is_wanted = true;
+    }
+
+    /// There will be a pass as soon as there can be.
+    pub fn ticket(&mut self) -> Ticket {
+        self.passes.ask()
+    }
+
+    /// Nothing, until a pass for the ticket has ended or the `deadline` has come.
+    pub fn outcome(
+        &self,
+        ticket: Ticket,
+        deadline: Instant,
+        turn: &mut Turn,
+    ) -> Option<Result<(), DirectoryError>> {
+        let outcome =
+            self.passes.outcome(ticket).or(turn.has_reached(deadline).then_some(false))?;
+        let silence = || DirectoryError::Unavailable("it has not answered in time".into());
+        Some(outcome.then_some(()).ok_or_else(|| self.failure.clone().unwrap_or_else(silence)))
+    }
+
+    /// The directory has refused a change because this era is over.
+    pub fn end_era(&mut self, era: Era) {
+        self.era.take_if(|own| *own == era);
+        self.request();
+    }
+
+    pub fn on_check_in(&mut self, era: Era, withdrawn: u32, has_left: bool, ledger: &Ledger) {
+        let has_news = self.era != Some(era) || withdrawn as usize != self.recorded.1;
+        self.is_wanted |= has_left != ledger.has_left() || !has_left && has_news;
+    }
+
+    /// Begins a pass, if one is due.
+    pub fn step(&mut self, ledger: &Ledger, turn: &mut Turn) {
+        let is_awaited = self.passes.is_awaited();
+        if !matches!(self.stage, Stage::Idle) || !(self.is_wanted || is_awaited) {
+            return;
+        }
+        self.wanted_since.get_or_insert(turn.now.monotonic);
+        let may_hurry = is_awaited && self.failure.is_none();
+        if !may_hurry && self.pause_until.is_some_and(|time| !turn.has_reached(time)) {
+            return;
+        }
+        (self.is_wanted, self.pause_until) = (false, None);
+        self.passes.begin();
+        if ledger.has_left() {
+            self.stage = Stage::Leaving;
+            return turn.act(Action::Change(DirectoryChange::Leave));
+        }
+        // The first read is of everything, for the ledger file has no names.
+        let after = if self.is_reconciled { ledger.count() } else { 0 };
+        let (count, running_hash) = (ledger.count(), ledger.running_hash());
+        let known = Known { count, running_hash, retired: ledger.retired().clone() };
+        self.stage = Stage::Reading { after, known };
+        turn.act(Action::Read { after });
+    }
+
+    pub fn on_read(
+        &mut self,
+        page: Result<DepositPage, DirectoryError>,
+        inventory: &mut Inventory,
+        peers: &mut Peers,
+        turn: &mut Turn,
+    ) {
+        let Stage::Reading { after, known } = std::mem::take(&mut self.stage) else {
+            unreachable!("only a read that began can end")
+        };
+        let mut page = match page {
+            Ok(page) => page,
+            Err(error) => return self.on_error(error, inventory, turn),
+        };
+        self.era.take_if(|era| *era != page.era);
+        if !self.take_in(&mut page, after, &known, inventory, turn) {
+            return self.request();
+        }
+        let ledger = inventory.ledger();
+        let has_lost =
+            known.count > page.count || !absent_from(&page.retired, &known.retired).is_empty();
+        if has_lost {
+            report_loss(turn);
+        }
+        if !page.is_confirmed {
+            self.stage = Stage::Hearing { page, ticket: peers.ask_all(), rest_until: None };
+        } else if has_lost || !restoration::unrecorded_withdrawals(ledger, &page).is_empty() {
+            self.describe(page, false, inventory, turn);
+        } else {
+            self.succeed(&page, inventory, turn);
+        }
+    }
+
+    /// Where the two differ, the directory's word stands. Says no if it must be read again first.
+    fn take_in(
+        &mut self,
+        page: &mut DepositPage,
+        after: u32,
+        known: &Known,
+        inventory: &mut Inventory,
+        turn: &mut Turn,
+    ) -> bool {
+        let (ledger, records) = (inventory.ledger(), std::mem::take(&mut page.deposits));
+        let extend = |hash, record: &RecordedDeposit| extend_running_hash(&hash, &record.digest);
+        let base = ledger.running_hash_at(after.min(page.count));
+        if base.map(|base| records.iter().fold(base, extend)) != Some(page.running_hash) {
+            (self.is_reconciled, self.era) = (false, None);
+            return false;
+        }
+        if let Some(number) = ledger.first_difference(&records) {
+            // A record that has come since the read began may be newer than the page.
+            if number > known.count || ledger.running_hash() != known.running_hash {
+                return false;
+            }
+            tracing::error!(deposit = number, "the directory has given a number to another file");
+            report_loss(turn);
+            inventory.truncate(number - 1, turn);
+        }
+        for record in records {
+            assert!(inventory.append(record, turn), "the two have the same history");
+        }
+        inventory.set_retired(&page.retired, turn);
+        for &number in &page.withdrawn {
+            let digest = inventory.ledger().record(number).map(|record| record.digest);
+            inventory.withdraw(digest.expect("the ledger has all the page's records"));
+        }
+        true
+    }
+
+    /// All that was acknowledged is in two ledgers, so all nodes but one have it between them.
+    pub fn hear_peers(&mut self, inventory: &mut Inventory, peers: &Peers, turn: &mut Turn) {
+        let Stage::Hearing { page, ticket, rest_until } = &mut self.stage else { return };
+        let needed = match peers.count() {
+            // But one node of two may have confirmed a removal alone, while this one was stopped.
+            1 if !self.is_reconciled => 1,
+            count => count.saturating_sub(1),
+        };
+        let (are_all_heard_out, ticket) = (peers.are_all_heard_out(*ticket), *ticket);
+        if peers.heard(ticket) >= needed {
+            let rest_until = *rest_until.get_or_insert(turn.after(WAIT_FOR_THE_REST));
+            if are_all_heard_out || turn.has_reached(rest_until) {
+                let page = std::mem::take(page);
+                // A lone node cannot ask a peer what its ledger file may have lost. So it takes
+                // every file without a record for one that was acknowledged.
+                self.describe(page, peers.count() == 0, inventory, turn);
+            }
+        } else if are_all_heard_out {
+            // What no other node has was never acknowledged, and must not stand in their way.
+            let alone_from = peers.alone_from(ticket);
+            let count = inventory.ledger().count();
+            if let Some(number) = alone_from.filter(|&one| page.count < one && one <= count) {
+                inventory.truncate(number - 1, turn);
+            }
+            let reason = "too few of the lab's nodes answer to check it";
+            self.fail(DirectoryError::Unavailable(reason.into()), turn);
+        }
+    }
+
+    fn describe(
+        &mut self,
+        page: DepositPage,
+        is_all: bool,
+        inventory: &Inventory,
+        turn: &mut Turn,
+    ) {
+        let files = restoration::to_describe(inventory, &page, is_all);
+        if files.is_empty() {
+            return self.restore(page, Vec::new(), inventory.ledger(), turn);
+        }
+        self.stage = Stage::Describing(page);
+        turn.act(Action::Describe(Purpose::Restoring, files));
+    }
+
+    pub fn on_described(&mut self, files: Vec<FileDescription>, ledger: &Ledger, turn: &mut Turn) {
+        let Stage::Describing(page) = std::mem::take(&mut self.stage) else {
+            unreachable!("only what was asked for is described")
+        };
+        self.restore(page, files, ledger, turn);
+    }
+
+    fn restore(
+        &mut self,
+        page: DepositPage,
+        files: Vec<FileDescription>,
+        ledger: &Ledger,
+        turn: &mut Turn,
+    ) {
+        let lost = restoration::build(ledger, &page, files);
+        let retires_more = lost.withdrawn.iter().any(|&number| !ledger.is_retired(number))
+            || !ledger.retired().starts_with(&page.retired);
+        let then = match (lost.has_records(), retires_more) {
+            (_, true) => AfterRestoring::Read,
+            (true, false) => AfterRestoring::SearchAndRead,
+            (false, false) => AfterRestoring::Succeed,
+        };
+        let (era, records) = (page.era, lost.records());
+        self.stage = Stage::Restoring { page, records, then };
+        turn.act(Action::Change(DirectoryChange::Restore(era, lost)));
+    }
+
+    pub fn on_changed(
+        &mut self,
+        outcome: Result<(), DirectoryError>,
+        inventory: &mut Inventory,
+        turn: &mut Turn,
+    ) {
+        match (std::mem::take(&mut self.stage), outcome) {
+            (_, Err(error)) => self.on_error(error, inventory, turn),
+            (Stage::Restoring { page, then: AfterRestoring::Succeed, .. }, _) => {
+                self.succeed(&page, inventory, turn);
+            }
+            (Stage::Restoring { records, then, .. }, _) => {
+                let do_all_fit = records.into_iter().all(|record| inventory.append(record, turn));
+                self.is_reconciled |= do_all_fit && then == AfterRestoring::SearchAndRead;
+                inventory.ledger_mut().join();
+                self.request();
+            }
+            (Stage::Rejoining, _) => self.request(),
+            (Stage::Leaving, _) => self.end_pass(turn),
+            _ => unreachable!("only a change that began can end"),
+        }
+    }
+
+    fn on_error(&mut self, error: DirectoryError, inventory: &mut Inventory, turn: &mut Turn) {
+        match error {
+            DirectoryError::NewEra => (self.era, self.is_wanted) = (None, true),
+            DirectoryError::NotAMember if inventory.ledger().has_joined() => {
+                report_loss(turn);
+                (self.era, self.stage) = (None, Stage::Rejoining);
+                turn.act(Action::Change(DirectoryChange::Rejoin));
+            }
+            DirectoryError::Left => {
+                inventory.leave();
+                self.end_pass(turn);
+            }
+            error => self.fail(error, turn),
+        }
+    }
+
+    fn succeed(&mut self, page: &DepositPage, inventory: &mut Inventory, turn: &Turn) {
+        assert!(inventory.ledger().count() >= page.count, "the ledger has all the page's records");
+        inventory.ledger_mut().join();
+        (self.is_reconciled, self.era) = (true, Some(page.era));
+        self.recorded = (page.count, page.withdrawn.len());
+        self.end_pass(turn);
+    }
+
+    fn end_pass(&mut self, turn: &Turn) {
+        self.passes.end(true);
+        (self.wanted_since, self.failure) = (None, None);
+        self.pause_until = Some(turn.after(PAUSE_BETWEEN_READS));
+    }
+
+    fn fail(&mut self, error: DirectoryError, turn: &Turn) {
+        tracing::warn!(%error, "cannot read the lab's deposits from the directory");
+        self.passes.end(false);
+        (self.stage, self.is_wanted, self.failure) = (Stage::Idle, true, Some(error));
+        self.pause_until = Some(turn.after(RETRY));
+    }
+}
+
+fn report_loss(turn: &mut Turn) {
+    tracing::error!("{}", directory::WENT_BACK);
+    turn.act(Action::ReportLoss);
+}

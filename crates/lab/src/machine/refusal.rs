@@ -1,0 +1,66 @@
+//! Why the machine did not do what it was asked.
+
+use directory::DirectoryError;
+
+pub(super) const MAX_POLICY_ENTRIES: usize = 3000;
+/// Removed entries are remembered too, and all must fit one frame between the lab's nodes.
+pub(super) const MAX_POLICY_NAMES: usize = 10 * MAX_POLICY_ENTRIES;
+
+/// Each is worded for the curator who gets it.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "this file is deposit {0}, which was retired permanently; to deposit the spectra again, \
+         change the file, for instance by compressing it"
+    )]
+    Retired(u32),
+    #[error(
+        "this file was withdrawn permanently; to deposit the spectra again, change the file, for \
+         instance by compressing it"
+    )]
+    Withdrawn,
+    #[error("the lab has no deposit {0}; `spectramesh lab deposits` lists their numbers")]
+    NoSuchDeposit(u32),
+    #[error(
+        "the removal is recorded, but no other node of the lab has saved it, and one that is cut \
+         off could still give its hits; reconnect a node and try again, or in a lab of two nodes, \
+         stop the other"
+    )]
+    PeersUntold,
+    #[error(
+        "the directory has recorded this, but the node cannot write it to its own disk; make room \
+         there, and try again"
+    )]
+    Unsaved,
+    #[error("the lab has left the mesh; stop this node, and delete its `data_dir` if you wish")]
+    Left,
+    #[error("this is not confirmed, but may still take effect, and it is safe to try again: {0}")]
+    NotRecorded(DirectoryError),
+    #[error(
+        "the lab has not yet caught up with the directory, or lacks a second node to do so; try \
+         again"
+    )]
+    NotReconciled,
+    #[error("the node is looking for deposits that it lacks; try again")]
+    Refilling,
+    #[error("the node lacks deposits, and {0}")]
+    Stuck(String),
+    #[error("too many of the lab's deposits are waiting for the directory; try again")]
+    Backlog,
+    #[error(
+        "a deposit needs two of the lab's nodes, and no other answers; try again, or start one"
+    )]
+    NoPeer,
+    #[error("the deposit is not confirmed, but may still appear: {0}")]
+    Directory(DirectoryError),
+    #[error(
+        "a policy may name {MAX_POLICY_ENTRIES} researchers and groups, and {MAX_POLICY_NAMES} \
+         with those that were removed; ask the mesh's administrator to put the researchers in a \
+         group"
+    )]
+    PolicyTooLarge,
+    #[error("the node cannot save the policy ({0}); set `policy_file` to a path that it can write")]
+    PolicyUnsaved(String),
+    #[error("another node of the lab changed the same setting at the same moment; try again")]
+    PolicyConflict,
+}

@@ -1,0 +1,194 @@
+//! The steps of a deposit, in the order on which its promises rest:
+//!
+//! 1. It is durable on this disk. That is so before it gets here.
+//! 2. In a lab of several nodes, it is durable on a second.
+//! 3. The directory records it, and gives it its number.
+//! 4. It is searchable here, and its record is [confirmed](super::confirmation).
+//!
+//! Every step may be repeated. A deposit that stops before step 3 is *uncommitted*: its record may
+//! exist or still be on its way, so the file is never deleted, and the node settles it later.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use directory::{DirectoryError, Era, NewDeposit, RecordedDeposit};
+use library::Digest;
+
+use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT, Unconfirmed};
+use crate::machine::ledger::Ledger;
+use crate::machine::protocol::{Action, PeerId};
+use crate::machine::refusal::Refusal;
+use crate::machine::rounds::Ticket;
+use crate::machine::services::Services;
+use crate::machine::turn::Turn;
+
+/// How long a deposit waits for the node to check its records, after the directory has restarted.
+const ERA_TIMEOUT: Duration = Duration::from_secs(5);
+
+enum Stage {
+    New,
+    /// With the peers that have neither kept the file nor failed to.
+    Copying(BTreeSet<PeerId>),
+    Copied,
+    AwaitingEra(Instant),
+    Recording(Era),
+    Recorded(Era, Result<u32, DirectoryError>),
+    /// The ledger lacks a record before this one, or has another in its place.
+    Reading {
+        number: u32,
+        era: Era,
+        ticket: Ticket,
+        deadline: Instant,
+    },
+    Confirming(u32, Confirmation),
+}
+
+pub struct Commit {
+    deposit: NewDeposit,
+    stage: Stage,
+    /// Without a curator to tell, the commit ends at step 3.
+    wants_receipt: bool,
+}
+
+/// A receipt says that a deposit will be searched, which a removed one will not.
+pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
+    match ledger.number_of(digest) {
+        _ if ledger.has_left() => Err(Refusal::Left),
+        _ if ledger.is_withdrawn(digest) => Err(Refusal::Withdrawn),
+        Some(number) if ledger.is_retired(number) => Err(Refusal::Retired(number)),
+        _ => Ok(()),
+    }
+}
+
+impl Commit {
+    pub fn new(deposit: NewDeposit, wants_receipt: bool) -> Commit {
+        Commit { deposit, stage: Stage::New, wants_receipt }
+    }
+
+    pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, is_kept: bool) {
+        match &mut self.stage {
+            _ if *digest != self.deposit.digest => {}
+            Stage::Copying(_) if is_kept => self.stage = Stage::Copied,
+            Stage::Copying(awaited) => drop(awaited.remove(&peer)),
+            _ => {}
+        }
+    }
+
+    pub fn on_recorded(&mut self, digest: &Digest, era: Era, number: &Result<u32, DirectoryError>) {
+        if *digest == self.deposit.digest
+            && matches!(self.stage, Stage::Recording(own) if own == era)
+        {
+            self.stage = Stage::Recorded(era, number.clone());
+        }
+    }
+
+    /// Returns the deposit's number in the end.
+    pub fn step(
+        &mut self,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Option<Result<u32, Refusal>> {
+        self.try_step(services, turn).transpose()
+    }
+
+    fn try_step(
+        &mut self,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Result<Option<u32>, Refusal> {
+        let digest = self.deposit.digest;
+        refuse_removed(&digest, services.inventory.ledger())?;
+        loop {
+            let Services { inventory, peers, reconciler, indexer, .. } = services;
+            let known =
+                inventory.ledger().number_of(&digest).filter(|_| reconciler.is_reconciled());
+            self.stage = match (&mut self.stage, known) {
+                (Stage::New, _) if peers.count() == 0 => Stage::Copied,
+                (Stage::New, _) => {
+                    (0..peers.count()).for_each(|peer| turn.act(Action::Offer(peer, digest)));
+                    Stage::Copying((0..peers.count()).collect())
+                }
+                (Stage::Copying(awaited), _) if awaited.is_empty() => return Err(Refusal::NoPeer),
+                (Stage::Copying(_), _) => return Ok(None),
+                // The deposit is saved even if the index fails: it is built again from the log.
+                (Stage::Confirming(number, _), _) if indexer.is_installing(*number) => {
+                    return Ok(None);
+                }
+                (Stage::Confirming(number, confirmation), _) => {
+                    let outcome = confirmation.step(services, turn).transpose().map_err(refusal)?;
+                    return Ok(outcome.map(|()| *number));
+                }
+                (_, Some(number)) if !self.wants_receipt => {
+                    peers.ask_all();
+                    return Ok(Some(number));
+                }
+                (Stage::Copied | Stage::AwaitingEra(_) | Stage::Recording(_), Some(number)) => {
+                    indexer.install_now((number, digest), inventory, turn);
+                    Stage::Confirming(number, Confirmation::begin(false, services, turn))
+                }
+                (Stage::Recorded(..) | Stage::Reading { .. }, Some(_)) => Stage::Copied,
+                (Stage::Copied, None) => Stage::AwaitingEra(turn.after(ERA_TIMEOUT)),
+                (Stage::AwaitingEra(deadline), None) => match reconciler.era() {
+                    Some(era) => {
+                        turn.act(Action::Record(era, self.deposit.clone()));
+                        Stage::Recording(era)
+                    }
+                    None if turn.has_reached(*deadline) => return Err(Refusal::NotReconciled),
+                    None => return Ok(None),
+                },
+                (Stage::Recording(_), None) => return Ok(None),
+                // Only a directory that was emptied does not know a lab that it knew.
+                (
+                    Stage::Recorded(era, Err(DirectoryError::NewEra | DirectoryError::NotAMember)),
+                    None,
+                ) => {
+                    reconciler.end_era(*era);
+                    Stage::Copied
+                }
+                (Stage::Recorded(_, Err(error)), None) => {
+                    // An error may hide a success.
+                    reconciler.request();
+                    return Err(Refusal::Directory(error.clone()));
+                }
+                // The reply may be older than a backup that has been restored since.
+                (Stage::Recorded(era, _) | Stage::Reading { era, .. }, None)
+                    if reconciler.era() != Some(*era) =>
+                {
+                    Stage::Copied
+                }
+                (&mut Stage::Recorded(era, Ok(number)), None) => {
+                    if inventory.append(record(&self.deposit, number), turn) {
+                        Stage::Copied
+                    } else {
+                        let (ticket, deadline) =
+                            (reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
+                        Stage::Reading { number, era, ticket, deadline }
+                    }
+                }
+                (&mut Stage::Reading { number, ticket, deadline, .. }, None) => {
+                    if !inventory.append(record(&self.deposit, number), turn) {
+                        let Some(read) = reconciler.outcome(ticket, deadline, turn) else {
+                            return Ok(None);
+                        };
+                        read.map_err(Refusal::Directory)?;
+                    }
+                    Stage::Copied
+                }
+            };
+        }
+    }
+}
+
+fn record(deposit: &NewDeposit, number: u32) -> RecordedDeposit {
+    let NewDeposit { digest, name, spectra, .. } = deposit;
+    RecordedDeposit { number, digest: *digest, name: name.clone(), spectra: *spectra }
+}
+
+fn refusal(reason: Unconfirmed) -> Refusal {
+    match reason {
+        Unconfirmed::Unsaved => Refusal::Unsaved,
+        Unconfirmed::Untold => Refusal::NoPeer,
+        Unconfirmed::Directory(error) => Refusal::Directory(error),
+        Unconfirmed::Overtaken => Refusal::NotReconciled,
+    }
+}

@@ -1,0 +1,42 @@
+//! Answering a peer that compares. The answer waits until what the peer brought has been saved.
+
+use crate::machine::merging::{Fit, merge};
+use crate::machine::rounds::Ticket;
+use crate::machine::services::Services;
+use crate::machine::sync_state::{Summary, SyncState};
+use crate::machine::turn::Turn;
+
+/// Takes in a peer's question or its answer.
+pub fn take_in(theirs: &SyncState, services: &mut Services, turn: &mut Turn) -> Fit {
+    let merged = merge(&mut services.inventory, theirs, turn);
+    if merged.needs_read {
+        services.reconciler.request();
+    }
+    if let Some(decisions) = &theirs.decisions {
+        services.policy.merge(decisions);
+    }
+    merged.fit
+}
+
+pub struct Comparison {
+    theirs: Summary,
+    /// Made at once, for the ledger may later have more than the awaited write saves.
+    answer: SyncState,
+    saved: Ticket,
+}
+
+impl Comparison {
+    pub fn begin(theirs: SyncState, services: &mut Services, turn: &mut Turn) -> Comparison {
+        take_in(&theirs, services, turn);
+        let (ledger, theirs) = (services.inventory.ledger(), theirs.summary);
+        let answer = SyncState::of(ledger, services.reconciler.is_reconciled(), Some(&theirs));
+        Comparison { theirs, answer, saved: services.saver.ticket(ledger) }
+    }
+
+    pub fn step(&mut self, services: &Services) -> Option<SyncState> {
+        let is_saved =
+            services.saver.outcome(self.saved).filter(|_| !services.policy.is_saving())?;
+        let answer = SyncState { is_saved, ..std::mem::take(&mut self.answer) };
+        Some(answer.with_policy(services.policy.saved(), Some(&self.theirs)))
+    }
+}

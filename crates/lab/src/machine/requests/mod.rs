@@ -1,0 +1,83 @@
+//! The requests that are under way. Each is a small machine of its own, which is stepped after every
+//! event until it has an answer.
+
+pub mod admission;
+pub mod commit;
+pub mod comparison;
+mod confirmation;
+pub mod policy_change;
+mod removal;
+
+use self::admission::Admission;
+use self::commit::Commit;
+use self::comparison::Comparison;
+use self::policy_change::PolicyChange;
+use self::removal::Removal;
+use super::protocol::{Action, Request, RequestId, Response};
+use super::services::Services;
+use super::turn::Turn;
+
+enum Progress {
+    Admission(Admission),
+    Commit(Commit),
+    Removal(Removal),
+    PolicyChange(PolicyChange),
+    Comparison(Comparison),
+}
+
+#[derive(Default)]
+pub struct Requests(Vec<(RequestId, Progress)>);
+
+impl Requests {
+    pub fn begin(
+        &mut self,
+        id: RequestId,
+        request: Request,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) {
+        let progress = match request {
+            Request::Admit => Progress::Admission(Admission::begin(turn)),
+            Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
+            Request::Withdraw(number) => {
+                Progress::Removal(Removal::begin(Some(number), services, turn))
+            }
+            Request::Leave => Progress::Removal(Removal::begin(None, services, turn)),
+            Request::ChangePolicy(edit) => {
+                Progress::PolicyChange(PolicyChange::begin(edit, services, turn))
+            }
+            Request::Compare(theirs) => {
+                Progress::Comparison(Comparison::begin(theirs, services, turn))
+            }
+        };
+        self.0.push((id, progress));
+    }
+
+    pub fn commits(&mut self) -> impl Iterator<Item = &mut Commit> {
+        self.0.iter_mut().filter_map(|(_, progress)| match progress {
+            Progress::Commit(commit) => Some(commit),
+            _ => None,
+        })
+    }
+
+    /// The node takes new deposits only once it `is_open`.
+    pub fn step(&mut self, is_open: bool, services: &mut Services, turn: &mut Turn) {
+        self.0.retain_mut(|(id, progress)| {
+            let done = |outcome: Result<(), _>| outcome.map(|()| Response::Done);
+            let outcome = match progress {
+                Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
+                Progress::Commit(commit) => {
+                    commit.step(services, turn).map(|number| number.map(Response::Saved))
+                }
+                Progress::Removal(removal) => removal.step(services, turn).map(done),
+                Progress::PolicyChange(change) => {
+                    change.step(services, turn).map(|lacking| lacking.map(Response::PolicyChanged))
+                }
+                Progress::Comparison(comparison) => {
+                    comparison.step(services).map(Response::Compared).map(Ok)
+                }
+            };
+            outcome.map(|outcome| turn.act(Action::Reply(*id, outcome))).is_none()
+        });
+    }
+}

@@ -1,0 +1,85 @@
+//! A curator's change of the policy. The node hears from its peers first, so that the change
+//! replaces what they have decided, and tells the curator afterwards which of them lack it.
+
+use std::time::{Duration, Instant};
+
+use search::{Permission, PolicyEdit, PolicyVersion};
+
+use crate::machine::protocol::PeerId;
+use crate::machine::refusal::Refusal;
+use crate::machine::rounds::Ticket;
+use crate::machine::services::Services;
+use crate::machine::turn::Turn;
+
+const HEARING_TIMEOUT: Duration = Duration::from_millis(1500);
+const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Takes in the policy of each peer that answers soon. A node does this when it starts, too.
+pub struct PolicyCatchUp {
+    ticket: Ticket,
+    deadline: Instant,
+}
+
+impl PolicyCatchUp {
+    pub fn begin(services: &mut Services, turn: &Turn) -> PolicyCatchUp {
+        PolicyCatchUp { ticket: services.peers.ask_all(), deadline: turn.after(HEARING_TIMEOUT) }
+    }
+
+    pub fn is_over(&self, services: &Services, turn: &mut Turn) -> bool {
+        (services.peers.are_all_tried(self.ticket) || turn.has_reached(self.deadline))
+            && !services.policy.is_saving()
+    }
+}
+
+enum Stage {
+    Hearing(PolicyCatchUp),
+    Saving(Ticket),
+    Telling(PolicyVersion, Ticket, Instant),
+}
+
+pub struct PolicyChange {
+    edit: PolicyEdit,
+    stage: Stage,
+}
+
+impl PolicyChange {
+    pub fn begin(edit: PolicyEdit, services: &mut Services, turn: &Turn) -> PolicyChange {
+        PolicyChange { edit, stage: Stage::Hearing(PolicyCatchUp::begin(services, turn)) }
+    }
+
+    /// Returns the peers that do not have the new policy, in the end.
+    pub fn step(
+        &mut self,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Option<Result<Vec<PeerId>, Refusal>> {
+        loop {
+            self.stage = match &self.stage {
+                Stage::Hearing(catch_up) if !catch_up.is_over(services, turn) => return None,
+                Stage::Hearing(_) => match services.policy.edit(&self.edit) {
+                    Ok(ticket) => Stage::Saving(ticket),
+                    Err(refusal) => return Some(Err(refusal)),
+                },
+                Stage::Saving(ticket) => {
+                    if let Err(refusal) = services.policy.outcome(*ticket)? {
+                        return Some(Err(refusal));
+                    }
+                    let version = services.policy.saved().version().clone();
+                    Stage::Telling(version, services.peers.ask_all(), turn.after(TELLING_TIMEOUT))
+                }
+                Stage::Telling(version, ticket, deadline) => {
+                    let lacking = services.peers.lacking(version, *ticket);
+                    let is_awaiting = lacking.iter().any(|(_, has_failed)| !has_failed);
+                    if is_awaiting && !turn.has_reached(*deadline) || services.policy.is_saving() {
+                        return None;
+                    }
+                    // A stricter decision that this one had not seen outweighs it.
+                    if !self.edit.holds_in(&services.policy.saved().policy(Permission::default())) {
+                        return Some(Err(Refusal::PolicyConflict));
+                    }
+                    return Some(Ok(lacking.into_iter().map(|(peer, _)| peer).collect()));
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Taking a deposit back, and leaving the mesh. Both may be repeated. The steps:
+//!
+//! 1. The directory is read, so that the curator's number means here what it means there.
+//! 2. The removal enters the ledger, by digest. From then on it takes effect whatever happens.
+//! 3. The directory is given it, as it is given all that it lacks, and gateways keep to it.
+//! 4. It is [confirmed](super::confirmation), and the curator is told.
+//!
+//! Each node erases a withdrawn deposit by itself. The files of a lab that leaves stay: they are
+//! its operator's to keep or delete.
+
+use std::time::Instant;
+
+use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT, Unconfirmed};
+use crate::machine::refusal::Refusal;
+use crate::machine::rounds::Ticket;
+use crate::machine::services::Services;
+use crate::machine::turn::Turn;
+
+enum Stage {
+    Reading(Ticket, Instant),
+    Recording(Ticket, Instant),
+    Confirming(Confirmation),
+}
+
+pub struct Removal {
+    /// With none, the lab leaves.
+    deposit: Option<u32>,
+    stage: Stage,
+}
+
+impl Removal {
+    pub fn begin(deposit: Option<u32>, services: &mut Services, turn: &Turn) -> Removal {
+        let stage = Stage::Reading(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
+        Removal { deposit, stage }
+    }
+
+    pub fn step(
+        &mut self,
+        services: &mut Services,
+        turn: &mut Turn,
+    ) -> Option<Result<(), Refusal>> {
+        if self.deposit.is_some() && services.inventory.ledger().has_left() {
+            return Some(Err(Refusal::Left));
+        }
+        loop {
+            self.stage = match &mut self.stage {
+                Stage::Reading(ticket, deadline) => {
+                    let read = services.reconciler.outcome(*ticket, *deadline, turn)?;
+                    let entered =
+                        read.map_err(Refusal::NotRecorded).and_then(|()| self.enter(services));
+                    if entered.is_err() {
+                        return Some(entered);
+                    }
+                    Stage::Recording(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT))
+                }
+                Stage::Recording(ticket, deadline) => {
+                    if let Err(error) = services.reconciler.outcome(*ticket, *deadline, turn)? {
+                        return Some(Err(Refusal::NotRecorded(error)));
+                    }
+                    Stage::Confirming(Confirmation::begin(true, services, turn))
+                }
+                Stage::Confirming(confirmation) => {
+                    return Some(confirmation.step(services, turn)?.map_err(refusal));
+                }
+            };
+        }
+    }
+
+    fn enter(&self, services: &mut Services) -> Result<(), Refusal> {
+        let Services { inventory, reconciler, .. } = services;
+        let Some(number) = self.deposit else {
+            inventory.leave();
+            return Ok(());
+        };
+        let record = inventory.ledger().record(number);
+        let record = record.filter(|_| number <= reconciler.recorded_count());
+        inventory.withdraw(record.ok_or(Refusal::NoSuchDeposit(number))?.digest);
+        tracing::info!(deposit = number, "withdrawing a deposit");
+        Ok(())
+    }
+}
+
+fn refusal(reason: Unconfirmed) -> Refusal {
+    match reason {
+        Unconfirmed::Unsaved => Refusal::Unsaved,
+        Unconfirmed::Untold => Refusal::PeersUntold,
+        Unconfirmed::Directory(error) => Refusal::NotRecorded(error),
+        Unconfirmed::Overtaken => Refusal::NotReconciled,
+    }
+}

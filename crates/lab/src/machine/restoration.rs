@@ -1,0 +1,54 @@
+//! Works out what a directory lacks of a ledger, with the numbers that it had.
+
+use directory::{DepositPage, NewDeposit, RecordedDeposit, Restoration};
+use library::Digest;
+use spectra::Bins;
+
+use super::inventory::Inventory;
+use super::ledger::{Ledger, absent_from};
+use super::protocol::FileDescription;
+
+/// The numbers of the deposits that the lab has withdrawn and the directory has not.
+pub fn unrecorded_withdrawals(ledger: &Ledger, page: &DepositPage) -> Vec<u32> {
+    let numbers = ledger.withdrawn().iter().filter_map(|digest| ledger.number_of(digest));
+    numbers.filter(|number| page.withdrawn.binary_search(number).is_err()).collect()
+}
+
+/// The files whose bins the directory needs. `with_uncommitted` adds those that have no record.
+pub fn to_describe(
+    inventory: &Inventory,
+    page: &DepositPage,
+    with_uncommitted: bool,
+) -> Vec<Digest> {
+    let ledger = inventory.ledger();
+    let lost = ledger.records_after(page.count).filter(|record| !ledger.is_retired(record.number));
+    let uncommitted = inventory.uncommitted().keys().filter(|_| with_uncommitted);
+    lost.map(|record| &record.digest).chain(uncommitted).copied().collect()
+}
+
+/// All that the ledger has and `page` lacks, and after it the `files` that have no record. The two
+/// agree as far as the page goes.
+pub fn build(ledger: &Ledger, page: &DepositPage, mut files: Vec<FileDescription>) -> Restoration {
+    let mut lost = Restoration {
+        first: page.count + 1,
+        // In their old order, so that gateways which remember it still mean the same by a count.
+        retired: absent_from(&page.retired, ledger.retired()),
+        withdrawn: unrecorded_withdrawals(ledger, page),
+        confirms: !page.is_confirmed,
+        ..Restoration::default()
+    };
+    let place = |file: &FileDescription| ledger.number_of(&file.deposit.digest).ok_or(file.order);
+    files.retain(|file| !ledger.is_withdrawn(&file.deposit.digest));
+    files.sort_by_key(place);
+    let mut files = files.into_iter().map(|file| file.deposit).peekable();
+    for RecordedDeposit { number, digest, name, spectra } in ledger.records_after(page.count) {
+        let file = files.next_if(|file| file.digest == *digest);
+        lost.push(file.unwrap_or_else(|| {
+            // A peer may have the file, or the operator. With every bin it is never ruled out.
+            let bins = if ledger.is_retired(*number) { Bins::default() } else { Bins::all() };
+            NewDeposit { digest: *digest, name: name.clone(), spectra: *spectra, bins }
+        }));
+    }
+    files.for_each(|file| lost.push(file));
+    lost
+}

@@ -1,0 +1,17 @@
+//! The parts of the machine that requests use and wait for.
+
+use super::indexer::Indexer;
+use super::inventory::Inventory;
+use super::peers::Peers;
+use super::policy::PolicyKeeper;
+use super::reconciler::Reconciler;
+use super::saver::LedgerSaver;
+
+pub struct Services {
+    pub inventory: Inventory,
+    pub saver: LedgerSaver,
+    pub policy: PolicyKeeper,
+    pub peers: Peers,
+    pub reconciler: Reconciler,
+    pub indexer: Indexer,
+}

@@ -1,0 +1,59 @@
+//! What the machine shows the rest of the node.
+
+use std::sync::Arc;
+
+use directory::RecordedDeposit;
+
+/// What searches may rely on. It goes with the index of the latest [`Event::Index`].
+///
+/// [`Event::Index`]: super::Event::Index
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Status {
+    /// The index holds every deposit from 1 to this that is not retired. It falls when damage is
+    /// found.
+    pub through: u32,
+    /// In order of retirement. It may end in some that only a gateway has told of.
+    pub retired: Arc<[u32]>,
+    /// Every search must leave out the first so many of those. The rest are still in the index.
+    pub retired_at_least: usize,
+    pub health: Health,
+    /// The node has tried its peers for changes of the policy that it missed, and the lab has not
+    /// left. Only then may it be linked to its leaves.
+    pub may_serve: bool,
+    /// The node has checked its ledger, and erased what it had to.
+    pub is_ready: bool,
+    /// It has also settled the deposits that earlier runs left, and takes new ones.
+    pub is_open: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Health {
+    Sound,
+    /// The node has not had all its lab's deposits since it started, or its index is being rebuilt.
+    #[default]
+    CatchingUp,
+    /// A peer or the disk keeps the node from catching up.
+    Stuck,
+    /// A recorded deposit is lost, and waits for the operator to restore it.
+    Damaged,
+}
+
+/// One row of a curator's list of deposits.
+pub struct ListedDeposit {
+    pub record: RecordedDeposit,
+    pub is_retired: bool,
+    pub is_withdrawn: bool,
+    pub is_lost: bool,
+}
+
+/// What an operator is shown.
+pub struct Report {
+    pub recorded: u32,
+    pub searchable_through: u32,
+    pub uncommitted: usize,
+    pub lost: Vec<u32>,
+    pub has_left: bool,
+    /// Why the node cannot get the deposits that it lacks.
+    pub cannot_catch_up: Option<String>,
+    pub cannot_erase: Option<String>,
+}

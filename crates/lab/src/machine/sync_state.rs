@@ -1,0 +1,75 @@
+//! What two nodes of a lab say to each other when they compare. Question and answer are alike.
+
+use std::sync::Arc;
+
+use directory::RecordedDeposit;
+use library::Digest;
+use search::{Decisions, PolicyVersion};
+use serde::{Deserialize, Serialize};
+
+use super::ledger::Ledger;
+
+const RECORDS_PER_MESSAGE: usize = 512;
+
+/// How much a node knows, in few bytes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub count: u32,
+    pub running_hash: [u8; 32],
+    /// These numbers mean something only to a node that has the same running hash.
+    pub retired: Arc<[u32]>,
+    pub withdrawn_sum: Digest,
+    pub has_left: bool,
+    pub policy: PolicyVersion,
+}
+
+/// A node's summary, and what the receiver lacked when it last gave its own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SyncState {
+    pub summary: Summary,
+    /// The sender has checked its ledger against the directory since it started.
+    pub is_reconciled: bool,
+    /// In an answer: all that the summary says is on the sender's disk.
+    pub is_saved: bool,
+    /// The count and the running hash of the records that come before `records`.
+    pub base: (u32, [u8; 32]),
+    pub records: Vec<RecordedDeposit>,
+    /// All of them, or nothing if the receiver seems to have the same.
+    pub withdrawn: Option<Vec<Digest>>,
+    /// Likewise.
+    pub decisions: Option<Box<Decisions>>,
+}
+
+impl SyncState {
+    /// The ledger's part. A receiver that has not been heard yet gets only the summary.
+    pub(super) fn of(ledger: &Ledger, is_reconciled: bool, theirs: Option<&Summary>) -> SyncState {
+        let summary = Summary {
+            count: ledger.count(),
+            running_hash: ledger.running_hash(),
+            retired: ledger.retired().clone(),
+            withdrawn_sum: ledger.withdrawn_sum(),
+            has_left: ledger.has_left(),
+            policy: PolicyVersion::default(),
+        };
+        let theirs = theirs.unwrap_or(&summary);
+        let base = theirs.count.min(ledger.count());
+        SyncState {
+            is_reconciled,
+            is_saved: false,
+            base: (base, ledger.running_hash_at(base).expect("it is within the count")),
+            records: ledger.records_after(base).take(RECORDS_PER_MESSAGE).cloned().collect(),
+            withdrawn: (theirs.withdrawn_sum != summary.withdrawn_sum)
+                .then(|| ledger.withdrawn().iter().copied().collect()),
+            decisions: None,
+            summary,
+        }
+    }
+
+    /// Adds the policy's part.
+    pub(super) fn with_policy(mut self, own: &Decisions, theirs: Option<&Summary>) -> SyncState {
+        self.summary.policy = own.version().clone();
+        let is_lacking = theirs.is_some_and(|theirs| !theirs.policy.includes(own.version()));
+        self.decisions = is_lacking.then(|| Box::new(own.clone()));
+        self
+    }
+}

@@ -1,0 +1,159 @@
+//! The work that a node does unasked, to close the gaps between its ledger, its log and its index,
+//! and what follows from it for searches.
+
+use std::time::Instant;
+
+use search::CatchUpHint;
+
+use super::eraser::Eraser;
+use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
+use super::hints::Hints;
+use super::inventory::Inventory;
+use super::protocol::Store;
+use super::refill::Refill;
+use super::requests::policy_change::PolicyCatchUp;
+use super::services::Services;
+use super::settler::Settler;
+use super::status::{Health, Report, Status};
+use super::turn::Turn;
+
+/// An index of no more spectra than this is rewritten in a moment.
+const SMALL_INDEX: u64 = 50_000;
+
+pub struct Upkeep {
+    pub settler: Settler,
+    pub refill: Refill,
+    /// By [`Store`].
+    pub erasers: [Eraser; 2],
+    grace: GracePeriods,
+    hints: Hints,
+    /// Until it is over, the node may have missed a change of policy.
+    policy_catch_up: Option<PolicyCatchUp>,
+    /// Rewriting a large index would hold up a node that is starting. So that waits until the node
+    /// has caught up, or until this time.
+    spare_index_until: Option<Instant>,
+    /// Since it started, the node has checked its ledger and erased what that called withdrawn.
+    has_started: bool,
+    /// Every deposit has been searchable at some time since the start or the last rebuild.
+    pub has_caught_up: bool,
+}
+
+impl Upkeep {
+    pub fn new(services: &mut Services, turn: &Turn) -> Upkeep {
+        let is_large = services.inventory.index().spectra > SMALL_INDEX;
+        Upkeep {
+            settler: Settler::default(),
+            refill: Refill::default(),
+            erasers: [Store::Log, Store::Index].map(Eraser::of),
+            grace: GracePeriods::default(),
+            hints: Hints::default(),
+            policy_catch_up: Some(PolicyCatchUp::begin(services, turn)),
+            spare_index_until: is_large.then(|| turn.after(TIME_FOR_GATEWAYS)),
+            has_started: false,
+            has_caught_up: false,
+        }
+    }
+
+    fn is_ready(&self, services: &Services) -> bool {
+        self.has_started && services.reconciler.is_reconciled()
+    }
+
+    pub fn on_hint(&mut self, hint: CatchUpHint, services: &mut Services, turn: &Turn) {
+        services.reconciler.request();
+        if services.reconciler.is_silent(turn) {
+            self.hints = Hints::of(hint, &services.inventory);
+        }
+    }
+
+    /// The steps that requests wait for.
+    pub fn erase_and_settle(&mut self, services: &mut Services, turn: &mut Turn) {
+        self.policy_catch_up.take_if(|catch_up| catch_up.is_over(services, turn));
+        let Services { inventory, reconciler, .. } = services;
+        self.grace.step(inventory.ledger().retired(), self.has_started, turn);
+        self.spare_index_until.take_if(|until| turn.has_reached(*until));
+        let stores = if self.spare_index_until.is_some() { 1 } else { 2 };
+        for eraser in &mut self.erasers[..stores] {
+            eraser.step(self.grace.expired(), inventory, turn);
+        }
+        let is_small = inventory.index().spectra <= SMALL_INDEX;
+        let [log, index] = &self.erasers;
+        self.has_started |=
+            reconciler.is_reconciled() && !(log.is_busy() || is_small && index.is_busy());
+        if self.is_ready(services) && !services.inventory.ledger().has_left() {
+            self.settler.step(services, turn);
+        }
+    }
+
+    /// Makes every recorded deposit searchable: from the index, else the log, else a peer.
+    pub fn catch_up(&mut self, services: &mut Services, turn: &mut Turn) {
+        if !services.reconciler.is_silent(turn) {
+            self.hints = Hints::default();
+        }
+        self.hints.step(&services.inventory);
+        if !self.is_ready(services) || services.inventory.ledger().has_left() {
+            return;
+        }
+        let Services { inventory, peers, reconciler, indexer, .. } = services;
+        // The log first: the operator should hear of what is lost before a long rebuild.
+        self.refill.step(inventory, peers, reconciler, turn);
+        if !self.refill.is_fetching() {
+            indexer.step(self.hints.deposits(), inventory, turn);
+        }
+        if !self.has_caught_up && inventory.through() == inventory.ledger().count() {
+            tracing::info!("every deposit is searchable");
+            self.has_caught_up = true;
+            if self.spare_index_until.take().is_some() {
+                self.erasers[Store::Index as usize].step(self.grace.expired(), inventory, turn);
+            }
+        }
+    }
+
+    pub fn status(&self, services: &Services) -> Status {
+        let (inventory, is_ready) = (&services.inventory, self.is_ready(services));
+        let health = if !inventory.lost().is_empty() {
+            Health::Damaged
+        } else if self.cannot_catch_up(services).is_some() {
+            Health::Stuck
+        } else if self.has_caught_up {
+            Health::Sound
+        } else {
+            Health::CatchingUp
+        };
+        Status {
+            through: if is_ready { self.hints.through(inventory) } else { 0 },
+            retired: self.hints.retired(inventory).clone(),
+            retired_at_least: self.retired_at_least(inventory),
+            health,
+            may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),
+            is_ready,
+            is_open: self.settler.is_open(),
+        }
+    }
+
+    pub fn report(&self, services: &Services) -> Report {
+        let inventory = &services.inventory;
+        Report {
+            recorded: inventory.ledger().count(),
+            searchable_through: self.status(services).through,
+            uncommitted: inventory.uncommitted().len(),
+            lost: inventory.lost().iter().copied().collect(),
+            has_left: inventory.ledger().has_left(),
+            cannot_catch_up: self.cannot_catch_up(services).cloned(),
+            cannot_erase: self.erasers.iter().find_map(Eraser::failure).cloned(),
+        }
+    }
+
+    fn cannot_catch_up<'a>(&'a self, services: &'a Services) -> Option<&'a String> {
+        self.refill.failure().or(services.indexer.failure())
+    }
+
+    /// Deposits that were retired lately can still be searched, but only if the index has them.
+    fn retired_at_least(&self, inventory: &Inventory) -> usize {
+        let (ledger, index) = (inventory.ledger(), inventory.index());
+        let is_indexed = |number: &&u32| {
+            index.digest_of(**number) == ledger.record(**number).map(|record| &record.digest)
+        };
+        let recent = ledger.retired()[self.grace.expired().len()..].iter().rev();
+        ledger.retired().len() - recent.take_while(is_indexed).count()
+    }
+}

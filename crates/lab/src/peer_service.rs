@@ -1,0 +1,131 @@
+//! What a node does for the other nodes of its lab.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use library::Digest;
+use net::{Identity, Listener};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::access::AccessStore;
+use crate::driver::Driver;
+use crate::machine::{Request, Response};
+use crate::replication::budgets;
+use crate::replication::link::{LinkError, Message, PeerLink, TIMEOUT};
+
+const MAX_LINKS: usize = 128;
+/// Apart from the curators' parsers, so that a peer's small deposit waits for no large one here.
+const MAX_IMPORTS: usize = 2;
+const IDLE: Duration = Duration::from_secs(30);
+
+struct PeerService {
+    driver: Arc<Driver>,
+    access: Arc<AccessStore>,
+    imports: Semaphore,
+}
+
+pub async fn serve(
+    mut listener: Listener,
+    own: Identity,
+    driver: Arc<Driver>,
+    access: Arc<AccessStore>,
+) {
+    let service = Arc::new(PeerService { driver, access, imports: Semaphore::new(MAX_IMPORTS) });
+    let room = Arc::new(Semaphore::new(MAX_LINKS));
+    loop {
+        let link = match PeerLink::new(listener.accept().await, &own) {
+            Ok(link) => link,
+            Err(error) => {
+                tracing::warn!(%error, "turned a node away");
+                continue;
+            }
+        };
+        let Ok(place) = room.clone().try_acquire_owned() else { continue };
+        let service = service.clone();
+        tokio::spawn(async move {
+            match service.answer_all(link).await {
+                LinkError::Connection(_) | LinkError::Silent | LinkError::Withheld => {}
+                error => tracing::warn!(%error, "could not answer a peer"),
+            }
+            drop(place);
+        });
+    }
+}
+
+impl PeerService {
+    async fn answer_all(&self, mut link: PeerLink) -> LinkError {
+        loop {
+            if let Err(error) = self.answer(&mut link).await {
+                return error;
+            }
+        }
+    }
+
+    async fn answer(&self, link: &mut PeerLink) -> Result<(), LinkError> {
+        let storage = self.driver.storage();
+        match link.receive(IDLE).await? {
+            Message::Compare(theirs, name_key) => {
+                storage.names.add_peers_key(name_key);
+                let answer = link.while_working(self.driver.request(Request::Compare(*theirs)));
+                let Ok(Response::Compared(own)) = answer.await else {
+                    unreachable!("a comparison is always answered")
+                };
+                link.send(Message::Compare(Box::new(own), storage.names.own_key)).await
+            }
+            Message::Offer(digest) => self.keep(link, digest).await,
+            Message::Fetch(digest) => match link.while_working(self.can_send(digest)).await? {
+                true => link.send_file(storage, digest).await,
+                false => link.send(Message::Lacking).await,
+            },
+            Message::AskUsage { cursor, waits } => {
+                budgets::answer(&self.access, link, cursor, waits).await
+            }
+            _ => Err(LinkError::Unexpected),
+        }
+    }
+
+    async fn keep(&self, link: &mut PeerLink, digest: Digest) -> Result<(), LinkError> {
+        if !self.driver.query(|machine| machine.may_keep(&digest)) {
+            return Err(LinkError::Withheld);
+        }
+        if !link.while_working(self.verify_and_sync(digest)).await? {
+            let storage = self.driver.storage();
+            link.send(Message::Lacking).await?;
+            let first = link.receive(TIMEOUT).await?;
+            let copy = link.receive_file(storage, first).await?;
+            let import = async {
+                let _turn = self.imports.acquire().await;
+                storage.blocking(move |disk| disk.library.import(digest, copy)).await
+            };
+            link.while_working(import).await?;
+            self.driver.note_file(digest);
+        }
+        link.send(Message::Kept).await
+    }
+
+    /// A file that is withheld is not answered with `Lacking`, for the peer would call it lost.
+    async fn can_send(&self, digest: Digest) -> Result<bool, LinkError> {
+        let may_send = || self.driver.query(|machine| machine.may_send(&digest));
+        if !may_send() {
+            let _ = timeout(TIMEOUT, self.driver.until(|status| status.is_ready)).await;
+        }
+        let is_held = self.verify_and_sync(digest).await?;
+        may_send().then_some(is_held).ok_or(LinkError::Withheld)
+    }
+
+    /// Whether the deposit is whole and durable here. The file's mere presence proves neither.
+    async fn verify_and_sync(&self, digest: Digest) -> Result<bool, library::Error> {
+        let storage = self.driver.storage();
+        if !storage.library.holds(&digest) {
+            return Ok(false);
+        }
+        match storage.blocking(move |disk| disk.library.verify_and_sync(&digest)).await {
+            Err(library::Error::Damaged(_)) => {
+                self.driver.note_file(digest);
+                Ok(false)
+            }
+            secured => secured.map(|_| true),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! A node's disk: the library of deposits, the ledger file and the policy file.
+
+pub mod ledger_file;
+pub mod names;
+mod owner;
+pub mod policy_file;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use directory::NewDeposit;
+use library::{Digest, Library, Manifest};
+use net::Endpoint;
+use tokio::task::spawn_blocking;
+
+use self::ledger_file::LedgerFile;
+use self::names::Names;
+use crate::config::LabConfig;
+
+/// The largest file that a deposit may have.
+pub const MAX_DEPOSIT_BYTES: u64 = 64 << 30;
+
+pub struct Storage {
+    pub library: Library,
+    pub names: Names,
+    pub ledger_file: LedgerFile,
+    pub policy_path: PathBuf,
+}
+
+impl Storage {
+    /// Blocks. It opens its own `library`, unless the caller has just filled one.
+    pub fn open(
+        config: &LabConfig,
+        data_dir: &Path,
+        library: Option<Library>,
+        endpoint: &Endpoint,
+        lab: &str,
+    ) -> anyhow::Result<Storage> {
+        let open_library = || {
+            owner::claim_folder(data_dir, lab)?;
+            anyhow::Ok(match library {
+                Some(library) => library,
+                None if config.index_in_memory => Library::open_with_index_in_memory(data_dir)?,
+                None => Library::open(data_dir)?,
+            })
+        };
+        let library = open_library()
+            .with_context(|| format!("cannot open the lab's data in {}", data_dir.display()))?;
+        let key = &endpoint.config().key;
+        let key =
+            fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
+        let policy_path = (config.policy_file.clone())
+            .unwrap_or_else(|| endpoint.config().certificate.with_file_name("policy.toml"));
+        let (names, ledger_file) = (Names::of_node(&key), LedgerFile::in_folder(data_dir));
+        Ok(Storage { library, names, ledger_file, policy_path })
+    }
+
+    /// What the directory is told of a file.
+    pub fn describe(&self, digest: Digest, manifest: Manifest) -> NewDeposit {
+        let Manifest { name, spectra, bins, .. } = manifest;
+        NewDeposit { digest, name: self.names.seal(&digest, &name), spectra, bins }
+    }
+
+    /// Runs work that blocks, away from the lab's one async thread.
+    pub async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Storage) -> T + Send + 'static,
+    ) -> T {
+        let storage = self.clone();
+        match spawn_blocking(move || work(&storage)).await {
+            Ok(outcome) => outcome,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
