@@ -18,6 +18,11 @@ pub const WENT_BACK: &str = "the directory has gone back, as it does when restor
 pub struct Era(u64);
 
 impl Era {
+    /// For a simulation, which must name its eras the same in every run.
+    pub fn numbered(number: u64) -> Era {
+        Era(number)
+    }
+
     pub(crate) fn fresh() -> Era {
         Era(rand::random_range(1..=u64::MAX))
     }

@@ -29,4 +29,4 @@ pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
 pub use restoration::Restoration;
 pub use revocation::{Exclusion, Revocation, SealedRevocation};
-pub use state::check_name;
+pub use state::{Command, LabChange, State, check_name};

@@ -1,0 +1,259 @@
+//! What curators were promised, and the checks of answers against it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use directory::DirectoryError;
+use library::Digest;
+use search::{Answer, Member};
+use spectra::{Query, SearchOptions};
+use spectramesh_lab::machine::Fact;
+
+use crate::curators::ADA;
+use crate::disk::Disk;
+use crate::files;
+use crate::world::{NodeId, World, trace};
+
+/// A batch that starts this long after a confirmation keeps to it.
+const FRESH_AFTER: Duration = Duration::from_secs(10);
+
+/// A batch as its researcher sent it.
+pub struct Sent {
+    pub at: Instant,
+    pub cut_off: Instant,
+    pub researcher: &'static str,
+    pub queries: Vec<Query>,
+    pub options: SearchOptions,
+    pub is_on_lease: bool,
+}
+
+/// Of one lab. Each promise comes with the time at which it was made.
+#[derive(Default)]
+pub struct Promises {
+    pub receipts: Vec<(u32, Digest, Instant)>,
+    pub withdrawals: Vec<(Digest, Instant)>,
+    pub left_at: Option<Instant>,
+    /// Ada is blocked, at every node or in the end.
+    pub blocked_everywhere_at: Option<Instant>,
+    pub is_blocked: bool,
+
+    pub asked_to_withdraw: BTreeSet<Digest>,
+    pub asked_to_retire: BTreeSet<Digest>,
+    pub was_asked_to_leave: bool,
+    numbers_being_withdrawn: Vec<u32>,
+    unblockings_under_way: u32,
+    last_unblocking_ended: Option<Instant>,
+
+    pub has_lost_a_disk: bool,
+    /// The directory and the lab's disks have both gone back, so that promises are lost. The lab must
+    /// still remove only what it was asked to, keep to each removal that is left, and recover.
+    pub has_forgotten: bool,
+}
+
+impl Promises {
+    /// In a lab that has forgotten, the number may by now be another file's.
+    pub fn begin_withdrawal(&mut self, number: u32, digest: Digest, history: &[Digest]) {
+        self.asked_to_withdraw.insert(digest);
+        self.asked_to_withdraw.extend(history.get(number as usize - 1));
+        self.numbers_being_withdrawn.push(number);
+    }
+
+    pub fn end_withdrawal(&mut self, number: u32) {
+        let place = self.numbers_being_withdrawn.iter().position(|&one| one == number);
+        self.numbers_being_withdrawn.swap_remove(place.unwrap());
+    }
+
+    pub fn begin_unblocking(&mut self) {
+        self.unblockings_under_way += 1;
+        (self.is_blocked, self.blocked_everywhere_at) = (false, None);
+    }
+
+    pub fn end_unblocking(&mut self, now: Instant) {
+        self.unblockings_under_way -= 1;
+        self.last_unblocking_ended = Some(now);
+    }
+
+    /// It counts only if no curator let Ada in at the same time.
+    pub fn note_block(&mut self, time: Range<Instant>, has_reached_all: bool) {
+        if self.unblockings_under_way == 0 && self.last_unblocking_ended < Some(time.start) {
+            self.is_blocked = true;
+            self.blocked_everywhere_at =
+                self.blocked_everywhere_at.or(has_reached_all.then_some(time.end));
+        }
+    }
+
+    fn may_be_retired(&self, digest: &Digest) -> bool {
+        self.asked_to_withdraw.contains(digest) || self.asked_to_retire.contains(digest)
+    }
+
+    pub fn check_directory(&mut self, history: &[Digest], retired: &[u32]) {
+        let named =
+            self.numbers_being_withdrawn.iter().filter_map(|n| history.get(*n as usize - 1));
+        self.asked_to_withdraw.extend(named.filter(|_| self.has_forgotten));
+        let are_asked = retired.iter().all(|&n| self.may_be_retired(&history[n as usize - 1]));
+        assert!(are_asked, "a deposit is retired that nobody removed");
+    }
+
+    /// What is wrong with covering the lab at these deposits, for a batch that was sent `at`.
+    fn fault_in(&self, deposits: &[Digest], retired: &[u32], at: Instant) -> Option<&'static str> {
+        let is_due = |made: &Instant| *made + FRESH_AFTER <= at;
+        let has = |number: u32, digest| deposits.get(number as usize - 1) == Some(digest);
+        let is_searched =
+            |digest| (1..).zip(deposits).any(|(n, it)| it == digest && !retired.contains(&n));
+        let mut named = retired.iter().filter_map(|&number| deposits.get(number as usize - 1));
+        if self.receipts.iter().any(|(number, digest, made)| is_due(made) && !has(*number, digest))
+        {
+            Some("an answer lacks a saved deposit")
+        } else if self.withdrawals.iter().any(|(digest, made)| is_due(made) && is_searched(digest))
+        {
+            Some("a withdrawn deposit is back")
+        } else if self.left_at.as_ref().is_some_and(is_due) {
+            Some("a lab that has left is covered")
+        } else if !named.all(|digest| self.may_be_retired(digest)) {
+            Some("an answer leaves out a deposit that nobody removed")
+        } else {
+            None
+        }
+    }
+}
+
+impl World {
+    pub fn note_receipt(&mut self, node: NodeId, number: u32, digest: Digest) {
+        let lab = self.nodes[node].lab;
+        trace!(self, "curator: {} is deposit {number}", files::name(&digest));
+        self.count("receipts");
+        let is_recorded = |history: &Vec<Digest>| history.get(number as usize - 1) == Some(&digest);
+        assert!(self.directory.histories[lab].iter().any(is_recorded), "a receipt has no record");
+        let copies =
+            self.disks_with(lab, |disk| disk.files.get(&digest).is_some_and(|file| file.is_synced));
+        let promises = &mut self.promises[lab];
+        let may_be_gone = promises.has_lost_a_disk || promises.asked_to_withdraw.contains(&digest);
+        assert!(
+            may_be_gone || copies >= self.labs[lab].len().min(2),
+            "a receipt has too few copies"
+        );
+        promises.receipts.push((number, digest, self.now));
+        self.see_whether_forgotten(lab);
+        let Promises { receipts, has_forgotten, .. } = &self.promises[lab];
+        let agrees = |(n, file, _): &(u32, Digest, _)| (*n == number) == (*file == digest);
+        assert!(*has_forgotten || receipts.iter().all(agrees), "two receipts disagree on a number");
+    }
+
+    pub fn note_withdrawal(&mut self, lab: usize, digest: Digest) {
+        trace!(self, "curator: {} is withdrawn", files::name(&digest));
+        self.count("withdrawals");
+        self.promises[lab].withdrawals.push((digest, self.now));
+        self.see_whether_forgotten(lab);
+    }
+
+    pub fn note_departure(&mut self, lab: usize) {
+        trace!(self, "curator: lab {lab} has left");
+        self.count("departures");
+        self.promises[lab].left_at.get_or_insert(self.now);
+        self.see_whether_forgotten(lab);
+    }
+
+    fn disks_with(&self, lab: usize, test: impl Fn(&Disk) -> bool) -> usize {
+        self.labs[lab].iter().filter(|&&node| test(&self.nodes[node].disk)).count()
+    }
+
+    /// A promise is lost only if the directory lacks it, a disk was lost, and too few disks are left
+    /// that have it: none, or in a lab of three nodes fewer than two.
+    pub fn see_whether_forgotten(&mut self, lab: usize) {
+        let (promises, page) = (&self.promises[lab], self.directory.page(lab));
+        if promises.has_forgotten || !promises.has_lost_a_disk || page == Err(DirectoryError::Left)
+        {
+            return;
+        }
+        let (page, needed) = (page.unwrap_or_default(), self.labs[lab].len().div_ceil(2));
+        let is_held =
+            |fact| self.disks_with(lab, |disk| disk.synced_ledger.contains(&fact)) >= needed;
+        let recorded = |number: &u32| page.deposits.get(*number as usize - 1).map(|it| it.digest);
+        let is_all_kept = promises.receipts.iter().all(|(number, digest, _)| {
+            recorded(number) == Some(*digest)
+                || self.disks_with(lab, |disk| disk.remembers_deposit(*number, digest)) >= needed
+        }) && promises.withdrawals.iter().all(|(digest, _)| {
+            page.withdrawn.iter().any(|number| recorded(number) == Some(*digest))
+                || is_held(Fact::Withdrawn(*digest))
+        }) && (promises.left_at.is_none() || is_held(Fact::Left));
+        if !is_all_kept {
+            trace!(self, "lab {lab} has forgotten");
+            self.count("labs that forgot");
+            self.promises[lab].has_forgotten = true;
+        }
+    }
+
+    pub fn check_answer(&mut self, sent: &Sent, answer: &Answer) {
+        assert!(self.now <= sent.cut_off, "an answer is late");
+        let members = (0..).zip(answer.roster.iter());
+        let covered =
+            Vec::from_iter(members.filter(|(ordinal, _)| !answer.missing.contains_key(ordinal)));
+        trace!(
+            self,
+            "researcher: covered {:?}, missing {:?}",
+            Vec::from_iter(covered.iter().map(|(_, it)| (it.id, it.deposits, &it.retired))),
+            answer.missing
+        );
+        let hits = Vec::from_iter(answer.hits.iter().map(|(entry, hit)| {
+            (entry, hit.lab, hit.deposit, String::from_utf8_lossy(hit.peptide).into_owned())
+        }));
+        for (ordinal, member) in &covered {
+            let blocked_at = self.promises[member.id.0 as usize].blocked_everywhere_at;
+            let is_blocked =
+                sent.researcher == ADA && blocked_at.is_some_and(|time| time <= sent.at);
+            assert!(!is_blocked || hits.iter().all(|hit| hit.1 != *ordinal), "a block is lost");
+            self.count(if sent.is_on_lease {
+                "labs covered on their word"
+            } else {
+                "labs covered"
+            });
+        }
+        if covered.iter().any(|(_, member)| self.promises[member.id.0 as usize].has_forgotten) {
+            return;
+        }
+        // A number that no receipt names may have meant several files. Any of them will do.
+        let mut readings = vec![Vec::new()];
+        for (ordinal, member) in covered {
+            let histories = self.fresh_histories(member, sent.at);
+            let extend = |reading: &Vec<_>| {
+                let with = |history: &_| [&reading[..], &[(ordinal, member, *history)]].concat();
+                Vec::from_iter(histories.iter().map(with))
+            };
+            readings = readings.iter().flat_map(extend).collect();
+        }
+        let is_exact = readings.iter().any(|reading| exact_hits(sent, reading) == hits);
+        assert!(is_exact, "an answer is not exact: {hits:?}");
+    }
+
+    /// The lists of deposits that the lab's count may stand for, without a promise being broken.
+    fn fresh_histories(&self, member: &Member, at: Instant) -> BTreeSet<&[Digest]> {
+        let lab = member.id.0 as usize;
+        let all = self.directory.histories[lab]
+            .iter()
+            .filter_map(|it| it.get(..member.deposits as usize));
+        let (mut fresh, mut fault) =
+            (BTreeSet::new(), "an answer counts a deposit that has no record");
+        for deposits in all {
+            match self.promises[lab].fault_in(deposits, &member.retired, at) {
+                Some(found) => fault = found,
+                None => drop(fresh.insert(deposits)),
+            }
+        }
+        assert!(!fresh.is_empty(), "{fault}");
+        fresh
+    }
+}
+
+/// As (query, lab, deposit, peptide), over these labs with these deposits.
+fn exact_hits(sent: &Sent, labs: &[(u16, &Member, &[Digest])]) -> Vec<(u8, u16, u32, String)> {
+    let of_query = |(entry, query)| {
+        let all = labs.iter().flat_map(|(ordinal, member, deposits)| {
+            let live = (1..).zip(*deposits).filter(|(number, _)| !member.retired.contains(number));
+            live.filter_map(|deposit| files::hit(query, &sent.options, *ordinal, deposit))
+        });
+        let best = files::best(all, &sent.options).into_iter();
+        best.map(move |hit| (entry, hit.lab, hit.deposit, hit.peptide.to_string()))
+    };
+    (0..).zip(&sent.queries).flat_map(of_query).collect()
+}

@@ -1,0 +1,133 @@
+//! What the labs' curators and the administrator do, and what they are told.
+
+use std::time::Duration;
+
+use directory::Command;
+use library::Digest;
+use rand::prelude::*;
+use search::{Permission, PolicyEdit};
+use spectramesh_lab::machine::{Request, Response};
+
+use crate::directory_host::member;
+use crate::files;
+use crate::world::{Act, Host, NodeId, World, ms, trace};
+
+/// Few enough that the same file is often sent again.
+const FILES: u8 = 24;
+/// The researcher whom curators block and let in again.
+pub const ADA: &str = "ada";
+
+impl World {
+    pub fn plan_curators(&mut self, length: Duration) {
+        let acts: [(Act, &[u32]); 5] = [
+            (World::deposit_some_file, &[4, 12]),
+            (World::withdraw, &[0, 2, 5]),
+            (World::change_policy, &[0, 0, 4]),
+            (World::retire, &[0, 0, 1]),
+            (World::leave, &[0, 0, 0, 0, 0, 1]),
+        ];
+        let acts = acts.map(|(act, weights)| (act, *weights.choose(&mut self.random).unwrap()));
+        for _ in 0..self.random.random_range(5..40) {
+            let (act, _) = *acts.choose_weighted(&mut self.random, |(_, weight)| *weight).unwrap();
+            let node = self.random.random_range(0..self.nodes.len());
+            let time = length.mul_f64(self.random.random());
+            self.after(time, Host::Outside, move |world| world.at_node(node, act));
+        }
+    }
+
+    /// A node that is paused does it when it wakes.
+    pub fn at_node(&mut self, node: NodeId, act: impl FnOnce(&mut World, NodeId) + 'static) {
+        self.after(ms(0), Host::Node(node), move |world| act(world, node));
+    }
+
+    pub fn deposit_some_file(&mut self, node: NodeId) {
+        let digest = files::digest(self.random.random_range(0..FILES));
+        self.deposit(node, digest);
+    }
+
+    pub fn deposit(&mut self, node: NodeId, digest: Digest) {
+        trace!(self, "curator: deposits {} at node {node}", files::name(&digest));
+        let save = move |world: &mut World, is_stored: bool| {
+            if is_stored {
+                world.request(
+                    node,
+                    Request::Deposit(files::describe(digest)),
+                    move |world, outcome| {
+                        if let Ok(Response::Saved(number)) = outcome {
+                            world.note_receipt(node, number, digest);
+                        }
+                    },
+                );
+            }
+        };
+        self.request(node, Request::Admit, move |world, admitted| {
+            let machine = &world.nodes[node].running.as_ref().unwrap().machine;
+            if admitted.is_ok() && machine.check_deposit(&digest).is_ok() {
+                world.store_file(node, digest, save);
+            }
+        });
+    }
+
+    /// A curator names a deposit by the number on its receipt.
+    pub fn withdraw(&mut self, node: NodeId) {
+        let lab = self.nodes[node].lab;
+        let promises = &mut self.promises[lab];
+        let Some(&(number, digest, _)) = promises.receipts.choose(&mut self.random) else { return };
+        promises.begin_withdrawal(number, digest, self.directory.present_history(lab));
+        trace!(self, "curator: withdraws {number} at node {node}");
+        self.request(node, Request::Withdraw(number), move |world, outcome| {
+            world.promises[lab].end_withdrawal(number);
+            if outcome.is_ok() {
+                world.note_withdrawal(lab, digest);
+            }
+        });
+    }
+
+    fn leave(&mut self, node: NodeId) {
+        let lab = self.nodes[node].lab;
+        self.promises[lab].was_asked_to_leave = true;
+        self.request(node, Request::Leave, move |world, outcome| {
+            if outcome.is_ok() {
+                world.note_departure(lab);
+            }
+        });
+    }
+
+    /// The administrator's retirement is known to the directory alone at first, so a restore may
+    /// undo it. No promise is made of it.
+    fn retire(&mut self, node: NodeId) {
+        let lab = self.nodes[node].lab;
+        let history = (1..).zip(self.directory.present_history(lab).to_vec());
+        if let Some((number, digest)) =
+            history.choose(&mut self.random).filter(|_| self.directory.is_up)
+        {
+            trace!(self, "administrator: retires {number} of lab {lab}");
+            self.promises[lab].asked_to_retire.insert(digest);
+            let _ = self
+                .directory
+                .state
+                .apply(Command::RetireDeposit { lab: member(lab).name, number });
+        }
+    }
+
+    /// Blocks Ada, lets her in again, or changes something else.
+    fn change_policy(&mut self, node: NodeId) {
+        let lab = self.nodes[node].lab;
+        let choices =
+            [(ADA, Some(Permission::Blocked)), (ADA, None), ("bo", Some(Permission::Trusted))];
+        let (name, given) = *choices.choose(&mut self.random).unwrap();
+        let edit = PolicyEdit { researchers: [(name.into(), given)].into(), ..Default::default() };
+        let (began, unblocks) = (self.now, given.is_none());
+        if unblocks {
+            self.promises[lab].begin_unblocking();
+        }
+        self.request(node, Request::ChangePolicy(edit), move |world, outcome| match outcome {
+            _ if unblocks => world.promises[lab].end_unblocking(world.now),
+            Ok(Response::PolicyChanged(unreached)) if name == ADA => {
+                world.count("blocks");
+                world.promises[lab].note_block(began..world.now, unreached.is_empty());
+            }
+            _ => {}
+        });
+    }
+}

@@ -1,0 +1,77 @@
+//! A node's disk. What has been written and not yet synced may be lost when the power fails.
+
+use std::collections::BTreeMap;
+
+use library::Digest;
+use rand::prelude::*;
+use search::Decisions;
+use spectramesh_lab::machine::{Fact, IndexContents};
+
+#[derive(Clone, Copy)]
+pub struct StoredFile {
+    pub order: u32,
+    pub is_synced: bool,
+}
+
+/// The `data_dir`, which may be emptied or go back to a backup.
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub files: BTreeMap<Digest, StoredFile>,
+    /// Never synced.
+    pub index: BTreeMap<u32, Digest>,
+    pub ledger: Vec<Fact>,
+    pub synced_ledger: Vec<Fact>,
+    pub is_ledger_whole: bool,
+}
+
+/// The policy file lies outside `data_dir`.
+#[derive(Default)]
+pub struct PolicyFile {
+    pub written: Decisions,
+    pub synced: Decisions,
+}
+
+impl Disk {
+    pub fn write_file(&mut self, digest: Digest) {
+        let order = self.files.len() as u32 + 1;
+        self.files.entry(digest).or_insert(StoredFile { order, is_synced: false });
+    }
+
+    /// Returns the file's order, if it is there.
+    pub fn sync_file(&mut self, digest: &Digest) -> Option<u32> {
+        let file = self.files.get_mut(digest)?;
+        file.is_synced = true;
+        Some(file.order)
+    }
+
+    pub fn index_contents(&self, spectra: u64) -> IndexContents {
+        IndexContents {
+            deposits: self.index.iter().map(|(n, digest)| (*n, *digest)).collect(),
+            spectra,
+        }
+    }
+
+    pub fn lose_power(&mut self, random: &mut SmallRng) {
+        self.files.retain(|_, file| file.is_synced || random.random_bool(0.3));
+        self.index.retain(|_, _| random.random_bool(0.7));
+        if self.ledger.starts_with(&self.synced_ledger) {
+            let kept = random.random_range(self.synced_ledger.len()..=self.ledger.len());
+            self.is_ledger_whole &= kept == self.ledger.len() || random.random();
+            self.ledger.truncate(kept);
+        } else if random.random() {
+            self.ledger = self.synced_ledger.clone();
+        }
+        self.synced_ledger = self.ledger.clone();
+    }
+
+    pub fn remembers_deposit(&self, number: u32, digest: &Digest) -> bool {
+        // A record is no use without all those before it.
+        let has = |number, digest: Option<&Digest>| {
+            self.synced_ledger.iter().any(|fact| {
+                matches!(fact, Fact::Recorded(record)
+                    if record.number == number && digest.is_none_or(|one| *one == record.digest))
+            })
+        };
+        has(number, Some(digest)) && (1..number).all(|earlier| has(earlier, None))
+    }
+}

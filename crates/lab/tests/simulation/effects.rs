@@ -1,0 +1,239 @@
+//! Carries out a machine's actions, as its driver does. Each takes a time of its own, so they end in
+//! any order.
+
+use directory::{Command, DirectoryError, LabChange};
+use library::Digest;
+use search::Permission;
+use spectra::LabId;
+use spectramesh_lab::machine::*;
+
+use crate::directory_host::member;
+use crate::files;
+use crate::world::{Host, NodeId, World, ms};
+
+const DISK_FULL: &str = "the disk is full";
+
+impl World {
+    pub fn perform(&mut self, id: NodeId, action: Action) {
+        let (host, lab) = (Host::Node(id), self.nodes[id].lab);
+        let running = self.nodes[id].running.as_mut().unwrap();
+        match action {
+            Action::Reply(request, outcome) => {
+                let then = running.waiting.remove(&request).expect("a request is answered once");
+                self.after(ms(0), host, |world| then(world, outcome));
+            }
+            Action::EnforcePolicy(decisions) => {
+                running.access.policy = decisions.policy(Permission::Trusted);
+                self.update_uplink(id);
+            }
+            Action::Unstage(_) | Action::ReportLoss => {}
+            Action::Read { after } => self.call_directory(
+                host,
+                move |world| world.directory.state.ledger(LabId(lab as u32), after),
+                move |world, page| world.send(id, Event::Read(page)),
+            ),
+            Action::Change(change) => self.call_directory(
+                host,
+                move |world| world.serve_change(lab, change),
+                move |world, outcome| world.send(id, Event::Changed(outcome.map(drop))),
+            ),
+            Action::Record(era, deposit) => {
+                let digest = deposit.digest;
+                self.call_directory(
+                    host,
+                    move |world| world.change_lab(lab, Some(era), LabChange::Record(deposit)),
+                    move |world, number| world.send(id, Event::Recorded { digest, era, number }),
+                );
+            }
+            Action::Compare(peer, own) => self.compare(id, peer, own),
+            Action::Offer(peer, digest) => self.offer(id, peer, digest),
+            Action::Fetch(peer, digest) => self.fetch(id, peer, digest),
+            action => self.on_disk(id, move |world| world.use_disk(id, action)),
+        }
+    }
+
+    fn serve_change(&mut self, lab: usize, change: DirectoryChange) -> Result<u32, DirectoryError> {
+        match change {
+            DirectoryChange::Restore(era, lost) => {
+                self.change_lab(lab, Some(era), LabChange::Restore(lost))
+            }
+            DirectoryChange::Leave => {
+                assert!(
+                    self.promises[lab].was_asked_to_leave,
+                    "a lab leaves that was not asked to"
+                );
+                self.change_lab(lab, None, LabChange::Leave)
+            }
+            DirectoryChange::Rejoin => {
+                self.directory.state.apply(Command::AddLabs(vec![member(lab)]))
+            }
+        }
+    }
+
+    fn on_disk(&mut self, id: NodeId, work: impl FnOnce(&mut World) + 'static) {
+        let delay = self.delay();
+        self.after(delay, Host::Node(id), work);
+    }
+
+    /// Writes now, and syncs or reports a moment later.
+    fn use_disk(&mut self, id: NodeId, action: Action) {
+        let node = &mut self.nodes[id];
+        let (disk, is_full) = (&mut node.disk, node.is_disk_full);
+        let outcome = if is_full { Err(DISK_FULL.to_owned()) } else { Ok(()) };
+        match action {
+            Action::Describe(purpose, digests) => {
+                let describe = |digest: &Digest| {
+                    Some(FileDescription {
+                        order: disk.sync_file(digest)?,
+                        deposit: files::describe(*digest),
+                    })
+                };
+                let found = digests.iter().filter_map(describe).collect();
+                digests.into_iter().for_each(|digest| self.note_file(id, digest));
+                self.on_disk(id, move |world| world.send(id, Event::Described(purpose, found)));
+            }
+            Action::SaveLedger { .. } if is_full => {
+                disk.is_ledger_whole = false;
+                self.send(id, Event::LedgerSaved(outcome));
+            }
+            Action::SaveLedger { facts, replaces } => {
+                assert!(replaces || disk.is_ledger_whole, "a damaged ledger file is appended to");
+                if replaces {
+                    (disk.ledger, disk.is_ledger_whole) = (Vec::new(), true);
+                }
+                disk.ledger.extend(facts);
+                self.on_disk(id, move |world| {
+                    let disk = &mut world.nodes[id].disk;
+                    disk.synced_ledger = disk.ledger.clone();
+                    world.send(id, Event::LedgerSaved(Ok(())));
+                });
+            }
+            Action::SavePolicy(_) if is_full => self.send(id, Event::PolicySaved(outcome)),
+            Action::SavePolicy(decisions) => {
+                node.policy_file.written = decisions.clone();
+                self.on_disk(id, move |world| {
+                    world.nodes[id].policy_file.synced = decisions;
+                    world.send(id, Event::PolicySaved(Ok(())));
+                });
+            }
+            Action::Install(deposits) => {
+                let mut outcome = outcome;
+                for (number, digest) in deposits.iter().filter(|_| !is_full) {
+                    if disk.files.contains_key(digest)
+                        && disk.index.entry(*number).or_insert(*digest) != digest
+                    {
+                        outcome = Err("the number is taken".into());
+                    }
+                }
+                deposits.iter().for_each(|(_, digest)| self.note_file(id, *digest));
+                self.note_index(id, Event::Installed(deposits, outcome));
+            }
+            Action::ClearIndex => {
+                disk.index.clear();
+                self.note_index(id, Event::IndexCleared);
+            }
+            Action::Erase(store, digests) => {
+                let asked = &self.promises[node.lab].asked_to_withdraw;
+                let is_asked = digests.iter().all(|digest| asked.contains(digest));
+                assert!(is_asked, "a deposit is erased that nobody withdrew");
+                match store {
+                    Store::Log => {
+                        disk.files.retain(|digest, _| !digests.contains(digest));
+                        digests.into_iter().for_each(|digest| self.note_file(id, digest));
+                        self.on_disk(id, move |world| world.send(id, Event::Erased(store, Ok(()))));
+                    }
+                    Store::Index => {
+                        disk.index.retain(|_, digest| is_full || !digests.contains(digest));
+                        self.note_index(id, Event::Erased(store, outcome));
+                    }
+                }
+            }
+            _ => unreachable!("the other actions need no disk"),
+        }
+    }
+
+    pub fn note_file(&mut self, id: NodeId, digest: Digest) {
+        let is_held = self.nodes[id].disk.files.contains_key(&digest);
+        self.send(id, Event::File { digest, is_held });
+    }
+
+    pub fn note_index(&mut self, id: NodeId, then: Event) {
+        self.on_disk(id, move |world| {
+            let node = &world.nodes[id];
+            world.send(id, Event::Index(node.disk.index_contents(node.spectra)));
+            world.send(id, then);
+        });
+    }
+
+    /// Makes a file durable in a node's log. `then` is told whether that worked.
+    pub fn store_file(
+        &mut self,
+        id: NodeId,
+        digest: Digest,
+        then: impl FnOnce(&mut World, bool) + 'static,
+    ) {
+        let node = &mut self.nodes[id];
+        if !node.is_disk_full {
+            node.disk.write_file(digest);
+        }
+        self.on_disk(id, move |world| {
+            let is_stored = world.nodes[id].disk.sync_file(&digest).is_some();
+            world.note_file(id, digest);
+            then(world, is_stored);
+        });
+    }
+
+    fn compare(&mut self, id: NodeId, peer: PeerId, own: SyncState) {
+        let other = self.nodes[id].peers[peer];
+        let serve = move |world: &mut World, caller| match &world.nodes[other] {
+            node if node.running.is_some() => {
+                world.request(other, Request::Compare(own), move |world, answer| {
+                    let Ok(Response::Compared(theirs)) = answer else { unreachable!() };
+                    world.reply(caller, Ok((other.to_string(), theirs)));
+                })
+            }
+            node if node.refuses => world.reply(caller, Err(PeerFailure::Stopped)),
+            _ => {}
+        };
+        self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, answer| {
+            let silence = || Err(PeerFailure::Other("silent".into()));
+            world.send(id, Event::Compared(peer, answer.unwrap_or_else(silence)));
+        });
+    }
+
+    fn offer(&mut self, id: NodeId, peer: PeerId, digest: Digest) {
+        let (other, can_send) =
+            (self.nodes[id].peers[peer], self.nodes[id].disk.files.contains_key(&digest));
+        let serve = move |world: &mut World, caller| match &world.nodes[other].running {
+            Some(running) if can_send && running.machine.may_keep(&digest) => {
+                world.store_file(other, digest, |world, is_kept| world.reply(caller, is_kept));
+            }
+            _ => world.reply(caller, false),
+        };
+        self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, is_kept| {
+            world.send(id, Event::Offered { peer, digest, is_kept: is_kept == Some(true) });
+        });
+    }
+
+    fn fetch(&mut self, id: NodeId, peer: PeerId, digest: Digest) {
+        let other = self.nodes[id].peers[peer];
+        let serve = move |world: &mut World, caller| {
+            let node = &mut world.nodes[other];
+            let may_send = node.running.as_ref().is_some_and(|it| it.machine.may_send(&digest));
+            let has_it = may_send.then(|| node.disk.sync_file(&digest).is_some());
+            world.reply(caller, has_it);
+        };
+        self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, has_it| {
+            match has_it.flatten() {
+                None => world.send(id, Event::Fetched(Err("it cannot ask its peer".into()))),
+                Some(false) => world.send(id, Event::Fetched(Ok(false))),
+                Some(true) => world.store_file(id, digest, move |world, is_stored| {
+                    world.send(
+                        id,
+                        Event::Fetched(is_stored.then_some(true).ok_or(DISK_FULL.into())),
+                    );
+                }),
+            }
+        });
+    }
+}

@@ -1,0 +1,95 @@
+//! Labs of one to three nodes, the directory's state machine, a leaf and two gateways, in virtual
+//! time and under faults. Only the disks, the network and the index are models.
+//!
+//! One seed gives one schedule. `SEEDS=0..1000000` runs others than the usual ones, on `THREADS`
+//! threads, and `SEEDS=17 TRACE=1` prints all that happens in one.
+
+mod checker;
+mod curators;
+mod directory_host;
+mod disk;
+mod effects;
+mod faults;
+mod files;
+mod gateway;
+mod node;
+mod recovery;
+mod search_links;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+
+use rand::Rng;
+
+use self::world::{World, ms};
+
+const USUAL_SEEDS: Range<u64> = 0..3000;
+/// A run stops after so many schedules have failed.
+const MOST_FAILURES: usize = 10;
+
+type Tally = BTreeMap<&'static str, u64>;
+
+fn run(seed: u64) -> Tally {
+    let mut world = World::new(seed);
+    let length = ms(world.random.random_range(10_000..50_000));
+    world.start_directory();
+    world.start_gateways();
+    (0..world.nodes.len()).for_each(|node| world.start_node(node));
+    world.plan_curators(length);
+    world.plan_searches(length);
+    world.plan_faults(length);
+    world.run_for(length);
+    world.heal();
+    world.await_recovery();
+    world.tally
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("SEEDS") else { return USUAL_SEEDS };
+    let number = |text: &str| text.parse::<u64>().expect("SEEDS is N or FIRST..END");
+    let one = || number(&text)..number(&text) + 1;
+    text.split_once("..").map_or_else(one, |(first, end)| number(first)..number(end))
+}
+
+#[test]
+fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
+    let threads = std::env::var("THREADS").map_or(2, |text| text.parse().expect("a number"));
+    let (left, outcome) = (Mutex::new(seeds()), Mutex::new((Tally::new(), Vec::new())));
+    let work = || {
+        while outcome.lock().unwrap().1.len() < MOST_FAILURES {
+            let Some(seed) = left.lock().unwrap().next() else { return };
+            let schedule = catch_unwind(|| run(seed));
+            let (total, failed) = &mut *outcome.lock().unwrap();
+            match schedule {
+                Ok(tally) => {
+                    tally.into_iter().for_each(|(what, n)| *total.entry(what).or_default() += n)
+                }
+                Err(panic) => {
+                    let text = panic.downcast_ref::<String>().map(String::as_str);
+                    let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+                    failed.push(format!("SEEDS={seed} fails: {text}"));
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let (total, failed) = outcome.into_inner().unwrap();
+    println!("{total:#?}");
+    assert!(failed.is_empty(), "\n{}", failed.join("\n"));
+    if seeds() == USUAL_SEEDS {
+        // Schedules in which nothing succeeds would keep every promise too.
+        for what in
+            ["receipts", "withdrawals", "departures", "blocks", "labs covered on their word"]
+        {
+            assert!(total.get(what) > Some(&100), "there were too few {what}");
+        }
+    }
+}
+
+#[test]
+fn a_seed_repeats_its_schedule() {
+    (0..20).for_each(|seed| assert_eq!(run(seed), run(seed)));
+}

@@ -1,0 +1,205 @@
+//! A lab's node: the real machine, a disk, and clocks of its own.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
+
+use directory::{DirectoryError, Era};
+use net::DualClockInstant;
+use rand::prelude::*;
+use search::{Access, Budgets, Permission};
+use spectramesh_lab::machine::*;
+
+use crate::disk::{Disk, PolicyFile};
+use crate::world::{Host, NodeId, World, ms, trace};
+
+pub type Outcome = Result<Response, Refusal>;
+type Waiter = Box<dyn FnOnce(&mut World, Outcome)>;
+
+/// What a node loses when it stops.
+pub struct Running {
+    pub machine: LabMachine,
+    pub status: Status,
+    /// The index that searches get.
+    pub snapshot: IndexContents,
+    pub access: Access,
+    pub waiting: BTreeMap<RequestId, Waiter>,
+    last_request: u64,
+    alarm: Option<Instant>,
+}
+
+pub struct Node {
+    pub lab: usize,
+    pub peers: Vec<NodeId>,
+    pub running: Option<Running>,
+    /// Rises whenever the node starts or stops.
+    pub run: u64,
+    pub disk: Disk,
+    pub backups: Vec<Disk>,
+    pub policy_file: PolicyFile,
+    /// What the index claims to hold, for a large one is treated differently.
+    pub spectra: u64,
+    pub is_disk_full: bool,
+    /// While it is stopped: its machine refuses connections, and is not just silent.
+    pub refuses: bool,
+    pub paused_until: Instant,
+    /// The node loses power before it begins its next action but so many.
+    pub crash_before: Option<u32>,
+    /// The monotonic clock does not count this time.
+    pub suspended: Duration,
+    pub wall_offset: Duration,
+}
+
+impl Node {
+    pub fn new(lab: usize, peers: Vec<NodeId>, now: Instant) -> Node {
+        Node {
+            lab,
+            peers,
+            running: None,
+            run: 0,
+            disk: Disk::default(),
+            backups: vec![Disk::default()],
+            policy_file: PolicyFile::default(),
+            spectra: 0,
+            is_disk_full: false,
+            refuses: true,
+            paused_until: now,
+            crash_before: None,
+            suspended: Duration::ZERO,
+            wall_offset: Duration::from_secs(1 << 20),
+        }
+    }
+}
+
+impl World {
+    pub fn clock_of(&self, node: NodeId) -> DualClockInstant {
+        let Node { suspended, wall_offset, .. } = self.nodes[node];
+        let wall = SystemTime::UNIX_EPOCH + wall_offset + (self.now - self.began);
+        DualClockInstant { monotonic: self.now - suspended, wall }
+    }
+
+    pub fn start_node(&mut self, id: NodeId) {
+        let (now, node) = (self.clock_of(id), &mut self.nodes[id]);
+        if node.running.is_some() {
+            return;
+        }
+        node.run += 1;
+        node.spectra = *[10, 1_000_000].choose(&mut self.random).unwrap();
+        node.disk.synced_ledger = node.disk.ledger.clone();
+        let (decisions, snapshot) =
+            (node.policy_file.written.clone(), node.disk.index_contents(node.spectra));
+        let policy = decisions.policy(Permission::Trusted);
+        let boot = Boot {
+            peers: node.peers.len(),
+            author: format!("{id}-{}", node.run),
+            decisions,
+            facts: node.disk.ledger.clone(),
+            is_ledger_whole: node.disk.is_ledger_whole,
+            files: node.disk.files.keys().copied().collect(),
+            index: snapshot.clone(),
+        };
+        node.running = Some(Running {
+            machine: LabMachine::new(boot, now),
+            status: Status::default(),
+            snapshot,
+            access: Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) },
+            waiting: BTreeMap::new(),
+            last_request: 0,
+            alarm: None,
+        });
+        trace!(self, "node {id} starts");
+        self.check_in(id, Era::default(), self.now);
+        self.send(id, Event::Timer);
+    }
+
+    pub fn stop_node(&mut self, id: NodeId, loses_power: bool) {
+        trace!(self, "node {id} stops; it loses power: {loses_power}");
+        let node = &mut self.nodes[id];
+        (node.running, node.run, node.crash_before) = (None, node.run + 1, None);
+        (node.refuses, node.paused_until) = (!loses_power, self.now);
+        if loses_power {
+            node.disk.lose_power(&mut self.random);
+            let PolicyFile { written, synced } = &mut node.policy_file;
+            if self.random.random() { *written = synced.clone() } else { *synced = written.clone() }
+        }
+        self.update_uplink(id);
+    }
+
+    /// `then` is dropped if the node stops first.
+    pub fn request(
+        &mut self,
+        id: NodeId,
+        request: Request,
+        then: impl FnOnce(&mut World, Outcome) + 'static,
+    ) {
+        let Some(running) = &mut self.nodes[id].running else { return };
+        running.last_request += 1;
+        let request_id = RequestId(running.last_request);
+        running.waiting.insert(request_id, Box::new(then));
+        self.send(id, Event::Request(request_id, request));
+    }
+
+    pub fn send(&mut self, id: NodeId, event: Event) {
+        if !matches!(event, Event::Timer) {
+            trace!(self, "node {id} <- {}", crate::files::abridge(&event));
+        }
+        let (now, run) = (self.clock_of(id), self.nodes[id].run);
+        let Some(running) = &mut self.nodes[id].running else { return };
+        if let Event::Index(contents) = &event {
+            running.snapshot = contents.clone();
+        }
+        let is_routine = matches!(event, Event::Timer | Event::SyncRequested);
+        let actions = running.machine.handle(event, now);
+        let status = running.machine.status();
+        let has_changed = std::mem::replace(&mut running.status, status) != running.status;
+        if has_changed || !is_routine && self.random.random_ratio(1, 8) {
+            running.machine.assert_consistent();
+        }
+        let wake_at = running.machine.wake_at();
+        if let Some(due) = wake_at.filter(|&due| running.alarm.is_none_or(|alarm| due < alarm)) {
+            running.alarm = Some(due);
+            self.after(
+                due.saturating_duration_since(now.monotonic),
+                Host::Node(id),
+                move |world| {
+                    let running = world.nodes[id].running.as_mut().unwrap();
+                    if running.alarm.take_if(|alarm| *alarm == due).is_some() {
+                        world.send(id, Event::Timer);
+                    }
+                },
+            );
+        }
+        for action in actions {
+            if self.nodes[id].run != run {
+                return;
+            }
+            match &mut self.nodes[id].crash_before {
+                Some(0) => return self.crash_between_actions(id),
+                Some(left) if !matches!(action, Action::Compare(..)) => *left -= 1,
+                _ => {}
+            }
+            trace!(self, "node {id} -> {}", crate::files::abridge(&action));
+            self.perform(id, action);
+        }
+        if has_changed {
+            self.update_uplink(id);
+        }
+    }
+
+    /// The real call waits at the directory until a new era begins, or some seconds have passed.
+    fn check_in(&mut self, id: NodeId, seen: Era, due: Instant) {
+        let (host, lab) = (Host::Node(id), self.nodes[id].lab);
+        if self.directory.state.cursor().era == seen && self.now < due {
+            return self.after(ms(700), host, move |world| world.check_in(id, seen, due));
+        }
+        let serve = move |world: &mut World| {
+            let (era, page) = (world.directory.state.cursor().era, world.directory.page(lab));
+            let has_left = page == Err(DirectoryError::Left);
+            Ok((era, page.unwrap_or_default().withdrawn.len() as u32, has_left))
+        };
+        self.call_directory(host, serve, move |world, news| {
+            let Ok((era, withdrawn, has_left)) = news else { return world.check_in(id, seen, due) };
+            world.check_in(id, era, world.now + ms(15_000));
+            world.send(id, Event::CheckedIn { era, withdrawn, has_left });
+        });
+    }
+}

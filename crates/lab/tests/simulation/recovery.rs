@@ -1,0 +1,157 @@
+//! What must be so, some time after the last fault.
+
+use std::collections::BTreeSet;
+
+use directory::DirectoryError;
+use search::Permission;
+use spectramesh_lab::machine::{Fact, Health};
+
+use crate::checker::Promises;
+use crate::curators::ADA;
+use crate::files::{self, PRECURSORS};
+use crate::node::Running;
+use crate::world::{World, ms, trace};
+
+/// The longest fault may only just have begun, and then a withdrawal waits 9 s to be erased.
+const SECONDS_TO_RECOVER: u32 = 60;
+/// No curator has sent it before.
+const LAST_FILE: u8 = 255;
+
+fn require(condition: bool, fault: &'static str) -> Result<(), &'static str> {
+    condition.then_some(()).ok_or(fault)
+}
+
+impl World {
+    /// Then every lab must take one more deposit, and every gateway must cover all of it.
+    pub fn await_recovery(&mut self) {
+        self.await_all(World::is_settled);
+        for lab in 0..self.labs.len() {
+            let promises = &mut self.promises[lab];
+            if promises.has_forgotten {
+                (promises.receipts, promises.withdrawals, promises.left_at) = Default::default();
+            }
+        }
+        self.await_all(|world, lab| world.takes_a_deposit(lab).and(world.is_covered(lab)));
+        self.promises.iter_mut().for_each(|promises| promises.has_forgotten = false);
+        self.search_everything();
+        self.run_for(ms(1000));
+        assert!(
+            self.gateways.iter().all(|it| it.batches.values().all(Option::is_none)),
+            "a batch has no answer"
+        );
+    }
+
+    fn await_all(&mut self, test: fn(&mut World, usize) -> Result<(), &'static str>) {
+        for second in 1.. {
+            self.run_for(ms(1000));
+            let outcomes = Vec::from_iter((0..self.labs.len()).map(|lab| test(self, lab)));
+            let Some(fault) = outcomes.into_iter().find_map(Result::err) else { return };
+            trace!(self, "recovery: {fault}");
+            assert!(second < SECONDS_TO_RECOVER, "the mesh does not recover: {fault}");
+        }
+    }
+
+    fn running(&self, lab: usize) -> impl Iterator<Item = &Running> {
+        self.labs[lab].iter().map(|&node| self.nodes[node].running.as_ref().unwrap())
+    }
+
+    fn is_settled(&mut self, lab: usize) -> Result<(), &'static str> {
+        self.send_lost_files_again(lab);
+        let Promises { receipts, withdrawals, left_at, is_blocked, has_forgotten, .. } =
+            &self.promises[lab];
+        let policy = &self.running(lab).next().unwrap().access.policy;
+        require(
+            self.running(lab).all(|node| node.access.policy == *policy),
+            "the policies differ",
+        )?;
+        require(
+            !is_blocked || policy.permission(ADA, &[]) == Permission::Blocked,
+            "a block is lost",
+        )?;
+
+        let disks = Vec::from_iter(self.labs[lab].iter().map(|&node| &self.nodes[node].disk));
+        let facts = || disks.iter().flat_map(|disk| &disk.ledger);
+        let mut withdrawn = BTreeSet::from_iter(facts().filter_map(|fact| match fact {
+            Fact::Withdrawn(digest) => Some(digest),
+            _ => None,
+        }));
+        withdrawn.extend(withdrawals.iter().filter(|_| !has_forgotten).map(|(digest, _)| digest));
+        let mut held = disks.iter().flat_map(|disk| disk.files.keys().chain(disk.index.values()));
+        require(
+            !held.any(|digest| withdrawn.contains(digest)),
+            "a withdrawn deposit is not erased",
+        )?;
+
+        let page = match self.directory.page(lab) {
+            Err(DirectoryError::Left) => {
+                return require(
+                    self.running(lab).all(|node| !node.status.may_serve),
+                    "a lab that has left serves",
+                );
+            }
+            page => page.unwrap(),
+        };
+        let has_left =
+            facts().any(|fact| *fact == Fact::Left) || left_at.is_some() && !has_forgotten;
+        require(!has_left, "a lab that has left is a member")?;
+        require(page.is_confirmed, "a lab is not confirmed")?;
+        let history = self.directory.present_history(lab);
+        let is_kept =
+            |(number, digest, _): &(u32, _, _)| history.get(*number as usize - 1) == Some(digest);
+        require(*has_forgotten || receipts.iter().all(is_kept), "a saved deposit is lost")?;
+        let is_live =
+            |(number, digest)| withdrawn.contains(digest) && !page.withdrawn.contains(&number);
+        require(!(1..).zip(history).any(is_live), "a withdrawn deposit is back")?;
+        for Running { machine, status, waiting, .. } in self.running(lab) {
+            let is_whole = machine.records().map(|record| &record.digest).eq(history);
+            require(is_whole && status.through == page.count, "a node is behind")?;
+            require(status.health == Health::Sound && status.is_open, "a node is unwell")?;
+            require(machine.report().uncommitted == 0, "a deposit is unsettled")?;
+            require(waiting.is_empty(), "a request has no answer")?;
+        }
+        Ok(())
+    }
+
+    /// As an operator does, with what a node lists as lost. A file that no disk has lost must not be.
+    fn send_lost_files_again(&mut self, lab: usize) {
+        for node in self.labs[lab].clone() {
+            let listed = self.nodes[node].running.as_ref().unwrap().machine.list();
+            for lost in listed.into_iter().flatten().filter(|row| row.is_lost) {
+                let promises = &self.promises[lab];
+                let may_be_gone = promises.has_lost_a_disk
+                    || promises.asked_to_withdraw.contains(&lost.record.digest);
+                assert!(may_be_gone, "a recorded deposit is on no disk");
+                self.at_node(node, move |world, node| world.deposit(node, lost.record.digest));
+            }
+        }
+    }
+
+    fn takes_a_deposit(&mut self, lab: usize) -> Result<(), &'static str> {
+        let digest = files::digest(LAST_FILE);
+        let is_saved = self.promises[lab].receipts.iter().any(|(_, saved, _)| *saved == digest);
+        if !is_saved && self.directory.page(lab).is_ok() {
+            self.at_node(self.labs[lab][0], move |world, node| world.deposit(node, digest));
+            return Err("a lab takes no deposit");
+        }
+        Ok(())
+    }
+
+    fn is_covered(&mut self, lab: usize) -> Result<(), &'static str> {
+        let page = self.directory.page(lab).ok();
+        let wanted = page.as_ref().map(|page| (page.count, &page.retired[..]));
+        let is_covered = self.gateways.iter().all(|gateway| {
+            let Some(answer) = &gateway.last_answer else { return false };
+            let members = (0..).zip(answer.roster.iter());
+            let mut covered = members.filter(|(ordinal, _)| !answer.missing.contains_key(ordinal));
+            let member = covered.find(|(_, member)| member.id.0 as usize == lab);
+            member.map(|(_, member)| (member.deposits, &member.retired[..])) == wanted
+        });
+        self.search_everything();
+        require(is_covered, "a lab is not covered")
+    }
+
+    fn search_everything(&mut self) {
+        let precursors = Vec::from_iter(0..PRECURSORS);
+        (0..self.gateways.len()).for_each(|id| self.search_for(id, "bo", &precursors, 100));
+    }
+}
