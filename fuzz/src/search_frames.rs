@@ -78,6 +78,7 @@ pub fn down(bytes: &[u8]) {
     let state = LabState {
         through: 1,
         retired: &[],
+        hinted: 0,
         retired_at_least: 0,
         damaged: false,
         leased_count: &|| Some(1),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use net::http::Monitored;
 use directory::{DirectoryClient, HeldRevocations, News, NodeStatus, check_in};
+use net::http::Monitored;
 use net::{Endpoint, Metrics};
 
 use crate::chores::index::ScrubCounts;

@@ -94,8 +94,7 @@ pub async fn run(
     let lab = Lab::new(id, config, driver.clone(), access.clone(), searches.clone());
     let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });
     let api = CuratorApi::new(name, curators, driver.clone(), access.clone(), searches.clone());
-    let router =
-        curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
+    let router = curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 
     budgets::catch_up(driver.peers(), &access).await;

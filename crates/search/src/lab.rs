@@ -24,7 +24,9 @@ pub struct LabState<'a> {
     pub through: u32,
     /// In order of retirement.
     pub retired: &'a [u32],
-    /// Every search must leave out the first so many of those. The node still has the rest, for
+    /// The last so many of those are only a gateway's word, which the node must not pass on.
+    pub hinted: usize,
+    /// Every search must leave out the first so many of them. The node still has the rest, for
     /// gateways that have not heard of them yet.
     pub retired_at_least: usize,
     /// A recorded deposit is lost, and waits for the operator to restore it.
@@ -191,7 +193,9 @@ impl LeafLink {
             Some(deposits) if deposits > pin.deposits && !request.params.as_of => {
                 Err(Reason::Ahead(deposits))
             }
-            Some(_) => match state.retired.get(pin.retired as usize) {
+            Some(_) => match state.retired[..state.retired.len() - state.hinted]
+                .get(pin.retired as usize)
+            {
                 Some(&number) => Err(Reason::AlsoRetired(number)),
                 None => Ok(()),
             },

@@ -29,6 +29,7 @@ pub struct Searchable {
     pub snapshot: Arc<Snapshot>,
     pub through: u32,
     pub retired: Arc<[u32]>,
+    pub hinted: usize,
     pub retired_at_least: usize,
     /// A recorded deposit is lost, and waits for the operator to restore it.
     pub damaged: bool,
@@ -38,9 +39,9 @@ pub struct Searchable {
 
 impl Searchable {
     fn new(snapshot: Arc<Snapshot>, status: Status) -> Searchable {
-        let Status { through, retired, retired_at_least, health, .. } = status;
+        let Status { through, retired, hinted, retired_at_least, health, .. } = status;
         let (damaged, is_catching_up) = (health == Health::Damaged, health != Health::Sound);
-        Searchable { snapshot, through, retired, retired_at_least, damaged, is_catching_up }
+        Searchable { snapshot, through, retired, hinted, retired_at_least, damaged, is_catching_up }
     }
 }
 

@@ -212,7 +212,7 @@ impl LabMachine {
         let Services { inventory, peers, .. } = &self.services;
         let Status { through, is_ready, .. } = self.status();
         (is_ready && through >= inventory.ledger().count() && peers.leases.suffice(now))
-            .then_some(through)
+            .then_some(inventory.ledger().count())
     }
 
     /// Whether `pin` lacks nothing that was acknowledged 8 s ago.

@@ -289,6 +289,11 @@ impl Reconciler {
         ledger: &Ledger,
         turn: &mut Turn,
     ) {
+        if ledger.has_left() {
+            // A peer has just said so. Gateways would cover a lab that was confirmed now.
+            self.stage = Stage::Idle;
+            return self.request();
+        }
         let lost = restoration::build(ledger, &page, files);
         let retires_more = lost.withdrawn.iter().any(|&number| !ledger.is_retired(number))
             || !ledger.retired().starts_with(&page.retired);

@@ -12,9 +12,11 @@ pub struct Status {
     /// The index holds every deposit from 1 to this that is not retired. It falls when damage is
     /// found.
     pub through: u32,
-    /// In order of retirement. It may end in some that only a gateway has told of.
+    /// In order of retirement.
     pub retired: Arc<[u32]>,
-    /// Every search must leave out the first so many of those. The rest are still in the index.
+    /// The last so many of those are only a gateway's word, which the node must not pass on.
+    pub hinted: usize,
+    /// Every search must leave out the first so many of them. The rest are still in the index.
     pub retired_at_least: usize,
     pub health: Health,
     /// The node has tried its peers for changes of the policy that it missed, and the lab has not

@@ -36,7 +36,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
     let (mut published, mut offered) = (None, None);
     let (mut most_published, mut next_outline) = (None, Instant::now());
     loop {
-        let Searchable { snapshot, through, retired, is_catching_up, .. } =
+        let Searchable { snapshot, through, retired, hinted, is_catching_up, .. } =
             searchable.borrow_and_update().clone();
         // It falls when the lab starts over, after which the numbers may mean other deposits.
         published = published.map(|published: u32| published.min(through));
@@ -44,7 +44,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
         // An outline may wait only if the leaf knows that it lacks those deposits.
         let may_wait = published >= most_published;
         if has_news(published) && (next_outline <= Instant::now() || !may_wait) {
-            let (after, retired) = (published.unwrap_or(0), retired.len() as u32);
+            let (after, retired) = (published.unwrap_or(0), (retired.len() - hinted) as u32);
             let with_summary =
                 lab.publishes_summary && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
             let frame = tokio::task::spawn_blocking(move || {
@@ -110,6 +110,7 @@ fn handle_frame(
     let state = LabState {
         through: searchable.through,
         retired: &searchable.retired,
+        hinted: searchable.hinted,
         retired_at_least: searchable.retired_at_least,
         damaged: searchable.damaged,
         leased_count: &|| {

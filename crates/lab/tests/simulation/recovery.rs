@@ -44,6 +44,7 @@ impl World {
     fn await_all(&mut self, test: fn(&mut World, usize) -> Result<(), &'static str>) {
         for second in 1.. {
             self.run_for(ms(1000));
+            (0..self.labs.len()).for_each(|lab| self.send_lost_files_again(lab));
             let outcomes = Vec::from_iter((0..self.labs.len()).map(|lab| test(self, lab)));
             let Some(fault) = outcomes.into_iter().find_map(Result::err) else { return };
             trace!(self, "recovery: {fault}");
@@ -56,7 +57,6 @@ impl World {
     }
 
     fn is_settled(&mut self, lab: usize) -> Result<(), &'static str> {
-        self.send_lost_files_again(lab);
         let Promises { receipts, withdrawals, left_at, is_blocked, has_forgotten, .. } =
             &self.promises[lab];
         let policy = &self.running(lab).next().unwrap().access.policy;
@@ -75,7 +75,11 @@ impl World {
             Fact::Withdrawn(digest) => Some(digest),
             _ => None,
         }));
-        withdrawn.extend(withdrawals.iter().filter(|_| !has_forgotten).map(|(digest, _)| digest));
+        // A lab that has left reads the directory no more, so only its own disks can tell it.
+        let is_member = self.directory.page(lab).is_ok();
+        withdrawn.extend(
+            withdrawals.iter().filter(|_| is_member && !has_forgotten).map(|(digest, _)| digest),
+        );
         let mut held = disks.iter().flat_map(|disk| disk.files.keys().chain(disk.index.values()));
         require(
             !held.any(|digest| withdrawn.contains(digest)),

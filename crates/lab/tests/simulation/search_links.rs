@@ -169,7 +169,7 @@ impl World {
             messages.push(Up::Outline {
                 after,
                 through,
-                retired: status.retired.len() as u32,
+                retired: (status.retired.len() - status.hinted) as u32,
                 outline,
             });
         }
@@ -190,6 +190,7 @@ impl World {
         let state = LabState {
             through: status.through,
             retired: &status.retired,
+            hinted: status.hinted,
             retired_at_least: status.retired_at_least,
             damaged: status.health == Health::Damaged,
             leased_count: &|| machine.leased_through(now),

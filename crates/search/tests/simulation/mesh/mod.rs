@@ -293,6 +293,7 @@ impl Mesh {
         let state = LabState {
             through: held.deposits,
             retired: &self.labs[lab].retired[..held.retired as usize],
+            hinted: 0,
             retired_at_least: held.retired as usize,
             damaged: false,
             leased_count: &|| (held.deposits == recorded).then_some(recorded),
