@@ -37,7 +37,7 @@ Step 3's wait is there for this. Three rules were weighed, on paper:
 | a second node knew each number before its receipt, and it has heard from R - 2 peers | One more round trip within the lab for each deposit |
 
 The third was built. The numbers then have a write quorum of two, and any R - 1 nodes meet it. The
-argument is at the top of `crates/lab/src/replication/lease.rs`. It rests on memory and the directory,
+argument is at the top of `crates/lab/src/machine/lease.rs`. It rests on memory and the directory,
 never on a disk: a node that restarted counts only once it has read the directory again. A peer's word
 lasts 4 s from before the question was sent, by the monotonic clock *and* the wall clock, for the first
 stands still in a suspended machine and the second can be set back.
