@@ -54,9 +54,33 @@ replaced tokens, have left no trace to record.
 A lab's node now drops its links to its leaves, and dials no more. It tells its other nodes, and confirms only once a
 second knows, as for a withdrawal. Leaves that hear of the departure also shut the lab out.
 
+## Retirements
+
+We left `admin retire` out at first, because the lab's ledger gives it back. An independent audit retired a deposit while
+its lab was down, which is the usual case for a lost disk, and restored the directory. The deposit was in complete answers
+again, though both gateways had seen it retired. It is now sealed like the others, under its digest.
+
+A gateway cannot apply such a record by itself, since it knows deposits by number. So in a new era it gives its retirements
+back before it takes in a page. If the directory has forgotten the deposit, it retires it when it is recorded again.
+Withdrawals are not sealed: any lab could then make every gateway keep a million records.
+
+## What thousands cost
+
+No search reads the records, and a connection looks up two ordered sets. We timed a state of 2,000 labs and 3,000 researchers with
+1,000 revoked certificates and 9,000 revoked tokens, once each, on a busy machine and without a network.
+
+| | Linear search | With an index |
+|---|---|---|
+| Making all 10,000 | 373 ms | 80 ms |
+| Checking all that a gateway gives back, none of them lost | 175 ms | 24 ms |
+| Taking all of them back | 276 ms | 185 ms |
+
+A check-in with no news is 17 bytes. A gateway's copy is 0.7 MB. A lab hears only of certificates and labs, so its copy is 50 KB.
+It gets that once when it starts, and once in each era, which is 100 MB over 2,000 labs and about 1 ms of a replica's time for each.
+What did cost was that every revoked token woke every lab, to tell it nothing. Now only gateways wake for what concerns them alone.
+
 ## What is left
 
 - A revocation is confirmed once a majority of the directory has it, and nodes save it at their next check-in. That is at once
   for a node whose replica is well. A restore in between leaves no record, and the command must be repeated.
-- The records are never dropped, and the directory searches them linearly for each new one. We have not measured it with many thousands.
-- A deposit that the administrator retired is not among them. The lab's ledger gives that back.
+- The records are never dropped.

@@ -3,6 +3,8 @@
 //! The directory seals each record that it hands out. So any node can give one back after a
 //! restore, and none can make one up. `docs/design/removals.md` has the rule.
 
+use std::collections::BTreeMap;
+
 use net::Role;
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
@@ -24,6 +26,8 @@ pub enum Revocation {
     Excluded(Exclusion, Cursor),
     /// Ends the exclusions of these names, and so none that was made after it. It grants nothing.
     Lifted(Exclusion, Vec<Cursor>),
+    /// The administrator gave up the lab's deposit of this digest, perhaps while the lab was down.
+    Retirement(LabId, [u8; 32]),
 }
 
 /// A removal that the administrator can undo.
@@ -53,20 +57,20 @@ impl Revocation {
 }
 
 /// The names of the exclusions of `subject` among `all` that have not been lifted.
-pub(crate) fn in_force<'a>(
-    all: impl Iterator<Item = &'a Revocation>,
-    subject: &Exclusion,
-) -> Vec<Cursor> {
-    let (mut made, mut lifted) = (Vec::new(), Vec::new());
-    for revocation in all {
+pub(crate) fn in_force<T>(all: &BTreeMap<Revocation, T>, subject: &Exclusion) -> Vec<Cursor> {
+    let made = |name| Revocation::Excluded(subject.clone(), name);
+    let lifted = |names| Revocation::Lifted(subject.clone(), names);
+    let about = (all.range(made(Cursor::default())..=made(Cursor::LAST)))
+        .chain(all.range(lifted(vec![])..=lifted(vec![Cursor::LAST])));
+    let mut names = Vec::new();
+    for (revocation, _) in about {
         match revocation {
-            Revocation::Excluded(of, name) if of == subject => made.push(*name),
-            Revocation::Lifted(of, names) if of == subject => lifted.extend_from_slice(names),
-            _ => {}
+            Revocation::Excluded(_, name) => names.push(*name),
+            Revocation::Lifted(_, ended) => names.retain(|name| !ended.contains(name)),
+            _ => unreachable!("the ranges hold only exclusions and liftings"),
         }
     }
-    made.retain(|name| !lifted.contains(name));
-    made
+    names
 }
 
 /// A revocation as the directory hands it out.

@@ -176,3 +176,21 @@ async fn leaving_is_not_confirmed_while_the_labs_other_node_may_not_know() {
     lab.mesh.resume(NODES[1]);
     assert_eq!(lab.curator(LAB).delete("membership").await, 200);
 }
+
+/// The lab is down while its deposit is retired, so only the gateways have a record of that.
+#[tokio::test]
+async fn a_gateway_gives_a_retirement_back() {
+    let mut lab = Lab::of_nodes(1).await;
+    add_ada(&lab).await;
+    lab.curator(LAB).deposit(1).await;
+    lab.await_covered(&[1]).await;
+    let backup = lab.back_up_directory();
+    lab.mesh.kill(LAB);
+    admin(&lab, "retire lab-0000 1 --yes").await;
+    admin(&lab, "remove-from-group last ada").await;
+    await_saved(&lab, GATEWAY, "last").await;
+
+    lab.restore_directory(backup);
+    lab.mesh.restart(LAB).unwrap();
+    await_roster(&lab, |roster| roster.labs[0].is_confirmed && roster.labs[0].retired == 1).await;
+}

@@ -22,10 +22,16 @@ pub struct CheckIns {
     /// By certificate, so only the authority can make it grow.
     latest: Mutex<BTreeMap<u64, (Identity, NodeStatus, Instant)>>,
     /// The era and the last revocation, or nothing while this replica is out of touch.
-    news: watch::Sender<Option<Cursor>>,
+    news_for_gateways: watch::Sender<Option<Cursor>>,
+    /// Likewise, without what concerns gateways alone, so that a revoked token wakes no lab.
+    news_for_others: watch::Sender<Option<Cursor>>,
 }
 
 impl CheckIns {
+    fn news_for(&self, role: Role) -> &watch::Sender<Option<Cursor>> {
+        if role == Role::Gateway { &self.news_for_gateways } else { &self.news_for_others }
+    }
+
     fn note(&self, node: &Identity, mut report: NodeStatus) {
         report.problem = report.problem.map(|text| {
             text.chars().filter(|each| !each.is_control()).take(MAX_PROBLEM_CHARS).collect()
@@ -56,7 +62,7 @@ impl Core {
         self.check_ins.note(node, report);
         self.require_ready()?;
         self.ensure_seal_key().await?;
-        let mut news = self.check_ins.news.subscribe();
+        let mut news = self.check_ins.news_for(node.role).subscribe();
         let _ = timeout(
             wait.min(LONGEST_WAIT),
             news.wait_for(|last| {
@@ -74,18 +80,26 @@ impl Core {
 
     /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.
     pub async fn spread_revocations(&self, endpoint: &Endpoint) {
-        let mut revision = 0;
+        let mut shut_out_at = 0;
         loop {
-            let (revoked, era) = {
+            let is_ready = self.require_ready().is_ok();
+            let (revoked, latest) = {
                 let state = &self.machine.read().state;
-                let seen = std::mem::replace(&mut revision, state.last_revocation());
-                ((seen != revision).then(|| state.shut_out()), state.cursor().era)
+                // Labs wake with the aggregators, since a lab's own departure is news to its nodes.
+                let latest = [Role::Aggregator, Role::Gateway].map(|role| {
+                    (role, Cursor { revision: state.last_revocation(role), ..state.cursor() })
+                });
+                let seen = std::mem::replace(&mut shut_out_at, latest[0].1.revision);
+                ((seen != shut_out_at).then(|| state.shut_out()), latest)
             };
             if let Some(revoked) = revoked {
                 endpoint.set_revoked(revoked);
             }
-            let now = self.require_ready().is_ok().then_some(Cursor { era, revision });
-            self.check_ins.news.send_if_modified(|news| std::mem::replace(news, now) != now);
+            for (role, last) in latest {
+                let now = is_ready.then_some(last);
+                let news = self.check_ins.news_for(role);
+                news.send_if_modified(|news| std::mem::replace(news, now) != now);
+            }
             sleep(LOOK_EVERY).await;
         }
     }

@@ -56,7 +56,7 @@ impl From<State> for super::State {
             lab_ids,
             researchers,
             changes,
-            revocations,
+            revocations: revocations.into(),
             ..Default::default()
         }
     }

@@ -6,6 +6,7 @@ pub mod format1;
 mod groups;
 mod lab;
 mod lab_change;
+mod revocation_list;
 #[cfg(test)]
 mod revocation_tests;
 mod revocations;
@@ -23,6 +24,7 @@ use self::command::require;
 pub use self::command::{Command, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
 use self::lab::Lab;
 pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE};
+use self::revocation_list::RevocationList;
 use crate::era::Eras;
 use crate::revocation::SealKey;
 use crate::{
@@ -41,7 +43,7 @@ pub struct State {
     researchers: BTreeMap<String, Researcher>,
     /// What each revision changed, less the revisions that a later one has absorbed.
     changes: BTreeMap<u64, Subject>,
-    revocations: BTreeMap<u64, Revocation>,
+    revocations: RevocationList,
     eras: Eras,
     loss_reported_by: Option<String>,
     /// Counts the changes after which names must be taken out of the replicas' files.
@@ -74,7 +76,9 @@ impl State {
                 all.into_iter().for_each(|one| self.add_researcher(one))
             }
             Command::RetireDeposit { lab, number } => {
-                self.retire_deposit(self.id_of(&lab)?, number)?
+                let id = self.id_of(&lab)?;
+                self.retire_deposit(id, number)?;
+                self.note_retirement(id, number);
             }
             Command::ForLab { lab, era, change } => return self.apply_for_lab(lab, era, change),
             Command::BeginEra(era) => self.begin_era(era),
@@ -189,7 +193,14 @@ impl State {
             number <= MAX_DEPOSITS_PER_LAB,
             format_args!("a lab may record at most {MAX_DEPOSITS_PER_LAB} deposits"),
         )?;
-        self.change_lab(id, |lab| lab.record(deposit));
+        let is_retired = self.holds(&Revocation::Retirement(id, deposit.digest));
+        self.change_lab(id, |lab| {
+            let new_bins = lab.record(deposit);
+            if is_retired {
+                lab.retire(number);
+            }
+            new_bins
+        });
         Ok(number)
     }
 

@@ -65,6 +65,21 @@ fn a_lab_that_was_forgotten_comes_back_as_it_was_removed() {
 }
 
 #[test]
+fn a_retirement_hits_its_own_deposit_whatever_number_that_has() {
+    let record = |digest| {
+        let (name, bins) = Default::default();
+        let deposit = NewDeposit { digest: [digest; 32], name, spectra: 1, bins };
+        Command::ForLab { lab: LabId(0), era: None, change: LabChange::Record(deposit) }
+    };
+    let retire = |number| Command::RetireDeposit { lab: "lab-0".into(), number };
+    let mut restored = after(&backup(), [record(1)]);
+    let lost = after(&restored, [record(2), retire(1), retire(2)]);
+    give_back(&mut restored, heard(&lost));
+    let renumbered = after(&restored, [record(3), record(2)]);
+    assert_eq!(renumbered.changes_since(0, usize::MAX).labs[0].retired, [1, 3]);
+}
+
+#[test]
 fn an_exclusion_yields_only_to_a_later_lifting() {
     let exclude = || [set_suspended(0, true), set_member(false)];
     let lift = || [set_suspended(0, false), set_member(true)];

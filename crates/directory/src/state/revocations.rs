@@ -2,11 +2,11 @@
 
 use std::ops::RangeBounds;
 
-use net::Revoked;
+use net::{Revoked, Role};
 use spectra::{Bins, LabId};
 
 use super::State;
-use crate::revocation::{SealKey, in_force};
+use crate::revocation::SealKey;
 use crate::{Exclusion, Revocation, SealedRevocation};
 
 impl State {
@@ -14,15 +14,16 @@ impl State {
         self.seal_key.is_some()
     }
 
-    /// The revision of the latest revocation.
-    pub fn last_revocation(&self) -> u64 {
-        self.revocations.last_key_value().map_or(0, |(revision, _)| *revision)
+    /// The revision of the latest revocation of which nodes of this role are told.
+    pub fn last_revocation(&self, role: Role) -> u64 {
+        let last = self.revocations.made_in(..).rfind(|(_, one)| one.concerns(role));
+        last.map_or(0, |(revision, _)| revision)
     }
 
     /// Whom a replica turns away. A lab that has left may still call, to be told so.
     pub fn shut_out(&self) -> Revoked {
         let mut revoked = Revoked::default();
-        for revocation in self.revocations.values() {
+        for (_, revocation) in self.revocations.made_in(..) {
             match revocation {
                 Revocation::Certificate(serial) => revoked.serials.extend([serial]),
                 Revocation::Lab(id) => revoked.labs.extend([id]),
@@ -45,7 +46,7 @@ impl State {
         is_wanted: impl Fn(&Revocation) -> bool,
     ) -> Vec<SealedRevocation> {
         let Some(key) = self.seal_key else { return Vec::new() };
-        let made = self.revocations.range(revisions).map(|(_, revocation)| revocation);
+        let made = self.revocations.made_in(revisions).map(|(_, revocation)| revocation);
         made.filter(|one| is_wanted(one)).map(|one| key.seal(one)).collect()
     }
 
@@ -59,6 +60,9 @@ impl State {
             self.note(Revocation::Token(researcher.token_hash));
         }
         for (id, lab) in self.labs.clone() {
+            for number in lab.retired.iter().filter(|number| !lab.withdrawn.contains(number)) {
+                self.note_retirement(id, *number);
+            }
             if lab.has_left {
                 self.note(Revocation::Departure(id));
             } else if lab.suspended {
@@ -68,7 +72,7 @@ impl State {
     }
 
     pub(super) fn holds(&self, revocation: &Revocation) -> bool {
-        self.revocations.values().any(|known| known == revocation)
+        self.revocations.contains(revocation)
     }
 
     /// Says whether it was new.
@@ -79,9 +83,14 @@ impl State {
         let is_new = is_counted && !self.holds(&revocation);
         if is_new {
             self.revision += 1;
-            self.revocations.insert(self.revision, revocation);
+            self.revocations.push(self.revision, revocation);
         }
         is_new
+    }
+
+    pub(super) fn note_retirement(&mut self, id: LabId, number: u32) {
+        let digest = self.labs[&id].deposits[number as usize - 1].digest;
+        self.note(Revocation::Retirement(id, digest));
     }
 
     /// An exclusion that is repeated gets a new name, which no lifting from before can hold.
@@ -89,7 +98,7 @@ impl State {
         if is_excluded {
             self.note(Revocation::Excluded(subject, self.cursor()));
         } else {
-            let names = in_force(self.revocations.values(), &subject);
+            let names = self.revocations.in_force(&subject);
             self.revoke(Revocation::Lifted(subject, names));
         }
     }
@@ -110,6 +119,12 @@ impl State {
             }
             Revocation::Excluded(subject, _) | Revocation::Lifted(subject, _) => {
                 self.enforce(subject);
+            }
+            // A deposit that the directory has forgotten is retired when it is recorded again.
+            Revocation::Retirement(id, digest) => {
+                if let Some(number) = self.labs.get(&id).and_then(|lab| lab.number_of(&digest)) {
+                    self.retire_deposit(id, number).expect("the deposit is recorded");
+                }
             }
         }
     }
@@ -151,6 +166,6 @@ impl State {
     }
 
     fn excludes(&self, subject: &Exclusion) -> bool {
-        !in_force(self.revocations.values(), subject).is_empty()
+        !self.revocations.in_force(subject).is_empty()
     }
 }

@@ -153,7 +153,7 @@ impl Cluster {
         .await
     }
 
-    fn endpoint(&self, identity: &Identity) -> Endpoint {
+    pub fn endpoint(&self, identity: &Identity) -> Endpoint {
         let keys = self.folder.path().join(format!("keys-{}", identity.serial));
         Endpoint::new(&self.authority.issue(identity, &[]).unwrap().save(&keys).unwrap()).unwrap()
     }

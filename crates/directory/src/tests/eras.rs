@@ -46,6 +46,22 @@ async fn a_cursor_outlives_a_restart_and_not_a_backup_whose_revision_has_caught_
 }
 
 #[tokio::test]
+async fn the_first_page_after_a_restore_has_the_retirements_that_its_reader_holds() {
+    let mut cluster = Cluster::start(1, 1000).await;
+    let (identity, folder) = (Identity::node(Role::Gateway, "g"), tempfile::tempdir().unwrap());
+    let held = HeldRevocations::open(folder.path(), &cluster.endpoint(&identity)).unwrap();
+    let (admin, gateway) = (cluster.admin(), cluster.client(&identity));
+    let first_page = || held.changes_since(&gateway, Cursor::default());
+    record(&cluster.lab(0), 1).await;
+    let backup = cluster.copy_disk(0);
+    persist(|| admin.retire_deposit("lab-0", 1)).await;
+    held.merge(&persist(first_page).await.revocations);
+
+    restart(&mut cluster, Some(&backup)).await;
+    assert_eq!(persist(first_page).await.labs[0].retired, [1]);
+}
+
+#[tokio::test]
 async fn a_lab_is_in_doubt_after_a_restart_and_takes_no_number_before_it_has_looked() {
     let mut cluster = Cluster::start(1, 1000).await;
     let (lab, gateway) = (cluster.lab(0), cluster.client(&Identity::node(Role::Gateway, "g")));

@@ -97,3 +97,26 @@ async fn the_last_follower_of_a_leader_without_a_majority_does_not_look_well() {
     }
     cluster.healed().await;
 }
+
+#[tokio::test]
+async fn a_revoked_token_wakes_no_lab() {
+    let cluster = Cluster::start(3, 1000).await;
+    let (lab, admin) = (cluster.lab(0), cluster.admin());
+    let gateway = cluster.client(&Identity::node(Role::Gateway, "gateway"));
+    let ada = NewResearcher { name: "ada".into(), token_hash: [1; 32] };
+    persist(|| admin.add_researchers(vec![ada.clone()])).await;
+    let cursor = persist(|| gateway.changes_since(Cursor::default())).await.cursor;
+    let news = async |node: &DirectoryClient| {
+        persist(|| node.check_in(NodeStatus::default(), cursor, Duration::from_secs(60))).await
+    };
+    // A replica that has only just started keeps nobody waiting.
+    while tokio::time::timeout(Duration::from_secs(1), news(&lab)).await.is_ok() {}
+    let revoking = async {
+        persist(|| admin.revoke_researcher("ada")).await;
+        assert_eq!(news(&gateway).await.revocations.len(), 1);
+        persist(|| admin.revoke_certificate(7)).await;
+    };
+    let (first_news, ()) = tokio::join!(news(&lab), revoking);
+    let revoked = first_news.revocations.into_iter().map(|sealed| sealed.revocation);
+    assert_eq!(revoked.collect::<Vec<_>>(), [Revocation::Certificate(7)]);
+}

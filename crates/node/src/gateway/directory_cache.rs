@@ -129,7 +129,7 @@ pub(super) async fn follow(
     let (mut cursor, mut starts_over, mut has_warned) = (Cursor::default(), false, false);
     loop {
         let asked_at = DualClockInstant::now();
-        let delta = match directory.changes_since(cursor).await {
+        let delta = match held.changes_since(&directory, cursor).await {
             Ok(delta) => delta,
             Err(DirectoryError::Rewound) => {
                 tracing::error!("{}", directory::WENT_BACK);

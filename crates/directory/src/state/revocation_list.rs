@@ -1,0 +1,49 @@
+//! The revocations in the order in which they were made, with an index by what they say.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+use serde::{Deserialize, Serialize};
+
+use crate::revocation::in_force;
+use crate::{Cursor, Exclusion, Revocation};
+
+/// A snapshot holds only the order, and the index is made again from that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "BTreeMap<u64, Revocation>")]
+pub(super) struct RevocationList {
+    by_revision: BTreeMap<u64, Revocation>,
+    #[serde(skip)]
+    revisions: BTreeMap<Revocation, u64>,
+}
+
+impl From<BTreeMap<u64, Revocation>> for RevocationList {
+    fn from(by_revision: BTreeMap<u64, Revocation>) -> RevocationList {
+        let revisions = by_revision.iter().map(|(at, one)| (one.clone(), *at)).collect();
+        RevocationList { by_revision, revisions }
+    }
+}
+
+impl RevocationList {
+    pub fn push(&mut self, revision: u64, revocation: Revocation) {
+        self.revisions.insert(revocation.clone(), revision);
+        self.by_revision.insert(revision, revocation);
+    }
+
+    pub fn contains(&self, revocation: &Revocation) -> bool {
+        self.revisions.contains_key(revocation)
+    }
+
+    /// Oldest first, each with its revision.
+    pub fn made_in(
+        &self,
+        revisions: impl RangeBounds<u64>,
+    ) -> impl DoubleEndedIterator<Item = (u64, &Revocation)> {
+        self.by_revision.range(revisions).map(|(revision, one)| (*revision, one))
+    }
+
+    /// The names of the exclusions of `subject` that have not been lifted.
+    pub fn in_force(&self, subject: &Exclusion) -> Vec<Cursor> {
+        in_force(&self.revisions, subject)
+    }
+}
