@@ -6,8 +6,10 @@
 //! admin/               the administrator's certificate
 //! issued/SERIAL.toml   each certificate handed out, for renewing and revoking it
 //! invitations/SERIAL.toml
+//! researchers/NAME.toml  empty; each name that was given a token
 //! ```
 
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -178,8 +180,8 @@ impl AdminFolder {
         Ok(if record.exists() { read_toml::<Issued>(&record)?.hosts } else { Vec::new() })
     }
 
-    pub(crate) fn record(&self, kind: &str, serial: u64) -> PathBuf {
-        self.path.join(kind).join(format!("{serial}.toml"))
+    pub(crate) fn record(&self, kind: &str, key: impl Display) -> PathBuf {
+        self.path.join(kind).join(format!("{key}.toml"))
     }
 
     fn authority_dir(&self) -> PathBuf {

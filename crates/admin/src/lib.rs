@@ -6,6 +6,7 @@ mod invitation;
 mod join;
 mod overview;
 mod registrar;
+mod researchers;
 
 pub use folder::{AdminFolder, Settings};
 pub use invitation::{Invitation, InvitationTerms};

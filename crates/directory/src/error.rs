@@ -24,6 +24,8 @@ pub enum DirectoryError {
     NewEra,
     #[error("the lab has left the mesh")]
     Left,
+    #[error("no researcher is named {0}")]
+    UnknownResearcher(String),
 }
 
 impl DirectoryError {

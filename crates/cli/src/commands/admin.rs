@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use admin::{AdminFolder, InvitationTerms, Settings, Token};
+use admin::{AdminFolder, InvitationTerms, Settings};
 use anyhow::{Context, ensure};
-use directory::NewResearcher;
 use net::{Identity, Role};
 
 use crate::confirmation::Confirmation;
@@ -187,9 +186,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Task::Invite(invite) => invite.write(&folder()?)?,
         Task::AddResearcher { name, group: groups } => {
             groups.iter().try_for_each(|group| directory::check_name(group))?;
-            let token = Token::generate();
-            let researcher = NewResearcher { name: name.clone(), token_hash: token.hash };
-            directory()?.add_researchers(vec![researcher]).await?;
+            let token = folder()?.add_researcher(&name).await?;
             eprintln!("The token of {name}, which is shown only now:");
             println!("{}", token.secret);
             for group in groups {
@@ -201,12 +198,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             println!("Added {} to group {group}.", researchers.join(", "));
         }
         Task::RemoveFromGroup(Members { group, researchers }) => {
-            directory()?.set_group(&group, &researchers, false).await?;
+            folder()?.remove_from_group(&group, &researchers).await?;
             println!("Removed {} from group {group}.", researchers.join(", "));
         }
         Task::Groups { json } => print_groups(&directory()?.roster().await?.groups, json),
         Task::RevokeResearcher { name } => {
-            directory()?.revoke_researcher(&name).await?;
+            folder()?.revoke_researcher(&name).await?;
             println!("Revoked the token of {name}.");
         }
         Task::SuspendLab { name } => {

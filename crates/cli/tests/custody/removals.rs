@@ -138,6 +138,18 @@ async fn a_lab_that_everyone_has_forgotten_can_be_revoked() {
     await_roster(&lab, |roster| roster.labs[0].revoked).await;
 }
 
+#[tokio::test]
+async fn removing_a_researcher_whom_the_directory_has_forgotten_works() {
+    let mut lab = Lab::of_nodes(1).await;
+    admin(&lab, "add-researcher ada --group core").await;
+    let backup = lab.back_up_directory();
+    admin(&lab, "add-researcher bo --group core").await;
+    lab.restore_directory(backup);
+    admin(&lab, "revoke-researcher bo").await;
+    admin(&lab, "remove-from-group core bo ada").await;
+    await_roster(&lab, |roster| roster.groups.is_empty()).await;
+}
+
 /// Only the node that the curator tells can reach the directory.
 #[tokio::test]
 async fn no_node_of_a_lab_that_has_left_answers_a_gateway_that_does_not_know() {

@@ -18,7 +18,7 @@ impl State {
         is_member: bool,
     ) -> Result<(), DirectoryError> {
         for name in names {
-            let unknown = || DirectoryError::Invalid(format!("no researcher is named {name}"));
+            let unknown = || DirectoryError::UnknownResearcher(name.clone());
             let groups = &self.researchers.get(name).ok_or_else(unknown)?.groups;
             require(
                 !is_member || groups.contains(group) || groups.len() < MAX_GROUPS_PER_RESEARCHER,

@@ -272,7 +272,7 @@ impl State {
     }
 
     fn revoke_researcher(&mut self, name: String) -> Result<(), DirectoryError> {
-        let unknown = || DirectoryError::Invalid(format!("no researcher is named {name}"));
+        let unknown = || DirectoryError::UnknownResearcher(name.clone());
         let token_hash = self.researchers.get(&name).ok_or_else(unknown)?.token_hash;
         self.note(Revocation::Token(token_hash));
         self.set_researcher(name, token_hash, true);
