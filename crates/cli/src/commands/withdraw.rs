@@ -1,9 +1,10 @@
 //! `spectramesh withdraw`: taking deposits back.
 
 use std::process::ExitCode;
+use std::str::FromStr;
 
-use anyhow::Context;
-use api::DepositRecord;
+use anyhow::{Context, ensure};
+use api::{DepositList, DepositRecord};
 use client::report::printable;
 
 use crate::confirmation::Confirmation;
@@ -13,9 +14,11 @@ use crate::depositor::LabChoice;
 /// names. This cannot be undone, and the same bytes cannot be deposited again.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The deposits' numbers, as `spectramesh lab deposits` lists them.
-    #[arg(value_name = "NUMBER", required = true)]
-    deposits: Vec<u32>,
+    /// The deposits' numbers or digests, as `spectramesh lab deposits` lists them.
+    ///
+    /// To repeat a withdrawal after a restore, give the digest: the number may be another's by then.
+    #[arg(value_name = "DEPOSIT", required = true)]
+    deposits: Vec<Deposit>,
     #[command(flatten)]
     confirmation: Confirmation,
     /// Print one JSON object.
@@ -25,36 +28,104 @@ pub struct Arguments {
     lab: LabChoice,
 }
 
+/// As many digits of a digest as `lab deposits` shows. No number has so many.
+const SHORT_DIGEST: usize = 12;
+
+#[derive(Clone)]
+enum Deposit {
+    Number(u32),
+    /// Or the start of one.
+    Digest(String),
+}
+
+impl FromStr for Deposit {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Deposit, String> {
+        if (SHORT_DIGEST..=64).contains(&text.len()) && text.bytes().all(|b| b.is_ascii_hexdigit())
+        {
+            return Ok(Deposit::Digest(text.to_ascii_lowercase()));
+        }
+        text.parse().map(Deposit::Number).map_err(|_| {
+            format!("give a deposit's number, or at least {SHORT_DIGEST} digits of its digest")
+        })
+    }
+}
+
+impl Deposit {
+    /// A deposit that is named by digest may be absent, because a restore has made the lab forget it.
+    fn find_in<'a>(&self, list: &'a DepositList) -> anyhow::Result<Option<&'a DepositRecord>> {
+        let (lab, mut records) = (printable(&list.lab), list.deposits.iter());
+        match self {
+            Deposit::Number(number) => (records.find(|record| record.deposit == *number).map(Some))
+                .with_context(|| {
+                    format!("{lab} has no deposit {number}; see `spectramesh lab deposits`")
+                }),
+            Deposit::Digest(start) => {
+                let mut found = records.filter(|record| record.digest.starts_with(start));
+                let first = found.next();
+                ensure!(
+                    found.next().is_none(),
+                    "several digests start with {start}; give more digits"
+                );
+                if first.is_none() {
+                    eprintln!("warning: {lab} has no deposit with the digest {start} to withdraw.");
+                }
+                Ok(first)
+            }
+        }
+    }
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (runtime, lab) = arguments.lab.connect()?;
-    // A node that is looking for deposits gives no list, and can withdraw all the same.
-    if arguments.confirmation.is_needed() {
-        let list = runtime.block_on(lab.deposits());
-        let list = list.context(
-            "cannot show what would be withdrawn; pass --yes to withdraw it without this check",
-        )?;
-        for number in &arguments.deposits {
-            let record = list.deposits.iter().find(|record| record.deposit == *number);
-            let DepositRecord { name, spectra, withdrawn, .. } = record.with_context(|| {
-                format!("{} has no deposit {number}; see `spectramesh lab deposits`", list.lab)
-            })?;
-            let name = if *withdrawn { "withdrawn already" } else { name };
-            eprintln!("Deposit {number}: {}, {spectra} spectra", printable(name));
+    let only_numbers = arguments.deposits.iter().map(|deposit| match deposit {
+        Deposit::Number(number) => Some(*number),
+        Deposit::Digest(_) => None,
+    });
+    let (mut lab_name, numbers) = match only_numbers.collect::<Option<Vec<_>>>() {
+        // A node that is looking for deposits gives no list, and can withdraw all the same.
+        Some(numbers) if !arguments.confirmation.is_needed() => (String::new(), numbers),
+        _ => {
+            let list = runtime.block_on(lab.deposits()).context(
+                "cannot show what would be withdrawn; give numbers and --yes to withdraw without \
+                 this check",
+            )?;
+            let numbers = confirm(&arguments, &list)?;
+            (list.lab, numbers)
         }
-        let question = format!("Withdraw from {} and erase, for good?", printable(&list.lab));
-        arguments.confirmation.ask(&question)?;
-    }
-    let mut lab_name = String::new();
-    for &number in &arguments.deposits {
+    };
+    for &number in &numbers {
         let withdrawal = runtime.block_on(lab.withdraw(number));
         lab_name = withdrawal
             .with_context(|| format!("deposit {number} is not confirmed as withdrawn"))?
             .lab;
         println!("Withdrew deposit {number} of {}.", printable(&lab_name));
     }
-    println!("Hits stop within 10 s. Your own copies and backups of the lab are yours to delete.");
+    if !numbers.is_empty() {
+        println!(
+            "Hits stop within 10 s. Your own copies and backups of the lab are yours to delete."
+        );
+    }
     if arguments.json {
-        println!("{}", serde_json::json!({ "lab": lab_name, "withdrawn": arguments.deposits }));
+        println!("{}", serde_json::json!({ "lab": lab_name, "withdrawn": numbers }));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Shows what would be withdrawn, asks, and returns the numbers.
+fn confirm(arguments: &Arguments, list: &DepositList) -> anyhow::Result<Vec<u32>> {
+    let mut numbers = Vec::new();
+    for deposit in &arguments.deposits {
+        let Some(record) = deposit.find_in(list)? else { continue };
+        let DepositRecord { deposit, name, spectra, digest, withdrawn, .. } = record;
+        let name = printable(if *withdrawn { "withdrawn already" } else { name });
+        eprintln!("Deposit {deposit}: {name}, {spectra} spectra, digest {digest:.SHORT_DIGEST$}");
+        numbers.push(*deposit);
+    }
+    if !numbers.is_empty() {
+        let question = format!("Withdraw from {} and erase, for good?", printable(&list.lab));
+        arguments.confirmation.ask(&question)?;
+    }
+    Ok(numbers)
 }

@@ -245,3 +245,23 @@ async fn a_large_lab_that_restarts_answers_before_it_has_rewritten_its_index() {
     assert!(answers < erased);
     await_erased(&lab.data(LAB), 1).await;
 }
+
+#[tokio::test]
+async fn a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number() {
+    let mut lab = Lab::of_nodes(1).await;
+    let (curator, backup) = (lab.curator(LAB), lab.back_up_directory());
+    curator.deposit(1).await;
+    let digest = curator.list().await.deposits.remove(0).digest;
+    let withdraw = ["withdraw", &digest[..12], "--yes"];
+    assert!(succeeds(&lab, &withdraw));
+
+    lab.mesh.kill(LAB);
+    lab.restore_directory(backup);
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.deposit(2).await, 1);
+    assert!(succeeds(&lab, &withdraw));
+    assert_eq!(curator.deposit(1).await, 2);
+    assert!(succeeds(&lab, &withdraw));
+    let list = curator.list().await.deposits;
+    assert_eq!(Vec::from_iter(list.iter().map(|one| one.withdrawn)), [false, true]);
+}
