@@ -43,7 +43,10 @@ mod xml;
 
 pub use acquisition::Acquisition;
 pub use format::Format;
-pub use identifications::{AnnotatedRun, Confidence, Identifications, PinId, Summary, run_stem};
+pub use identifications::{
+    AnnotatedRun, CONFIDENT_MARGIN, Confidence, Identifications, PinId, Summary,
+    WRONG_TARGETS_PER_DECOY, run_stem,
+};
 pub use inspection::{Inspection, inspect};
 pub use peptide::{
     Composition, FixedModification, FixedModificationError, Peptide, PeptideError,

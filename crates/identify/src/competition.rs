@@ -4,14 +4,12 @@ use api::{
     Assessment, Distinct, Hit, IdentifyAnswer, PeptideMatch, Problem, QuerySpectrum, SearchAnswer,
     SearchRequest, Verdict, Winner,
 };
+use formats::CONFIDENT_MARGIN;
 use spectra::SearchOptions;
 
 use crate::evidence::best_match;
 use crate::prepared::{PreparedBatch, PreparedPair, PreparedSpectrum};
 use crate::{precursor, residue_order};
-
-/// Below this margin near-isomers abound, which decoys do not model. The value is empirical.
-pub const CONFIDENT_MARGIN: f64 = 0.3;
 
 /// Fills in the isotope errors, and refuses options that would hide a match's rivals.
 pub fn search_options(request: &mut SearchRequest) -> Result<SearchOptions, Problem> {

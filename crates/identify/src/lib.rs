@@ -19,8 +19,9 @@ mod q_value;
 mod residue_order;
 mod warnings;
 
-pub use competition::{CONFIDENT_MARGIN, assess, assess_batch, assess_prepared, search_options};
+pub use competition::{assess, assess_batch, assess_prepared, search_options};
 pub use decoy::{decoy_of, with_decoys};
+pub use formats::CONFIDENT_MARGIN;
 pub use ions::neutral_mass;
 pub use prepared::PreparedBatch;
 pub use proteins::{Occurrence, Protein, ProteinGroup, Proteins};

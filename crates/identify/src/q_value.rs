@@ -3,13 +3,10 @@
 use std::collections::HashMap;
 
 use api::{QValues, Winner};
+use formats::WRONG_TARGETS_PER_DECOY;
 
 use crate::competition::is_confident;
 use crate::peptide_key;
-
-/// A decoy is farther from any library peptide than a wrong near-isomer is, so each decoy that wins
-/// stands for about two wrong targets. The value is empirical.
-const WRONG_TARGETS_PER_DECOY: f64 = 2.0;
 
 /// With fewer matches than this, no q-value is within `fdr`, even if no decoy wins.
 pub fn fewest_targets(fdr: f64) -> usize {

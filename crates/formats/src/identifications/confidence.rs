@@ -38,9 +38,12 @@ enum Scale {
     Margin,
 }
 
-/// These are the `identify` crate's, so that its PIN gives the matches that it calls identified.
-const WRONG_TARGETS_PER_DECOY_BY_MARGIN: f64 = 2.0;
-const CONFIDENT_MARGIN: f64 = 0.3;
+/// The least margin of a match that `spectramesh identify` calls confident, and that is read from
+/// its PIN. Below it near-isomers abound, which decoys do not model. The value is empirical.
+pub const CONFIDENT_MARGIN: f64 = 0.3;
+/// A decoy of `spectramesh identify` is farther from any library peptide than a wrong near-isomer
+/// is, so each one that wins by margin stands for about two wrong targets. The value is empirical.
+pub const WRONG_TARGETS_PER_DECOY: f64 = 2.0;
 
 /// By folded name, in order of preference. Only scores whose direction is certain are here.
 const SCORES: [(&[&str], Scale); 8] = [
@@ -132,7 +135,7 @@ pub(super) fn estimate(matches: &mut [Match]) -> Confidence {
         // Without the added decoy, the rate of a short list would be too low.
         let wrong = match SCORES[kind.0].1 {
             Scale::Probability => expected_wrong,
-            Scale::Margin => WRONG_TARGETS_PER_DECOY_BY_MARGIN * decoys + 1.0,
+            Scale::Margin => WRONG_TARGETS_PER_DECOY * decoys + 1.0,
             Scale::LowIsGood | Scale::HighIsGood => decoys + 1.0,
         };
         rates.push((tie, if targets > 0.0 { wrong / targets } else { 1.0 }));

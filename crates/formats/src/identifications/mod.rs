@@ -14,7 +14,7 @@ mod tsv;
 use std::collections::HashMap;
 use std::io::{Read, Seek};
 
-pub use self::confidence::Confidence;
+pub use self::confidence::{CONFIDENT_MARGIN, Confidence, WRONG_TARGETS_PER_DECOY};
 use self::locate::{Location, locate};
 pub use self::pin_id::PinId;
 pub(crate) use self::reference::scan_in;
