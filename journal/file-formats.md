@@ -137,6 +137,20 @@ seeds of the new formats, but libFuzzer has not been run on them.
 **Not proven.** No blib that Skyline wrote has been read: ours were made with SQLite from the published schema. The other engines'
 files were read by eye, and their tests are written by hand.
 
+## A match on another run's spectrum
+
+A row took the first spectrum that had its scan number. In a merged MGF every run has a scan 17, so a peptide was deposited on
+another run's spectrum without a word, although the right title came later in the file. Two runs of one name in a pepXML were mixed too.
+
+No spectrum can be chosen before all are seen. So since 4b9210f a run is read twice, and the first pass keeps each row's best fit: the
+title first, then the run named in the title, the scan number, and the place in the file. A row with two equal fits gets no spectrum.
+The price is the second pass, and a reader that can seek. Runs are told apart by their folders as well as their names.
+
+**Our own PIN.** `ScanNr` was a row counter, and with two files every `SpecId` appeared twice. `SpecId` now names the run, the place, the
+scan and the title, because Percolator's results keep no other column. `FileName` is written only for several files, so that the usual
+file has no column that an older Percolator does not know. A PIN has no q-values, so the reader works them out from the margin as
+`identify` does, with the same two constants. The tests rescore the PIN of one file and of two with mokapot 0.10. Percolator has not been run.
+
 ## Copies and runs that outlived a withdrawal
 
 **`watch` brought a withdrawn run back.** A lab refuses the digest of a withdrawn deposit, but a better table or another

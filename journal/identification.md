@@ -59,6 +59,16 @@ It did not, and the q-value became more accurate. Of the wrong identifications, 
 - mokapot 0.10 does not run with pandas 3, so the tests give it an environment of its own. In one run it accepted 233 spectra of the real set, where we
   accept 212. It counts one wrong target for each decoy, so expect the error of the table's first row from it.
 
+## A peptide of another mass
+
+With `--precursor-da 100`, an oxidised peptide was called confident as its unmodified form, at an error of 4,223 ppm. The two share half of
+their ions, and no decoy models that. Since 98b5c72 such a match has the verdict `mass_mismatch`. It counts neither as a target nor as a
+decoy, and is left out of the PIN, where its good features would get it accepted.
+
+The width of the search says nothing about the instrument's error, so the limit comes from the fragment tolerance. It is that tolerance or
+100 ppm, whichever is more, and 4 Da of neutral mass for an ion trap, which may report any place in the isotope envelope. We chose these
+by argument. A deamidation is caught up to 9 kDa, but not in an ion trap.
+
 ## Resuming
 
 Searching again spends a researcher's budget at guarded labs, so finished batches go to one file of JSON lines in the output folder. It is

@@ -75,15 +75,31 @@ def test_mztab_and_the_report_hold_the_same_counts(study, browser):
     page.close()
 
 
-def test_mokapot_rescores_the_pin_file(study, tmp_path):
+def assert_mokapot_finds_the_held_peptides(pin, folder):
     if "MOKAPOT" not in os.environ:
         pytest.skip("MOKAPOT NOT RUN: set MOKAPOT to its command")
-    _, folder, _ = study
     lenient = ["--train_fdr", "0.05", "--test_fdr", "0.05", "--max_iter", "2"]
-    subprocess.run([os.environ["MOKAPOT"], folder / "psms.pin", "--dest_dir", tmp_path, *lenient], check=True)
-    rescored = pandas.read_csv(tmp_path / "mokapot.psms.txt", sep="\t")
+    subprocess.run([os.environ["MOKAPOT"], pin, "--dest_dir", folder, *lenient], check=True)
+    rescored = pandas.read_csv(folder / "mokapot.psms.txt", sep="\t")
     accepted = rescored[rescored["mokapot q-value"] <= 0.01]
     assert (accepted.Peptide == "-." + accepted.SpecId.str.split(":target:").str[1] + ".-").sum() > max(0.9 * HELD, 0.95 * len(accepted))
+    return rescored
+
+
+def test_mokapot_rescores_the_pin_file(study, tmp_path):
+    _, folder, _ = study
+    assert_mokapot_finds_the_held_peptides(folder / "psms.pin", tmp_path)
+
+
+def test_mokapot_rescores_the_pin_of_two_files_with_the_same_scan_numbers(study, tmp_path):
+    mesh, folder, _ = study
+    entries = ["BEGIN IONS" + rest for rest in (folder / "run.mgf").read_text().split("BEGIN IONS")[1:]]
+    files = [tmp_path / "even run.mgf", tmp_path / "odd run.mgf"]
+    for first, file in enumerate(files):
+        file.write_text("".join(entries[first::2]))
+    mesh.json("identify", *files, "-o", tmp_path, "--deadline-ms", PATIENT)
+    rescored = assert_mokapot_finds_the_held_peptides(tmp_path / "psms.pin", tmp_path)
+    assert rescored.SpecId.is_unique and rescored.ScanNr.duplicated().any()
 
 
 def test_the_page_draws_only_confident_matches_and_downloads_the_same_table(study, browser):

@@ -90,7 +90,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
             proteins => Vec::from_iter(proteins.into_iter().map(word)).join("\t"),
         }),
     ];
-    // Percolator before 3.6 takes this column for a feature.
+    // A tool that does not know this column takes it for a feature.
     let wanted = columns.iter().filter(|(name, _)| *name != "FileName" || names.len() > 1);
     table(out, ["", ""], &Vec::from_iter(wanted.copied()), rows)
 }
