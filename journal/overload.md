@@ -105,3 +105,8 @@ and b690bf5 made it much smaller. To close it, a timer's signal could be aimed a
 the thread went on. We did not build that. It needs `unsafe` in the network's code, and it would still leave the time in the kernel, the
 middle of a long answer, and the way to the client. Only the client can keep a deadline whatever happens, and ours do.
 (They did not, and [now they do](late-answers.md).)
+
+A later audit met the middle of a long answer: with a load of 18 on 8 cores, 2 of 135 answers of megabytes ended 2 and 69 ms late, after
+writes of 80 and 152 ms. A margin for that would take a quarter of the second from every such search, and a busier machine would pass it
+again. So the gateway now looks at the clock before every write, and closes the connection once less than 5 ms are left. Such an answer is lost
+and not cleanly refused, since its status has gone out. Our clients dropped it before too, but a plain HTTP client on a slow link now needs a longer deadline.

@@ -1,4 +1,4 @@
-//! A response that must not be begun late.
+//! A response that must not be begun late, nor finished late.
 //!
 //! A handler can only look at the clock before it returns. On a starved machine its thread may then
 //! wait seconds for a core, so the last look is taken here, at the write itself.
@@ -19,6 +19,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 #[derive(Clone, Copy, Debug)]
 pub struct Expiry {
     pub at: Instant,
+    /// A response that has been begun cannot be refused. From then on it is cut short instead.
+    pub cut_at: Instant,
     pub refusal: &'static Response<String>,
 }
 
@@ -38,6 +40,8 @@ pub(crate) struct DeadlineStream<Stream> {
     stream: Stream,
     next: Arc<Mutex<Option<Expiry>>>,
     is_between_responses: bool,
+    /// That of the response which is being written.
+    cut_at: Option<Instant>,
     /// What is left to write of it.
     refusal: Option<Bytes>,
 }
@@ -46,7 +50,8 @@ impl<Stream> DeadlineStream<Stream> {
     /// Also returns where to put the expiry of the response that is about to be written.
     pub fn new(stream: Stream) -> (Self, Arc<Mutex<Option<Expiry>>>) {
         let next = Arc::<Mutex<_>>::default();
-        (Self { stream, next: next.clone(), is_between_responses: true, refusal: None }, next)
+        let (cut_at, refusal) = (None, None);
+        (Self { stream, next: next.clone(), is_between_responses: true, cut_at, refusal }, next)
     }
 }
 
@@ -64,7 +69,10 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for DeadlineStream<Stream> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { stream, next, is_between_responses, refusal } = self.get_mut();
+        let Self { stream, next, is_between_responses, cut_at, refusal } = self.get_mut();
+        if cut_at.is_some_and(|moment| moment <= Instant::now()) {
+            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+        }
         if let Some(expiry) = next.lock().take_if(|expiry| expiry.at <= Instant::now()) {
             // It must not land inside an earlier response that a client has left unread.
             *refusal =
@@ -72,7 +80,8 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for DeadlineStream<Stream> {
         }
         let Some(refusal) = refusal else {
             let written = ready!(Pin::new(stream).poll_write_vectored(context, slices));
-            (*next.lock(), *is_between_responses) = (None, false);
+            *cut_at = next.lock().take().map(|expiry| expiry.cut_at).or(*cut_at);
+            *is_between_responses = false;
             return Poll::Ready(written);
         };
         while !refusal.is_empty() {
@@ -90,7 +99,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for DeadlineStream<Stream> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.is_between_responses = true;
+        (self.is_between_responses, self.cut_at) = (true, None);
         Pin::new(&mut self.stream).poll_flush(context)
     }
 

@@ -236,18 +236,23 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
+    const LONG: usize = 1 << 20;
+
+    /// A client's end of a connection, which holds far less than a long response.
+    async fn connect() -> tokio::io::DuplexStream {
         let refusal = hyper::Response::builder().status(503).body("{}".to_owned()).unwrap();
         let refusal = &*Box::leak(Box::new(refusal));
-        let lasting = |time| {
-            let expiry = Expiry { at: std::time::Instant::now() + time, refusal };
-            get(async move || (Extension(expiry), "the answer"))
+        let now = std::time::Instant::now();
+        let later = now + Duration::from_secs(600);
+        let respond = |at, cut_at, body: String| {
+            get(async move || (Extension(Expiry { at, cut_at, refusal }), body))
         };
         let router = Router::new()
-            .route("/fresh", lasting(Duration::from_secs(600)))
-            .route("/stale", lasting(Duration::ZERO));
-        let (mut client, server) = tokio::io::duplex(4096);
+            .route("/fresh", respond(later, now, "the answer".into()))
+            .route("/stale", respond(now, now, "the answer".into()))
+            .route("/long", respond(later, later, "x".repeat(LONG)))
+            .route("/long-and-late", respond(later, now, "x".repeat(LONG)));
+        let (client, server) = tokio::io::duplex(4096);
         let (from, arrival) = (([127, 0, 0, 1], 1).into(), Arrival(std::time::Instant::now()));
         let arrival = Arc::new(Mutex::new(arrival));
         let slot = Arc::new(ConnectionLimit::new(1).admit().await);
@@ -255,7 +260,24 @@ mod tests {
         let served =
             Served { from, arrival, guards: Arc::default(), slot, identify, router, stopping };
         tokio::spawn(serve_connection(server, served));
+        client
+    }
 
+    #[tokio::test]
+    async fn a_long_response_is_cut_short_rather_than_finished_late() {
+        for (path, is_whole) in [("long", true), ("long-and-late", false)] {
+            let (mut client, mut reply) = (connect().await, Vec::new());
+            let request = format!("GET /{path} HTTP/1.1\r\nconnection: close\r\n\r\n");
+            client.write_all(request.as_bytes()).await.unwrap();
+            client.read_to_end(&mut reply).await.unwrap();
+            assert!(reply.starts_with(b"HTTP/1.1 200"));
+            assert_eq!(reply.len() > LONG, is_whole, "{path}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
+        let mut client = connect().await;
         let mut reply = Vec::new();
         client.write_all(b"GET /fresh HTTP/1.1\r\n\r\n").await.unwrap();
         client.read_buf(&mut reply).await.unwrap();

@@ -65,12 +65,13 @@ impl Caller {
         gateway.quotas.parse(researcher, bytes.len(), || parse(researcher, &bytes)).await
     }
 
-    /// A response that is written before the deadline, or replaced by a refusal.
+    /// A response that is written before the deadline, or else replaced by a refusal or cut short.
     pub fn reply_by(self, deadline: Deadline, json: Vec<u8>) -> Result<Response, Problem> {
         let last_start = deadline.last_start(json.len());
         refuse_after(last_start)?;
         let mut response = self.reply(json)?;
-        response.extensions_mut().insert(Expiry { at: last_start, refusal: &TOO_LATE_RESPONSE });
+        let (cut_at, refusal) = (deadline.last_write(), &*TOO_LATE_RESPONSE);
+        response.extensions_mut().insert(Expiry { at: last_start, cut_at, refusal });
         Ok(response)
     }
 

@@ -31,6 +31,11 @@ impl Deadline {
         self.arrival + self.length.saturating_sub(writing)
     }
 
+    /// No part of an answer is written after this.
+    pub fn last_write(self) -> Instant {
+        self.arrival + self.length.saturating_sub(WRITING / 2)
+    }
+
     /// For making an ordinary answer, and for its way to the researcher.
     fn margin(self) -> Duration {
         let usual = self.length * 7 / 100;
