@@ -10,9 +10,13 @@ class Refusal extends Error {
   }
 }
 
+/** A gateway breaks a long answer off rather than finish it late. */
+class CutShort extends Error {}
+
 async function call(path, token, timeoutMs, request) {
+  let response;
   try {
-    const response = await fetch(path, {
+    response = await fetch(path, {
       ...request,
       headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
       signal: AbortSignal.timeout(timeoutMs),
@@ -24,6 +28,7 @@ async function call(path, token, timeoutMs, request) {
     throw refusal;
   } catch (error) {
     if (error instanceof Refusal) throw error;
+    if (response?.ok && error instanceof TypeError) throw new CutShort("The answer was cut short. Raise the deadline in the settings.");
     throw new Error(`The gateway gave no answer (${error.message}). Try again, or use another.`);
   }
 }
@@ -45,6 +50,10 @@ export async function search(token, spectra, options) {
       lateAnswers++;
       if (attempt === ATTEMPTS) throw new Error("The answers came after the deadline. Raise it in the settings.");
     } catch (error) {
+      if (error instanceof CutShort && attempt < ATTEMPTS) {
+        lateAnswers++;
+        continue;
+      }
       if (!error.retryAfter || attempt === ATTEMPTS) throw error;
       await new Promise((wake) => setTimeout(wake, error.retryAfter * 1000 * (1 + Math.random())));
     }

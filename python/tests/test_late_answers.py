@@ -1,10 +1,11 @@
-"""A gateway that is stopped at its write answers late. None of our clients hands such an answer on.
+"""None of our clients hands on an answer that is late or cut short, and each asks again with less time.
 
-`audit.late_answers` counts how often that happens by chance. Here it is staged: a proxy stops the gateway
-as soon as an answer's head has come, and lets it go on just after the deadline. The answer is too
-large for the sockets' buffers, so the gateway is in the middle of writing it.
+`audit.late_answers` counts how often that happens by chance. Here a proxy stages it, until just after the deadline.
+It either holds a whole answer back, or stops the gateway as soon as an answer's head has come. The answer is
+too large for the sockets' buffers, so the gateway is then in the middle of writing it, and must not finish.
 """
 
+import contextlib
 import http.client
 import http.server
 import json
@@ -34,14 +35,21 @@ class Proxy(http.server.BaseHTTPRequestHandler):
         gateway.request(self.command, self.path, body, dict(self.headers))
         response = gateway.getresponse()
         is_late = self.command == "POST" and response.status == 200 and not server.late_answers
-        if is_late:
+        due = began + (DEADLINE_MS + LATE_BY_MS) / 1000
+        if is_late and server.stops_gateway:
             os.kill(server.pid, signal.SIGSTOP)
-            time.sleep(max(0, began + (DEADLINE_MS + LATE_BY_MS) / 1000 - time.monotonic()))
+            time.sleep(max(0, due - time.monotonic()))
             os.kill(server.pid, signal.SIGCONT)
-        answer = response.read()
+        answer = b""
+        with contextlib.suppress(ConnectionResetError):
+            while part := response.read1():
+                answer += part
         if is_late:
             answer = answer.replace(b'"lab":"lab-', STAIN)
-            server.late_answers.append(answer)
+            server.late_answers.append((answer, len(answer) < int(response.getheader("Content-Length"))))
+            time.sleep(max(0, due - time.monotonic()))
+        elif self.command == "POST" and server.late_answers:
+            server.later_deadlines.append(json.loads(body).get("deadline_ms"))
         self.send_response_only(response.status)
         for header in response.getheaders():
             self.send_header(*header)
@@ -51,16 +59,18 @@ class Proxy(http.server.BaseHTTPRequestHandler):
     do_GET = do_POST = relay
 
 
-@pytest.fixture
-def proxy(mesh):
+@pytest.fixture(params=["answer held back", "gateway stopped"])
+def proxy(mesh, request):
     """Its address. Fails its test unless exactly one answer with hits was made late."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
         (server.pid,) = [node["pid"] for node in mesh.manifest["nodes"] if node.get("status_url") == mesh.url]
         server.gateway, server.late_answers = urlsplit(mesh.url).netloc, []
+        server.stops_gateway, server.later_deadlines = request.param == "gateway stopped", []
         threading.Thread(target=server.serve_forever).start()
         yield f"http://127.0.0.1:{server.server_port}"
         server.shutdown()
-    assert [STAIN in answer for answer in server.late_answers] == [True]
+    assert [(STAIN in answer, is_cut) for answer, is_cut in server.late_answers] == [(True, server.stops_gateway)]
+    assert server.later_deadlines[0] < DEADLINE_MS
 
 
 @pytest.fixture

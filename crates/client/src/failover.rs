@@ -35,7 +35,7 @@ pub(crate) struct Attempt {
     pub url: String,
     /// How often this request has already run out of time.
     pub timeouts: u32,
-    /// How many of its answers have come late.
+    /// How many of its answers have come late, or were cut short.
     pub late_answers: u32,
 }
 
@@ -46,6 +46,8 @@ pub(crate) enum AttemptError {
     TimedOut,
     /// An answer came, but after the deadline.
     Late,
+    /// An answer was begun and not finished, which is what a gateway does in place of a late one.
+    CutShort,
     /// No other node and no later time would do better.
     Final(Error),
 }
@@ -97,6 +99,10 @@ impl Failover {
                         "{url} answered after the deadline; a slow line needs a higher --deadline-ms"
                     )
                 }
+                AttemptError::CutShort => {
+                    late_answers += 1;
+                    format!("{url} cut its answer short; a slow line needs a higher --deadline-ms")
+                }
                 AttemptError::Refused(problem) => {
                     let asked = Duration::from_secs(problem.retry_after.unwrap_or(0).into());
                     retry_after = retry_after.max(asked);
@@ -142,7 +148,11 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
         |reason: String| AttemptError::Final(Error::Unintelligible { url: url.to_owned(), reason });
     let mut response = request.send().await.map_err(|error| lost(url, &error))?;
     let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(|error| lost(url, &error))? {
+    let broken = |error: reqwest::Error| match error.is_timeout() {
+        true => AttemptError::TimedOut,
+        false => AttemptError::CutShort,
+    };
+    while let Some(chunk) = response.chunk().await.map_err(broken)? {
         if body.len() + chunk.len() > MAX_ANSWER_BYTES {
             return Err(unintelligible("its answer is too long".to_owned()));
         }

@@ -57,15 +57,16 @@ class Gateways:
                 if isinstance(error, TimeoutError):
                     travel_time *= 2
             else:
-                if status == 200 and (timeout_ms or taken <= deadline):
+                if status == 200 and reply and (timeout_ms or taken <= deadline):
                     self._preferred, self._last_success = gateway, time.monotonic()
                     return json.loads(reply)
                 reason = _detail(reply)
                 if status == 200:
-                    reason = "it answered after the deadline; a slow line needs a higher deadline_ms"
+                    reason = "it did not finish its answer by the deadline; a slow line needs a higher deadline_ms"
                     # The gateway does not count the way there and back, so it is given less time.
                     late_answers = min(late_answers + 1, 4)
-                    message = encode({**request, "deadline_ms": max(1, int(deadline * 125 * (8 - late_answers)))})
+                    if not timeout_ms:
+                        message = encode({**request, "deadline_ms": max(1, int(deadline * 125 * (8 - late_answers)))})
                 elif status not in (408, 429) and status < 500:
                     raise Rejected(status, reason)
 
@@ -81,7 +82,10 @@ class Gateways:
                 gateway = (gateway + 1) % len(self._urls)
 
     def _send(self, url: SplitResult, message: _Message, timeout: float) -> tuple[int, float, bytes, float]:
-        """The status, the pause that it asks for, the body, and the seconds from sending to its end."""
+        """The status, the pause that it asks for, the body, and the seconds from sending to its end.
+
+        The body is empty if it was cut short, which is what a gateway does in place of a late answer.
+        """
         method, endpoint, body = message
         connection = (
             http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._tls)
@@ -93,7 +97,11 @@ class Gateways:
             sent = time.monotonic()
             connection.request(method, f"{url.path.rstrip('/')}/v1/{endpoint}", body, self._headers)
             response = connection.getresponse()
-            retry_after, reply = response.getheader("Retry-After", ""), response.read()
+            retry_after = response.getheader("Retry-After", "")
+            try:
+                reply = response.read()
+            except (http.client.IncompleteRead, ConnectionError, ssl.SSLEOFError):
+                reply = b""
             return response.status, int(retry_after) if retry_after.isdigit() else 0, reply, time.monotonic() - sent
         finally:
             connection.close()
