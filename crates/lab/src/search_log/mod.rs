@@ -160,7 +160,7 @@ impl SearchLog {
 
     fn add_to_file(&self, day: u64, more: Rows) -> io::Result<()> {
         let path = self.folder.join(format!("day-{day:06}"));
-        let mut rows = read_rows(&path);
+        let mut rows = read_rows(&path)?;
         more.0.into_iter().for_each(|(researcher, row)| rows.add(&researcher, row));
         let bytes = postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?;
         fs::create_dir_all(&self.folder)?;
@@ -173,7 +173,7 @@ impl SearchLog {
     pub fn read(&self, days: u32) -> Vec<SearchLogRow> {
         self.save();
         let files = self.latest_first().into_iter().take(days as usize);
-        let mut searchers: Vec<_> = (files.flat_map(|path| read_rows(&path).0))
+        let mut searchers: Vec<_> = (files.flat_map(|path| read_rows(&path).unwrap_or_default().0))
             .map(|(researcher, row)| row.describe(researcher.into()))
             .collect();
         searchers.sort_by(|a, b| (b.last, &a.researcher).cmp(&(a.last, &b.researcher)));
@@ -189,8 +189,14 @@ impl SearchLog {
     }
 }
 
-fn read_rows(path: &Path) -> Rows {
-    let Ok(bytes) = fs::read(path) else { return Rows::default() };
+/// An error may pass, so a day that gives one must not be replaced.
+fn read_rows(path: &Path) -> io::Result<Rows> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Rows::default()),
+        read => {
+            read.inspect_err(|error| tracing::warn!(?path, %error, "cannot read the search log"))?
+        }
+    };
     let rows = match bytes.split_first() {
         Some((&VERSION, body)) => postcard::from_bytes(body).ok(),
         Some((1, body)) => postcard::from_bytes::<Vec<(CompactString, RowOfFormat1)>>(body)
@@ -198,10 +204,10 @@ fn read_rows(path: &Path) -> Rows {
             .map(|rows| Rows(rows.into_iter().map(|(name, row)| (name, row.into())).collect())),
         _ => None,
     };
-    rows.unwrap_or_else(|| {
+    Ok(rows.unwrap_or_else(|| {
         tracing::warn!(?path, "a day of the search log is corrupt or of a later format");
         Rows::default()
-    })
+    }))
 }
 
 fn now() -> u64 {
@@ -255,6 +261,18 @@ mod tests {
         std::os::unix::fs::symlink("/dev/null", folder.path().join("draft")).unwrap();
         note(&log, 160, "ada", 5);
         assert_eq!(log.read(1).iter().map(|row| row.spectra).sum::<u64>(), 200);
+    }
+
+    #[test]
+    fn a_day_that_cannot_be_read_for_now_is_not_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let (log, day) =
+            (SearchLog::in_folder(folder.path().into()), folder.path().join("day-000000"));
+        // A link to itself gives an error even to root, and a rename can replace it.
+        std::os::unix::fs::symlink(&day, &day).unwrap();
+        note(&log, 160, "ada", 5);
+        log.save();
+        assert!(day.is_symlink());
     }
 
     #[test]
