@@ -289,9 +289,10 @@ and built, someone who wrote none of that code listed its promises from the docu
 
 11. **A retirement was lost with a restore** (seen at b4a154b). The administrator retired a deposit while its lab was down, and both gateways obeyed.
     After a restore the deposit was in `complete` answers again. The guide said that `retire` need not be repeated, but only the lab gave retirements
-    back. The case is `retirement_while_the_lab_is_down`.
+    back. The case is `retirement_while_the_lab_is_down`. It passes since a4c00ff, with which [gateways give them back too](revocations.md#retirements).
 12. **A repeated withdrawal can take another deposit** (seen at b6aa59b, by hand). A curator names a deposit by its number, against the first part of the rule.
     After a lab and the directory had both gone back, repeating `withdraw 1 --yes` gave 404. Once a new deposit had got number 1, it withdrew that one.
+    Since 39e8b3b the command takes a digest, and the guide says to repeat it so. A number still means whichever deposit has it now.
 13. **Complete answers lacked acknowledged deposits** (seen at b6aa59b). A lab and the directory both went back by five deposits. The lab then took
     new ones while it was cut off from its leaves. Answers covered it at the new count, without their hits, until the count passed the old one.
     The author of `chaos` had suspected from the code that a leaf keeps the bins of the forgotten deposits. Two cases without that cut passed, and so
@@ -300,6 +301,8 @@ and built, someone who wrote none of that code listed its promises from the docu
     bytes came with 84 and 78 ms left, and the rest took 152 and 80 ms. Ten meshes shared 8 cores, which is more than this seed had borne before. The record
     cannot tell a starved gateway from a starved reader. The first is the gap of finding 7. Seed 11 then had one more, among 40: it began with 90 ms left and ended
     14 ms late, at the gateway that the scene does not starve. That was with the same ten meshes as in earlier audits. Neither run was repeated.
+    Since b92bc70 a gateway [cuts such an answer short](overload.md#the-gap-before-the-write). The kernel takes the last megabyte at once, so a reader that
+    is starved just then still gets it late. The test of our clients had relied on a gateway's finishing late, and was replaced in ab7e27b.
 
 The audit was wrong twice, and neither mistake hid a fault. It dated a withdrawal from its last try and not its first, so it called an answer wrong that obeyed a
 try which had got 503. And it expected the load's tokens to work at a directory that had begun again on empty disks. Those cases now issue new tokens, and excuse 401 only

@@ -110,3 +110,4 @@ A later audit met the middle of a long answer: with a load of 18 on 8 cores, 2 o
 writes of 80 and 152 ms. A margin for that would take a quarter of the second from every such search, and a busier machine would pass it
 again. So the gateway now looks at the clock before every write, and closes the connection once less than 5 ms are left. Such an answer is lost
 and not cleanly refused, since its status has gone out. Our clients dropped it before too, but a plain HTTP client on a slow link now needs a longer deadline.
+We have not measured how often a new connection over a real network, whose buffer starts small, loses an ordinary answer in this way.
