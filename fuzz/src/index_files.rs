@@ -29,7 +29,7 @@ pub fn entries(count: u32) -> impl Iterator<Item = Entry> {
     })
 }
 
-/// With rows, and with compact blocks.
+/// With rows, and with sheets.
 fn tunings() -> [Tuning; 2] {
     [u64::MAX, 0].map(|fragment_index_rows| Tuning {
         fragment_index_rows,

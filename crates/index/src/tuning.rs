@@ -9,8 +9,8 @@ const SEGMENTS_PER_LAYER: u64 = 128;
 pub struct Tuning {
     /// Each thread that takes in entries sorts this much at a time.
     pub run_bytes: usize,
-    /// A layer of this many spectra, or a segment as dense as one, is a compact fragment index.
-    /// Below that, sweeping rows is quicker.
+    /// A layer of this many spectra, or a segment as dense as one, is a fragment index, in sheets.
+    /// Below that, scanning rows is quicker.
     pub fragment_index_rows: u64,
     /// The spectra in a segment of a small layer. A large layer's have up to four times as many.
     pub segment_spectra: u64,

@@ -60,8 +60,8 @@ impl Writer {
         let Scratch { spectra, bytes } = scratch;
         spectra.sort();
         let as_dense_as = layer_spectra.max(lab_as_dense_as(spectra));
-        let is_compact = as_dense_as >= self.tuning.fragment_index_rows;
-        let segment = Segment::build(spectra, places, is_compact, bytes, &self.alarm)?;
+        let has_sheets = as_dense_as >= self.tuning.fragment_index_rows;
+        let segment = Segment::build(spectra, places, has_sheets, bytes, &self.alarm)?;
         self.folder.write(segment.file(layer), segment.bytes(), must_last(layer_spectra))?;
         Ok(segment)
     }

@@ -2,8 +2,8 @@
 
 use super::Block;
 use super::record::Label;
-use crate::compact::Damaged;
 use crate::prefetch;
+use crate::sheet::Damaged;
 
 /// Keys that are compared at once. A bucket seldom has more.
 const STRIDE: usize = 16;

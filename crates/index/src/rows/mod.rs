@@ -11,8 +11,8 @@ use key_table::KeyTable;
 pub(crate) use key_table::Keys;
 pub(crate) use record::Record;
 
-use crate::compact::Damaged;
 pub(crate) use crate::row::BLOCK_ROWS;
+use crate::sheet::Damaged;
 use crate::stored::Stored;
 
 /// Writes sorted spectra to the empty `body`, and lists its blocks.

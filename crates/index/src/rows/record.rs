@@ -4,8 +4,8 @@ use bytemuck::{Pod, Zeroable};
 use spectra::score::Match;
 use spectra::{HitRef, Peaks, precursor_key};
 
-use crate::compact::Damaged;
 use crate::row::Row;
+use crate::sheet::Damaged;
 use crate::stored::Stored;
 
 /// Which spectrum a row is.

@@ -13,7 +13,7 @@ use crate::stored::{ALL_PLACES, Place};
 use crate::{Error, Result};
 
 const MAGIC: [u8; 8] = *b"SMESHSEG";
-const VERSION: u32 = 9;
+const VERSION: u32 = 10;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]

@@ -3,7 +3,7 @@
 //! A peptide's mass cannot say: a modification may hide it, and release 0.1 took any precursor.
 
 use super::layout::Layout;
-use crate::compact::Damaged;
+use crate::sheet::Damaged;
 
 /// For each block, 16 bits of a hash of each of its peptides.
 pub(super) struct Fingerprints {

@@ -12,7 +12,7 @@ use spectramesh_index::{Index, IndexQuery, Scope, Tuning};
 use crate::exactness::{random_options, searchers};
 use crate::fixture::{BruteForce, Chemistry, install, pack, search};
 
-fn compact_index(dir: &Path) -> Index {
+fn index_of_sheets(dir: &Path) -> Index {
     Index::open_tuned(dir, Tuning { fragment_index_rows: 0, ..Tuning::default() }).unwrap()
 }
 
@@ -35,7 +35,7 @@ fn library(count: u32, peptides: u32, mut spectrum: impl FnMut() -> Spectrum) ->
 fn assert_exact(entries: Vec<Entry>, other_query: &Spectrum) {
     let queries = [&entries[entries.len() / 2].spectrum, other_query].map(Query::prepare);
     let dir = tempfile::tempdir().unwrap();
-    let (index, deposits) = (compact_index(dir.path()), [entries]);
+    let (index, deposits) = (index_of_sheets(dir.path()), [entries]);
     install(&index, 1, &deposits[0]);
     let (snapshot, brute_force) = (index.snapshot(), BruteForce::new(&deposits));
     for (distinct, fragment) in [(Distinct::Peptide, 0.02), (Distinct::Spectrum, 0.5)] {
@@ -53,7 +53,7 @@ fn assert_exact(entries: Vec<Entry>, other_query: &Spectrum) {
     }
 }
 
-/// They fill several block groups, and every one ties with every other.
+/// They fill several ranges, and every one ties with every other.
 #[test]
 fn copies_of_one_spectrum() {
     let random = &mut StdRng::seed_from_u64(1);
@@ -80,11 +80,11 @@ fn fifty_peaks_within_one_tolerance() {
 
 /// The file's checksum is made to fit, so this stands for damage to a running lab's memory.
 #[test]
-fn no_bytes_of_a_compact_segment_crash_a_search_or_forge_a_hit() {
+fn no_bytes_of_a_sheet_crash_a_search_or_forge_a_hit() {
     let mut chemistry = Chemistry::new(5);
     let entries = chemistry.deposit(400);
     let dir = tempfile::tempdir().unwrap();
-    install(&compact_index(dir.path()), 1, &entries);
+    install(&index_of_sheets(dir.path()), 1, &entries);
     let read = |file: std::io::Result<fs::DirEntry>| {
         let path = file.unwrap().path();
         (fs::read(&path).unwrap(), path)
@@ -109,7 +109,7 @@ fn no_bytes_of_a_compact_segment_crash_a_search_or_forge_a_hit() {
         let (options, query) = (random_options(random), pack(&chemistry.query()));
         let index_queries =
             [IndexQuery { query: PackedQuery::split(&query).unwrap().0, threshold: 0 }];
-        let snapshot = compact_index(dir.path()).snapshot();
+        let snapshot = index_of_sheets(dir.path()).snapshot();
         for searcher in &mut searchers {
             let check = |_, hit: HitRef<'_>| {
                 let Entry { peptide, usi, spectrum, .. } = &entries[hit.index as usize];

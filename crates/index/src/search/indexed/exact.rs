@@ -1,0 +1,207 @@
+//! One lane's exact score, from the peaks of it that the query's runs hold.
+//!
+//! The score takes pairs greedily, each peak at most once. But most pairs have no rival, and are
+//! simply added up. Only the others are sorted.
+
+use super::pairs::{Pairs, Tag, room_for, vector_at};
+use super::plan::Plan;
+use super::query_bins::{PADDED_PEAKS, QueryBins, parts_of};
+use super::shortlist::Shortlist;
+use super::vectors::{PLACES, VECTOR, Vectors};
+use crate::sheet::bins::{BIN_STEP, LAST_POSITION};
+use crate::sheet::column::Column;
+use crate::sheet::posting::{Length, Posting};
+use crate::sheet::{Head, Sheet, ones};
+
+/// Holds one group at a time.
+pub(super) struct GroupScorer {
+    /// The places of its pairs among the shortlist's.
+    columns: Places,
+    singles: Places,
+    /// A lane's peaks. Only damage, or a query that is out of order, can make them more than fit.
+    found: [Found; PADDED_PEAKS],
+    rivals: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Places {
+    /// It only grows.
+    all: Vec<u32>,
+    count: usize,
+}
+
+/// A library peak, and the run that holds it.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(8))]
+struct Found {
+    position: u32,
+    weight: u8,
+    run: u8,
+}
+
+/// The spectrum to score.
+#[derive(Clone, Copy)]
+pub(super) struct Lane<'a> {
+    pub sheet: Sheet<'a>,
+    pub head: &'a Head,
+    pub number: usize,
+    pub squared_norm: u32,
+}
+
+impl Default for GroupScorer {
+    fn default() -> GroupScorer {
+        let (columns, singles, rivals) = Default::default();
+        GroupScorer { columns, singles, found: [Found::default(); _], rivals }
+    }
+}
+
+impl GroupScorer {
+    #[inline(always)]
+    pub fn load(&mut self, vectors: impl Vectors, shortlist: &Shortlist, group: usize) {
+        self.columns.find(vectors, &shortlist.columns, group);
+        self.singles.find(vectors, &shortlist.singles, group);
+    }
+
+    /// The dot product and the number of matched peaks.
+    #[inline(always)]
+    pub fn score(
+        &mut self,
+        vectors: impl Vectors,
+        lane: Lane<'_>,
+        (query, plan, shortlist): (&QueryBins, &Plan, &Shortlist),
+    ) -> (u32, u8) {
+        let count = self.find_peaks(vectors, lane, (query, plan, shortlist));
+        let found = &mut self.found[..count.min(PADDED_PEAKS)];
+        // The query peaks that have a library peak, and those whose pairs may compete.
+        let (mut met, mut contested) = (0u64, query.overlapping);
+        for one in &*found {
+            let peak = 1 << one.query_peak(query);
+            (met, contested) = (met | peak, contested | met & peak);
+        }
+        let (mut dot, mut matched, mut left) = (0, 0, 0);
+        for place in 0..found.len() {
+            let (one, peak) = (found[place], found[place].query_peak(query));
+            let is_contested = contested >> peak & 1 == 1;
+            let is_pair = one.position.wrapping_sub(query.lowest[peak])
+                <= query.highest[peak] - query.lowest[peak];
+            let is_pair = u32::from(is_pair & !is_contested);
+            (dot, matched) = (dot + is_pair * one.product(query, peak), matched + is_pair);
+            (found[left], left) = (one, left + usize::from(is_contested));
+        }
+        if left > 0 {
+            let (more_dot, more_matched) = settle(vectors, &found[..left], query, &mut self.rivals);
+            (dot, matched) = (dot + more_dot, matched + more_matched);
+        }
+        (dot, matched as u8)
+    }
+
+    /// Fills `self.found`, and returns how many they are.
+    #[inline(always)]
+    fn find_peaks(
+        &mut self,
+        vectors: impl Vectors,
+        Lane { sheet, head, number: lane, squared_norm }: Lane<'_>,
+        (query, plan, shortlist): (&QueryBins, &Plan, &Shortlist),
+    ) -> usize {
+        let mut count = 0;
+        let mut add = |has_peak: bool, bin: u32, (offset, weight): (u32, u8), tag: &Tag| {
+            let position = bin.wrapping_mul(BIN_STEP).wrapping_add(offset);
+            self.found[count % PADDED_PEAKS] = Found { position, weight, run: tag.run() as u8 };
+            count += usize::from(has_peak);
+        };
+        for dense_bin in ones(head.dense_bins & plan.dense_bins) {
+            let peak = sheet.dense_peak(head, dense_bin, lane);
+            add(peak.1 > 0, sheet.entry().dense_bins[dense_bin], peak, plan.dense_tag(dense_bin));
+        }
+        let (postings, tags) = (shortlist.columns.postings(), shortlist.columns.tags());
+        let starts = shortlist.column_starts();
+        for place in self.columns.iter() {
+            let (column, tag) = (Column(sheet.read(starts[place] as usize)), Tag::of(&tags[place]));
+            let bin = Posting(postings[place]).bin_from(query.first_bins[tag.run()]);
+            add(column.lanes() >> lane & 1 == 1, bin, column.peak(lane), tag);
+        }
+        let (lines, length) = (sheet.lines(), Length::of(squared_norm));
+        for place in self.singles.iter() {
+            let (posting, tag) = shortlist.singles.get(place);
+            // The walk has read this line.
+            let line = &lines[tag.line()];
+            let slot = vectors.load(&line.0).equal(posting.0).trailing_zeros();
+            let peak = (line.offset_of_single(slot), length.weight(posting.value()));
+            add(posting.lane() == lane, posting.bin_from(query.first_bins[tag.run()]), peak, tag);
+        }
+        count
+    }
+}
+
+impl Places {
+    #[inline(always)]
+    fn find(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize) {
+        let (mut places, mut count) = (vectors.load(&PLACES), 0);
+        let [wanted, all_bits] =
+            [group as u32, u32::MAX].map(|group| Posting::new(0, 0, group, 0).0);
+        let all = room_for(&mut self.all, pairs.len() + 2 * VECTOR);
+        for postings in pairs.padded().0 {
+            let own = (vectors.load(postings) & all_bits).equal(wanted);
+            places.compress(own, vector_at(all, count));
+            (places, count) = (places + VECTOR as u32, count + own.count_ones());
+        }
+        // The last vector may have gone beyond the pairs.
+        self.count = count as usize;
+        while all[..self.count].last().is_some_and(|&place| place as usize >= pairs.len()) {
+            self.count -= 1;
+        }
+    }
+
+    #[inline(always)]
+    fn iter(&self) -> impl Iterator<Item = usize> {
+        self.all[..self.count].iter().map(|&place| place as usize)
+    }
+}
+
+impl Found {
+    #[inline(always)]
+    fn query_peak(self, query: &QueryBins) -> usize {
+        usize::from(query.peaks[usize::from(self.run)]) % PADDED_PEAKS
+    }
+
+    #[inline(always)]
+    fn product(self, query: &QueryBins, peak: usize) -> u32 {
+        u32::from(self.weight) * u32::from(query.weights[peak])
+    }
+}
+
+/// The dot product and the number of matched peaks, by the score's whole rule.
+#[inline(always)]
+fn settle(
+    vectors: impl Vectors,
+    found: &[Found],
+    query: &QueryBins,
+    rivals: &mut Vec<u64>,
+) -> (u32, u32) {
+    rivals.clear();
+    for (place, one) in found.iter().enumerate() {
+        let (position, mut peaks) = (one.position & LAST_POSITION, 0);
+        for (part, (lowest, highest)) in
+            parts_of(&query.lowest).iter().zip(parts_of(&query.highest)).enumerate()
+        {
+            let some =
+                vectors.load(lowest).at_most(position) & vectors.load(highest).at_least(position);
+            peaks |= u64::from(some) << (VECTOR * part);
+        }
+        for peak in ones(peaks & query.all_peaks()) {
+            // These order as the score takes pairs.
+            let order = u64::from(!one.product(query, peak)) << 8 | peak as u64;
+            rivals.push(order << 32 | u64::from(position) << 8 | place as u64);
+        }
+    }
+    rivals.sort_unstable();
+    let (mut query_taken, mut library_taken, mut dot) = (0u64, 0u64, 0);
+    for &rival in &*rivals {
+        let (peak, place) = (1 << (rival >> 32) as u8, 1 << rival as u8);
+        let is_free = query_taken & peak | library_taken & place == 0;
+        let taken = u64::from(is_free).wrapping_neg();
+        (query_taken, library_taken) = (query_taken | peak & taken, library_taken | place & taken);
+        dot += ((!rival & taken) >> 40) as u32;
+    }
+    (dot, query_taken.count_ones())
+}
