@@ -10,3 +10,4 @@ pub mod route_costs;
 pub mod scheduler;
 pub mod search_job;
 pub mod uplink;
+pub mod worker_pool;

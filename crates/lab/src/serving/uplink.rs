@@ -3,18 +3,20 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::FutureExt;
 use net::{Connection, DualClockInstant, FrameReceiver, FrameSender};
 use search::{Down, HEARTBEAT, LabState, LeafLink, Route, SendLimit, Up, wire};
 use tokio::time::{sleep_until, timeout};
 
 use super::cancellation::Cancellations;
 use super::lab::Lab;
-use super::search_job::{Replies, SearchJob};
+use super::search_job::{JobContext, Replies, SearchJob};
 use crate::driver::Searchable;
 use crate::machine::Event;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
+const MOST_FRAMES_AT_ONCE: usize = 16;
 
 /// `place` is 0 on the lab's first choice of leaf.
 pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
@@ -22,7 +24,7 @@ pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> a
     let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
     let outcome = tokio::select! {
         outcome = publish(&lab, &sender, place) => outcome,
-        outcome = answer(&lab, Arc::new(sender.clone()), receiver) => outcome,
+        outcome = answer(&lab, &sender, receiver) => outcome,
     };
     sender.close();
     outcome
@@ -76,9 +78,13 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
     }
 }
 
-async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> anyhow::Result<()> {
+async fn answer(
+    lab: &Lab,
+    sender: &FrameSender,
+    mut receiver: FrameReceiver,
+) -> anyhow::Result<()> {
     let (mut last_heartbeat, mut link) = (Instant::now(), LeafLink::new(lab.id));
-    let mut cancellations = Cancellations::default();
+    let (replies, mut cancellations) = (replies_to(sender.clone()), Cancellations::default());
     loop {
         let frame = if Arc::strong_count(&replies) == 1 {
             let frame = receiver.next().await;
@@ -88,24 +94,47 @@ async fn answer(lab: &Lab, replies: Replies, mut receiver: FrameReceiver) -> any
             let Ok(frame) = timeout(wait, receiver.next()).await else { continue };
             frame
         } else {
-            replies.send_or_close(wire::encode_up(&[Up::Heartbeat]));
+            sender.send_or_close(wire::encode_up(&[Up::Heartbeat]));
             last_heartbeat = Instant::now();
             continue;
         };
-        let Some(frame) = frame? else { return Ok(()) };
-        handle_frame(lab, &replies, &mut link, &mut cancellations, wire::decode_down(&frame)?);
+        // Frames that have queued are searched together, so a lab gets cheaper when it falls behind.
+        let queued = std::iter::from_fn(|| receiver.next().now_or_never());
+        let mut jobs: Vec<SearchJob> = Vec::new();
+        for frame in std::iter::once(frame).chain(queued).take(MOST_FRAMES_AT_ONCE) {
+            let Some(frame) = frame? else { return Ok(()) };
+            let messages = wire::decode_down(&frame)?;
+            for job in handle_frame(lab, sender, &replies, &mut link, &mut cancellations, messages)
+            {
+                match jobs.iter_mut().rfind(|earlier| earlier.can_merge(&job)) {
+                    Some(earlier) => earlier.merge(job),
+                    None => jobs.push(job),
+                }
+            }
+        }
+        jobs.into_iter().for_each(|job| lab.scheduler.search(job));
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }
 }
 
+fn replies_to(sender: FrameSender) -> Replies {
+    Arc::new(move |replies| {
+        for frame in wire::into_frames(replies.into_iter().map(Up::Reply).collect()) {
+            sender.send_or_close(wire::encode_up(&frame));
+        }
+    })
+}
+
+/// Does what a frame asks for, except for its searches, which it returns.
 fn handle_frame(
     lab: &Lab,
+    sender: &FrameSender,
     replies: &Replies,
     link: &mut LeafLink,
     cancellations: &mut Cancellations,
     messages: Vec<Down>,
-) {
+) -> Vec<SearchJob> {
     let searchable = lab.driver.searchable().borrow().clone();
     let state = LabState {
         through: searchable.through,
@@ -124,7 +153,7 @@ fn handle_frame(
         lab.access.with(|access| link.handle_frame(messages, &state, access, Instant::now()));
     lab.note_searches(&actions);
     if !actions.replies.is_empty() {
-        replies.send_or_close(wire::encode_up(&actions.replies));
+        sender.send_or_close(wire::encode_up(&actions.replies));
     }
     if actions.needs_sync {
         lab.driver.send(Event::SyncRequested);
@@ -134,17 +163,17 @@ fn handle_frame(
     }
     lab.load.note_frame(&actions.searches, actions.shed);
     for (id, fetch) in actions.fetches {
-        lab.peaks_service.attend(id, fetch, searchable.clone(), FrameSender::clone(replies));
+        lab.peaks_service.attend(id, fetch, searchable.clone(), sender.clone());
     }
-    for requests in actions.searches {
-        let search_job = SearchJob::new(
-            requests,
-            searchable.clone(),
-            replies.clone(),
-            link.is_backed_up(),
-            cancellations,
-        );
-        lab.scheduler.search(search_job, link.queue_delay());
-    }
+    let context = JobContext {
+        snapshot: searchable.snapshot,
+        retired: searchable.retired,
+        replies: replies.clone(),
+        queue_delay: link.queue_delay(),
+        is_backed_up: link.is_backed_up(),
+    };
+    let new_job = |requests| SearchJob::new(requests, context.clone(), cancellations);
+    let jobs = actions.searches.into_iter().map(new_job).collect();
     actions.cancelled.into_iter().for_each(|request| cancellations.cancel(request));
+    jobs
 }

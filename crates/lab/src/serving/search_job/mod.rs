@@ -1,0 +1,266 @@
+//! Requests that are alike, from one frame or a few, searched together and answered together.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use index::{IndexQuery, Scope, Searcher, Snapshot, Stopped};
+use parking_lot::Mutex;
+use search::{Hits, Outcome, Reason, Reply, Request, Work, relative_cost};
+use spectra::{HitRef, SearchOptions};
+
+use super::cancellation::Cancellations;
+
+/// The way up. Each unfinished job holds a reference, so their count says whether any is left.
+pub type Replies = Arc<dyn Fn(Vec<Reply>) + Send + Sync>;
+
+/// What the jobs of one frame share.
+#[derive(Clone)]
+pub struct JobContext {
+    pub snapshot: Arc<Snapshot>,
+    /// In order of retirement. A pin says how many of them to leave out.
+    pub retired: Arc<[u32]>,
+    pub replies: Replies,
+    /// How long the frame waited before it was read.
+    pub queue_delay: Duration,
+    pub is_backed_up: bool,
+}
+
+/// The query entries of a part, with the default options. Fewer would starve the index's kernel,
+/// which keeps many in flight.
+const PART_ENTRIES: f64 = 512.0;
+/// Jobs are merged only if they were sent this close together, since the older waits for the newer.
+const MERGE_WITHIN: Duration = Duration::from_millis(100);
+
+/// Invariant: all requests have one target, the same pin and the same options.
+pub struct SearchJob {
+    requests: Vec<Request>,
+    /// For each request, when the leaf has no more use for a reply.
+    expiries: Vec<Instant>,
+    /// In order of charge and precursor, so that neighbours read the same memory of the index.
+    entries: Vec<Entry>,
+    context: JobContext,
+    pub arrival: Instant,
+    progress: Mutex<Progress>,
+    /// Only a costly job has this, and such a job has one request.
+    cancelled: Option<Arc<AtomicBool>>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    charge: u8,
+    key: u32,
+    /// The place of its request in the job, and its own place in that request.
+    owner: u32,
+    place: u8,
+}
+
+struct Progress {
+    entries_done: usize,
+    /// For each request: its hits so far, or why it will not be finished.
+    results: Vec<Result<Hits, Reason>>,
+}
+
+impl SearchJob {
+    pub fn new(
+        requests: Vec<Request>,
+        context: JobContext,
+        cancellations: &mut Cancellations,
+    ) -> SearchJob {
+        let arrival = Instant::now();
+        let cancelled =
+            requests[0].params.is_costly().then(|| cancellations.register(requests[0].id));
+        let mut entries = Vec::with_capacity(requests.iter().map(|one| one.entries.len()).sum());
+        for (request, owner) in requests.iter().zip(0..) {
+            entries.extend((0..request.entries.len()).map(|place| {
+                let query = request.entries.pack().entry(place).query;
+                Entry { charge: query.charge(), key: query.key(), owner, place: place as u8 }
+            }));
+        }
+
+        entries.sort_unstable_by_key(Entry::precursor);
+
+        let expiry = |request: &Request| arrival + Duration::from_millis(request.budget_ms.into());
+        let results = vec![Ok(Hits::default()); requests.len()];
+        SearchJob {
+            expiries: requests.iter().map(expiry).collect(),
+            requests,
+            entries,
+            context,
+            arrival,
+            progress: Mutex::new(Progress { entries_done: 0, results }),
+            cancelled,
+        }
+    }
+
+    /// Whether a later job could be searched as one with this. That costs less for each entry.
+    pub fn can_merge(&self, later: &SearchJob) -> bool {
+        let can_grow = |job: &SearchJob| !job.is_costly() && job.progress.lock().entries_done == 0;
+        can_grow(self)
+            && can_grow(later)
+            && self.age().abs_diff(later.age()) <= MERGE_WITHIN
+            && Arc::ptr_eq(&self.context.replies, &later.context.replies)
+            && Arc::ptr_eq(&self.context.snapshot, &later.context.snapshot)
+            && self.requests[0].targets[0].pin == later.requests[0].targets[0].pin
+            && self.scope().without == later.scope().without
+            && self.options() == later.options()
+    }
+
+    /// Takes over the requests of a job that [can be merged](Self::can_merge).
+    pub fn merge(&mut self, later: SearchJob) {
+        let first = self.requests.len() as u32;
+        let moved =
+            later.entries.iter().map(|&entry| Entry { owner: first + entry.owner, ..entry });
+        self.entries.extend(moved);
+        // The stable sort finds the two sorted runs, and only merges them.
+        self.entries.sort_by_key(Entry::precursor);
+        self.requests.extend(later.requests);
+        self.expiries.extend(later.expiries);
+        self.context.is_backed_up |= later.context.is_backed_up;
+        self.progress.get_mut().results.resize(self.requests.len(), Ok(Hits::default()));
+    }
+
+    pub fn is_costly(&self) -> bool {
+        self.cancelled.is_some()
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed))
+    }
+
+    /// How long the oldest request has waited, on its way and here.
+    pub fn age(&self) -> Duration {
+        self.context.queue_delay + self.arrival.elapsed()
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The entries to search in one go. The dearer the options, the fewer.
+    pub fn part_from(&self, first: usize) -> Range<usize> {
+        let length = (PART_ENTRIES / relative_cost(self.options())).ceil() as usize;
+        first..self.entries.len().min(first + length)
+    }
+
+    /// The pairs of an entry and a spectrum that the widest search would score.
+    pub fn most_candidates(&self) -> u64 {
+        self.entries.len() as u64 * self.context.snapshot.spectra()
+    }
+
+    fn options(&self) -> &SearchOptions {
+        &self.requests[0].params.options
+    }
+
+    fn scope(&self) -> Scope<'_> {
+        let pin = self.requests[0].targets[0].pin;
+        let without = &self.context.retired[..pin.retired as usize];
+        Scope { after: pin.after, through: pin.deposits, without }
+    }
+
+    /// Searches some of the query entries, and sends the replies if they were the last. If
+    /// `time_limit` runs out first, it is as if nothing had been done.
+    pub fn search(
+        &self,
+        searcher: &mut Searcher,
+        part: Range<usize>,
+        time_limit: Option<Duration>,
+    ) -> Result<(), Stopped> {
+        let started = Instant::now();
+        let (mut owners, mut entries) =
+            (Vec::with_capacity(part.len()), Vec::with_capacity(part.len()));
+        let mut last_expiry = started;
+        for &Entry { owner, place, .. } in &self.entries[part.clone()] {
+            let expiry = self.expiries[owner as usize];
+            if started < expiry {
+                let entry = self.requests[owner as usize].entries.pack().entry(place.into());
+                last_expiry = last_expiry.max(expiry);
+                owners.push((owner as usize, entry.number));
+                entries.push(IndexQuery { query: entry.query, threshold: entry.threshold });
+            }
+        }
+
+        let stop_at =
+            time_limit.map_or(last_expiry, |time_limit| last_expiry.min(started + time_limit));
+        let scope = self.scope();
+        if let Work::Lookup(peptide) = &self.requests[0].params.work {
+            let keep_going = || Instant::now() < stop_at && !self.is_cancelled();
+            match self.context.snapshot.count_peptide(peptide.as_bytes(), scope, keep_going) {
+                Ok(spectra) => self.reply_with_count(spectra),
+                Err(stopped) if stop_at < last_expiry => return Err(stopped),
+                Err(_) => self.refuse(Reason::Deadline),
+            }
+            return Ok(());
+        }
+        let mut found = vec![Hits::default(); self.requests.len()];
+        let outcome = searcher.search(
+            &self.context.snapshot,
+            scope,
+            self.options(),
+            &entries,
+            &mut || Instant::now() < stop_at && !self.is_cancelled(),
+            |entry, hit| {
+                let (owner, number) = owners[entry];
+                let (request, hits) = (&self.requests[owner], &mut found[owner]);
+                if hits.is_empty() {
+                    *hits = Hits::with_capacity(2 * request.entries.len().min(part.len()));
+                }
+                hits.push(number, HitRef { lab: request.targets[0].ordinal, ..hit });
+            },
+        );
+        if outcome.is_err() && stop_at < last_expiry {
+            return outcome;
+        }
+
+        let mut progress = self.progress.lock();
+        for &Entry { owner, .. } in &self.entries[part.clone()] {
+            if outcome.is_err() || self.expiries[owner as usize] <= started {
+                progress.results[owner as usize] = Err(Reason::Deadline);
+            }
+        }
+        for (result, found) in progress.results.iter_mut().zip(found) {
+            if let Ok(hits) = result {
+                hits.append(found);
+            }
+        }
+        progress.entries_done += part.len();
+        if progress.entries_done == self.entries.len() {
+            self.reply(std::mem::take(&mut progress.results));
+        }
+        Ok(())
+    }
+
+    pub fn refuse(&self, reason: Reason) {
+        self.reply(vec![Err(reason); self.requests.len()]);
+    }
+
+    fn reply_with_count(&self, spectra: u64) {
+        let (id, ordinal) = (self.requests[0].id, self.requests[0].targets[0].ordinal);
+        let outcomes = [(ordinal, Outcome::Covered)].into();
+        let counts = Vec::from_iter((spectra > 0).then_some((ordinal, spectra)));
+        let reply = Reply { id, outcomes, counts, ..Reply::default() };
+        (self.context.replies)(vec![reply]);
+    }
+
+    fn reply(&self, results: Vec<Result<Hits, Reason>>) {
+        let replies = self.requests.iter().zip(results).map(|(request, result)| match result {
+            Ok(hits) => {
+                let outcomes = [(request.targets[0].ordinal, Outcome::Covered)].into();
+                let backed_up = self.context.is_backed_up.into();
+                Reply { id: request.id, outcomes, hits, backed_up, ..Reply::default() }
+            }
+            Err(reason) => Reply::refusing(request, reason),
+        });
+        (self.context.replies)(replies.collect());
+    }
+}
+
+impl Entry {
+    fn precursor(&self) -> u64 {
+        u64::from(self.charge) << 32 | u64::from(self.key)
+    }
+}
+
+#[cfg(test)]
+mod tests;

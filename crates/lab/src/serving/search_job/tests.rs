@@ -1,0 +1,130 @@
+use std::sync::mpsc::{Receiver, channel};
+
+use generator::{LabProfile, QueryMix, World};
+use index::Index;
+use search::{BatchParams, PackedBatch, Pin, QuerySubset, Target};
+use spectra::{Hit, LabId, PrecursorTolerance, Query};
+
+use super::*;
+use crate::serving::scheduler::Scheduler;
+use crate::serving::worker_pool::{Kind, WorkerPool};
+
+const LONG_ENOUGH_MS: u32 = 600_000;
+
+/// A lab of two deposits, and where its replies arrive.
+fn lab() -> (JobContext, Receiver<Vec<Reply>>) {
+    let (index, source) = (Index::in_memory(), World::new(1).lab(0, LabProfile::default()));
+    for number in 1..=2 {
+        let mut builder = index.builder();
+        (0..2_000).for_each(|n| builder.push(&source.entry(number, n)));
+        index.install(number, [number as u8; 32], builder.finish().unwrap()).unwrap();
+    }
+    let (sender, receiver) = channel();
+    let context = JobContext {
+        snapshot: index.snapshot(),
+        retired: [1].into(),
+        replies: Arc::new(move |replies| sender.send(replies).unwrap()),
+        queue_delay: Duration::ZERO,
+        is_backed_up: false,
+    };
+    (context, receiver)
+}
+
+/// A full batch, whose spectra depend on `id`.
+fn request(id: u64) -> Request {
+    let source = World::new(1).queries(QueryMix { stream: id, ..QueryMix::default() });
+    let queries: Vec<_> = (0..200).map(|n| Query::prepare(&source.spectrum(n))).collect();
+    let options = SearchOptions { precursor: PrecursorTolerance::Da(0.1), ..Default::default() };
+    let pin = Pin { deposits: 2, ..Pin::default() };
+    Request {
+        id,
+        budget_ms: LONG_ENOUGH_MS,
+        is_first_wave: false,
+        params: Arc::new(BatchParams { options, ..BatchParams::default() }),
+        targets: [Target {
+            lab: LabId(1),
+            ordinal: 0,
+            pin,
+            is_slow: false,
+            is_in_doubt: false,
+            retired_checksum: 0,
+        }]
+        .into(),
+        entries: QuerySubset::all(Arc::new(PackedBatch::new(&queries))),
+    }
+}
+
+fn job(context: &JobContext, requests: impl IntoIterator<Item = Request>) -> SearchJob {
+    SearchJob::new(requests.into_iter().collect(), context.clone(), &mut Cancellations::default())
+}
+
+/// Compares a reply with a plain scan for its request alone.
+fn assert_exact(context: &JobContext, reply: &Reply) {
+    let request = request(reply.id);
+    let entries = request.entries.pack().iter();
+    let queries: Vec<_> = entries.map(|it| IndexQuery { query: it.query, threshold: 0 }).collect();
+    let (mut expected, options) = (Vec::new(), &request.params.options);
+    let emit = |number, hit: HitRef<'_>| expected.push((number as u8, Hit::from(hit)));
+    let scope = Scope::EVERYTHING;
+    Searcher::plain()
+        .search(&context.snapshot, scope, options, &queries, &mut || true, emit)
+        .unwrap();
+    let mut given: Vec<_> =
+        reply.hits.iter().map(|(number, hit)| (number, Hit::from(hit))).collect();
+    given.sort_by_key(|&(number, _)| number);
+    assert_eq!(reply.outcomes[..], [(0, Outcome::Covered)]);
+    assert!(expected.len() > 50 && given == expected, "request {} has wrong hits", reply.id);
+}
+
+#[test]
+fn each_request_of_a_merged_job_gets_its_own_hits_and_its_own_deadline() {
+    let (context, replies) = lab();
+    let mut merged = job(&context, [request(1), request(2)]);
+    merged.merge(job(&context, [Request { budget_ms: 0, ..request(3) }, request(4)]));
+    assert!(merged.entries.is_sorted_by_key(Entry::precursor));
+    Scheduler::new(3).search(merged);
+
+    let mut replies = replies.recv().unwrap();
+    assert_eq!(replies.remove(2), Reply::refusing(&request(3), Reason::Deadline));
+    assert_eq!(replies.iter().map(|reply| reply.id).collect::<Vec<_>>(), [1, 2, 4]);
+    replies.iter().for_each(|reply| assert_exact(&context, reply));
+}
+
+#[test]
+fn only_jobs_that_ask_the_same_of_the_same_lab_are_merged() {
+    let (context, _replies) = lab();
+    let waiting = job(&context, [request(1)]);
+    let accepts = |change: fn(&mut JobContext, &mut Request)| {
+        let (mut context, mut request) = (context.clone(), request(2));
+        change(&mut context, &mut request);
+        let later = SearchJob { arrival: waiting.arrival, ..job(&context, [request]) };
+        waiting.can_merge(&later)
+    };
+    assert!(accepts(|_, _| {}));
+    assert!(!accepts(|_, request| request.targets[0].pin.deposits = 1));
+    assert!(!accepts(|_, request| request.targets[0].pin.after = 1));
+    assert!(!accepts(|_, request| request.targets[0].pin.retired = 1));
+    assert!(!accepts(|_, request| Arc::make_mut(&mut request.params).options.k = 5));
+    assert!(!accepts(|_, it| Arc::make_mut(&mut it.params).work = Work::Lookup("PEPTIDEK".into())));
+    assert!(!accepts(|context, _| context.snapshot = Arc::default()));
+    assert!(!accepts(|context, _| context.replies = Arc::new(drop)));
+    assert!(!accepts(|context, _| context.queue_delay = 100 * MERGE_WITHIN));
+
+    waiting.search(&mut Searcher::default(), 0..1, None).unwrap();
+    assert!(!accepts(|_, _| {}), "a job that has begun keeps its order");
+}
+
+#[test]
+fn jobs_that_queue_for_threads_are_each_answered_once() {
+    let (context, replies) = lab();
+    let jobs: Vec<_> = (0..12).map(|id| job(&context, [request(id)])).collect();
+    let pool = WorkerPool::new(Kind::Ordinary, 2);
+    // They count as new, however slowly this test runs.
+    let arrival = Instant::now() + Duration::from_millis(LONG_ENOUGH_MS.into());
+    jobs.into_iter().for_each(|job| pool.add(SearchJob { arrival, ..job }, 0));
+
+    let mut answered: Vec<_> = replies.iter().flatten().take(12).collect();
+    answered.sort_by_key(|reply| reply.id);
+    assert!(answered.iter().map(|reply| reply.id).eq(0..12));
+    answered.iter().for_each(|reply| assert_exact(&context, reply));
+}
