@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::FutureExt;
 use net::{Connection, DualClockInstant, FrameReceiver, FrameSender};
 use search::{Down, HEARTBEAT, LabState, LeafLink, Route, SendLimit, Up, wire};
 use tokio::time::{sleep_until, timeout};
@@ -16,7 +15,6 @@ use crate::machine::Event;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
-const MOST_FRAMES_AT_ONCE: usize = 16;
 
 /// `place` is 0 on the lab's first choice of leaf.
 pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
@@ -98,21 +96,9 @@ async fn answer(
             last_heartbeat = Instant::now();
             continue;
         };
-        // Frames that have queued are searched together, so a lab gets cheaper when it falls behind.
-        let queued = std::iter::from_fn(|| receiver.next().now_or_never());
-        let mut jobs: Vec<SearchJob> = Vec::new();
-        for frame in std::iter::once(frame).chain(queued).take(MOST_FRAMES_AT_ONCE) {
-            let Some(frame) = frame? else { return Ok(()) };
-            let messages = wire::decode_down(&frame)?;
-            for job in handle_frame(lab, sender, &replies, &mut link, &mut cancellations, messages)
-            {
-                match jobs.iter_mut().rfind(|earlier| earlier.can_merge(&job)) {
-                    Some(earlier) => earlier.merge(job),
-                    None => jobs.push(job),
-                }
-            }
-        }
-        jobs.into_iter().for_each(|job| lab.scheduler.search(job));
+        let Some(frame) = frame? else { return Ok(()) };
+        let messages = wire::decode_down(&frame)?;
+        handle_frame(lab, sender, &replies, &mut link, &mut cancellations, messages);
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }
@@ -126,7 +112,6 @@ fn replies_to(sender: FrameSender) -> Replies {
     })
 }
 
-/// Does what a frame asks for, except for its searches, which it returns.
 fn handle_frame(
     lab: &Lab,
     sender: &FrameSender,
@@ -134,7 +119,7 @@ fn handle_frame(
     link: &mut LeafLink,
     cancellations: &mut Cancellations,
     messages: Vec<Down>,
-) -> Vec<SearchJob> {
+) {
     let searchable = lab.driver.searchable().borrow().clone();
     let state = LabState {
         through: searchable.through,
@@ -172,8 +157,8 @@ fn handle_frame(
         queue_delay: link.queue_delay(),
         is_backed_up: link.is_backed_up(),
     };
-    let new_job = |requests| SearchJob::new(requests, context.clone(), cancellations);
-    let jobs = actions.searches.into_iter().map(new_job).collect();
+    for requests in actions.searches {
+        lab.scheduler.search(SearchJob::new(requests, context.clone(), cancellations));
+    }
     actions.cancelled.into_iter().for_each(|request| cancellations.cancel(request));
-    jobs
 }
