@@ -47,6 +47,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [one-client.md](one-client.md) | Keeping one client from stopping the others |
 | [slow-labs.md](slow-labs.md) | Shedding by priority, and when a gateway still refuses |
 | [hiccups.md](hiccups.md) | Why a short pause cost many seconds |
+| [thin-labs-regression.md](thin-labs-regression.md) | Where 2,000 thin labs lost 15% of their CPU since 0.1 |
 | [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
 | [full-size-run.md](full-size-run.md) | One command for each of 256 machines, an oracle that runs afterwards, and the mass slice |
 | [reading-requests.md](reading-requests.md) | JSON at the gateway |
