@@ -1,0 +1,180 @@
+//! Meshes of eight regions, as `spectramesh up` lays them out, and the load that they are offered.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use rand::prelude::*;
+use rustc_hash::FxHashMap;
+use spectra::LabId;
+use spectramesh_search::*;
+
+use crate::lab::{self, Lab, LabCost};
+use crate::machine::Machine;
+use crate::mesh::{Mesh, NodeId, Role};
+use crate::record::{Record, Sample};
+use crate::{ms, us};
+
+const REGIONS: usize = 8;
+const LABS_PER_LEAF: usize = 64;
+const RESEARCHERS: usize = 3000;
+const CUT_OFF: Duration = ms(930);
+/// The speeds of machines that are taken as they come.
+const UNEQUAL: [f64; REGIONS] = [1.0, 1.1, 0.8, 1.2, 0.95, 1.05, 1.15, 1.0];
+
+/// The costs are several times the real ones, so that fewer batches fill a mesh.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub labs: usize,
+    /// That of the mean lab. Each lab's searches cost from 0.6 to 1.5 times this.
+    pub cost: LabCost,
+    /// Eight unequal machines of 8 cores, or else one of 32.
+    pub is_spread: bool,
+    /// The highest rate at which 99% of the batches are good.
+    pub peak: f64,
+}
+
+impl Shape {
+    pub const LARGE: LabCost = LabCost { frame: us(200), spectrum: us(25), threads: 4 };
+    pub const THIN: LabCost = LabCost { frame: us(200), spectrum: us(2), threads: 1 };
+}
+
+pub struct Federation {
+    pub mesh: Mesh,
+    /// The node of each lab, by ordinal.
+    pub labs: Vec<NodeId>,
+    pub leaves: Vec<NodeId>,
+    pub regionals: Vec<NodeId>,
+    /// The batches a second that one more researcher sends.
+    pub greedy_rate: f64,
+    gateways: Vec<NodeId>,
+    view: View,
+    samples: Vec<Sample>,
+    in_flight: FxHashMap<(NodeId, BatchId), usize>,
+}
+
+impl Federation {
+    pub fn new(shape: Shape, seed: u64) -> Federation {
+        let machines = match shape.is_spread {
+            true => UNEQUAL.iter().map(|&speed| Machine::new(8, speed)).collect(),
+            false => vec![Machine::new(32, 1.0)],
+        };
+        let mut mesh = Mesh::new(seed, machines, [us(4), us(100)]);
+        let machine = |region: usize| if shape.is_spread { region } else { 0 };
+        let near = |mesh: &mut Mesh| ms(mesh.random.random_range(5..=40));
+        let aggregator = || Role::Aggregator(Box::new(Relay::new(Tuning::default())));
+        let [mut gateways, mut regionals, mut leaves] = [(); 3].map(|()| Vec::new());
+        for region in 0..REGIONS {
+            let gateway = Coordinator::new(Tuning::default(), mesh.now);
+            gateways.push(mesh.add(Role::Gateway(Box::new(gateway)), machine(region)));
+            regionals.extend([(); 2].map(|()| mesh.add(aggregator(), machine(region))));
+        }
+        // Each region's last leaf stands by.
+        let in_use = shape.labs.div_ceil(REGIONS * LABS_PER_LEAF);
+        for region in 0..REGIONS {
+            let own = &regionals[2 * region..][..2];
+            for (other, &gateway) in gateways.iter().enumerate() {
+                let far = ms(60 + 190 * ((region * other + region + other) % 8) as u64 / 7);
+                for &regional in own {
+                    let round_trip = if other == region { near(&mut mesh) } else { far };
+                    mesh.connect(gateway, regional, round_trip, 0);
+                }
+            }
+            for _ in 0..=in_use {
+                let leaf = mesh.add(aggregator(), machine(region));
+                for &regional in own {
+                    let round_trip = near(&mut mesh);
+                    mesh.connect(regional, leaf, round_trip, 0);
+                }
+                leaves.push(leaf);
+            }
+        }
+        let (mut view, mut labs) = (View::default(), Vec::new());
+        for number in 0..shape.labs {
+            let (id, region) = (LabId(number as u32), number % REGIONS);
+            let size = 0.6 + 0.9 * mesh.random.random::<f64>().powf(1.3);
+            let cost = LabCost { spectrum: shape.cost.spectrum.mul_f64(size), ..shape.cost };
+            let node = mesh.add(Role::Lab(id, Box::new(Lab::new(cost))), machine(region));
+            for (cost, place) in [(0, number / REGIONS % in_use), (1, in_use)] {
+                let round_trip = near(&mut mesh);
+                mesh.connect(leaves[region * (in_use + 1) + place], node, round_trip, cost);
+            }
+            view.add_bins(id, &lab::outline().bins);
+            view.set_member(member(id));
+            labs.push(node);
+        }
+        mesh.run_until(mesh.now + ms(5000));
+        let (samples, in_flight) = Default::default();
+        let greedy_rate = 0.0;
+        Federation { mesh, labs, leaves, regionals, greedy_rate, gateways, view, samples, in_flight }
+    }
+
+    /// Offers so many batches a second, at random times, and returns their places in the record.
+    pub fn offer(&mut self, rate: f64, length: Duration) -> Range<usize> {
+        let (first, end, rate) = (self.samples.len(), self.mesh.now + length, rate + self.greedy_rate);
+        loop {
+            let gap = Duration::from_secs_f64(-self.mesh.random.random::<f64>().ln() / rate);
+            self.mesh.run_until(end.min(self.mesh.now + gap));
+            self.collect();
+            if self.mesh.now == end {
+                return first..self.samples.len();
+            }
+            let is_greedy = self.mesh.random.random_bool(self.greedy_rate / rate);
+            self.send(is_greedy);
+        }
+    }
+
+    /// What became of those batches. The load goes on until the last has been answered.
+    pub fn record(&mut self, batches: Range<usize>, rate: f64) -> Record {
+        self.offer(rate, ms(1500));
+        Record(self.samples[batches].to_vec())
+    }
+
+    /// What becomes of the batches of so many seconds, after so many to settle.
+    pub fn observe(&mut self, rate: f64, settle_s: u64, seconds: u64) -> Record {
+        self.offer(rate, ms(1000 * settle_s));
+        let batches = self.offer(rate, ms(1000 * seconds));
+        self.record(batches, rate)
+    }
+
+    /// Moves these nodes to a machine of their own.
+    pub fn move_to(&mut self, nodes: &[NodeId], machine: Machine) {
+        self.mesh.run_until(self.mesh.now + ms(1500));
+        self.mesh.machines.push(machine);
+        let machine = self.mesh.machines.len() - 1;
+        nodes.iter().for_each(|&node| self.mesh.nodes[node].process.machine = machine);
+    }
+
+    pub fn stop(&mut self, nodes: &[NodeId], length: Duration) {
+        let resumes = self.mesh.now + length;
+        nodes.iter().for_each(|&node| self.mesh.nodes[node].process.stopped_until = resumes);
+    }
+
+    fn send(&mut self, is_greedy: bool) {
+        let (random, now) = (&mut self.mesh.random, self.mesh.now);
+        let researcher = if is_greedy { 0 } else { random.random_range(1..RESEARCHERS) };
+        let packed = PackedBatch::new(&vec![lab::query(); random.random_range(1..200)]);
+        let (name, node) = (researcher.to_string(), self.gateways[researcher % REGIONS]);
+        let Role::Gateway(gateway) = &mut self.mesh.nodes[node].role else { unreachable!() };
+        let params = BatchParams { researcher: name.as_str().into(), ..BatchParams::default() };
+        let batch = self.view.route(params, packed, &Selection::default());
+        if let Ok(id) = gateway.admit(batch, now + CUT_OFF, now) {
+            self.in_flight.insert((node, id), self.samples.len());
+            self.mesh.poll(node);
+        }
+        self.samples.push(Sample { sent: now, is_greedy, answer: None });
+    }
+
+    fn collect(&mut self) {
+        for (gateway, id, answered, answer) in self.mesh.answers.drain(..) {
+            let sample = &mut self.samples[self.in_flight.remove(&(gateway, id)).unwrap()];
+            let wait: Duration = Instant::duration_since(&answered, sample.sent);
+            sample.answer = Some((wait, answer.missing.into_keys().collect()));
+        }
+    }
+}
+
+fn member(id: LabId) -> Member {
+    let (contact, retired, latest) = Default::default();
+    let name = format!("lab-{:04}", id.0).into();
+    Member { id, name, contact, deposits: 1, retired, latest, is_confirmed: true }
+}

@@ -1,0 +1,327 @@
+//! The real gateways, aggregators and labs' protocol, on machines and links in virtual time.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use rand::prelude::*;
+use rustc_hash::FxHashMap;
+use spectra::LabId;
+use spectramesh_search::*;
+
+use crate::lab::{self, Lab, Search};
+use crate::machine::{Machine, Process};
+use crate::ms;
+
+/// The share of a lab's frames that lose a packet, and wait for it to be sent again.
+const LOSS: f64 = 0.002;
+const RESEND_TIMEOUT: Duration = ms(200);
+
+pub type NodeId = usize;
+
+pub enum Role {
+    Gateway(Box<Coordinator>),
+    Aggregator(Box<Relay>),
+    Lab(LabId, Box<Lab>),
+}
+
+pub struct Node {
+    pub role: Role,
+    pub process: Process<Task>,
+    alarm: Option<Instant>,
+    children: FxHashMap<ChildId, usize>,
+    parents: FxHashMap<ParentId, usize>,
+}
+
+struct Link {
+    parent: (NodeId, ChildId),
+    child: NodeId,
+    child_end: ChildEnd,
+    latency: Duration,
+    /// When the last frame arrives, downward and upward.
+    busy_until: [Instant; 2],
+}
+
+enum ChildEnd {
+    Aggregator(ParentId),
+    Lab { link: LeafLink, is_beating: bool },
+}
+
+/// What takes a node's CPU. It has its effect once that is spent.
+pub enum Task {
+    Down(usize, Vec<Down>),
+    Up(usize, Vec<Up>),
+    Search(usize, Search),
+    Alarm,
+}
+
+enum Event {
+    Arrival(Task),
+    SliceEnds(Duration, Option<Task>),
+    Resume,
+    Heartbeat(usize),
+}
+
+pub struct Mesh {
+    pub random: StdRng,
+    pub now: Instant,
+    pub machines: Vec<Machine>,
+    pub nodes: Vec<Node>,
+    /// A relay's work for each lab of a request or a reply, and for each reply from an aggregator.
+    pub relay_work: [Duration; 2],
+    pub answers: Vec<(NodeId, BatchId, Instant, Answer)>,
+    links: Vec<Link>,
+    events: BTreeMap<(Instant, u64), (NodeId, Event)>,
+    sequence: u64,
+}
+
+impl Mesh {
+    pub fn new(seed: u64, machines: Vec<Machine>, relay_work: [Duration; 2]) -> Mesh {
+        let (random, now) = (StdRng::seed_from_u64(seed), Instant::now());
+        let (nodes, answers, links, events) = Default::default();
+        Mesh { random, now, machines, nodes, relay_work, answers, links, events, sequence: 0 }
+    }
+
+    pub fn add(&mut self, role: Role, machine: usize) -> NodeId {
+        let threads = if let Role::Lab(_, lab) = &role { lab.cost.threads } else { 1 };
+        let (process, (children, parents)) =
+            (Process::new(machine, threads, self.now), Default::default());
+        self.nodes.push(Node { role, process, alarm: None, children, parents });
+        self.nodes.len() - 1
+    }
+
+    /// `cost` is that of the route, if the child is a lab.
+    pub fn connect(&mut self, parent: NodeId, child: NodeId, round_trip: Duration, cost: u8) {
+        let (now, link) = (self.now, self.links.len());
+        let Node { role, parents, .. } = &mut self.nodes[child];
+        let (kind, child_end) = match role {
+            Role::Lab(id, _) => {
+                (ChildKind::Lab(*id), ChildEnd::Lab { link: LeafLink::new(*id), is_beating: false })
+            }
+            Role::Aggregator(aggregator) => {
+                let id = aggregator.add_parent(now);
+                parents.insert(id, link);
+                (ChildKind::Aggregator, ChildEnd::Aggregator(id))
+            }
+            Role::Gateway(_) => unreachable!("a gateway has no parent"),
+        };
+        let id = match &mut self.nodes[parent].role {
+            Role::Gateway(gateway) => gateway.relay().add_child(kind, now),
+            Role::Aggregator(aggregator) => aggregator.add_child(kind, now),
+            Role::Lab(..) => unreachable!("a lab has no children"),
+        };
+        self.nodes[parent].children.insert(id, link);
+        let (latency, busy_until) = (round_trip / 2, [now; 2]);
+        self.links.push(Link { parent: (parent, id), child, child_end, latency, busy_until });
+        if let ChildKind::Lab(id) = kind {
+            self.send_up(link, lab::greeting(id, cost));
+        }
+        self.poll(parent);
+        self.poll(child);
+    }
+
+    pub fn lab(&mut self, node: NodeId) -> &mut Lab {
+        let Role::Lab(_, lab) = &mut self.nodes[node].role else { unreachable!("not a lab") };
+        lab
+    }
+
+    pub fn run_until(&mut self, end: Instant) {
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end) {
+            let ((due, _), (node, event)) = entry.remove_entry();
+            self.now = due;
+            let process = &mut self.nodes[node].process;
+            let machine = process.machine;
+            match event {
+                Event::Arrival(task) => self.receive(node, task),
+                Event::Resume => process.rest_thread(),
+                Event::Heartbeat(link) => self.beat(node, link),
+                Event::SliceEnds(used, finished) => {
+                    process.charge(used, due);
+                    process.rest_thread();
+                    finished.into_iter().for_each(|task| self.finish(node, task));
+                }
+            }
+            self.wake(node);
+            self.fill_cores(machine);
+        }
+        self.now = end;
+    }
+
+    fn receive(&mut self, node: NodeId, task: Task) {
+        let [per_lab, per_reply] = self.relay_work;
+        let Node { role, process, .. } = &mut self.nodes[node];
+        let work = match (&task, role) {
+            // A large lab's own thread reads at once, and hands the search to the others.
+            (Task::Down(..), Role::Lab(_, lab))
+                if lab.cost.threads > 1 && process.stopped_until <= self.now =>
+            {
+                return self.finish(node, task);
+            }
+            (_, Role::Lab(_, lab)) => lab.cost.frame,
+            (Task::Down(_, frame), _) => {
+                per_lab * requests(frame).map(|request| request.targets.len() as u32).sum::<u32>()
+            }
+            (Task::Up(link, frame), _) => {
+                let is_from_lab = matches!(self.links[*link].child_end, ChildEnd::Lab { .. });
+                let replies = frame.iter().filter(|message| matches!(message, Up::Reply(_)));
+                replies.count() as u32 * if is_from_lab { per_lab } else { per_reply }
+            }
+            _ => Duration::ZERO,
+        };
+        process.add(task, work);
+    }
+
+    fn wake(&mut self, node: NodeId) {
+        let Node { role, process, .. } = &mut self.nodes[node];
+        if process.wake_thread() {
+            self.machines[process.machine].wake(node, matches!(role, Role::Lab(..)));
+        }
+    }
+
+    fn fill_cores(&mut self, machine: usize) {
+        let now = self.now;
+        while let Some(node) = self.machines[machine].next_thread(now, &mut self.random) {
+            let process = &mut self.nodes[node].process;
+            let is_void = |task: &Task| matches!(task, Task::Search(_, it) if it.expires <= now);
+            if process.stopped_until > now {
+                let resumes = process.stopped_until;
+                self.schedule(resumes, node, Event::Resume);
+            } else if let Some((work, finished)) = process.take_slice(is_void) {
+                let time = self.machines[machine].run(work, now, &mut self.random);
+                self.schedule(now + time, node, Event::SliceEnds(time, finished));
+                self.wake(node);
+            } else {
+                process.rest_thread();
+            }
+        }
+    }
+
+    fn finish(&mut self, node: NodeId, task: Task) {
+        let now = self.now;
+        let Node { role, process, alarm, .. } = &mut self.nodes[node];
+        match (task, role) {
+            (Task::Alarm, _) => *alarm = None,
+            (Task::Search(link, search), _) => {
+                let replies = search.replies(now, &mut self.random);
+                self.send_up(link, replies);
+            }
+            (Task::Up(link, frame), Role::Gateway(gateway)) => {
+                let child = self.links[link].parent.1;
+                frame.into_iter().for_each(|up| gateway.relay().handle_child_message(child, up, now));
+            }
+            (Task::Up(link, frame), Role::Aggregator(aggregator)) => {
+                let child = self.links[link].parent.1;
+                frame.into_iter().for_each(|up| aggregator.handle_child_message(child, up, now));
+            }
+            (Task::Down(link, frame), role) => match (&mut self.links[link].child_end, role) {
+                (ChildEnd::Aggregator(parent), Role::Aggregator(aggregator)) => {
+                    for down in frame {
+                        aggregator.handle_parent_message(*parent, down, now);
+                    }
+                }
+                (ChildEnd::Lab { link: leaf_link, is_beating }, Role::Lab(_, lab)) => {
+                    let (replies, search) = lab.read(leaf_link, frame, now);
+                    match search {
+                        Some((search, work)) if lab.cost.threads == 1 => {
+                            process.add_first(Task::Search(link, search), work);
+                        }
+                        Some((search, work)) => {
+                            process.add(Task::Search(link, search), work);
+                            if !std::mem::replace(is_beating, true) {
+                                self.schedule(now + HEARTBEAT, node, Event::Heartbeat(link));
+                            }
+                        }
+                        None => {}
+                    }
+                    self.send_up(link, replies);
+                }
+                _ => unreachable!("a link's end matches its node"),
+            },
+            (Task::Up(..), Role::Lab(..)) => unreachable!("a lab has no children"),
+        }
+        self.poll(node);
+    }
+
+    fn beat(&mut self, node: NodeId, link: usize) {
+        let process = &self.nodes[node].process;
+        if !process.is_busy() {
+            if let ChildEnd::Lab { is_beating, .. } = &mut self.links[link].child_end {
+                *is_beating = false;
+            }
+            return;
+        }
+        if process.stopped_until <= self.now {
+            self.send_up(link, vec![Up::Heartbeat]);
+        }
+        self.schedule(self.now + HEARTBEAT, node, Event::Heartbeat(link));
+    }
+
+    pub fn poll(&mut self, node: NodeId) {
+        let (commands, wake_at) = match &mut self.nodes[node].role {
+            Role::Gateway(gateway) => {
+                let commands = gateway.poll(self.now);
+                let answers = gateway.take_answers().into_iter();
+                self.answers.extend(answers.map(|(id, answer)| (node, id, self.now, answer)));
+                (commands, gateway.wake_at())
+            }
+            Role::Aggregator(aggregator) => (aggregator.poll(self.now), aggregator.wake_at()),
+            Role::Lab(..) => return,
+        };
+        for command in commands {
+            match command {
+                Command::SendDown(id, frame) => self.send_down(self.nodes[node].children[&id], frame),
+                Command::SendUp(id, frame) => self.send_up(self.nodes[node].parents[&id], frame),
+                Command::Disconnect(_) => unreachable!("every node is honest"),
+            }
+        }
+        let alarm = &mut self.nodes[node].alarm;
+        if let Some(due) = wake_at.filter(|&due| alarm.is_none_or(|alarm| due < alarm)) {
+            *alarm = Some(due);
+            self.schedule(due.max(self.now), node, Event::Arrival(Task::Alarm));
+        }
+    }
+
+    fn send_down(&mut self, link: usize, frame: Vec<Down>) {
+        let (child, mut sent) = (self.links[link].child, self.now);
+        if let Role::Lab(_, lab) = &mut self.nodes[child].role {
+            let spectra: usize = requests(&frame).map(|request| request.entries.len()).sum();
+            lab.spectra_received += spectra;
+            sent = sent.max(lab.link_free_at.unwrap_or(sent));
+            sent = *lab.link_free_at.insert(sent + lab.link_per_spectrum * spectra as u32);
+        }
+        let arrival = self.arrival(link, 0, sent);
+        self.schedule(arrival, child, Event::Arrival(Task::Down(link, frame)));
+    }
+
+    fn send_up(&mut self, link: usize, frame: Vec<Up>) {
+        if !frame.is_empty() {
+            let arrival = self.arrival(link, 1, self.now);
+            self.schedule(arrival, self.links[link].parent.0, Event::Arrival(Task::Up(link, frame)));
+        }
+    }
+
+    /// A gateway's striped links hide their losses. Elsewhere one holds up all that is behind it.
+    fn arrival(&mut self, link: usize, direction: usize, sent: Instant) -> Instant {
+        let link = &mut self.links[link];
+        let is_striped = matches!(self.nodes[link.parent.0].role, Role::Gateway(_));
+        let resend = match !is_striped && self.random.random_bool(LOSS) {
+            true if self.random.random_bool(0.05) => RESEND_TIMEOUT,
+            true => 3 * link.latency,
+            false => Duration::ZERO,
+        };
+        let busy_until = &mut link.busy_until[direction];
+        *busy_until = (*busy_until).max(sent + link.latency + resend);
+        *busy_until
+    }
+
+    fn schedule(&mut self, due: Instant, node: NodeId, event: Event) {
+        self.sequence += 1;
+        self.events.insert((due, self.sequence), (node, event));
+    }
+}
+
+fn requests(frame: &[Down]) -> impl Iterator<Item = &Request> {
+    frame.iter().filter_map(|message| match message {
+        Down::Request(request) => Some(request),
+        _ => None,
+    })
+}

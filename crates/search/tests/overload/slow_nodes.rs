@@ -1,0 +1,142 @@
+//! A few nodes that cannot keep up, in a mesh that can.
+
+use std::ops::Range;
+
+use crate::federation::{Federation, Shape};
+use crate::machine::Machine;
+use crate::record::Record;
+use crate::{LARGE_SPREAD, ONE_MACHINE, THIN_SPREAD, ms, seed, us};
+
+const FORTY_EIGHT: Shape = Shape { labs: 48, ..LARGE_SPREAD };
+/// In three regions.
+const THREE: Range<u16> = 0..3;
+
+fn assert_others_are_unharmed(record: &Record, undisturbed: &Record, is_slow: fn(u16) -> bool) {
+    let others = record.covering(|lab| !is_slow(lab));
+    println!("others {others:.3}, usual wait {:?}; {record}", undisturbed.median_wait());
+    assert!(record.refused() <= 0.01 && others >= 0.99);
+    assert!(record.median_wait() <= undisturbed.median_wait().mul_f64(1.15));
+}
+
+#[test]
+fn three_labs_on_one_core_serve_what_they_can_in_the_same_batches_and_recover() {
+    let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 150.0);
+    let undisturbed = federation.observe(rate, 1, 5);
+    let three = federation.labs[..3].to_vec();
+    three.iter().for_each(|&node| federation.mesh.lab(node).cost.spectrum = us(40));
+    // With thresholds from six labs, the three need 2.5 cores.
+    let could_serve = 0.4;
+    federation.move_to(&three, Machine::new(1, 1.0));
+    let record = federation.observe(rate, 0, 60);
+    let each: Vec<f64> = THREE.map(|slow| record.covering(|lab| lab == slow)).collect();
+    println!("each {each:.3?}");
+    assert_others_are_unharmed(&record, &undisturbed, |lab| THREE.contains(&lab));
+    assert!(each.iter().all(|&share| share >= 0.75 * could_serve));
+    assert!(record.good() >= 0.75 * each.into_iter().fold(1.0, f64::min));
+
+    federation.move_to(&three, Machine::new(8, 1.0));
+    assert_eq!(federation.observe(rate, 3, 5).good(), 1.0);
+}
+
+#[test]
+fn slow_labs_of_very_different_speeds_each_serve_what_they_can() {
+    let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 150.0);
+    let undisturbed = federation.observe(rate, 1, 5);
+    let could_serve = [0.02, 0.05, 0.1, 0.4, 0.8];
+    for (lab, share) in could_serve.into_iter().enumerate() {
+        let node = federation.labs[lab];
+        federation.mesh.lab(node).cost.spectrum = us(48);
+        federation.move_to(&[node], Machine::new(1, share));
+    }
+    let record = federation.observe(rate, 0, 60);
+    let each = [3, 4].map(|slow| record.covering(|lab| lab == slow));
+    println!("each {each:.3?}");
+    assert_others_are_unharmed(&record, &undisturbed, |lab| lab < 5);
+    assert!(each[0] >= 0.75 * could_serve[3] && each[1] >= 0.75 * could_serve[4]);
+}
+
+#[test]
+fn a_slow_machine_costs_no_refusal_and_no_other_lab() {
+    let (mut federation, rate) = (Federation::new(LARGE_SPREAD, seed()), 140.0);
+    let undisturbed = federation.observe(rate, 1, 5);
+    let region: Vec<_> = federation.labs.iter().copied().step_by(8).collect();
+    federation.move_to(&region, Machine::new(2, 1.0));
+    let record = federation.observe(rate, 5, 30);
+    assert_others_are_unharmed(&record, &undisturbed, |lab| lab % 8 == 0);
+    // Its two cores could serve about half of the batches.
+    assert!(record.good() >= 0.4);
+}
+
+fn assert_a_slow_tenth_does_no_harm(slow_down: fn(&mut Federation, usize)) {
+    let (mut federation, rate) = (Federation::new(THIN_SPREAD, seed()), 0.7 * THIN_SPREAD.peak);
+    let undisturbed = federation.observe(rate, 1, 3);
+    let is_slow = |lab: u16| lab % 70 < 7;
+    for lab in (0..2000).filter(|&lab| is_slow(lab)) {
+        let node = federation.labs[usize::from(lab)];
+        slow_down(&mut federation, node);
+    }
+    assert_others_are_unharmed(&federation.observe(rate, 0, 20), &undisturbed, is_slow);
+}
+
+#[test]
+fn a_tenth_of_two_thousand_labs_with_a_quarter_of_their_cpu_do_no_harm() {
+    assert_a_slow_tenth_does_no_harm(|federation, node| {
+        federation.mesh.nodes[node].process.throttle = Some(0.004);
+    });
+}
+
+#[test]
+fn a_tenth_of_two_thousand_labs_with_a_quarter_of_their_link_do_no_harm() {
+    assert_a_slow_tenth_does_no_harm(|federation, node| {
+        federation.mesh.lab(node).link_per_spectrum = us(800);
+    });
+}
+
+#[test]
+fn a_slow_link_is_sent_little_more_than_it_carries_from_the_start() {
+    let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 150.0);
+    let node = federation.labs[0];
+    federation.mesh.lab(node).link_per_spectrum = us(1000);
+    for _ in 0..40 {
+        federation.offer(rate, ms(500));
+        let (now, lab) = (federation.mesh.now, federation.mesh.lab(node));
+        let queue = lab.link_free_at.unwrap().saturating_duration_since(now);
+        assert!(queue < ms(12_000), "{queue:?}");
+    }
+}
+
+#[test]
+fn three_labs_that_stop_for_a_quarter_of_a_second_again_and_again_shed_nothing() {
+    let (mut federation, rate) = (Federation::new(ONE_MACHINE, seed()), 0.7 * ONE_MACHINE.peak);
+    let mut batches = federation.offer(rate, ms(1000));
+    for _ in 0..7 {
+        federation.stop(&federation.labs[..3].to_vec(), ms(250));
+        batches.end = federation.offer(rate, ms(3000)).end;
+    }
+    let record = federation.record(batches, rate);
+    println!("{record}");
+    assert!(record.good() >= 0.99);
+}
+
+#[test]
+fn a_stalled_lab_is_covered_again_soon_and_costs_no_other_lab() {
+    let (mut federation, rate) = (Federation::new(ONE_MACHINE, seed()), 0.9 * ONE_MACHINE.peak);
+    federation.offer(rate, ms(2000));
+    federation.stop(&federation.labs[..2].to_vec(), ms(10_000));
+    let (during, after) = (federation.observe(rate, 0, 8), federation.observe(rate, 2, 3));
+    println!("{during}\n{after}");
+    assert!(during.covering(|lab| lab >= 2) >= 0.995 && after.good() >= 0.995);
+}
+
+#[test]
+fn an_aggregator_that_is_slow_but_never_silent_is_avoided() {
+    for is_leaf in [true, false] {
+        let (mut federation, rate) = (Federation::new(ONE_MACHINE, seed()), 0.7 * ONE_MACHINE.peak);
+        federation.offer(rate, ms(2000));
+        let node = if is_leaf { federation.leaves[0] } else { federation.regionals[0] };
+        federation.move_to(&[node], Machine::new(1, if is_leaf { 0.015 } else { 0.01 }));
+        let record = federation.observe(rate, 0, 60);
+        println!("{record}");
+        assert!(record.good() >= 0.99);
+    }
+}
