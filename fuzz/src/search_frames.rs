@@ -4,9 +4,9 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use search::{
-    Access, BatchParams, Budgets, ChildKind, Command, Coordinator, Down, Hits, LabState, LeafLink,
-    Member, Outcome, PackedBatch, PeaksFetch, Permission, Policy, Reason, Relay, Reply, Request,
-    Route, Selection, Tuning, Up, View, wire,
+    Access, Aggregator, BatchParams, Budgets, ChildId, ChildKind, Command, Coordinator, Down, Hits,
+    LabState, LeafLink, Member, Outcome, PackedBatch, ParentNode, PeaksFetch, Permission, Policy,
+    Reason, Reply, Request, Route, Selection, Tuning, Up, View, wire,
 };
 use spectra::{Bins, HitRef, LabId, Outline, Query};
 
@@ -68,7 +68,7 @@ fn later(now: Instant) -> impl Iterator<Item = Instant> {
 
 pub fn down(bytes: &[u8]) {
     let Ok(messages) = wire::decode_down(&bytes.to_vec().into()) else { return };
-    let (now, mut leaf) = (Instant::now(), Relay::new(tuning()));
+    let (now, mut leaf) = (Instant::now(), Aggregator::new(tuning()));
     let (parent, child) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(LAB), now));
     leaf.handle_child_message(child, routes(), now);
     leaf.handle_child_message(child, outline(index_files::query()), now);
@@ -95,10 +95,10 @@ pub fn down(bytes: &[u8]) {
 }
 
 /// A gateway with one batch under way, and what it has sent to its one child.
-fn gateway(kind: ChildKind, now: Instant) -> (Coordinator, search::ChildId, Vec<Down>) {
-    let mut gateway = Coordinator::new(tuning(), now);
-    let child = gateway.relay().add_child(kind, now);
-    gateway.relay().handle_child_message(child, routes(), now);
+fn gateway(now: Instant) -> (Coordinator, ChildId, Vec<Down>) {
+    let mut gateway = Coordinator::new(tuning());
+    let child = gateway.add_child(ChildKind::Aggregator, now);
+    gateway.handle_child_message(child, routes(), now);
     submit(&mut gateway, now);
     let (researcher, groups) = Default::default();
     gateway.fetch_peaks(PeaksFetch { researcher, groups, lab: LAB, deposit: 1, index: 0 }, now);
@@ -116,36 +116,57 @@ fn submit(gateway: &mut Coordinator, now: Instant) {
     gateway.submit(batch, now + Duration::from_secs(1), now);
 }
 
-/// A coordinator holds a relay, so this covers a leaf's side as well as a gateway's.
+/// The frame comes to a gateway from an aggregator, and to a leaf from a lab.
 pub fn up(bytes: &[u8]) {
-    for kind in [ChildKind::Lab(LAB), ChildKind::Aggregator] {
-        let now = Instant::now();
-        let (mut gateway, child, _) = gateway(kind, now);
-        for message in wire::decode_up(bytes).map_while(Result::ok) {
-            gateway.relay().handle_child_message(child, message, now);
+    let now = Instant::now();
+    let messages = || wire::decode_up(bytes).map_while(Result::ok);
+    let is_sound = |(entry, hit): (u8, HitRef)| entry < 2 && (hit.lab, hit.deposit) == (0, 1);
+    let (mut gateway, child, sent) = gateway(now);
+    messages().for_each(|message| gateway.handle_child_message(child, message, now));
+    // This one is routed by whatever the child has just said.
+    submit(&mut gateway, now);
+    later(now).for_each(|now| check_readable(gateway.poll(now)));
+    let answers = gateway.take_answers();
+    assert_eq!(answers.len(), 2);
+    for (_, answer) in answers {
+        assert!(answer.hits.iter().all(is_sound));
+        assert!(answer.hits.is_empty() || answer.missing.is_empty());
+    }
+
+    let mut leaf = Aggregator::new(tuning());
+    let (parent, lab) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(LAB), now));
+    let ask = |leaf: &mut Aggregator| {
+        sent.iter().for_each(|message| leaf.handle_parent_message(parent, message.clone(), now));
+    };
+    leaf.handle_child_message(lab, routes(), now);
+    ask(&mut leaf);
+    for mut message in messages() {
+        // The seeds answer the gateway's request, whose number is one less than the leaf's.
+        if let Up::Reply(reply) = &mut message {
+            reply.id = reply.id.wrapping_add(1);
         }
-        // This one is routed by whatever the child has just said.
-        submit(&mut gateway, now);
-        later(now).for_each(|now| check_readable(gateway.poll(now)));
-        let answers = gateway.take_answers();
-        assert_eq!(answers.len(), 2);
-        for (_, answer) in answers {
-            let is_sound =
-                |(entry, hit): (u8, HitRef)| entry < 2 && (hit.lab, hit.deposit) == (0, 1);
-            assert!(answer.hits.iter().all(is_sound));
-            assert!(answer.hits.is_empty() || answer.missing.is_empty());
+        leaf.handle_child_message(lab, message, now);
+    }
+    ask(&mut leaf);
+    for commands in later(now).map(|now| leaf.poll(now)) {
+        for command in &commands {
+            let Command::SendUp(_, messages) = command else { continue };
+            let has_sound_hits =
+                |up: &Up| !matches!(up, Up::Reply(it) if !it.hits.iter().all(is_sound));
+            assert!(messages.iter().all(has_sound_hits));
         }
+        check_readable(commands);
     }
 }
 
 pub fn down_seeds() -> Vec<Vec<u8>> {
-    let (_, _, mut sent) = gateway(ChildKind::Aggregator, Instant::now());
+    let (_, _, mut sent) = gateway(Instant::now());
     sent.extend([Down::Cancel(1), Down::CatchUpHint(VIEW.roster()[0].catch_up_hint())]);
     vec![wire::encode_down(&sent).concat()]
 }
 
 pub fn up_seeds() -> Vec<Vec<u8>> {
-    let (_, _, sent) = gateway(ChildKind::Aggregator, Instant::now());
+    let (_, _, sent) = gateway(Instant::now());
     let Some(Down::Request(request)) =
         sent.iter().find(|message| matches!(message, Down::Request(_)))
     else {

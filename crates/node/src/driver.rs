@@ -1,4 +1,4 @@
-//! The sockets and the clock around a relay, at a gateway or an aggregator.
+//! The sockets and the clock around the search core, at a gateway or an aggregator.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use directory::Offence;
 use net::Identity;
 use parking_lot::Mutex;
-use search::{ChildId, ChildKind, Command, ParentId, Relay, Route, Tuning, wire};
+use search::{Aggregator, ChildId, ChildKind, Command, ParentId, ParentNode, Route, Tuning, wire};
 use spectra::LabId;
 use tokio::sync::Notify;
 
@@ -17,24 +17,17 @@ use net::striped::{StripedLink, StripedSender};
 /// For how long `spectramesh status` shows what a lab did.
 const OFFENCES_KEPT: Duration = Duration::from_secs(600);
 
-/// A state machine with a relay in it.
+/// A gateway's or an aggregator's state.
 pub trait Machine: Send + 'static {
-    fn relay(&mut self) -> &mut Relay;
-    fn poll(&mut self, now: Instant) -> Vec<Command>;
-    fn wake_at(&self) -> Option<Instant>;
+    fn node(&mut self) -> &mut impl ParentNode;
+
+    /// Called after each poll, to hand out what it has finished.
+    fn deliver(&mut self) {}
 }
 
-impl Machine for Relay {
-    fn relay(&mut self) -> &mut Relay {
+impl Machine for Aggregator {
+    fn node(&mut self) -> &mut impl ParentNode {
         self
-    }
-
-    fn poll(&mut self, now: Instant) -> Vec<Command> {
-        Relay::poll(self, now)
-    }
-
-    fn wake_at(&self) -> Option<Instant> {
-        Relay::wake_at(self)
     }
 }
 
@@ -91,7 +84,7 @@ impl<M: Machine> Driver<M> {
 
     /// The labs that answer through this node.
     pub fn labs_up(&self) -> Vec<LabId> {
-        let routes = self.handle(|machine, _| machine.relay().routes()).into_iter();
+        let routes = self.handle(|machine, _| machine.node().routes()).into_iter();
         routes.filter(|route| route.cost < Route::DOWN).map(|route| route.lab).collect()
     }
 
@@ -119,7 +112,7 @@ impl<M: Machine> Driver<M> {
             // A node has one link here: an older one is dead, or is a ploy to use up memory.
             let is_older = |link: &&Downlink| link.node == peer.name && link.kind == kind;
             state.children.values().filter(is_older).for_each(|link| link.sender.close());
-            let child = state.machine.relay().add_child(kind, now);
+            let child = state.machine.node().add_child(kind, now);
             state.children.insert(child, Downlink { node: peer.name.clone(), kind, sender });
             child
         })
@@ -128,7 +121,7 @@ impl<M: Machine> Driver<M> {
     pub fn remove_child(&self, child: ChildId) {
         self.update(|state, now| {
             state.children.remove(&child).inspect(|link| link.sender.close());
-            state.machine.relay().remove_child(child, now);
+            state.machine.node().remove_child(child, now);
         });
     }
 
@@ -143,7 +136,7 @@ impl<M: Machine> Driver<M> {
         let hear = |frame: Bytes| {
             self.handle(|machine, now| {
                 for message in wire::decode_up(&frame) {
-                    machine.relay().handle_child_message(child, message?, now);
+                    machine.node().handle_child_message(child, message?, now);
                 }
                 Ok(())
             })
@@ -153,39 +146,15 @@ impl<M: Machine> Driver<M> {
         outcome
     }
 
-    /// Serves the link to a parent until it fails.
-    pub async fn serve_parent(self: Arc<Self>, striped: StripedLink) -> anyhow::Result<()> {
-        let (sender, receiver) = striped;
-        let parent = self.update(|state, now| {
-            let parent = state.machine.relay().add_parent(now);
-            state.parents.insert(parent, sender);
-            parent
-        });
-        let hear = |frame: Bytes| {
-            let messages = wire::decode_down(&frame)?.into_iter();
-            self.handle(|machine, now| {
-                messages.for_each(|message| {
-                    machine.relay().handle_parent_message(parent, message, now)
-                });
-            });
-            Ok(())
-        };
-        let outcome = receiver.read(hear).await;
-        self.update(|state, _| {
-            state.parents.remove(&parent).inspect(StripedSender::close);
-            state.machine.relay().remove_parent(parent);
-        });
-        outcome
-    }
-
     fn update<T>(&self, event: impl FnOnce(&mut State<M>, Instant) -> T) -> T {
         let mut state = self.state.lock();
         let now = Instant::now();
         let outcome = event(&mut state, now);
-        for command in state.machine.poll(now) {
+        for command in state.machine.node().poll(now) {
             state.carry_out(command);
         }
-        if let Some(due) = state.machine.wake_at()
+        state.machine.deliver();
+        if let Some(due) = state.machine.node().wake_at()
             && state.alarm.is_none_or(|alarm| due < alarm)
         {
             state.alarm = Some(due);
@@ -207,6 +176,31 @@ impl<M: Machine> Driver<M> {
     }
 }
 
+impl Driver<Aggregator> {
+    /// Serves the link to a parent until it fails.
+    pub async fn serve_parent(self: Arc<Self>, striped: StripedLink) -> anyhow::Result<()> {
+        let (sender, receiver) = striped;
+        let parent = self.update(|state, now| {
+            let parent = state.machine.add_parent(now);
+            state.parents.insert(parent, sender);
+            parent
+        });
+        let hear = |frame: Bytes| {
+            let messages = wire::decode_down(&frame)?.into_iter();
+            self.handle(|machine, now| {
+                messages.for_each(|message| machine.handle_parent_message(parent, message, now));
+            });
+            Ok(())
+        };
+        let outcome = receiver.read(hear).await;
+        self.update(|state, now| {
+            state.parents.remove(&parent).inspect(StripedSender::close);
+            state.machine.remove_parent(parent, now);
+        });
+        outcome
+    }
+}
+
 impl<M: Machine> State<M> {
     fn carry_out(&mut self, command: Command) {
         match command {
@@ -214,7 +208,7 @@ impl<M: Machine> State<M> {
                 let Some(link) = self.children.get_mut(&child) else { return };
                 let parts = wire::encode_down(&messages);
                 if link.kind == ChildKind::Aggregator {
-                    let round_trip = self.machine.relay().round_trip(child);
+                    let round_trip = self.machine.node().round_trip(child);
                     link.sender.set_doubled(round_trip >= Some(self.two_copies_from));
                 } else {
                     self.to_labs.frames += 1;

@@ -1,7 +1,7 @@
 //! Routing, ceilings, merging, coverage and deadlines, as state machines with no sockets and no
 //! clock: events and the time go in, commands come out.
 //!
-//! A batch enters at a gateway's [`Coordinator`], descends through one [`Relay`] in each tier as
+//! A batch enters at a gateway's [`Coordinator`], descends through an [`Aggregator`] in each tier as
 //! [`Request`]s, and comes back as [`Reply`]s.
 //!
 //! # Invariants
@@ -12,53 +12,44 @@
 //!   and a covered lab stays covered. So the k-th score of a list never falls, and it is safe to
 //!   withhold whatever lies strictly below it.
 
-mod access;
-mod admission;
+mod aggregator;
 mod bin_index;
-mod catch_up_hint;
-mod coordinator;
 mod cost;
-mod extra_work;
-mod fetch_peaks;
-mod hits;
+mod gateway;
 mod lab;
-mod limit;
-mod message;
-mod outlines;
-mod packed_batch;
-mod pending_batch;
-mod priority;
-mod queue_delay;
+mod leaf;
+mod overload;
+mod parent_node;
+mod protocol;
 mod relay;
-mod selection;
-mod send_limit;
-mod slow_labs;
 mod tuning;
-mod view;
-mod wave;
-pub mod wire;
 
-pub use access::{
+pub use aggregator::Aggregator;
+pub use cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
+pub use gateway::coordinator::{BatchId, Coordinator};
+pub use gateway::pending_batch::Answer;
+pub use gateway::selection::Selection;
+pub use gateway::view::{Batch, Member, Roster, View};
+pub use lab::access::{
     Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, Usage, UsageOfOneDay,
 };
-pub use admission::{Admission, AdmissionError, LatencySample, Permit};
-pub use catch_up_hint::CatchUpHint;
-pub use coordinator::{BatchId, Coordinator};
-pub use cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
-pub use fetch_peaks::{PeaksFetch, PeaksReply};
-pub use hits::Hits;
-pub use lab::{FrameActions, LabState, LeafLink, LogEntry};
-pub use message::{
-    BatchParams, Decline, Down, Guard, Outcome, Pin, Reason, Reply, Request, Route, ShedCounts,
-    Target, Up, Work,
+pub use lab::leaf_link::{FrameActions, LabState, LeafLink, LogEntry};
+pub use leaf::outlines::PairCounts;
+pub use leaf::send_limit::SendLimit;
+pub use overload::admission::AdmissionError;
+pub use overload::backlog::Backlog;
+pub use overload::priority::Priority;
+pub use parent_node::{ChildKind, Command, ParentId, ParentNode};
+pub use protocol::catch_up_hint::CatchUpHint;
+pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
+pub use protocol::hits::Hits;
+pub use protocol::message::{
+    BatchParams, Decline, Down, Guard, MAX_LABS, Outcome, Pin, Reason, Reply, Request, Route,
+    ShedCounts, Target, Up, Work,
 };
-pub use outlines::PairCounts;
-pub use packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
-pub use pending_batch::Answer;
-pub use priority::Priority;
-pub use queue_delay::QueueDelay;
-pub use relay::{ChildId, ChildKind, Command, HEARTBEAT, ParentId, Relay};
-pub use selection::Selection;
-pub use send_limit::SendLimit;
+pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
+pub use protocol::queue_delay::QueueDelay;
+pub use protocol::wire;
+pub use relay::HEARTBEAT;
+pub use relay::child::ChildId;
 pub use tuning::Tuning;
-pub use view::{Batch, Member, Roster, View};

@@ -1,6 +1,6 @@
 //! The settings that trade time against work. None of them can change an answer's hits.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,9 +21,9 @@ pub struct Tuning {
     pub stripes: u8,
     /// Over a round trip of at least this, each frame is sent on two stripes.
     pub two_copies_from_ms: u64,
-    /// A gateway starts to refuse when its batches typically take this much longer than the round
-    /// trip to its farthest aggregator. With 0, never.
-    pub busy_ms: u64,
+    /// It has no effect any more, and is read only so that older configurations still load.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub busy_ms: Option<u64>,
     /// How long an aggregator holds results back for the labs that it has not heard from.
     pub hold_ms: u64,
     /// A child that is this much overdue is hedged.
@@ -57,7 +57,7 @@ impl Default for Tuning {
             labs_per_first_wave_lab: 8,
             stripes: 8,
             two_copies_from_ms: 120,
-            busy_ms: 470,
+            busy_ms: None,
             hold_ms: 300,
             hedge_after_ms: 130,
             stalled_ms: 380,
@@ -68,4 +68,8 @@ impl Default for Tuning {
 
 pub(crate) const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
+}
+
+pub(crate) fn earlier(a: Option<Instant>, b: Option<Instant>) -> Option<Instant> {
+    a.into_iter().chain(b).min()
 }

@@ -8,14 +8,14 @@ use spectramesh_search::*;
 
 /// A leaf with one lab.
 struct Leaf {
-    relay: Relay,
+    relay: Aggregator,
     parent: ParentId,
     now: Instant,
 }
 
 impl Leaf {
     fn new() -> Leaf {
-        let (now, mut relay) = (Instant::now(), Relay::new(Tuning::default()));
+        let (now, mut relay) = (Instant::now(), Aggregator::new(Tuning::default()));
         let parent = relay.add_parent(now);
         let child = relay.add_child(ChildKind::Lab(LabId(0)), now);
         let routes = vec![Route::new(LabId(0), 0)];
@@ -81,7 +81,7 @@ fn a_request_that_its_cancellation_overtook_is_never_sent() {
 fn the_requests_of_a_parent_that_has_gone_are_cancelled() {
     let mut leaf = Leaf::new();
     let id = leaf.hear(costly_request(7))[0].1;
-    leaf.relay.remove_parent(leaf.parent);
+    leaf.relay.remove_parent(leaf.parent, leaf.now);
     assert_eq!(leaf.sent_to_lab(), [("cancel", id)]);
 }
 

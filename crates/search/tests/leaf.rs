@@ -8,7 +8,7 @@ use spectramesh_search::*;
 
 /// A leaf with two labs, ranked 0 and 1. The first has published an empty outline of two deposits.
 struct Leaf {
-    relay: Relay,
+    relay: Aggregator,
     parent: ParentId,
     lab: ChildId,
     now: Instant,
@@ -20,7 +20,7 @@ fn outline(retired: u32) -> Up {
 
 impl Leaf {
     fn new(retired: u32) -> Leaf {
-        let (now, mut relay) = (Instant::now(), Relay::new(Tuning::default()));
+        let (now, mut relay) = (Instant::now(), Aggregator::new(Tuning::default()));
         let parent = relay.add_parent(now);
         let [lab, _] = [0, 1].map(LabId).map(|lab| {
             let child = relay.add_child(ChildKind::Lab(lab), now);

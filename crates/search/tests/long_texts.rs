@@ -22,7 +22,7 @@ const NOTHING: (u32, u32, usize) = (0, 0, 0);
 /// Puts so many batches to a leaf at once. Returns what its parent reads about each batch: every
 /// lab's outcome, and how many hits came with it.
 fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Outcome, usize)>> {
-    let (now, mut leaf) = (Instant::now(), Relay::new(Tuning::default()));
+    let (now, mut leaf) = (Instant::now(), Aggregator::new(Tuning::default()));
     let parent = leaf.add_parent(now);
     let pin = Pin { deposits: 1, retired: 0, after: 0 };
     let targets: Vec<_> =

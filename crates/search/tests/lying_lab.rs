@@ -9,7 +9,7 @@ use spectramesh_search::*;
 /// The query has m/z 500 and peaks of weights 200, 100 and 100, so one matched peak scores at most
 /// sqrt(4 / 6), and two at most sqrt(5 / 6).
 fn is_taken(query_charge: u8, hits: &[Hit]) -> bool {
-    let (now, mut leaf, lab) = (Instant::now(), Relay::new(Tuning::default()), LabId(0));
+    let (now, mut leaf, lab) = (Instant::now(), Aggregator::new(Tuning::default()), LabId(0));
     let (parent, child) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(lab), now));
     leaf.handle_child_message(
         child,

@@ -9,8 +9,8 @@ use spectramesh_search::*;
 const LAB: LabId = LabId(0);
 
 /// A regional aggregator that has been asked for the lab, with two leaves that offer these costs.
-fn regional(costs: [u8; 2], now: Instant) -> (Relay, [ChildId; 2]) {
-    let mut relay = Relay::new(Tuning::default());
+fn regional(costs: [u8; 2], now: Instant) -> (Aggregator, [ChildId; 2]) {
+    let mut relay = Aggregator::new(Tuning::default());
     let parent = relay.add_parent(now);
     let leaves = costs.map(|cost| {
         let leaf = relay.add_child(ChildKind::Aggregator, now);
@@ -34,7 +34,7 @@ fn regional(costs: [u8; 2], now: Instant) -> (Relay, [ChildId; 2]) {
     (relay, leaves)
 }
 
-fn next_request(relay: &mut Relay, now: Instant) -> Option<(ChildId, Request)> {
+fn next_request(relay: &mut Aggregator, now: Instant) -> Option<(ChildId, Request)> {
     relay.poll(now).into_iter().find_map(|command| match command {
         Command::SendDown(leaf, ref frame) if let [.., Down::Request(request)] = &frame[..] => {
             Some((leaf, request.clone()))

@@ -62,9 +62,9 @@ fn damaged(frame: &[u8], changes: &[(usize, u8)]) -> bytes::Bytes {
 /// Runs one request through a leaf, with damage to the lab's greeting, the request and the reply.
 fn replies_of_a_leaf(changes: [&[(usize, u8)]; 3]) -> Vec<Reply> {
     let (now, mut leaf) =
-        (Instant::now(), Relay::new(Tuning { ceilings_from: 0, ..Tuning::default() }));
+        (Instant::now(), Aggregator::new(Tuning { ceilings_from: 0, ..Tuning::default() }));
     let (parent, lab) = (leaf.add_parent(now), leaf.add_child(ChildKind::Lab(LabId(7)), now));
-    let hear = |leaf: &mut Relay, frame: &[u8]| {
+    let hear = |leaf: &mut Aggregator, frame: &[u8]| {
         wire::decode_up(frame)
             .flatten()
             .for_each(|message| leaf.handle_child_message(lab, message, now));

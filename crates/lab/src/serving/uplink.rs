@@ -155,7 +155,6 @@ fn handle_frame(
         retired: searchable.retired,
         replies: replies.clone(),
         queue_delay: link.queue_delay(),
-        is_backed_up: link.is_backed_up(),
     };
     for requests in actions.searches {
         lab.scheduler.search(SearchJob::new(requests, context.clone(), cancellations));

@@ -35,7 +35,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(now: Instant) -> Gateway {
-        let coordinator = Coordinator::new(Tuning::default(), now);
+        let coordinator = Coordinator::new(Tuning::default());
         let (run, alarm, last_answer, view, as_of, batches) = Default::default();
         Gateway { run, coordinator, alarm, last_answer, view, as_of, settled_at: now, batches }
     }

@@ -22,7 +22,7 @@ struct Uplink {
 }
 
 pub struct Tier {
-    leaf: Relay,
+    leaf: Aggregator,
     alarm: Option<Instant>,
     /// By gateway: what it and the leaf call each other.
     parents: BTreeMap<usize, (ChildId, ParentId)>,
@@ -33,7 +33,7 @@ pub struct Tier {
 impl Default for Tier {
     fn default() -> Tier {
         let (alarm, parents, uplinks, busy_until) = Default::default();
-        Tier { leaf: Relay::new(Tuning::default()), alarm, parents, uplinks, busy_until }
+        Tier { leaf: Aggregator::new(Tuning::default()), alarm, parents, uplinks, busy_until }
     }
 }
 
@@ -47,11 +47,10 @@ impl World {
     }
 
     pub fn link_gateway(&mut self, id: usize) {
-        let child =
-            self.gateways[id].coordinator.relay().add_child(ChildKind::Aggregator, self.now);
+        let child = self.gateways[id].coordinator.add_child(ChildKind::Aggregator, self.now);
         let parent = self.tier.leaf.add_parent(self.now);
         if let Some((_, old)) = self.tier.parents.insert(id, (child, parent)) {
-            self.tier.leaf.remove_parent(old);
+            self.tier.leaf.remove_parent(old, self.now);
         }
         self.poll_leaf();
     }
@@ -121,10 +120,7 @@ impl World {
         let Some((&id, &(child, _))) = link else { return };
         self.transmit((Host::Leaf, Host::Gateway(id)), move |world| {
             for message in messages {
-                world.gateways[id]
-                    .coordinator
-                    .relay()
-                    .handle_child_message(child, message, world.now);
+                world.gateways[id].coordinator.handle_child_message(child, message, world.now);
             }
             world.poll_gateway(id);
         });

@@ -10,7 +10,7 @@ use directory::Offence;
 use net::{Connection, FrameReceiver, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
-use search::{ChildId, Relay, SendLimit, Up};
+use search::{Aggregator, ChildId, ParentNode, SendLimit, Up};
 use spectra::LabId;
 use tokio::sync::watch;
 
@@ -20,7 +20,7 @@ use crate::driver::Driver;
 const LARGE_FRAME_BYTES: usize = 256 << 10;
 
 pub struct LabLinks {
-    driver: Arc<Driver<Relay>>,
+    driver: Arc<Driver<Aggregator>>,
     /// The setting `accepts_labs`.
     setting: Option<bool>,
     are_accepted: watch::Sender<bool>,
@@ -29,7 +29,7 @@ pub struct LabLinks {
 }
 
 impl LabLinks {
-    pub fn new(driver: Arc<Driver<Relay>>, setting: Option<bool>) -> LabLinks {
+    pub fn new(driver: Arc<Driver<Aggregator>>, setting: Option<bool>) -> LabLinks {
         let are_accepted = watch::Sender::new(setting.unwrap_or(true));
         LabLinks { driver, setting, are_accepted, limits: Mutex::default() }
     }
@@ -77,12 +77,12 @@ impl LabLinks {
                 false => decode(&frame),
             };
             let price = SendLimit::price(frame_bytes, messages.as_deref().unwrap_or_default());
-            let wait = self.driver.handle(|relay, now| {
+            let wait = self.driver.handle(|leaf, now| {
                 let mut limit = limit.lock();
                 limit.charge(price, now);
                 messages?
                     .into_iter()
-                    .for_each(|message| relay.handle_child_message(child, message, now));
+                    .for_each(|message| leaf.handle_child_message(child, message, now));
                 Ok::<_, WireError>(limit.wait(now))
             });
             if let Some(wait) = wait? {

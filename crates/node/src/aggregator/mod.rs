@@ -10,7 +10,7 @@ use net::http::Monitored;
 use net::striped::{self, PendingStripes};
 use net::{Connection, Endpoint, Metrics, Role, redial};
 use search::wire::MAX_FRAME_BYTES;
-use search::{Relay, Route};
+use search::{Aggregator, ParentNode, Route};
 
 use self::labs::LabLinks;
 use crate::config::{AggregatorConfig, NodeConfig};
@@ -24,9 +24,11 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint)?;
     let mut listener = endpoint.listen(&config.listen).await?;
-    let driver = Driver::start(Relay::new(node.tuning.clone()), &node.tuning);
-    let own =
-        Arc::new(Aggregator { driver: driver.clone(), is_top_tier: config.parents.is_empty() });
+    let driver = Driver::start(Aggregator::new(node.tuning.clone()), &node.tuning);
+    let own = Arc::new(AggregatorStatus {
+        driver: driver.clone(),
+        is_top_tier: config.parents.is_empty(),
+    });
     net::http::serve_status(config.status_listen.as_deref(), &endpoint, own.clone()).await?;
     let directory = DirectoryClient::new(endpoint.clone(), node.directory.clone());
     tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, move || NodeStatus {
@@ -63,7 +65,7 @@ pub async fn run(
 /// Gateways are parents, and dial in striped links. Everyone else who dials is a child.
 async fn welcome(
     connection: Connection,
-    driver: Arc<Driver<Relay>>,
+    driver: Arc<Driver<Aggregator>>,
     pending_stripes: Arc<PendingStripes>,
     labs: Arc<LabLinks>,
 ) {
@@ -84,25 +86,31 @@ async fn welcome(
     tracing::info!(%peer, error, "a link ended");
 }
 
-struct Aggregator {
-    driver: Arc<Driver<Relay>>,
+struct AggregatorStatus {
+    driver: Arc<Driver<Aggregator>>,
     is_top_tier: bool,
 }
 
-impl Monitored for Aggregator {
+impl Monitored for AggregatorStatus {
     fn problem(&self) -> Option<String> {
         let is_cut_off = !self.is_top_tier && !self.driver.has_parent();
         is_cut_off.then(|| "no aggregator of the tier above can be reached".to_owned())
     }
 
     fn measure(&self, metrics: &mut Metrics) {
-        let (pairs, routes) = self.driver.handle(|relay, _| (relay.pairs(), relay.routes()));
+        let (pairs, routes, backlog) =
+            self.driver.handle(|node, _| (node.pairs(), node.routes(), node.backlog()));
         let (up, traffic) = (
             routes.iter().filter(|route| route.cost < Route::DOWN).count(),
             self.driver.lab_traffic(),
         );
         metrics.gauge("labs_up", "Labs that answer through this node.", up);
         metrics.gauge("labs_down", "Labs that are stalled or gone.", routes.len() - up);
+        metrics.gauge(
+            "backlog",
+            "The share of their time that requests wait at labs.",
+            backlog.delay(),
+        );
         metrics.counter("lab_frames", "Frames sent to labs.", traffic.frames);
         metrics.counter("lab_bytes", "Bytes sent to labs, before TLS.", traffic.bytes);
         metrics.counter("pairs_offered", "(Spectrum, lab) pairs that came here.", pairs.offered);

@@ -54,7 +54,7 @@ impl Search {
     }
 }
 
-/// Routes the batch, has it admitted, and waits for the labs as long as the deadline allows.
+/// Routes an admitted batch, and waits for the labs as long as the deadline allows.
 pub(super) async fn search(
     gateway: &Arc<Gateway>,
     caller: &mut Caller,
@@ -76,6 +76,7 @@ pub(super) async fn search(
             groups,
             batch,
             require_lease,
+            priority: caller.priority,
             work,
             ..BatchParams::default()
         };
@@ -109,7 +110,7 @@ async fn ask_labs(
 ) -> Result<Answer, Problem> {
     let admit = || gateway.quotas.admit_costly(&caller.researcher, &batch, &caller.taken_back);
     let room = batch.params.is_costly().then(admit).transpose()?;
-    let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now))?;
+    let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now));
     let answer =
         async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
     match room {

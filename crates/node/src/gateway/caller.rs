@@ -10,6 +10,7 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use net::http::{Arrival, Disconnect, Expiry, MemoryGuard};
+use search::Priority;
 use tokio_util::sync::CancellationToken;
 
 use super::deadline::{Deadline, refuse_after, too_late};
@@ -24,6 +25,8 @@ pub(super) struct Caller {
     pub researcher: Arc<str>,
     pub headers: HeaderMap,
     pub arrival: Instant,
+    /// That of its batch, once it has been admitted.
+    pub priority: Priority,
     pub memory: Claim,
     /// Cancelled when one of the request's claims goes to another researcher.
     pub taken_back: CancellationToken,
@@ -47,22 +50,31 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         headers: head.headers,
         researcher,
         arrival,
+        priority: Priority::default(),
         disconnect,
     };
     taken_back.run_until_cancelled(answer(caller, body)).await.ok_or_else(quotas::taken_back)?
 }
 
 impl Caller {
+    /// Refuses a batch before it is read, if the mesh is too full for it. Otherwise gives the body back.
+    pub async fn admit(&mut self, gateway: &Gateway, body: Body) -> Result<Body, Problem> {
+        match gateway.driver.handle(|waiters, now| waiters.admit(&self.researcher, now)) {
+            Ok(priority) => self.priority = priority,
+            Err(refusal) => return request_body::discard(body).await.and(Err(refusal)),
+        }
+        Ok(body)
+    }
+
     /// Receives the body, and parses it in the researcher's turn.
     pub async fn read<T>(
         &mut self,
         gateway: &Gateway,
         body: Body,
-        parse: impl FnOnce(&str, &[u8]) -> Result<T, Problem>,
+        parse: impl FnOnce(&[u8]) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         let bytes = request_body::receive(body, &mut self.memory).await?;
-        let researcher = &self.researcher;
-        gateway.quotas.parse(researcher, bytes.len(), || parse(researcher, &bytes)).await
+        gateway.quotas.parse(&self.researcher, bytes.len(), || parse(&bytes)).await
     }
 
     /// A response that is written before the deadline, or else replaced by a refusal or cut short.

@@ -21,11 +21,8 @@ const WEIGHING: Duration = Duration::from_millis(50);
 pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
-        let parse = |researcher: &str, body: &[u8]| {
-            gateway.driver.handle(|waiters, now| waiters.check(researcher, now))?;
-            prepare_with_decoys(body)
-        };
-        let (search, prepared, length) = caller.read(gateway, body, parse).await?;
+        let body = caller.admit(gateway, body).await?;
+        let (search, prepared, length) = caller.read(gateway, body, prepare_with_decoys).await?;
         let (options, deadline) =
             (search.options.clone(), Deadline { arrival: caller.arrival, length });
         let for_search = Deadline { length: length - WEIGHING.min(length / 10), ..deadline };
@@ -68,7 +65,7 @@ pub(super) async fn q_values(
 ) -> Result<Response, Problem> {
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
-        let json = caller.read(gateway, body, |_, body| count_decoys(body)).await?;
+        let json = caller.read(gateway, body, count_decoys).await?;
         caller.reply(json)
     });
     answering.await

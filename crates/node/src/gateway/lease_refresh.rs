@@ -31,10 +31,9 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
             PackedBatch::new(&[]),
             &Selection::default(),
         );
-        if let Ok((_, answer)) =
-            gateway.driver.handle(|waiters, now| waiters.submit(batch, now + BUDGET, now))
-            && let Ok(answer) = answer.await
-        {
+        let (_, answer) =
+            gateway.driver.handle(|waiters, now| waiters.submit(batch, now + BUDGET, now));
+        if let Ok(answer) = answer.await {
             follow_up(&gateway, &answer);
             gateway.lease_refreshes.fetch_add(1, Relaxed);
         }

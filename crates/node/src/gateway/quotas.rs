@@ -1,6 +1,6 @@
 //! What one researcher may take of a gateway: memory, threads, and room for costly searches.
 //!
-//! `search::Admission` protects the mesh from too many ordinary batches, and learns its limit. The
+//! The coordinator protects the mesh from too many ordinary batches, and learns how many that is. The
 //! limits here are fixed, because what they bound does its harm before anything could be learnt.
 
 use std::collections::HashMap;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use api::{MAX_SEARCH_BODY_BYTES, Problem};
 use axum::body::{Body, HttpBody};
 use futures::StreamExt;
+use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::fair_share::Claim;
@@ -18,9 +19,25 @@ const FIRST_CLAIM_BYTES: usize = 1 << 20;
 const SPARED_BYTES: usize = 24 << 20;
 
 pub(super) async fn receive(body: Body, memory: &mut Claim) -> Result<Vec<u8>, Problem> {
-    timeout(BODY_TIMEOUT, collect(body, memory))
-        .await
-        .map_err(|_| Problem::unavailable("the request took too long to arrive; resend it"))?
+    timeout(BODY_TIMEOUT, collect(body, memory)).await.map_err(too_slow)?
+}
+
+/// Reads a body and keeps nothing. A client that is still sending would not see a refusal, and would
+/// need a new connection.
+pub(super) async fn discard(body: Body) -> Result<(), Problem> {
+    let (mut length, mut chunks) = (0, body.into_data_stream());
+    let reading = async {
+        while let Some(Ok(chunk)) = chunks.next().await {
+            length += chunk.len();
+            check_length(length)?;
+        }
+        Ok(())
+    };
+    timeout(BODY_TIMEOUT, reading).await.map_err(too_slow)?
+}
+
+fn too_slow(_: Elapsed) -> Problem {
+    Problem::unavailable("the request took too long to arrive; resend it")
 }
 
 async fn collect(body: Body, memory: &mut Claim) -> Result<Vec<u8>, Problem> {

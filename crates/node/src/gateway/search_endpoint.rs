@@ -15,11 +15,8 @@ use super::{Gateway, answer, caller};
 pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
-        let parse = |researcher: &str, body: &[u8]| {
-            gateway.driver.handle(|waiters, now| waiters.check(researcher, now))?;
-            prepare(body)
-        };
-        let (search, length) = caller.read(gateway, body, parse).await?;
+        let body = caller.admit(gateway, body).await?;
+        let (search, length) = caller.read(gateway, body, prepare).await?;
         let deadline = Deadline { arrival: caller.arrival, length };
         let Searched { answer, ids, is_stale } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
@@ -34,8 +31,9 @@ pub(super) async fn lookup(
     request: Request,
 ) -> Response {
     let gateway = &gateway;
-    let answering = caller::serve(gateway, request, |mut caller, _| async move {
+    let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let (peptide, length) = read_lookup(query)?;
+        drop(caller.admit(gateway, body).await?);
         let search = Search::lookup(&peptide);
         let deadline = Deadline { arrival: caller.arrival, length };
         let Searched { answer, is_stale, .. } =

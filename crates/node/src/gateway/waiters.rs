@@ -6,8 +6,8 @@ use std::time::Instant;
 use api::Problem;
 use net::Metrics;
 use search::{
-    AdmissionError, Answer, Batch, BatchId, CatchUpHint, Command, Coordinator, PeaksFetch,
-    PeaksReply, Relay, Tuning,
+    AdmissionError, Answer, Batch, BatchId, CatchUpHint, Coordinator, ParentNode, PeaksFetch,
+    PeaksReply, Priority, Tuning,
 };
 use tokio::sync::oneshot;
 
@@ -22,32 +22,23 @@ pub struct Waiters {
 impl Waiters {
     pub fn new(tuning: &Tuning) -> Waiters {
         Waiters {
-            coordinator: Coordinator::new(tuning.clone(), Instant::now()),
+            coordinator: Coordinator::new(tuning.clone()),
             batches: HashMap::new(),
             fetches: HashMap::new(),
         }
     }
 
-    /// Refuses, before the batch is read, what `submit` would refuse.
-    pub fn check(&mut self, researcher: &str, now: Instant) -> Result<(), Problem> {
-        self.coordinator.admission().check(researcher, now).map_err(explain)
+    pub fn admit(&mut self, researcher: &str, now: Instant) -> Result<Priority, Problem> {
+        self.coordinator.admit(researcher, now).map_err(explain)
     }
 
-    pub fn measure(&mut self, metrics: &mut Metrics) {
-        let admission = self.coordinator.admission();
-        let latency = admission.latest_latency();
-        let in_flight = admission.spectra_in_flight();
+    pub fn measure(&self, metrics: &mut Metrics) {
+        let in_flight = self.coordinator.spectra_in_flight();
         metrics.gauge("spectra_in_flight", "Query spectra being searched.", in_flight);
-        let limit = admission.limit().unwrap_or(0);
-        metrics.gauge(
-            "spectra_limit",
-            "The limit on spectra in flight; 0 if there is none.",
-            limit,
-        );
-        let help = "How long half of the labs have lately taken over a batch.";
-        metrics.gauge("batch_seconds", help, latency.taken.as_secs_f64());
-        let help = "The share of labs that have lately shed a batch, missed it or read it late.";
-        metrics.gauge("overloaded_share", help, latency.overloaded_share);
+        let help = "The share of their time that requests wait at labs.";
+        metrics.gauge("backlog", help, self.coordinator.backlog().delay());
+        let help = "The share of a light researcher's batches that is admitted.";
+        metrics.gauge("admitted_share", help, self.coordinator.admitted_share());
     }
 
     pub fn submit(
@@ -55,11 +46,11 @@ impl Waiters {
         batch: Batch,
         cut_off: Instant,
         now: Instant,
-    ) -> Result<(BatchId, oneshot::Receiver<Answer>), Problem> {
-        let id = self.coordinator.admit(batch, cut_off, now).map_err(explain)?;
+    ) -> (BatchId, oneshot::Receiver<Answer>) {
+        let id = self.coordinator.submit(batch, cut_off, now);
         let (client, receiver) = oneshot::channel();
         self.batches.insert(id, client);
-        Ok((id, receiver))
+        (id, receiver)
     }
 
     pub fn cancel(&mut self, id: BatchId, now: Instant) {
@@ -87,7 +78,7 @@ impl Waiters {
 fn explain(refusal: AdmissionError) -> Problem {
     match refusal {
         AdmissionError::Greedy => Problem::too_many_requests(
-            "the mesh is busy and you have more than your share in flight; send fewer batches at \
+            "the mesh is busy and you have sent more than your share lately; send fewer batches at \
              once (--parallel)",
         ),
         AdmissionError::Busy => Problem::unavailable("the mesh is at its limit; try again shortly"),
@@ -95,12 +86,11 @@ fn explain(refusal: AdmissionError) -> Problem {
 }
 
 impl Machine for Waiters {
-    fn relay(&mut self) -> &mut Relay {
-        self.coordinator.relay()
+    fn node(&mut self) -> &mut impl ParentNode {
+        &mut self.coordinator
     }
 
-    fn poll(&mut self, now: Instant) -> Vec<Command> {
-        let commands = self.coordinator.poll(now);
+    fn deliver(&mut self) {
         for (id, answer) in self.coordinator.take_answers() {
             // The client may have gone.
             self.batches.remove(&id).map(|client| client.send(answer));
@@ -108,10 +98,5 @@ impl Machine for Waiters {
         for (id, peaks_reply) in self.coordinator.take_peaks_replies() {
             self.fetches.remove(&id).map(|sender| sender.send(peaks_reply));
         }
-        commands
-    }
-
-    fn wake_at(&self) -> Option<Instant> {
-        self.coordinator.wake_at()
     }
 }

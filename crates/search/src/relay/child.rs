@@ -1,4 +1,4 @@
-//! One link downward: what its far end owes, and whether it is keeping up.
+//! One link downward: what its far end owes, and whether it is still there.
 //!
 //! A child at work sends a heartbeat every few tens of milliseconds, so silence means that it is
 //! stalled or cut off, however big or far it is.
@@ -6,40 +6,29 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use spectra::LabId;
+use smallvec::SmallVec;
 
-use super::byte_rate_limit::ByteRateLimit;
-use super::earlier;
-use super::shedding::Shedder;
-use crate::tuning::ms;
-use crate::{Down, Route, Tuning};
+use super::fanout::Fanout;
+use crate::tuning::{earlier, ms};
+use crate::{Down, QuerySubset, Request, Route, Target, Tuning};
 
 /// A child on probation is pinged this often, in case its last words were lost with their batch.
 const PROBATION_PING: Duration = ms(1000);
-/// A child that is being asked anyway is pinged this often, to learn its round trip.
-const PING: Duration = ms(2000);
+/// Links come up when nodes are busy starting, so the first round trips run high. For this long a
+/// child is pinged this often, even if it is asked nothing.
+const SETTLING: Duration = ms(4000);
+const SETTLING_PING: Duration = ms(500);
 /// Assumed until the first pong; the longest round trip on Earth.
-const UNKNOWN_ROUND_TRIP: Duration = ms(300);
-/// An overloaded lab is often silent, and a hedge would only add to its load. So it is not suspect
-/// until it has been silent for this long.
-const OVERLOADED_QUIET: Duration = ms(1000);
-/// Ticks, round trips to labs and lost packets make a healthy child take this long over a request.
-const USUAL_TURNAROUND: Duration = ms(150);
-/// A longer turnaround is that of a wide search, and says no more about the child.
-const LONGEST_TURNAROUND: Duration = ms(1000);
+const LONGEST_ROUND_TRIP: Duration = ms(300);
+/// The estimate of a round trip rises by at most one part in this many of the time that passes.
+const ROUND_TRIP_RISE: u32 = 1000;
 
+/// A node's name for one of its links downward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ChildId(pub(super) u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ChildKind {
-    /// One node of this lab, which may speak for no other.
-    Lab(LabId),
-    Aggregator,
-}
+pub struct ChildId(pub(crate) u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Health {
+pub(crate) enum Health {
     Live,
     /// Overdue: its work is hedged.
     Suspect,
@@ -52,86 +41,101 @@ struct Outstanding {
     fanout: u64,
     since: Instant,
     labs: usize,
-    settled: usize,
+    /// What each of them adds to the child's load.
     entries: usize,
 }
 
-pub(super) struct Child {
-    pub kind: ChildKind,
+pub(crate) struct Child<Link> {
+    /// What only its tier knows of it.
+    pub link: Link,
     pub health: Health,
+    /// It answers, but so slowly that any other path is better.
+    pub is_avoided: bool,
+    /// Replaces the usual rule for when silence makes it suspect.
+    pub suspect_at: Option<Instant>,
     pub routes: Vec<Route>,
     pub routes_version: u64,
-    pub byte_rate_limit: ByteRateLimit,
-    /// Used only if the child is a lab.
-    pub shedder: Shedder,
     outbox: Vec<Down>,
     /// When the outbox leaves.
     pub send_at: Option<Instant>,
     /// The (query entry, lab) pairs that it owes.
     pub load: usize,
     outstanding: VecDeque<Outstanding>,
-    /// How long it has lately taken over nine in ten of a request's labs, round trip aside.
-    turnaround: Duration,
-    round_trip: Option<Duration>,
-    last_heard: Instant,
+    /// With the time of the latest pong.
+    round_trip: Option<(Duration, Instant)>,
+    pub last_heard: Instant,
     /// Frames are stamped with the time since this.
     connected: Instant,
+    ping_every: Duration,
     next_ping: Instant,
     /// When a child that is not live next needs attention.
     review_at: Instant,
 }
 
-impl Child {
-    pub fn new(kind: ChildKind, now: Instant) -> Child {
+impl<Link> Child<Link> {
+    pub fn new(link: Link, ping_every: Duration, now: Instant) -> Self {
         Child {
-            kind,
+            link,
             health: Health::Live,
+            is_avoided: false,
+            suspect_at: None,
             routes: Vec::new(),
             routes_version: 0,
-            byte_rate_limit: ByteRateLimit::new(now),
-            shedder: Shedder::new(now),
             outbox: Vec::new(),
             send_at: Some(now),
             load: 0,
             outstanding: VecDeque::new(),
-            turnaround: Duration::ZERO,
             round_trip: None,
             last_heard: now,
             connected: now,
+            ping_every,
             next_ping: now,
             review_at: now,
         }
     }
 
-    pub fn is_lab(&self) -> bool {
-        self.kind != ChildKind::Aggregator
-    }
-
+    /// The shortest seen lately.
     pub fn round_trip(&self) -> Duration {
-        self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP)
-    }
-
-    /// How long the child has for a request that is sent at `sent`, if its reply is to be of use.
-    pub fn budget(&self, sent: Instant, expires: Instant) -> Duration {
-        // Less than the whole trip, which is only an estimate.
-        expires.saturating_duration_since(sent + self.round_trip.unwrap_or_default() * 3 / 4)
+        self.round_trip.map_or(LONGEST_ROUND_TRIP, |(known, _)| known.min(LONGEST_ROUND_TRIP))
     }
 
     pub fn hear(&mut self, now: Instant) {
-        self.last_heard = now;
-        self.health = Health::Live;
+        (self.last_heard, self.health, self.suspect_at) = (now, Health::Live, None);
     }
 
-    /// Queues and losses only ever add to a sample, so the estimate falls at once and rises slowly.
-    pub fn handle_pong(&mut self, timestamp: u64, now: Instant) {
+    /// Returns how much longer than the round trip the pong took. Queues and losses only ever add
+    /// to a sample, so the estimate falls at once and rises slowly.
+    pub fn handle_pong(&mut self, timestamp: u64, now: Instant) -> Duration {
         let sample = (now - self.connected).saturating_sub(Duration::from_micros(timestamp));
-        let highest = self.round_trip.map_or(UNKNOWN_ROUND_TRIP, |known| known + ms(2));
-        self.round_trip = Some(sample.min(highest).min(UNKNOWN_ROUND_TRIP));
-        // Links come up when nodes are busy starting, so the first samples run high.
-        if now < self.connected + 2 * PING {
-            self.next_ping = now + PING / 4;
-            self.send_at = earlier(self.send_at, Some(self.next_ping));
+        let highest = self.round_trip.map(|(known, then)| known + (now - then) / ROUND_TRIP_RISE);
+        let estimate = sample.min(highest.unwrap_or(sample));
+        self.round_trip = Some((estimate, now));
+        if now < self.connected + SETTLING {
+            self.next_ping = self.next_ping.min(now + SETTLING_PING);
+            self.send_at = earlier(self.send_at, Some(now + SETTLING_PING));
         }
+        sample - estimate
+    }
+
+    /// Queues a request for some of a fan-out's labs, to leave at `sent`.
+    pub fn ask(
+        &mut self,
+        fanout: &Fanout,
+        targets: SmallVec<[Target; 1]>,
+        entries: QuerySubset,
+        sent: Instant,
+    ) {
+        let (id, is_first_wave, params) = (fanout.id, fanout.is_first_wave, fanout.params.clone());
+        // Costly work waits behind all other work at a lab, and so must not make it look full.
+        let each = if params.is_costly() { 1 } else { fanout.packed.len() };
+        self.load += each * targets.len();
+        let labs = targets.len();
+        self.outstanding.push_back(Outstanding { fanout: id, since: sent, labs, entries: each });
+        // Less than the whole trip, which is only an estimate.
+        let trip = self.round_trip.map_or(Duration::ZERO, |_| self.round_trip() * 3 / 4);
+        let budget_ms = fanout.expires.saturating_duration_since(sent + trip).as_millis() as u32;
+        let request = Request { id, budget_ms, is_first_wave, params, targets, entries };
+        self.post(Down::Request(request), sent);
     }
 
     /// Queues a message that must leave by `due`. Whatever else is waiting leaves with it.
@@ -140,23 +144,19 @@ impl Child {
         self.send_at = earlier(self.send_at, Some(due));
     }
 
-    /// The next frame, if it is due.
-    pub fn take_outbox(&mut self, now: Instant) -> Option<Vec<Down>> {
-        self.send_at.take_if(|due| *due <= now)?;
-        let (micros, is_ping) = ((now - self.connected).as_micros() as u64, self.next_ping <= now);
-        if is_ping {
-            self.next_ping = now + PING;
-        }
-        if let Some(counts) = self.shedder.take_counts() {
-            self.outbox.insert(0, Down::Shed(counts));
-        }
-        self.outbox.insert(0, Down::Timestamp { micros, is_ping });
-        Some(std::mem::take(&mut self.outbox))
+    /// Sends a frame when the next ping is due, even if nothing is asked until then.
+    pub fn keep_in_touch(&mut self, now: Instant) {
+        self.send_at = earlier(self.send_at, Some(self.next_ping.max(now)));
     }
 
-    /// A lab that is sent nothing must still hear what is shed. It does, with its next ping.
-    pub fn note_shed(&mut self, now: Instant) {
-        self.send_at = earlier(self.send_at, Some(self.next_ping.max(now)));
+    pub fn take_outbox(&mut self, now: Instant) -> Vec<Down> {
+        let (micros, is_ping) = ((now - self.connected).as_micros() as u64, self.next_ping <= now);
+        if is_ping {
+            self.next_ping = now + self.ping_every;
+        }
+        self.send_at = None;
+        self.outbox.insert(0, Down::Timestamp { micros, is_ping });
+        std::mem::take(&mut self.outbox)
     }
 
     /// Restarts the count of its silence, which this node itself was too late to notice.
@@ -165,48 +165,17 @@ impl Child {
         self.review_at += lateness;
     }
 
-    /// Notes that one more lab's outcome is owed from `since` on.
-    pub fn add_outstanding(&mut self, fanout: u64, entries: usize, since: Instant) {
-        self.load += entries;
-        match self.outstanding.back_mut() {
-            Some(owed_reply) if owed_reply.fanout == fanout => owed_reply.labs += 1,
-            _ => self.outstanding.push_back(Outstanding {
-                fanout,
-                since,
-                labs: 1,
-                settled: 0,
-                entries,
-            }),
-        }
-    }
-
-    pub fn complete(&mut self, fanout: u64, now: Instant) {
-        let Some(place) =
-            self.outstanding.iter().position(|owed_reply| owed_reply.fanout == fanout)
-        else {
+    /// One lab's outcome is no longer owed.
+    pub fn complete(&mut self, fanout: u64) {
+        let Some(place) = self.outstanding.iter().position(|owed| owed.fanout == fanout) else {
             return;
         };
-        let round_trip = self.round_trip();
-        let owed_reply = &mut self.outstanding[place];
-        self.load -= owed_reply.entries;
-        owed_reply.settled += 1;
-        if owed_reply.settled == owed_reply.labs - owed_reply.labs / 10 {
-            let taken = now.saturating_duration_since(owed_reply.since + round_trip);
-            self.turnaround = (self.turnaround * 7 + taken.min(LONGEST_TURNAROUND)) / 8;
-        }
-        if owed_reply.settled == owed_reply.labs {
+        let owed = &mut self.outstanding[place];
+        self.load -= owed.entries;
+        owed.labs -= 1;
+        if owed.labs == 0 {
             self.outstanding.remove(place);
         }
-    }
-
-    /// Of two children that reach a lab, the less loaded is asked.
-    ///
-    /// By load alone, a child that is five times slower would get a sixth of the requests, and make
-    /// them all late. So slowness weighs steeply. A child that owes nothing is still asked, which
-    /// shows when it has recovered.
-    pub fn weighted_load(&self) -> u64 {
-        let slowness = self.turnaround.div_duration_f64(USUAL_TURNAROUND).max(1.0);
-        (self.load as f64 * slowness.powi(4)) as u64
     }
 
     /// When `review` has something to do, unless the child speaks first.
@@ -214,13 +183,10 @@ impl Child {
         if self.health != Health::Live {
             return Some(self.review_at);
         }
-        if self.shedder.is_shedding()
-            && let Some(due) = self.shedder.oldest_due()
-        {
-            return Some(self.last_heard.max(due) + OVERLOADED_QUIET);
-        }
-        let expected = self.last_heard.max(self.outstanding.front()?.since + self.round_trip());
-        Some(expected + ms(tuning.hedge_after_ms) + self.round_trip() / 4)
+        self.suspect_at.or_else(|| {
+            let expected = self.last_heard.max(self.outstanding.front()?.since + self.round_trip());
+            Some(expected + ms(tuning.hedge_after_ms) + self.round_trip() / 4)
+        })
     }
 
     /// Returns whether its health got worse.

@@ -1,6 +1,6 @@
 //! All links downward, and which of them is the best way to each lab.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -11,17 +11,44 @@ use crate::{BatchParams, CatchUpHint, Down, Guard, Route};
 
 /// A suspect child is worse than any path that is up, and better than none.
 const SUSPECT_COST: u8 = Route::DOWN - 1;
+/// An avoided child is worse than a lab's second choice of path.
+const AVOIDED_COST: u8 = 2;
 
-#[derive(Default)]
-pub(super) struct Children {
-    pub by_id: FxHashMap<ChildId, Child>,
+pub(crate) struct Children<Link> {
+    pub by_id: FxHashMap<ChildId, Child<Link>>,
     /// A lab stays listed after its last link is gone, since its ceilings are still known.
     paths: FxHashMap<LabId, SmallVec<[(ChildId, u8); 4]>>,
     /// The latest word on each lab. Its paths differ only while a change is on its way up.
     guards: FxHashMap<LabId, Guard>,
 }
 
-impl Children {
+impl<Link> Default for Children<Link> {
+    fn default() -> Self {
+        let (by_id, paths, guards) = Default::default();
+        Children { by_id, paths, guards }
+    }
+}
+
+impl<Link> Children<Link> {
+    /// The labs that any child has ever offered.
+    pub fn lab_count(&self) -> usize {
+        self.paths.len()
+    }
+
+    pub fn round_trip(&self, id: ChildId) -> Option<Duration> {
+        self.by_id.get(&id).map(Child::round_trip)
+    }
+
+    pub fn avoided(&self) -> Vec<ChildId> {
+        self.by_id.iter().filter(|(_, child)| child.is_avoided).map(|(&id, _)| id).collect()
+    }
+
+    /// Whether `lab` is up behind a child that is at most `round_trip` away.
+    pub fn is_within(&self, lab: LabId, round_trip: Duration) -> bool {
+        let best = self.best(lab, |_| true);
+        best.is_some_and(|(child, is_up)| is_up && self.round_trip(child) <= Some(round_trip))
+    }
+
     pub fn set_routes(&mut self, id: ChildId, routes: Vec<Route>) {
         let Some(child) = self.by_id.get_mut(&id) else { return };
         for route in &child.routes {
@@ -37,16 +64,20 @@ impl Children {
     }
 
     /// The cheapest child for `lab` that `allowed` lets through and that is not on probation, and
-    /// whether the lab is up that way. Among equals, the least burdened.
+    /// whether the lab is up that way. Among equals, the least loaded.
     pub fn best(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<(ChildId, bool)> {
         let paths = self.paths.get(&lab)?.iter().filter(|(id, _)| allowed(*id));
         let rated = paths.filter_map(|&(id, cost)| {
             let child = &self.by_id[&id];
-            match child.health {
-                Health::Live => Some((cost, child.weighted_load(), id)),
-                Health::Suspect => Some((cost.max(SUSPECT_COST), child.weighted_load(), id)),
-                Health::Stalled => None,
-            }
+            let cost = match child.health {
+                Health::Live if child.is_avoided && cost < SUSPECT_COST => {
+                    (cost + AVOIDED_COST).min(SUSPECT_COST - 1)
+                }
+                Health::Live => cost,
+                Health::Suspect => cost.max(SUSPECT_COST),
+                Health::Stalled => return None,
+            };
+            Some((cost, child.load, id))
         });
         rated.min().map(|(cost, _, id)| (id, cost < SUSPECT_COST))
     }
@@ -60,14 +91,14 @@ impl Children {
         }
     }
 
-    /// The least burdened child that `allowed` lets through, and that is the first choice of one of
+    /// The least loaded child that `allowed` lets through, and that is the first choice of one of
     /// the lab's nodes. Any dearer path leads to one of the same nodes.
     pub fn other_node(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<ChildId> {
         let paths = self.paths.get(&lab)?.iter();
         let first_choices = paths.filter(|&&(id, cost)| {
             cost == 0 && allowed(id) && self.by_id[&id].health == Health::Live
         });
-        first_choices.map(|&(id, _)| id).min_by_key(|id| self.by_id[id].weighted_load())
+        first_choices.map(|&(id, _)| id).min_by_key(|id| self.by_id[id].load)
     }
 
     /// Goes down every path, since each of the lab's nodes may be behind.
@@ -80,23 +111,24 @@ impl Children {
         }
     }
 
-    /// Whether one of the lab's own nodes is connected here.
-    pub fn is_connected(&self, lab: LabId) -> bool {
-        let paths = self.paths.get(&lab);
-        paths.is_some_and(|paths| paths.iter().any(|(id, _)| self.by_id[id].is_lab()))
+    /// Whether any child offers the lab, even one that is on probation.
+    pub fn has_path(&self, lab: LabId) -> bool {
+        self.paths.get(&lab).is_some_and(|paths| !paths.is_empty())
     }
 
-    /// What this node offers its own parents.
-    pub fn routes(&self) -> Vec<Route> {
+    /// What this node offers the lab for. Absent if no child has ever offered it.
+    pub fn cost(&self, lab: LabId) -> Option<u8> {
         let cost = |&(id, cost): &(ChildId, u8)| match self.by_id[&id].health {
             Health::Stalled => Route::DOWN,
             Health::Live | Health::Suspect => cost,
         };
-        let routes = self.paths.iter().map(|(&lab, paths)| Route {
-            lab,
-            cost: paths.iter().map(cost).min().unwrap_or(Route::DOWN),
-            guard: self.guards.get(&lab).copied().unwrap_or_default(),
-        });
-        routes.collect()
+        Some(self.paths.get(&lab)?.iter().map(cost).min().unwrap_or(Route::DOWN))
+    }
+
+    /// What this node offers its own parents.
+    pub fn routes(&self) -> impl Iterator<Item = Route> {
+        self.guards
+            .iter()
+            .filter_map(|(&lab, &guard)| Some(Route { lab, cost: self.cost(lab)?, guard }))
     }
 }

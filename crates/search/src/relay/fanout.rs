@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 use spectra::{Entry, score};
 
-use super::hit_checks::HitChecks;
-use super::{ChildId, ParentId};
-use crate::hits::TopKMerger;
+use super::child::ChildId;
+use crate::protocol::hits::TopKMerger;
 use crate::wire::FULL_FRAME_BYTES;
 use crate::{BatchParams, Hits, Outcome, PackedBatch, Reason, Reply, Request, Target};
 
@@ -18,7 +17,7 @@ const FIRST_WAVE_HOLD: Duration = Duration::from_millis(65);
 const STRAGGLER_HOLD: Duration = Duration::from_millis(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum LabProgress {
+pub(crate) enum LabProgress {
     Awaited,
     /// Still hoped for, but no longer a reason to hold the others' results back.
     Late,
@@ -26,7 +25,7 @@ pub(super) enum LabProgress {
     Covered,
 }
 
-pub(super) struct Slot {
+pub(crate) struct Slot {
     pub target: Target,
     pub progress: LabProgress,
     /// Each child that was asked, and whether its outcome is still to come.
@@ -34,7 +33,6 @@ pub(super) struct Slot {
     /// This node has looked for the lab's ceilings.
     pub was_weighed: bool,
     has_ceilings: bool,
-    is_erratic: bool,
 }
 
 impl Slot {
@@ -46,20 +44,27 @@ impl Slot {
         self.tries.iter().any(|(tried, _)| *tried == child)
     }
 
-    pub fn awaits(&self, child: ChildId) -> bool {
-        self.tries.contains(&(child, true))
+    /// The children whose outcome is still to come.
+    pub fn awaited(&self) -> impl Iterator<Item = ChildId> {
+        self.tries.iter().filter(|(_, is_awaited)| *is_awaited).map(|(child, _)| *child)
     }
 
     pub fn awaits_any(&self) -> bool {
-        self.tries.iter().any(|(_, awaited)| *awaited)
+        self.awaited().next().is_some()
+    }
+
+    /// Returns whether the child was awaited.
+    pub fn stop_awaiting(&mut self, child: ChildId) -> bool {
+        let awaited = self.tries.iter_mut().find(|tried| **tried == (child, true));
+        awaited.is_some_and(|(_, is_awaited)| std::mem::take(is_awaited))
     }
 }
 
-pub(super) struct Fanout {
-    pub parent: ParentId,
+pub(crate) struct Fanout {
+    /// The number under which children are asked.
+    pub id: u64,
     pub params: Arc<BatchParams>,
     pub packed: Arc<PackedBatch>,
-    pub hit_checks: HitChecks,
     pub is_first_wave: bool,
     pub expires: Instant,
     /// How long results wait for more, once the first `flush_at` has passed.
@@ -68,25 +73,22 @@ pub(super) struct Fanout {
     /// each query entry, so an impatient relay would multiply its parent's work just when labs are
     /// slow.
     pub flush_at: Option<Instant>,
-    /// When erratic labs are given up.
-    pub time_out: Option<Instant>,
+    /// The places of the labs that have a cut of their own, and when they may be given up.
+    slow: Vec<usize>,
+    slow_until: Option<Instant>,
     /// In order of ordinal.
     pub slots: Vec<Slot>,
     /// The slots' ordinals again, in a few cache lines.
     ordinals: Vec<u16>,
     pub awaited: usize,
     pub open: usize,
-    /// How many of the awaited labs are erratic.
-    erratic: usize,
-    /// Whether the batch has other labs, and so is of use without those.
-    has_steady_labs: bool,
     unsent: Reply,
     /// The hits of the labs that `unsent` covers.
     hits: TopKMerger,
 }
 
 impl Fanout {
-    pub fn new(parent: ParentId, request: Request, hold: Duration, now: Instant) -> Fanout {
+    pub fn new(id: u64, request: Request, hold: Duration, now: Instant) -> Fanout {
         let budget = Duration::from_millis(request.budget_ms.into());
         let hold = hold.min(if request.is_first_wave { FIRST_WAVE_HOLD } else { budget / 2 });
         let slot = |&target| Slot {
@@ -95,25 +97,22 @@ impl Fanout {
             tries: SmallVec::new(),
             was_weighed: false,
             has_ceilings: false,
-            is_erratic: false,
         };
         Fanout {
-            parent,
+            id,
             hits: TopKMerger::default(),
-            hit_checks: HitChecks::default(),
             packed: request.entries.pack().clone(),
             params: request.params,
             expires: now + budget,
             is_first_wave: request.is_first_wave,
             straggler_hold: hold.min(STRAGGLER_HOLD),
             flush_at: Some(now + hold),
-            time_out: None,
+            slow: Vec::new(),
+            slow_until: None,
             slots: request.targets.iter().map(slot).collect(),
             ordinals: request.targets.iter().map(|target| target.ordinal).collect(),
             awaited: request.targets.len(),
             open: request.targets.len(),
-            erratic: 0,
-            has_steady_labs: false,
             unsent: Reply { id: request.id, ..Reply::default() },
         }
     }
@@ -131,9 +130,6 @@ impl Fanout {
     /// forced: once its hits have displaced others from a list, the lab cannot be left out.
     pub fn record(&mut self, place: usize, outcome: Outcome) {
         let slot = &mut self.slots[place];
-        // Nobody should hedge an erratic lab, or wait for a verdict on it.
-        let is_given_up = slot.is_erratic && outcome == Outcome::Late;
-        let outcome = if is_given_up { Outcome::Missing(Reason::Overloaded) } else { outcome };
         let progress = match outcome {
             Outcome::Late if slot.progress == LabProgress::Awaited => LabProgress::Late,
             Outcome::Missing(_) if slot.is_open() => LabProgress::Missing,
@@ -141,7 +137,6 @@ impl Fanout {
             _ => return,
         };
         self.awaited -= usize::from(slot.progress == LabProgress::Awaited);
-        self.erratic -= usize::from(std::mem::take(&mut slot.is_erratic));
         self.open -= usize::from(slot.is_open() && progress != LabProgress::Late);
         slot.progress = progress;
         // Its ceilings would tell the researcher something that the lab has declined to.
@@ -153,29 +148,34 @@ impl Fanout {
         self.record(place, Outcome::Missing(reason));
     }
 
-    /// Notes that the lab at `place` has been sent the request.
-    pub fn note_asked(&mut self, place: usize, is_erratic: bool) {
-        let slot = &mut self.slots[place];
-        self.erratic -= usize::from(slot.is_erratic);
-        slot.is_erratic = is_erratic && slot.progress == LabProgress::Awaited;
-        self.erratic += usize::from(slot.is_erratic);
-        // A standby leaf is asked for nothing but labs in trouble. The gateway marks only a minority.
-        self.has_steady_labs |= !is_erratic || slot.target.is_slow;
+    /// The places for which `child` owes an outcome.
+    pub fn owed_by(&self, child: ChildId) -> Vec<usize> {
+        let is_owed = |&place: &usize| self.slots[place].tries.contains(&(child, true));
+        (0..self.slots.len()).filter(is_owed).collect()
     }
 
-    /// Once all other labs have answered, erratic ones get a fifth of the time that is left. Among
-    /// hundreds of them one is late for every batch, which would otherwise wait for its deadline.
-    pub fn time_out_erratic_labs(&mut self, now: Instant) {
-        if self.erratic == 0 || self.erratic < self.awaited || !self.has_steady_labs {
-            return self.time_out = None;
+    /// When the fan-out has something to do even if no reply comes.
+    pub fn alarm(&self) -> Instant {
+        [self.flush_at, self.slow_until].into_iter().flatten().fold(self.expires, Instant::min)
+    }
+
+    /// The lab is given up at `until`, or once only such labs are awaited if that is later.
+    pub fn wait_briefly_for(&mut self, place: usize, until: Instant) {
+        if !self.slow.contains(&place) {
+            self.slow.push(place);
         }
-        let left = self.expires.saturating_duration_since(now);
-        if *self.time_out.get_or_insert(now + left / 5) <= now {
-            self.time_out = None;
-            for place in 0..self.slots.len() {
-                if self.slots[place].is_erratic {
-                    self.give_up(place, Reason::Overloaded);
-                }
+        self.slow_until.get_or_insert(until);
+    }
+
+    pub fn time_out_slow_labs(&mut self, now: Instant) {
+        self.slow_until.take_if(|until| *until <= now);
+        if self.slow.is_empty() || self.slow_until.is_some() {
+            return;
+        }
+        self.slow.retain(|&place| self.slots[place].progress == LabProgress::Awaited);
+        if self.slow.len() >= self.awaited {
+            for place in std::mem::take(&mut self.slow) {
+                self.give_up(place, Reason::Overloaded);
             }
         }
     }
@@ -244,8 +244,6 @@ impl Fanout {
             }
             self.record(place, Outcome::Covered);
         }
-        let backed_up = usize::from(reply.backed_up).min(reply.outcomes.len());
-        self.unsent.backed_up = self.unsent.backed_up.saturating_add(backed_up as u16);
         self.hits.add(std::mem::take(&mut reply.hits), &self.params.options);
         self.unsent.counts.append(&mut reply.counts);
         for (ordinal, ceilings) in reply.ceilings.drain(..) {

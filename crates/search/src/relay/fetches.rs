@@ -1,66 +1,42 @@
-//! A fetch's way through a relay: down to the best child for its lab, and back to who sent it.
+//! A fetch's way through a relay: down to the best child for its lab, and back.
 
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use spectra::MAX_PEAKS;
 
-use super::{ChildId, ParentId, Relay};
-use crate::{Down, PeaksFetch, PeaksReply, Up};
+use super::child::ChildId;
+use super::tier::Tier;
+use super::{Event, Relay};
+use crate::{Down, PeaksFetch, PeaksReply};
 
 const MAX_FETCHES: usize = 1024;
 
-/// Who waits for a fetch of peaks, and under which number.
-type Sender = (ParentId, u64);
+/// By number: the child that each fetch of peaks was passed to, and when.
+pub(super) type PendingFetches = FxHashMap<u64, (ChildId, Instant)>;
 
-/// The fetches of peaks that a relay has passed down, by the number that it gave them.
-#[derive(Default)]
-pub(super) struct PendingFetches(FxHashMap<u64, (Sender, ChildId, Instant)>);
-
-impl PendingFetches {
-    /// Returns false if too many are under way.
-    fn send(&mut self, id: u64, sender: Sender, child: ChildId, now: Instant) -> bool {
-        self.0.retain(|_, (.., sent)| now < *sent + PeaksFetch::TIMEOUT);
-        self.0.len() < MAX_FETCHES && self.0.insert(id, (sender, child, now)).is_none()
-    }
-
-    /// Only the child that was sent is heard, so no lab can show peaks in another's name.
-    fn hear(
-        &mut self,
-        id: u64,
-        child: ChildId,
-        peaks_reply: PeaksReply,
-    ) -> Option<(Sender, PeaksReply)> {
-        let &(sender, ..) = self.0.get(&id).filter(|(_, sent_to, _)| *sent_to == child)?;
-        self.0.remove(&id);
-        let is_oversized =
-            matches!(&peaks_reply, PeaksReply::Peaks(peaks) if peaks.len() > MAX_PEAKS);
-        Some((sender, if is_oversized { PeaksReply::Unavailable } else { peaks_reply }))
-    }
-}
-
-impl Relay {
-    pub(super) fn pass_on(&mut self, sender: Sender, fetch: PeaksFetch, now: Instant) {
-        let id = self.fresh_id();
+impl<T: Tier> Relay<T> {
+    pub fn fetch_peaks(&mut self, id: u64, fetch: PeaksFetch, now: Instant) {
+        self.fetches.retain(|_, (_, sent)| now < *sent + PeaksFetch::TIMEOUT);
         match self.children.best(fetch.lab, |_| true) {
-            Some((child, _)) if self.fetches.send(id, sender, child, now) => {
+            Some((child, _)) if self.fetches.len() < MAX_FETCHES => {
+                self.fetches.insert(id, (child, now));
                 let fetch = Down::PeaksFetch(id, fetch);
                 self.children.by_id.entry(child).and_modify(|child| child.post(fetch, now));
             }
-            _ => self.show(sender, PeaksReply::Unavailable),
+            _ => self.events.push(Event::Peaks(id, PeaksReply::Unavailable)),
         }
     }
 
-    pub(super) fn pass_back(&mut self, child: ChildId, id: u64, peaks_reply: PeaksReply) {
-        if let Some((sender, peaks_reply)) = self.fetches.hear(id, child, peaks_reply) {
-            self.show(sender, peaks_reply);
+    /// Only the child that was asked is heard, so no lab can show peaks in another's name.
+    pub(super) fn pass_back(&mut self, child: ChildId, id: u64, reply: PeaksReply) {
+        if self.fetches.get(&id).is_some_and(|(asked, _)| *asked == child) {
+            self.fetches.remove(&id);
+            let is_oversized =
+                matches!(&reply, PeaksReply::Peaks(peaks) if peaks.len() > MAX_PEAKS);
+            let reply = if is_oversized { PeaksReply::Unavailable } else { reply };
+            self.events.push(Event::Peaks(id, reply));
         }
-    }
-
-    fn show(&mut self, (parent, id): Sender, peaks_reply: PeaksReply) {
-        self.parents
-            .entry(parent)
-            .and_modify(|parent| parent.outbox.push(Up::Peaks(id, peaks_reply)));
     }
 }
 
@@ -69,11 +45,11 @@ mod tests {
     use spectra::LabId;
 
     use super::*;
-    use crate::{ChildKind, Command, Route, Tuning};
+    use crate::{Aggregator, ChildKind, Command, ParentNode, Route, Tuning, Up};
 
     #[test]
     fn a_fetch_goes_to_its_lab_alone_and_only_that_lab_is_heard() {
-        let (mut relay, now) = (Relay::new(Tuning::default()), Instant::now());
+        let (mut relay, now) = (Aggregator::new(Tuning::default()), Instant::now());
         let parent = relay.add_parent(now);
         let [asked, other] = [LabId(1), LabId(2)].map(|lab| {
             let child = relay.add_child(ChildKind::Lab(lab), now);

@@ -4,48 +4,20 @@ use std::time::{Duration, Instant};
 
 use super::child::{ChildId, Health};
 use super::fanout::LabProgress;
-use super::{Command, HEARTBEAT, ROUTES_DELAY, Relay};
+use super::tier::{SecondTry, Tier};
+use super::{Event, HEARTBEAT, Relay};
 use crate::{Outcome, Reason};
 
 /// When more labs than this are late at once, load is the likely cause, and hedges would add to it.
 const MAX_LATE_TOGETHER: usize = 3;
 
-impl Relay {
+impl<T: Tier> Relay<T> {
     /// A child has replied, and said that the labs at these places are late or missing.
-    pub(super) fn handle_failure(
-        &mut self,
-        id: u64,
-        from_lab: bool,
-        troubled: &[(usize, Outcome)],
-        now: Instant,
-    ) {
-        let (mut worth_retrying, mut shed) = (Vec::new(), Vec::new());
-        let late = troubled.iter().filter(|(_, outcome)| *outcome == Outcome::Late).count();
-        for &(place, outcome) in troubled {
-            let retry = match outcome {
-                // The gateway needs this count, which another node's refusal would replace.
-                Outcome::Missing(Reason::Ahead(_) | Reason::AlsoRetired(_)) => false,
-                // All nodes of a lab have one policy.
-                Outcome::Missing(Reason::Declined(_)) => false,
-                // Another node of the same lab may be in better shape.
-                _ if from_lab => true,
-                Outcome::Missing(Reason::Unreachable) => true,
-                // The fault may lie in the path between the lab and one of its leaves.
-                Outcome::Missing(Reason::Stalled) => !self.is_root,
-                // The lab's other nodes may have dialled other leaves.
-                Outcome::Missing(Reason::Behind) => !self.is_root,
-                Outcome::Late => !self.is_root && late <= MAX_LATE_TOGETHER,
-                _ => false,
-            };
-            worth_retrying.extend(retry.then_some(place));
-            if outcome == Outcome::Missing(Reason::Overloaded) && !from_lab && !self.is_root {
-                shed.push(place);
-            }
-        }
+    pub(super) fn handle_failures(&mut self, id: u64, failures: &[(usize, Outcome)], now: Instant) {
         let (mut dispatch, fanouts) = self.dispatch(now);
         let Some(fanout) = fanouts.get_mut(&id) else { return };
         // A lab that was hedged when it became suspect has had its chance on the other path by now.
-        for &(place, outcome) in troubled {
+        for &(place, outcome) in failures {
             if outcome == Outcome::Missing(Reason::Stalled)
                 && fanout.slots[place].progress == LabProgress::Late
                 && fanout.slots[place].tries.len() > 1
@@ -53,24 +25,34 @@ impl Relay {
                 fanout.record(place, outcome);
             }
         }
-        dispatch.retry(id, fanout, &worth_retrying, from_lab);
-        shed.sort_unstable();
-        shed.dedup();
-        dispatch.divert(id, fanout, &shed);
-        for &(place, outcome) in troubled {
+        let late = failures.iter().filter(|(_, outcome)| *outcome == Outcome::Late).count();
+        let is_crowd = |outcome| outcome == Outcome::Late && late > MAX_LATE_TOGETHER;
+        for how in [SecondTry::Free, SecondTry::Hedge, SecondTry::OtherNode] {
+            let suits =
+                |outcome| dispatch.tier.second_try(outcome) == Some(how) && !is_crowd(outcome);
+            let suited = failures.iter().filter(|(_, outcome)| suits(*outcome));
+            let places: Vec<usize> = suited.map(|(place, _)| *place).collect();
+            dispatch.retry(fanout, &places, how);
+        }
+        for &(place, outcome) in failures {
             let is_hoped_for = fanout.slots[place].awaits_any();
             match outcome {
                 Outcome::Missing(Reason::Stalled) if is_hoped_for => {
                     fanout.record(place, Outcome::Late);
                 }
-                Outcome::Missing(
-                    Reason::Ahead(_) | Reason::AlsoRetired(_) | Reason::Declined(_),
-                ) => fanout.record(place, outcome),
-                Outcome::Missing(_) if is_hoped_for => {}
+                Outcome::Missing(reason) if is_hoped_for && !reason.is_final() => {}
                 _ => fanout.record(place, outcome),
             }
         }
-        self.note_unsent(id, now);
+    }
+
+    /// Lets the tier look at the load, and hedges what a child owes once the tier avoids it.
+    pub(super) fn review_load(&mut self, now: Instant) {
+        let before = self.children.avoided();
+        self.backlog = self.tier.review_load(&mut self.children, now);
+        for id in self.children.avoided().into_iter().filter(|id| !before.contains(id)) {
+            self.hedge_all(id, now);
+        }
     }
 
     /// Finds the children that have been silent for too long. `lateness` is this node's own.
@@ -81,73 +63,60 @@ impl Relay {
             if lateness > HEARTBEAT {
                 child.discount_own_pause(now, lateness);
             } else if child.review(now, &self.tuning) {
-                worsened.push((id, child.health, child.is_lab()));
+                worsened.push((id, child.health == Health::Stalled));
             }
         }
-        for (id, health, is_lab) in worsened {
-            if health == Health::Stalled {
-                self.announce_at.get_or_insert(now + ROUTES_DELAY);
-            }
-            let reason = if is_lab { Reason::Stalled } else { Reason::Unreachable };
-            self.work_around(id, (health == Health::Stalled).then_some(reason), now);
+        for (id, is_stalled) in worsened {
+            self.events.extend(is_stalled.then_some(Event::RoutesChanged));
+            self.hedge_all(id, now);
+            self.stop_waiting(id, is_stalled.then_some(T::SILENCE), now);
         }
-    }
-
-    pub(super) fn disconnect(&mut self, id: ChildId, now: Instant) {
-        self.commands.push(Command::Disconnect(id));
-        self.forget_child(id, Reason::Invalid, now);
     }
 
     pub(super) fn forget_child(&mut self, id: ChildId, reason: Reason, now: Instant) {
         self.children.set_routes(id, Vec::new());
         if self.children.by_id.remove(&id).is_some() {
-            self.announce_at.get_or_insert(now + ROUTES_DELAY);
-            self.work_around(id, Some(reason), now);
+            self.events.push(Event::RoutesChanged);
+            self.hedge_all(id, now);
+            self.stop_waiting(id, Some(reason), now);
         }
     }
 
-    /// Asks others for all that `child` owes. With a `verdict`, stops waiting for it too.
-    fn work_around(&mut self, child: ChildId, verdict: Option<Reason>, now: Instant) {
-        let ids: Vec<u64> = self.fanouts.keys().copied().collect();
-        for id in ids {
-            let (mut dispatch, fanouts) = self.dispatch(now);
-            let Some(fanout) = fanouts.get_mut(&id) else { continue };
-            let slots = fanout.slots.iter().enumerate();
-            let owed: Vec<usize> =
-                slots.filter(|(_, slot)| slot.awaits(child)).map(|(place, _)| place).collect();
-            if owed.is_empty() {
-                continue;
-            }
-            let is_unhedged = |place: &usize| {
-                let tries = &fanout.slots[*place].tries;
-                tries.iter().all(|&(tried, awaited)| tried == child || !awaited)
-            };
-            let unhedged: Vec<usize> = owed.iter().copied().filter(is_unhedged).collect();
-            let is_gone = !dispatch.children.by_id.contains_key(&child);
-            dispatch.retry(id, fanout, &unhedged, is_gone);
+    /// Asks others for all that only `child` owes.
+    fn hedge_all(&mut self, child: ChildId, now: Instant) {
+        let how = if self.has_child(child) { SecondTry::Hedge } else { SecondTry::Free };
+        let (mut dispatch, fanouts) = self.dispatch(now);
+        for fanout in fanouts.values_mut() {
+            let mut places = fanout.owed_by(child);
+            places.retain(|&place| fanout.slots[place].awaited().all(|other| other == child));
+            dispatch.retry(fanout, &places, how);
+        }
+    }
 
-            for place in owed {
-                let tries = &mut fanout.slots[place].tries;
+    /// Reports the labs that nobody else may answer for: as late, or with a `verdict` as missing.
+    fn stop_waiting(&mut self, child: ChildId, verdict: Option<Reason>, now: Instant) {
+        for id in self.fanouts.keys().copied().collect::<Vec<_>>() {
+            let Some(fanout) = self.fanouts.get_mut(&id) else { continue };
+            let owed = fanout.owed_by(child);
+            for &place in &owed {
                 // A lab's other node that has fallen silent too is no reason to wait any longer.
-                let may_answer = |other: ChildId| {
-                    let other = dispatch.children.by_id.get(&other);
-                    other.is_none_or(|other| !other.is_lab() || other.health == Health::Live)
+                let is_stalled = |other| {
+                    let health = self.children.by_id.get(&other).map(|other| other.health);
+                    T::SILENCE == Reason::Stalled && health > Some(Health::Live)
                 };
-                let has_other = (tries.iter())
-                    .any(|&(tried, awaited)| tried != child && awaited && may_answer(tried));
+                let slot = &mut fanout.slots[place];
+                let has_other = slot.awaited().any(|other| other != child && !is_stalled(other));
                 if verdict.is_some() {
-                    tries.iter_mut().for_each(|(tried, awaited)| *awaited &= *tried != child);
-                    dispatch
-                        .children
-                        .by_id
-                        .entry(child)
-                        .and_modify(|child| child.complete(id, now));
+                    slot.stop_awaiting(child);
+                    self.children.by_id.entry(child).and_modify(|child| child.complete(id));
                 }
                 if !has_other {
                     fanout.record(place, verdict.map_or(Outcome::Late, Outcome::Missing));
                 }
             }
-            self.note_unsent(id, now);
+            if !owed.is_empty() {
+                self.note_unsent(id, now);
+            }
         }
     }
 }

@@ -46,6 +46,8 @@ pub struct Federation {
     pub regionals: Vec<NodeId>,
     /// The batches a second that one more researcher sends.
     pub greedy_rate: f64,
+    /// Apart from the mesh's own, so that a change to the mesh leaves the load as it was.
+    random: StdRng,
     gateways: Vec<NodeId>,
     view: View,
     samples: Vec<Sample>,
@@ -58,13 +60,13 @@ impl Federation {
             true => UNEQUAL.iter().map(|&speed| Machine::new(8, speed)).collect(),
             false => vec![Machine::new(32, 1.0)],
         };
-        let mut mesh = Mesh::new(seed, machines, [us(4), us(100)]);
+        let mut mesh = Mesh::new(0, machines, [us(4), us(100)]);
         let machine = |region: usize| if shape.is_spread { region } else { 0 };
         let near = |mesh: &mut Mesh| ms(mesh.random.random_range(5..=40));
-        let aggregator = || Role::Aggregator(Box::new(Relay::new(Tuning::default())));
+        let aggregator = || Role::Aggregator(Box::new(Aggregator::new(Tuning::default())));
         let [mut gateways, mut regionals, mut leaves] = [(); 3].map(|()| Vec::new());
         for region in 0..REGIONS {
-            let gateway = Coordinator::new(Tuning::default(), mesh.now);
+            let gateway = Coordinator::new(Tuning::default());
             gateways.push(mesh.add(Role::Gateway(Box::new(gateway)), machine(region)));
             regionals.extend([(); 2].map(|()| mesh.add(aggregator(), machine(region))));
         }
@@ -102,23 +104,37 @@ impl Federation {
             view.set_member(member(id));
             labs.push(node);
         }
+        // The layout is the same for every seed, and so is the peak.
+        mesh.random = StdRng::seed_from_u64(seed);
         mesh.run_until(mesh.now + ms(5000));
         let (samples, in_flight) = Default::default();
-        let greedy_rate = 0.0;
-        Federation { mesh, labs, leaves, regionals, greedy_rate, gateways, view, samples, in_flight }
+        let (greedy_rate, random) = (0.0, StdRng::seed_from_u64(!seed));
+        Federation {
+            mesh,
+            labs,
+            leaves,
+            regionals,
+            greedy_rate,
+            random,
+            gateways,
+            view,
+            samples,
+            in_flight,
+        }
     }
 
     /// Offers so many batches a second, at random times, and returns their places in the record.
     pub fn offer(&mut self, rate: f64, length: Duration) -> Range<usize> {
-        let (first, end, rate) = (self.samples.len(), self.mesh.now + length, rate + self.greedy_rate);
+        let (first, end, rate) =
+            (self.samples.len(), self.mesh.now + length, rate + self.greedy_rate);
         loop {
-            let gap = Duration::from_secs_f64(-self.mesh.random.random::<f64>().ln() / rate);
+            let gap = Duration::from_secs_f64(-self.random.random::<f64>().ln() / rate);
             self.mesh.run_until(end.min(self.mesh.now + gap));
             self.collect();
             if self.mesh.now == end {
                 return first..self.samples.len();
             }
-            let is_greedy = self.mesh.random.random_bool(self.greedy_rate / rate);
+            let is_greedy = self.random.random_bool(self.greedy_rate / rate);
             self.send(is_greedy);
         }
     }
@@ -150,17 +166,18 @@ impl Federation {
     }
 
     fn send(&mut self, is_greedy: bool) {
-        let (random, now) = (&mut self.mesh.random, self.mesh.now);
+        let (random, now) = (&mut self.random, self.mesh.now);
         let researcher = if is_greedy { 0 } else { random.random_range(1..RESEARCHERS) };
         let packed = PackedBatch::new(&vec![lab::query(); random.random_range(1..200)]);
         let (name, node) = (researcher.to_string(), self.gateways[researcher % REGIONS]);
         let Role::Gateway(gateway) = &mut self.mesh.nodes[node].role else { unreachable!() };
-        let params = BatchParams { researcher: name.as_str().into(), ..BatchParams::default() };
-        let batch = self.view.route(params, packed, &Selection::default());
-        if let Ok(id) = gateway.admit(batch, now + CUT_OFF, now) {
+        if let Ok(priority) = gateway.admit(&name, now) {
+            let params = BatchParams { researcher: name.into(), priority, ..Default::default() };
+            let batch = self.view.route(params, packed, &Selection::default());
+            let id = gateway.submit(batch, now + CUT_OFF, now);
             self.in_flight.insert((node, id), self.samples.len());
-            self.mesh.poll(node);
         }
+        self.mesh.poll(node);
         self.samples.push(Sample { sent: now, is_greedy, answer: None });
     }
 

@@ -35,7 +35,7 @@ fn labs_on_one_machine_have_no_cliff() {
 fn a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls() {
     let (mut federation, peak) = (Federation::new(ONE_MACHINE, seed()), ONE_MACHINE.peak);
     let flood = federation.observe(10.0 * peak, 5, 5);
-    let after = federation.observe(0.7 * peak, 5, 5);
+    let after = federation.observe(0.7 * peak, 10, 5);
     println!("{flood}\n{after}");
     assert!(flood.refused() > 0.85 && after.good() == 1.0);
 }
@@ -71,7 +71,7 @@ fn a_crowd_that_follows_a_greedy_researcher_meets_no_cliff() {
     federation.greedy_rate = 2.0 * peak;
     federation.offer(0.4 * peak, ms(8000));
     federation.greedy_rate = 0.0;
-    let record = federation.observe(2.0 * peak, 0, 10);
+    let record = federation.observe(2.0 * peak, 6, 10);
     println!("{record}");
-    assert!(2.0 * record.good() >= 0.7);
+    assert!(2.0 * record.good() >= 0.9);
 }

@@ -32,7 +32,6 @@ pub struct Search {
     pub requests: Vec<Request>,
     pub arrival: Instant,
     pub expires: Instant,
-    is_backed_up: bool,
 }
 
 /// Every query is this one, and every lab holds its bin.
@@ -75,6 +74,7 @@ impl Lab {
             retired: &[],
             retired_at_least: 0,
             damaged: false,
+            hinted: 0,
             leased_count: &|| None,
             was_complete_lately: &|_| false,
         };
@@ -82,8 +82,7 @@ impl Lab {
         let requests: Vec<Request> = actions.searches.into_iter().flatten().collect();
         let work = requests.iter().map(|request| self.work(request)).sum();
         let expires = requests.iter().map(|request| now + ms(request.budget_ms.into())).max();
-        let is_backed_up = link.is_backed_up();
-        let search = |expires| (Search { requests, arrival: now, expires, is_backed_up }, work);
+        let search = |expires| (Search { requests, arrival: now, expires }, work);
         (actions.replies, expires.map(search))
     }
 
@@ -108,8 +107,7 @@ impl Search {
             }
             let lab = request.targets[0].ordinal;
             let outcomes = [(lab, Outcome::Covered)].into();
-            let backed_up = self.is_backed_up.into();
-            let mut reply = Reply { id: request.id, outcomes, backed_up, ..Reply::default() };
+            let mut reply = Reply { id: request.id, outcomes, ..Reply::default() };
             for index in 0..if request.is_first_wave { request.params.options.k } else { 0 } {
                 let hit = Hit {
                     score: random.random_range(1..score::PERFECT),

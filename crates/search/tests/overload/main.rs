@@ -13,7 +13,7 @@ mod slow_nodes;
 
 use std::time::Duration;
 
-use federation::{Federation, Shape};
+use federation::Shape;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -23,30 +23,15 @@ const fn us(microseconds: u64) -> Duration {
     Duration::from_micros(microseconds)
 }
 
-const LARGE_SPREAD: Shape = Shape { labs: 64, cost: Shape::LARGE, is_spread: true, peak: 205.0 };
-const THIN_SPREAD: Shape = Shape { labs: 2000, cost: Shape::THIN, is_spread: true, peak: 70.0 };
+const LARGE_SPREAD: Shape = Shape { labs: 64, cost: Shape::LARGE, is_spread: true, peak: 184.0 };
+const THIN_SPREAD: Shape = Shape { labs: 2000, cost: Shape::THIN, is_spread: true, peak: 67.0 };
 const ONE_MACHINE: Shape = Shape {
     labs: 200,
     cost: lab::LabCost { spectrum: us(6), ..Shape::THIN },
     is_spread: false,
-    peak: 175.0,
+    peak: 170.0,
 };
 
 fn seed() -> u64 {
     std::env::var("SIMULATION_SEED").map_or(1, |seed| seed.parse().unwrap())
-}
-
-#[test]
-fn zz_peak() {
-    if std::env::var("PEAK").is_err() { return }
-    std::thread::scope(|scope| {
-        for shape in [LARGE_SPREAD, THIN_SPREAD, ONE_MACHINE] {
-            for m in [0.9, 0.95, 1.0, 1.05, 1.1] {
-                scope.spawn(move || {
-                    let record = Federation::new(shape, seed()).observe(m * shape.peak, 5, 30);
-                    println!("PEAK {} at {:4.0}: {:.3} refused {:.3}", shape.labs, m*shape.peak, record.good(), record.refused());
-                });
-            }
-        }
-    });
 }

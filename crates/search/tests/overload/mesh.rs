@@ -20,7 +20,7 @@ pub type NodeId = usize;
 
 pub enum Role {
     Gateway(Box<Coordinator>),
-    Aggregator(Box<Relay>),
+    Aggregator(Box<Aggregator>),
     Lab(LabId, Box<Lab>),
 }
 
@@ -105,7 +105,7 @@ impl Mesh {
             Role::Gateway(_) => unreachable!("a gateway has no parent"),
         };
         let id = match &mut self.nodes[parent].role {
-            Role::Gateway(gateway) => gateway.relay().add_child(kind, now),
+            Role::Gateway(gateway) => gateway.add_child(kind, now),
             Role::Aggregator(aggregator) => aggregator.add_child(kind, now),
             Role::Lab(..) => unreachable!("a lab has no children"),
         };
@@ -206,7 +206,7 @@ impl Mesh {
             }
             (Task::Up(link, frame), Role::Gateway(gateway)) => {
                 let child = self.links[link].parent.1;
-                frame.into_iter().for_each(|up| gateway.relay().handle_child_message(child, up, now));
+                frame.into_iter().for_each(|up| gateway.handle_child_message(child, up, now));
             }
             (Task::Up(link, frame), Role::Aggregator(aggregator)) => {
                 let child = self.links[link].parent.1;
@@ -268,7 +268,9 @@ impl Mesh {
         };
         for command in commands {
             match command {
-                Command::SendDown(id, frame) => self.send_down(self.nodes[node].children[&id], frame),
+                Command::SendDown(id, frame) => {
+                    self.send_down(self.nodes[node].children[&id], frame)
+                }
                 Command::SendUp(id, frame) => self.send_up(self.nodes[node].parents[&id], frame),
                 Command::Disconnect(_) => unreachable!("every node is honest"),
             }
@@ -295,7 +297,11 @@ impl Mesh {
     fn send_up(&mut self, link: usize, frame: Vec<Up>) {
         if !frame.is_empty() {
             let arrival = self.arrival(link, 1, self.now);
-            self.schedule(arrival, self.links[link].parent.0, Event::Arrival(Task::Up(link, frame)));
+            self.schedule(
+                arrival,
+                self.links[link].parent.0,
+                Event::Arrival(Task::Up(link, frame)),
+            );
         }
     }
 

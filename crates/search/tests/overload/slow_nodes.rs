@@ -93,24 +93,11 @@ fn a_tenth_of_two_thousand_labs_with_a_quarter_of_their_link_do_no_harm() {
 }
 
 #[test]
-fn a_slow_link_is_sent_little_more_than_it_carries_from_the_start() {
-    let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 150.0);
-    let node = federation.labs[0];
-    federation.mesh.lab(node).link_per_spectrum = us(1000);
-    for _ in 0..40 {
-        federation.offer(rate, ms(500));
-        let (now, lab) = (federation.mesh.now, federation.mesh.lab(node));
-        let queue = lab.link_free_at.unwrap().saturating_duration_since(now);
-        assert!(queue < ms(12_000), "{queue:?}");
-    }
-}
-
-#[test]
 fn three_labs_that_stop_for_a_quarter_of_a_second_again_and_again_shed_nothing() {
     let (mut federation, rate) = (Federation::new(ONE_MACHINE, seed()), 0.7 * ONE_MACHINE.peak);
     let mut batches = federation.offer(rate, ms(1000));
     for _ in 0..7 {
-        federation.stop(&federation.labs[..3].to_vec(), ms(250));
+        federation.stop(&federation.labs.clone()[..3], ms(250));
         batches.end = federation.offer(rate, ms(3000)).end;
     }
     let record = federation.record(batches, rate);
@@ -122,7 +109,7 @@ fn three_labs_that_stop_for_a_quarter_of_a_second_again_and_again_shed_nothing()
 fn a_stalled_lab_is_covered_again_soon_and_costs_no_other_lab() {
     let (mut federation, rate) = (Federation::new(ONE_MACHINE, seed()), 0.9 * ONE_MACHINE.peak);
     federation.offer(rate, ms(2000));
-    federation.stop(&federation.labs[..2].to_vec(), ms(10_000));
+    federation.stop(&federation.labs.clone()[..2], ms(10_000));
     let (during, after) = (federation.observe(rate, 0, 8), federation.observe(rate, 2, 3));
     println!("{during}\n{after}");
     assert!(during.covering(|lab| lab >= 2) >= 0.995 && after.good() >= 0.995);

@@ -4,7 +4,7 @@ use rand::prelude::*;
 use spectra::{Distinct, Query, SearchOptions};
 use spectramesh_search::*;
 
-use crate::mesh::{Mesh, Role, ms};
+use crate::mesh::{GATEWAY, Mesh, Role, ms};
 use crate::{for_each_seed, lab, pass_time, strike};
 
 const PERMISSIONS: [Permission; 3] =
@@ -153,17 +153,10 @@ fn a_lab_is_missing_only_for_its_policy_or_budget_and_nobody_waits_for_it() {
             let permissions = set_policies(&mut mesh, budget);
             let (started, sent) = (mesh.now, send_batch(&mut mesh, 2));
             mesh.run_for(ms(930));
-            let (answered, answer) = &mesh.answers[&sent.id];
+            let (answered, _) = &mesh.answers[&sent.id];
             assert!(*answered - started < ms(800));
-            // Declines must pass neither for a full mesh nor for an idle one.
-            let is_declined = |reason: &&Reason| matches!(reason, Reason::Declined(_));
-            let all_declined =
-                answer.missing.values().filter(is_declined).count() == mesh.labs.len();
-            assert!(
-                answer
-                    .latency
-                    .is_none_or(|latency| latency.overloaded_share == 0.0 && !all_declined)
-            );
+            let Role::Gateway(gateway) = &mesh.nodes[GATEWAY].role else { unreachable!() };
+            assert_eq!(gateway.admitted_share(), 1.0, "declines passed for a full mesh");
             for reason in check(&mesh, &sent, &permissions) {
                 assert_eq!((reason, budget), (Reason::Declined(Decline::Budget), 1));
             }

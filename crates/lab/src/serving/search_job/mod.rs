@@ -24,7 +24,6 @@ pub struct JobContext {
     pub replies: Replies,
     /// How long the frame waited before it was read.
     pub queue_delay: Duration,
-    pub is_backed_up: bool,
 }
 
 /// The query entries of a part, with the default options. Fewer would starve the index's kernel,
@@ -117,7 +116,6 @@ impl SearchJob {
         self.entries.sort_by_key(Entry::precursor);
         self.requests.extend(later.requests);
         self.expiries.extend(later.expiries);
-        self.context.is_backed_up |= later.context.is_backed_up;
         self.progress.get_mut().results.resize(self.requests.len(), Ok(Hits::default()));
     }
 
@@ -247,8 +245,7 @@ impl SearchJob {
         let replies = self.requests.iter().zip(results).map(|(request, result)| match result {
             Ok(hits) => {
                 let outcomes = [(request.targets[0].ordinal, Outcome::Covered)].into();
-                let backed_up = self.context.is_backed_up.into();
-                Reply { id: request.id, outcomes, hits, backed_up, ..Reply::default() }
+                Reply { id: request.id, outcomes, hits, ..Reply::default() }
             }
             Err(reason) => Reply::refusing(request, reason),
         });

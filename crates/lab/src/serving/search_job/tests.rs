@@ -25,7 +25,6 @@ fn lab() -> (JobContext, Receiver<Vec<Reply>>) {
         retired: [1].into(),
         replies: Arc::new(move |replies| sender.send(replies).unwrap()),
         queue_delay: Duration::ZERO,
-        is_backed_up: false,
     };
     (context, receiver)
 }
@@ -45,7 +44,6 @@ fn request(id: u64) -> Request {
             lab: LabId(1),
             ordinal: 0,
             pin,
-            is_slow: false,
             is_in_doubt: false,
             retired_checksum: 0,
         }]

@@ -19,7 +19,7 @@ pub const GATEWAY: NodeId = 0;
 
 pub enum Role {
     Gateway(Box<Coordinator>),
-    Aggregator(Box<Relay>),
+    Aggregator(Box<Aggregator>),
     /// One node of the lab at this place in `Mesh::labs`.
     Lab(usize),
 }
@@ -94,12 +94,12 @@ impl Mesh {
             events,
             sequence: 0,
         };
-        mesh.add(Role::Gateway(Box::new(Coordinator::new(mesh.tuning.clone(), now))), Vec::new());
+        mesh.add(Role::Gateway(Box::new(Coordinator::new(mesh.tuning.clone()))), Vec::new());
         mesh
     }
 
     pub fn add_aggregator(&mut self, parents: Vec<NodeId>) -> NodeId {
-        self.add(Role::Aggregator(Box::new(Relay::new(self.tuning.clone()))), parents)
+        self.add(Role::Aggregator(Box::new(Aggregator::new(self.tuning.clone()))), parents)
     }
 
     pub fn add(&mut self, role: Role, parents: Vec<NodeId>) -> NodeId {
@@ -154,7 +154,7 @@ impl Mesh {
             Role::Aggregator(relay) => (ChildKind::Aggregator, Some(relay.add_parent(now)), vec![]),
             Role::Gateway(_) => unreachable!("a gateway has no parent"),
         };
-        let child_id = self.relay(parent).add_child(kind, now);
+        let child_id = self.parent_node(parent).add_child(kind, now);
         let is_far = parent == GATEWAY && self.random.random_bool(0.5);
         let latency = ms(self.random.random_range(2..if is_far { 125 } else { 20 }));
         let busy_until = [now; 2];
@@ -204,8 +204,11 @@ impl Mesh {
         }
     }
 
-    pub fn submit(&mut self, batch: Batch, cut_off: Instant) -> BatchId {
+    pub fn submit(&mut self, mut batch: Batch, cut_off: Instant) -> BatchId {
         let Role::Gateway(coordinator) = &mut self.nodes[GATEWAY].role else { unreachable!() };
+        let params = std::sync::Arc::make_mut(&mut batch.params);
+        // What a gateway refuses is the subject of the simulation of overload.
+        params.priority = coordinator.admit(&params.researcher, self.now).unwrap_or_default();
         let id = coordinator.submit(batch, cut_off, self.now);
         self.poll(GATEWAY);
         id
@@ -218,7 +221,7 @@ impl Mesh {
         let node = &mut self.nodes[node];
         (node.is_dead, node.alarm) = (true, None);
         if let Role::Aggregator(relay) = &mut node.role {
-            **relay = Relay::new(self.tuning.clone());
+            **relay = Aggregator::new(self.tuning.clone());
         }
     }
 
@@ -261,7 +264,7 @@ impl Mesh {
             Event::Frame { link, upward: true, frame } => {
                 let child = self.links[link].child_id;
                 for message in wire::decode_up(&frame) {
-                    self.relay(node).handle_child_message(child, message.unwrap(), now);
+                    self.parent_node(node).handle_child_message(child, message.unwrap(), now);
                 }
             }
             Event::Frame { link, upward: false, frame } => {
@@ -270,16 +273,16 @@ impl Mesh {
                     return self.answer_as_lab(node, link, messages);
                 };
                 for message in messages {
-                    self.relay(node).handle_parent_message(parent, message, now);
+                    self.aggregator(node).handle_parent_message(parent, message, now);
                 }
             }
             Event::Closed { link, upward: true } => {
                 let child = self.links[link].child_id;
-                self.relay(node).remove_child(child, now);
+                self.parent_node(node).remove_child(child, now);
             }
             Event::Closed { link, upward: false } => {
                 if let Some(parent) = self.links[link].parent_id {
-                    self.relay(node).remove_parent(parent);
+                    self.aggregator(node).remove_parent(parent, now);
                 }
             }
         }
@@ -380,11 +383,16 @@ impl Mesh {
         self.events.insert((due, self.sequence), (node, event));
     }
 
-    fn relay(&mut self, node: NodeId) -> &mut Relay {
+    fn parent_node(&mut self, node: NodeId) -> &mut dyn ParentNode {
         match &mut self.nodes[node].role {
-            Role::Gateway(coordinator) => coordinator.relay(),
-            Role::Aggregator(relay) => relay,
+            Role::Gateway(coordinator) => &mut **coordinator,
+            Role::Aggregator(aggregator) => &mut **aggregator,
             Role::Lab(_) => unreachable!("a lab has no children"),
         }
+    }
+
+    fn aggregator(&mut self, node: NodeId) -> &mut Aggregator {
+        let Role::Aggregator(aggregator) = &mut self.nodes[node].role else { unreachable!() };
+        aggregator
     }
 }

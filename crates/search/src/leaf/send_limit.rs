@@ -2,7 +2,7 @@
 //!
 //! A leaf has one thread for all its labs. So whatever a lab sends is priced, as the time that must
 //! pass before it could send the same again, and the leaf stops reading from a lab that is in
-//! outstanding request. Each price keeps one kind of traffic to a small part of that thread, far
+//! debt. Each price keeps one kind of traffic to a small part of that thread, far
 //! above any honest need.
 
 use std::time::{Duration, Instant};
@@ -30,12 +30,12 @@ impl SendLimit {
         SendLimit { full_at: now }
     }
 
-    /// How long nothing may be read from the node, if it is in outstanding request.
+    /// How long nothing may be read from the node, if it is in debt.
     pub fn wait(&self, now: Instant) -> Option<Duration> {
         self.full_at.checked_duration_since(now + MAX_SAVINGS)
     }
 
-    /// Returns false, and charges nothing, while the node is in outstanding request.
+    /// Returns false, and charges nothing, while the node is in debt.
     pub fn admit_connection(&mut self, now: Instant) -> bool {
         let is_admitted = self.wait(now).is_none();
         if is_admitted {

@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 use spectra::{Bins, LabId, Outline, Query, Summary, score};
 
 use crate::bin_index::BinIndex;
-use crate::extra_work::ExtraWorkBudget;
-use crate::packed_batch::Selected;
+use crate::protocol::packed_batch::Selected;
+use crate::relay::extra_work::ExtraWorkBudget;
 use crate::{BatchParams, PackedBatch, QuerySubset, Target};
 
 /// What became of the (spectrum, lab) pairs that reached a leaf.
@@ -25,7 +25,8 @@ pub struct PairCounts {
 /// them nothing is ruled out, nor for one that still counts a deposit which the lab knew as retired.
 #[derive(Default)]
 struct Known {
-    seat: usize,
+    /// Its place in the bin indexes.
+    lab_bit: usize,
     retired: u32,
     /// Those in the bin index, so that a lab which repeats itself costs little.
     bins: Bins,
@@ -36,7 +37,7 @@ struct Known {
 
 pub(crate) struct Outlines {
     /// In ceilings of unheard labs, each of which costs about as much as searching a thin lab.
-    allowance: ExtraWorkBudget,
+    ceiling_budget: ExtraWorkBudget,
     labs: FxHashMap<LabId, Known>,
     bin_indexes: Vec<BinIndex>,
     pub pairs: PairCounts,
@@ -45,7 +46,7 @@ pub(crate) struct Outlines {
 /// One packed batch, routed to all of a leaf's labs at once.
 #[derive(Default)]
 pub(crate) struct Routing {
-    by_seat: Vec<Selected>,
+    by_lab_bit: Vec<Selected>,
     /// The query entries whose ceilings are worth a look: place, threshold and query.
     demanding: Vec<(usize, u32, Query)>,
 }
@@ -53,18 +54,18 @@ pub(crate) struct Routing {
 impl Default for Outlines {
     fn default() -> Self {
         let (labs, bin_indexes, pairs) = Default::default();
-        Outlines { allowance: ExtraWorkBudget::new(0.002, 20_000), labs, bin_indexes, pairs }
+        Outlines { ceiling_budget: ExtraWorkBudget::new(0.002, 20_000), labs, bin_indexes, pairs }
     }
 }
 
 impl Outlines {
     pub fn learn(&mut self, lab: LabId, after: u32, through: u32, retired: u32, outline: &Outline) {
-        let seat = self.labs.len();
-        let known = self.labs.entry(lab).or_insert_with(|| Known { seat, ..Known::default() });
+        let lab_bit = self.labs.len();
+        let known = self.labs.entry(lab).or_insert_with(|| Known { lab_bit, ..Known::default() });
         known.retired = known.retired.max(retired);
         let new_bins = outline.bins.without(&known.bins);
         known.bins.union_with(&new_bins);
-        BinIndex::add(&mut self.bin_indexes, known.seat, &new_bins);
+        BinIndex::add(&mut self.bin_indexes, known.lab_bit, &new_bins);
         if after <= known.bins_through {
             known.bins_through = known.bins_through.max(through);
         }
@@ -78,23 +79,15 @@ impl Outlines {
         }
     }
 
-    /// As above the leaves.
-    pub fn is_empty(&self) -> bool {
-        self.labs.is_empty()
-    }
-
     pub fn route(&self, packed: &PackedBatch, params: &BatchParams, ceilings_from: u32) -> Routing {
         let mut routing = Routing::default();
-        if self.is_empty() {
-            return routing;
-        }
-        routing.by_seat.resize(self.labs.len(), Selected::default());
+        routing.by_lab_bit.resize(self.labs.len(), Selected::default());
         for (place, entry) in packed.iter().enumerate() {
             if entry.query.peak_count() == 0 {
                 continue;
             }
             for (bin_index, choices) in
-                self.bin_indexes.iter().zip(routing.by_seat.chunks_mut(BinIndex::LABS))
+                self.bin_indexes.iter().zip(routing.by_lab_bit.chunks_mut(BinIndex::LABS))
             {
                 let holders = bin_index.holders(entry.query, &params.options);
                 for (bit, choice) in choices.iter_mut().enumerate() {
@@ -118,20 +111,20 @@ impl Outlines {
         target: Target,
     ) -> QuerySubset {
         // A lab that might decline is asked even then, and must not charge for it.
-        if target.pin.after >= target.pin.deposits.max(1) {
+        if target.pin.is_spent() {
             return QuerySubset::some(packed.clone(), Selected::default());
         }
         if params.work.is_lookup() {
             return QuerySubset::all(packed.clone());
         }
         self.pairs.offered += packed.len() as u64;
-        self.allowance.earn(packed.len(), 0);
+        self.ceiling_budget.earn(packed.len(), 0);
         let known = self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired);
         let Some(known) = known.filter(|known| known.bins_through >= target.pin.deposits) else {
             self.pairs.routed += packed.len() as u64;
             return QuerySubset::all(packed.clone());
         };
-        let mut chosen = routing.by_seat[known.seat];
+        let mut chosen = routing.by_lab_bit[known.lab_bit];
         self.pairs.routed += chosen.iter().map(|word| u64::from(word.count_ones())).sum::<u64>();
         if known.summary_through >= target.pin.deposits {
             for (place, threshold, query) in &routing.demanding {
@@ -157,8 +150,10 @@ impl Outlines {
             self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired)?;
         let ceilings = packed.iter().map(|entry| {
             let query = entry.query.unpack();
-            let ceiling =
-                self.allowance.spend(1).then(|| known.summary.ceiling(&query, &params.options));
+            let ceiling = self
+                .ceiling_budget
+                .spend(1)
+                .then(|| known.summary.ceiling(&query, &params.options));
             // No threshold is above a perfect score, so the other query entries would be wasted.
             ceiling.filter(|&ceiling| ceiling < score::PERFECT)
         });

@@ -3,12 +3,13 @@
 
 use std::time::{Duration, Instant};
 
-use crate::slow_labs::SlowLabs;
+use spectra::LabId;
+
 use crate::tuning::ms;
-use crate::{Batch, Relay, Target, Tuning};
+use crate::{Batch, Tuning};
 
 /// A lab is near if the link toward it has no longer a round trip.
-const NEAR: Duration = ms(50);
+pub(super) const NEAR: Duration = ms(50);
 /// With less time than this, a second round trip is not worth the risk.
 const LEAST_BUDGET: Duration = ms(800);
 /// After this, half of the wave is enough. Nobody waits for a slow lab.
@@ -28,13 +29,11 @@ pub(crate) struct FirstWave {
 
 impl FirstWave {
     /// The ordinals of a batch's first wave, in order. `turn` moves on, to spread the extra work.
-    /// Without a threshold a search costs up to twice as much, so slow labs are spared.
     pub fn choose(
         batch: &Batch,
         budget: Duration,
-        relay: &Relay,
+        is_near: impl Fn(LabId) -> bool,
         tuning: &Tuning,
-        slow_labs: &SlowLabs,
         turn: &mut usize,
     ) -> Vec<u16> {
         let labs = batch.targets.len();
@@ -45,13 +44,8 @@ impl FirstWave {
         let (done, due) = batch
             .targets
             .split_at(batch.targets.partition_point(|target| usize::from(target.ordinal) < *turn));
-        let near = due.iter().chain(done).filter(|target| relay.is_within(target.lab, NEAR));
-        let is_spared = |target: &&Target| slow_labs.contains(target.lab);
-        let quick = near.clone().filter(|target| !is_spared(target));
-        let mut ordinals: Vec<u16> = quick.map(|target| target.ordinal).take(size).collect();
-        // Weak thresholds would cost every lab more than the slow ones save.
-        let lacking = (size / 2).saturating_sub(ordinals.len());
-        ordinals.extend(near.filter(is_spared).map(|target| target.ordinal).take(lacking));
+        let near = due.iter().chain(done).filter(|target| is_near(target.lab));
+        let mut ordinals: Vec<u16> = near.map(|target| target.ordinal).take(size).collect();
         *turn = ordinals.last().map_or(*turn, |&last| usize::from(last) + 1);
         ordinals.sort_unstable();
         ordinals

@@ -24,16 +24,16 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
-    use crate::{ChildKind, Command, Coordinator, Down, Route, Tuning, Up, wire};
+    use crate::{ChildKind, Command, Coordinator, Down, ParentNode, Route, Tuning, Up, wire};
 
     #[test]
     fn a_hint_reaches_every_node_of_its_lab_and_no_other_at_most_once_a_second() {
         let now = Instant::now();
-        let mut coordinator = Coordinator::new(Tuning::default(), now);
+        let mut coordinator = Coordinator::new(Tuning::default());
         let [first, second, _] = [1, 1, 2].map(LabId).map(|lab| {
-            let child = coordinator.relay().add_child(ChildKind::Lab(lab), now);
+            let child = coordinator.add_child(ChildKind::Aggregator, now);
             let routes = vec![Route::new(lab, 0)];
-            coordinator.relay().handle_child_message(child, Up::Routes { version: 0, routes }, now);
+            coordinator.handle_child_message(child, Up::Routes { version: 0, routes }, now);
             child
         });
         let catch_up_hint =

@@ -6,8 +6,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use spectra::{Bins, LabId};
 
 use crate::bin_index::BinIndex;
-use crate::message::retired_checksum;
-use crate::{BatchParams, CatchUpHint, PackedBatch, Pin, Reason, Selection, Target};
+use crate::protocol::message::retired_checksum;
+use crate::{BatchParams, CatchUpHint, MAX_LABS, PackedBatch, Pin, Reason, Selection, Target};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -78,9 +78,6 @@ pub struct View {
 }
 
 impl View {
-    /// Ordinals are 16 bits wide.
-    pub const MAX_MEMBERS: usize = 1 << 16;
-
     pub fn roster(&self) -> &Roster {
         &self.roster
     }
@@ -135,7 +132,7 @@ impl View {
                 roster.retain(|other| other.id != id || other.name == name);
             }
         }
-        assert!(roster.len() <= View::MAX_MEMBERS, "the directory limits its members");
+        assert!(roster.len() <= MAX_LABS, "the directory limits its members");
     }
 
     pub fn remove_member(&mut self, former: Member) {

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{LabId, Outline, SearchOptions};
 
-use crate::{CatchUpHint, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset, is_costly};
+use crate::{Backlog, CatchUpHint, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset, is_costly};
+
+/// Ordinals are 16 bits wide.
+pub const MAX_LABS: usize = 1 << 16;
 
 /// From a parent to a child.
 #[derive(Clone, Debug)]
@@ -62,6 +65,8 @@ pub enum Up {
         outline: Box<Outline>,
     },
     Peaks(u64, PeaksReply),
+    /// From an aggregator, after each pong.
+    Backlog(Backlog),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +118,11 @@ pub struct Pin {
 }
 
 impl Pin {
+    /// Whether the researcher has searched all its deposits before.
+    pub(crate) fn is_spent(&self) -> bool {
+        self.after >= self.deposits.max(1)
+    }
+
     /// Whether the deposit is to be searched, unless it was retired.
     pub fn spans(&self, deposit: u32) -> bool {
         self.after < deposit && deposit <= self.deposits
@@ -128,8 +138,6 @@ pub struct Target {
     /// A checksum of the deposits that the answer will list as retired. A lab that has
     /// gone back to a backup with the directory may have retired as many, but others.
     pub retired_checksum: u32,
-    /// It is one of many that shed most batches, so its leaf waits for it only briefly.
-    pub is_slow: bool,
     /// It has not confirmed its records since the directory restarted, so it must vouch for its pin.
     pub is_in_doubt: bool,
 }
@@ -140,7 +148,7 @@ impl Target {
     }
 
     pub fn new(lab: LabId, ordinal: u16, pin: Pin) -> Target {
-        Target { lab, ordinal, pin, retired_checksum: 0, is_slow: false, is_in_doubt: false }
+        Target { lab, ordinal, pin, retired_checksum: 0, is_in_doubt: false }
     }
 }
 
@@ -187,7 +195,7 @@ pub struct BatchParams {
     /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
     /// its pin is still current.
     pub require_lease: bool,
-    /// Given by the coordinator.
+    /// Given when the batch is admitted.
     pub priority: Priority,
     pub work: Work,
 }
@@ -226,8 +234,6 @@ pub struct Reply {
     pub counts: Vec<(u16, u64)>,
     /// For labs that have not been heard: the highest score that each could give each query entry.
     pub ceilings: Vec<(u16, Vec<u32>)>,
-    /// How many of the covered labs read the request late. See [`crate::LeafLink::is_backed_up`].
-    pub backed_up: u16,
 }
 
 impl Reply {
@@ -275,6 +281,14 @@ pub enum Reason {
     Excluded,
     /// The administrator has taken it out of searches for the time being.
     Suspended,
+}
+
+impl Reason {
+    /// Whether asking another of the lab's nodes would be wrong. They all have one policy, and
+    /// another node's refusal would replace a count that the gateway needs.
+    pub(crate) fn is_final(self) -> bool {
+        matches!(self, Reason::Ahead(_) | Reason::AlsoRetired(_) | Reason::Declined(_))
+    }
 }
 
 /// What a lab's policy has against a search.

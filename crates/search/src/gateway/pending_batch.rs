@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use crate::hits::TopKMerger;
-use crate::wave::FirstWave;
-use crate::{
-    Batch, Hits, LatencySample, Outcome, PackedBatch, QuerySubset, Reason, Reply, Request, Roster,
-};
+use super::wave::FirstWave;
+use crate::protocol::hits::TopKMerger;
+use crate::{Batch, Hits, Outcome, PackedBatch, QuerySubset, Reason, Reply, Request, Roster};
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {
@@ -19,30 +17,15 @@ pub struct Answer {
     pub hits: Hits,
     /// For a look-up, by ordinal: the spectra of each covered lab that has any.
     pub counts: BTreeMap<u16, u64>,
-    /// Absent if the batch concerned too few labs to say anything about the whole mesh.
-    pub latency: Option<LatencySample>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum LabProgress {
-    Awaited,
-    Missing(Reason),
-    Covered,
 }
 
 pub(crate) struct PendingBatch {
     batch: Batch,
-    started: Instant,
     cut_off: Instant,
     first_wave: Option<FirstWave>,
-    /// How long all its labs but the stragglers took.
-    taken: Option<Duration>,
-    backed_up: usize,
-    /// By ordinal.
-    lab_progress: Vec<LabProgress>,
+    /// By ordinal: absent while the lab is awaited, and never `Late`.
+    outcomes: Vec<Option<Outcome>>,
     awaited: usize,
-    /// Labs that gave up for want of time. They were quick about it, which says nothing good.
-    out_of_time: usize,
     hits: TopKMerger,
     counts: BTreeMap<u16, u64>,
     /// For unheard labs, by ordinal: the highest score that each could give each spectrum.
@@ -59,21 +42,17 @@ impl PendingBatch {
         cut_off: Instant,
         now: Instant,
     ) -> (PendingBatch, Request) {
-        let mut lab_progress = vec![LabProgress::Covered; batch.roster.len()];
+        let mut outcomes = vec![Some(Outcome::Covered); batch.roster.len()];
         for target in &batch.targets {
-            lab_progress[usize::from(target.ordinal)] = LabProgress::Awaited;
+            outcomes[usize::from(target.ordinal)] = None;
         }
         for &(ordinal, reason) in &batch.left_out {
-            lab_progress[usize::from(ordinal)] = LabProgress::Missing(reason);
+            outcomes[usize::from(ordinal)] = Some(Outcome::Missing(reason));
         }
         let pending_batch = PendingBatch {
-            started: now,
             cut_off,
             first_wave: (!first_wave.is_empty()).then(|| FirstWave::new(first_wave, now)),
-            taken: None,
-            backed_up: 0,
-            out_of_time: 0,
-            lab_progress,
+            outcomes,
             awaited: batch.targets.len(),
             hits: TopKMerger::default(),
             counts: BTreeMap::new(),
@@ -89,7 +68,7 @@ impl PendingBatch {
     /// The request for all other labs, once the first wave has given what it soon can. Its
     /// thresholds are sound, because the hits behind them never leave the answer.
     pub fn second_wave(&mut self, id: u64, now: Instant) -> Option<Request> {
-        let is_awaited = |ordinal| self.lab_progress[usize::from(ordinal)] == LabProgress::Awaited;
+        let is_awaited = |ordinal| self.outcomes[usize::from(ordinal)].is_none();
         let first_wave = self.first_wave.take_if(|wave| wave.is_over(is_awaited, now))?;
         let thresholds = self.thresholds();
         let packed = Arc::new(self.batch.packed.with_thresholds(&thresholds));
@@ -125,40 +104,31 @@ impl PendingBatch {
     }
 
     /// Takes in a reply that a relay has vetted.
-    pub fn merge(&mut self, reply: Reply, now: Instant) {
+    pub fn merge(&mut self, reply: Reply) {
         self.hits.add(reply.hits, &self.batch.params.options);
         self.counts.extend(reply.counts);
         for (ordinal, outcome) in reply.outcomes {
-            match outcome {
-                Outcome::Covered => self.stand(ordinal, LabProgress::Covered),
-                Outcome::Missing(reason) => self.stand(ordinal, LabProgress::Missing(reason)),
-                Outcome::Late => {}
-            }
+            self.record(ordinal, outcome);
         }
-        self.backed_up += usize::from(reply.backed_up);
         self.ceilings.extend(reply.ceilings);
         // While a lab without ceilings is awaited, the answer could not go yet anyway.
         if self.awaited <= self.ceilings.len() {
             self.rule_out();
-        }
-        if self.awaited + self.out_of_time <= self.stragglers() {
-            self.taken.get_or_insert(now - self.started);
         }
     }
 
     /// The early stop: covers each unheard lab that cannot beat any spectrum's k-th score. A tie
     /// could win on the lab's name, so only ceilings strictly below count.
     fn rule_out(&mut self) {
-        self.ceilings.retain(|(ordinal, _)| {
-            self.lab_progress[usize::from(*ordinal)] != LabProgress::Covered
-        });
+        self.ceilings
+            .retain(|(ordinal, _)| self.outcomes[usize::from(*ordinal)] != Some(Outcome::Covered));
         if self.ceilings.is_empty() {
             return;
         }
         let thresholds = self.thresholds();
         for (ordinal, ceilings) in std::mem::take(&mut self.ceilings) {
             if ceilings.iter().zip(&thresholds).all(|(ceiling, threshold)| ceiling < threshold) {
-                self.stand(ordinal, LabProgress::Covered);
+                self.record(ordinal, Outcome::Covered);
             } else {
                 self.ceilings.push((ordinal, ceilings));
             }
@@ -169,40 +139,16 @@ impl PendingBatch {
         self.hits.thresholds(self.batch.packed.len(), &self.batch.params.options)
     }
 
-    fn stand(&mut self, ordinal: u16, progress: LabProgress) {
-        let held = &mut self.lab_progress[usize::from(ordinal)];
-        if *held != LabProgress::Covered {
-            self.awaited -= usize::from(*held == LabProgress::Awaited);
-            self.out_of_time += usize::from(progress == LabProgress::Missing(Reason::Deadline));
-            *held = progress;
+    /// A covered lab stays covered.
+    fn record(&mut self, ordinal: u16, outcome: Outcome) {
+        let held = &mut self.outcomes[usize::from(ordinal)];
+        if *held != Some(Outcome::Covered) && outcome != Outcome::Late {
+            self.awaited -= usize::from(held.replace(outcome).is_none());
         }
     }
 
-    fn latency(&self) -> Option<LatencySample> {
-        let is_overloaded = |progress: &&LabProgress| {
-            matches!(
-                progress,
-                LabProgress::Awaited | LabProgress::Missing(Reason::Overloaded | Reason::Deadline)
-            )
-        };
-        let overloaded = self.backed_up + self.lab_progress.iter().filter(is_overloaded).count();
-        let labs = self.batch.roster.len();
-        // A lab declines at once, however busy it is, so that says nothing either way.
-        let declines =
-            |progress: &&LabProgress| matches!(progress, LabProgress::Missing(Reason::Declined(_)));
-        let searching =
-            self.batch.targets.len() - self.lab_progress.iter().filter(declines).count();
-        (searching > self.stragglers()).then(|| LatencySample {
-            taken: self.taken.unwrap_or(self.cut_off - self.started),
-            // One lab among several is never a reason to refuse.
-            overloaded_share: overloaded.saturating_sub((labs > 1).into()).min(labs) as f64
-                / labs as f64,
-        })
-    }
-
-    /// How many slow labs say nothing of the whole mesh's load.
-    fn stragglers(&self) -> usize {
-        self.batch.roster.len() / 2
+    pub fn spectra(&self) -> usize {
+        self.batch.packed.len()
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
@@ -212,21 +158,17 @@ impl PendingBatch {
     pub fn into_answer(mut self) -> Answer {
         self.rule_out();
         let missing =
-            self.lab_progress.iter().zip(0..=u16::MAX).filter_map(|(progress, ordinal)| {
-                match progress {
-                    LabProgress::Awaited => Some((ordinal, Reason::Deadline)),
-                    LabProgress::Missing(reason) => Some((ordinal, *reason)),
-                    LabProgress::Covered => None,
-                }
+            self.outcomes.iter().zip(0..=u16::MAX).filter_map(|(outcome, ordinal)| match outcome {
+                None => Some((ordinal, Reason::Deadline)),
+                Some(Outcome::Missing(reason)) => Some((ordinal, *reason)),
+                Some(_) => None,
             });
         self.hits.merge(&self.batch.params.options);
-        let latency = self.latency();
         Answer {
             roster: self.batch.roster,
             missing: missing.collect(),
             hits: self.hits.take(&self.batch.params.options),
             counts: self.counts,
-            latency,
         }
     }
 }

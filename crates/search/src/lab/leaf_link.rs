@@ -1,4 +1,4 @@
-//! A lab's half of the search protocol: which requests it answers, and which of them together.
+//! Which of a leaf's requests a lab answers, and which of them together.
 //!
 //! The lab's node owns the sockets, the index and the threads. It hands each frame from a leaf to a
 //! [`LeafLink`], and carries out the [`FrameActions`] that come back.
@@ -9,14 +9,11 @@ use std::time::{Duration, Instant};
 use compact_str::CompactString;
 use spectra::LabId;
 
-use crate::message::retired_checksum;
+use crate::protocol::message::retired_checksum;
 use crate::{
     Access, BatchParams, CatchUpHint, Decline, Down, PeaksFetch, PeaksReply, Pin, QueueDelay,
     Reason, Reply, Request, ShedCounts, Up, Work,
 };
-
-/// On a machine with a core to spare, a frame waits less than this, even a long one.
-const BACKED_UP_FROM: Duration = Duration::from_millis(30);
 
 /// What a lab's node can search at the moment when a frame is read.
 pub struct LabState<'a> {
@@ -85,12 +82,6 @@ impl LeafLink {
     /// How long the latest frame waited before it was read.
     pub fn queue_delay(&self) -> Duration {
         self.queue_delay.of_latest_frame()
-    }
-
-    /// Whether the latest frame waited for a core or in the link. The lab's replies say so: when
-    /// many labs do at once, what they share is full, and gateways refuse before it collapses.
-    pub fn is_backed_up(&self) -> bool {
-        self.queue_delay() >= BACKED_UP_FROM
     }
 
     pub fn handle_frame(

@@ -1,0 +1,267 @@
+//! An aggregator: its parents, and a relay for each kind of child.
+//!
+//! It learns its tier from who dials it. A leaf has only labs and a regional only aggregators, so
+//! one of the two relays is idle, unless the operator lets labs dial a regional.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use spectra::LabId;
+
+use crate::leaf::{LabLink, Leaf};
+use crate::relay::upper_tier::UpperTier;
+use crate::relay::{Event, Relay};
+use crate::tuning::{earlier, ms};
+use crate::{
+    Backlog, ChildId, ChildKind, Command, Down, HEARTBEAT, PairCounts, ParentId, ParentNode,
+    PeaksFetch, QueueDelay, Reason, Reply, Request, Route, Tuning, Up, wire,
+};
+
+const MAX_FANOUTS: usize = 50_000;
+/// Changes of routes are announced no more often than this.
+const ROUTES_DELAY: Duration = ms(20);
+/// More than a gateway can cancel while one of its frames is held up.
+const CANCELLED_REMEMBERED: usize = 1024;
+
+struct Parent {
+    outbox: Vec<Up>,
+    fanouts: usize,
+    queue_delay: QueueDelay,
+    last_sent: Instant,
+    /// Latest first. Frames overtake each other, so a request may follow its cancellation.
+    cancelled: VecDeque<u64>,
+}
+
+/// A node between the gateways and the labs. It keeps nothing that its children could not tell it
+/// again.
+pub struct Aggregator {
+    parents: FxHashMap<ParentId, Parent>,
+    labs: Relay<Leaf>,
+    aggregators: Relay<UpperTier>,
+    /// Who asked for each fan-out.
+    origins: FxHashMap<u64, ParentId>,
+    /// Who asked for each fetch of peaks, under which number, and when.
+    fetches: FxHashMap<u64, (ParentId, u64, Instant)>,
+    next_id: u64,
+    announce_at: Option<Instant>,
+}
+
+impl Aggregator {
+    pub fn new(tuning: Tuning) -> Aggregator {
+        let (parents, origins, fetches) = Default::default();
+        let labs = Relay::new(Leaf::new(&tuning), tuning.clone());
+        let aggregators = Relay::new(UpperTier::Regional, tuning);
+        Aggregator { parents, labs, aggregators, origins, fetches, next_id: 0, announce_at: None }
+    }
+
+    /// What became of the (spectrum, lab) pairs that came here.
+    pub fn pairs(&self) -> PairCounts {
+        self.labs.tier.outlines.pairs
+    }
+
+    /// How far behind the labs below are.
+    pub fn backlog(&self) -> Backlog {
+        Backlog::of_all(vec![self.labs.backlog(), self.aggregators.backlog()], usize::MAX)
+    }
+
+    pub fn add_parent(&mut self, now: Instant) -> ParentId {
+        let (id, outbox) = (ParentId(self.fresh_id()), vec![self.routes_message()]);
+        let (queue_delay, cancelled) = Default::default();
+        let parent = Parent { outbox, fanouts: 0, queue_delay, last_sent: now, cancelled };
+        self.parents.insert(id, parent);
+        id
+    }
+
+    /// The link is gone, and so is the reason for all that it asked.
+    pub fn remove_parent(&mut self, id: ParentId, now: Instant) {
+        self.parents.remove(&id);
+        self.cancel(id, None, now);
+    }
+
+    pub fn handle_parent_message(&mut self, id: ParentId, message: Down, now: Instant) {
+        let backlog =
+            matches!(message, Down::Timestamp { is_ping: true, .. }).then(|| self.backlog());
+        let Some(parent) = self.parents.get_mut(&id) else { return };
+        match message {
+            Down::Timestamp { micros, .. } => {
+                parent.queue_delay.note_timestamp(micros, now);
+                let pong = backlog.map(|backlog| [Up::Pong(micros), Up::Backlog(backlog)]);
+                parent.outbox.extend(pong.into_iter().flatten());
+            }
+            Down::PeaksFetch(number, fetch) => self.fetch_peaks(id, number, fetch, now),
+            Down::CatchUpHint(hint) => {
+                self.labs.children.hint_catch_up(&hint, now);
+                self.aggregators.children.hint_catch_up(&hint, now);
+            }
+            Down::Shed(_) => {}
+            Down::Cancel(request) => {
+                parent.cancelled.truncate(CANCELLED_REMEMBERED - 1);
+                parent.cancelled.push_front(request);
+                self.cancel(id, Some(request), now);
+            }
+            Down::Request(request)
+                if request.params.is_costly() && parent.cancelled.contains(&request.id) => {}
+            Down::Request(mut request) => {
+                parent.queue_delay.discount(&mut request);
+                let mut refuse =
+                    |why| parent.outbox.push(Up::Reply(Reply::refusing(&request, why)));
+                if self.origins.len() >= MAX_FANOUTS {
+                    refuse(Reason::Overloaded);
+                } else if request.budget_ms == 0 {
+                    refuse(Reason::Deadline);
+                } else {
+                    self.start(id, request, now);
+                }
+            }
+        }
+    }
+
+    fn start(&mut self, parent: ParentId, mut request: Request, now: Instant) {
+        let own = match self.labs.children.lab_count() {
+            0 => Default::default(),
+            _ if self.aggregators.children.lab_count() == 0 => std::mem::take(&mut request.targets),
+            _ => {
+                let (own, rest) =
+                    request.targets.iter().copied().partition(|it| self.is_own(it.lab));
+                request.targets = rest;
+                own
+            }
+        };
+        let for_labs = Request { targets: own, ..request.clone() };
+        if !for_labs.targets.is_empty() {
+            let id = self.add_origin(parent);
+            self.labs.start(id, for_labs, now);
+        }
+        if !request.targets.is_empty() {
+            let id = self.add_origin(parent);
+            self.aggregators.start(id, request, now);
+        }
+    }
+
+    /// Whether the lab is best asked directly, and not through an aggregator below.
+    fn is_own(&self, lab: LabId) -> bool {
+        self.labs.children.cost(lab).is_some_and(|own| {
+            self.aggregators.children.cost(lab).is_none_or(|through_others| own <= through_others)
+        })
+    }
+
+    fn add_origin(&mut self, parent: ParentId) -> u64 {
+        let id = self.fresh_id();
+        self.origins.insert(id, parent);
+        self.parents.entry(parent).and_modify(|parent| parent.fanouts += 1);
+        id
+    }
+
+    /// Ends the fan-outs of both waves of one of a parent's requests, or of all of them.
+    fn cancel(&mut self, parent: ParentId, request: Option<u64>, now: Instant) {
+        let is_meant = |fanout, of| self.origins[&fanout] == parent && request.unwrap_or(of) == of;
+        self.labs.cancel(is_meant, now);
+        self.aggregators.cancel(is_meant, now);
+    }
+
+    fn fetch_peaks(&mut self, parent: ParentId, number: u64, fetch: PeaksFetch, now: Instant) {
+        self.fetches.retain(|_, (.., sent)| now < *sent + PeaksFetch::TIMEOUT);
+        let id = self.fresh_id();
+        self.fetches.insert(id, (parent, number, now));
+        match self.is_own(fetch.lab) {
+            true => self.labs.fetch_peaks(id, fetch, now),
+            false => self.aggregators.fetch_peaks(id, fetch, now),
+        }
+    }
+
+    fn handle_event(&mut self, event: Event, now: Instant) -> Option<Command> {
+        let (parent, message) = match event {
+            Event::SendDown(child, frame) => return Some(Command::SendDown(child, frame)),
+            Event::Disconnect(child) => return Some(Command::Disconnect(child)),
+            Event::Results(fanout, reply) => (self.origins[&fanout], Up::Reply(reply)),
+            Event::Peaks(id, reply) => {
+                let (parent, number, _) = self.fetches.remove(&id)?;
+                (parent, Up::Peaks(number, reply))
+            }
+            Event::Ended(fanout) => {
+                self.parents.get_mut(&self.origins.remove(&fanout)?)?.fanouts -= 1;
+                return None;
+            }
+            Event::RoutesChanged => {
+                self.announce_at.get_or_insert(now + ROUTES_DELAY);
+                return None;
+            }
+        };
+        self.parents.get_mut(&parent)?.outbox.push(message);
+        None
+    }
+
+    fn routes_message(&mut self) -> Up {
+        Up::Routes { version: self.fresh_id(), routes: self.routes() }
+    }
+
+    fn fresh_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+}
+
+impl ParentNode for Aggregator {
+    fn add_child(&mut self, kind: ChildKind, now: Instant) -> ChildId {
+        let id = ChildId(self.fresh_id());
+        match kind {
+            ChildKind::Lab(lab) => self.labs.add_child(id, LabLink::new(lab, now), now),
+            ChildKind::Aggregator => self.aggregators.add_child(id, Default::default(), now),
+        }
+        id
+    }
+
+    fn remove_child(&mut self, id: ChildId, now: Instant) {
+        self.labs.remove_child(id, now);
+        self.aggregators.remove_child(id, now);
+    }
+
+    fn handle_child_message(&mut self, id: ChildId, message: Up, now: Instant) {
+        match self.aggregators.has_child(id) {
+            true => self.aggregators.handle_child_message(id, message, now),
+            false => self.labs.handle_child_message(id, message, now),
+        }
+    }
+
+    fn routes(&self) -> Vec<Route> {
+        let own = self.labs.children.routes().filter(|route| self.is_own(route.lab));
+        let all = self.aggregators.children.routes().chain(own).map(|route| (route.lab, route));
+        all.collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    fn round_trip(&self, id: ChildId) -> Option<Duration> {
+        self.aggregators.children.round_trip(id)
+    }
+
+    fn poll(&mut self, now: Instant) -> Vec<Command> {
+        let events = self.labs.poll(now).into_iter().chain(self.aggregators.poll(now));
+        let mut commands: Vec<_> = events.filter_map(|it| self.handle_event(it, now)).collect();
+        if self.announce_at.take_if(|due| *due <= now).is_some() {
+            let routes = self.routes_message();
+            self.parents.values_mut().for_each(|parent| parent.outbox.push(routes.clone()));
+        }
+        for (&id, parent) in &mut self.parents {
+            if parent.outbox.is_empty() && parent.next_heartbeat().is_some_and(|due| due <= now) {
+                parent.outbox.push(Up::Heartbeat);
+            }
+            if !parent.outbox.is_empty() {
+                parent.last_sent = now;
+                let frames = wire::into_frames(std::mem::take(&mut parent.outbox));
+                commands.extend(frames.map(|frame| Command::SendUp(id, frame)));
+            }
+        }
+        commands
+    }
+
+    fn wake_at(&self) -> Option<Instant> {
+        let own = self.parents.values().map(Parent::next_heartbeat).fold(self.announce_at, earlier);
+        earlier(own, earlier(self.labs.wake_at(), self.aggregators.wake_at()))
+    }
+}
+
+impl Parent {
+    fn next_heartbeat(&self) -> Option<Instant> {
+        (self.fanouts > 0).then_some(self.last_sent + HEARTBEAT)
+    }
+}

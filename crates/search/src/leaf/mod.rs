@@ -1,0 +1,212 @@
+//! The tier whose children are labs. It sends each only what concerns it and what it can serve, and
+//! does not trust what comes back.
+
+mod byte_rate_limit;
+mod hit_checks;
+pub(crate) mod outlines;
+pub(crate) mod send_limit;
+mod ticks;
+
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use smallvec::smallvec;
+use spectra::LabId;
+
+use self::byte_rate_limit::ByteRateLimit;
+use self::hit_checks::HitChecks;
+use self::outlines::Outlines;
+use self::ticks::Ticks;
+use crate::overload::shedding::{LabShedder, LeafShedder, Offer};
+use crate::relay::child::{Child, Health};
+use crate::relay::children::Children;
+use crate::relay::fanout::{Fanout, LabProgress};
+use crate::relay::tier::{Plan, SecondTry, Tier, Violation};
+use crate::tuning::ms;
+use crate::{
+    Backlog, Down, Hits, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, relative_cost,
+};
+
+/// A request with less time than this cannot afford a whole tick.
+const SHORT_BUDGET: Duration = ms(150);
+
+pub(crate) struct Leaf {
+    pub outlines: Outlines,
+    ticks: Ticks,
+    shedder: LeafShedder,
+    /// By fan-out.
+    hit_checks: FxHashMap<u64, HitChecks>,
+    ceilings_from: u32,
+}
+
+/// One node of a lab, which may speak for no other lab.
+pub(crate) struct LabLink {
+    lab: LabId,
+    byte_rate_limit: ByteRateLimit,
+    shedder: LabShedder,
+    /// What has been shed for it since its last frame.
+    shed: ShedCounts,
+}
+
+impl Leaf {
+    pub fn new(tuning: &Tuning) -> Leaf {
+        Leaf {
+            outlines: Outlines::default(),
+            ticks: Ticks::new(ms(tuning.tick_ms)),
+            shedder: LeafShedder::default(),
+            hit_checks: FxHashMap::default(),
+            ceilings_from: tuning.ceilings_from,
+        }
+    }
+}
+
+impl LabLink {
+    pub fn new(lab: LabId, now: Instant) -> LabLink {
+        let (shedder, shed) = Default::default();
+        LabLink { lab, byte_rate_limit: ByteRateLimit::new(now), shedder, shed }
+    }
+}
+
+impl Tier for Leaf {
+    type Link = LabLink;
+    const SILENCE: Reason = Reason::Stalled;
+    const PING_EVERY: Duration = ms(2000);
+
+    fn send(
+        &mut self,
+        children: &mut Children<LabLink>,
+        fanout: &mut Fanout,
+        plan: Plan,
+        now: Instant,
+    ) -> Vec<usize> {
+        let (params, packed) = (fanout.params.clone(), fanout.packed.clone());
+        let budget = fanout.expires.saturating_duration_since(now);
+        // A retry has lost time already.
+        let is_retry = fanout.slots.iter().any(|slot| !slot.tries.is_empty());
+        let is_urgent = fanout.is_first_wave || budget < SHORT_BUDGET || is_retry;
+        let routing = self.outlines.route(&packed, &params, self.ceilings_from);
+        let offer = (!params.is_costly() && !packed.is_empty()).then(|| {
+            let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
+            self.shedder.note_work(params.priority, work, now);
+            Offer { id: fanout.id, priority: params.priority, budget }
+        });
+
+        let mut shed = Vec::new();
+        for (place, id) in plan {
+            let target = fanout.slots[place].target;
+            let entries = self.outlines.choose(&routing, &packed, &params, target);
+            if entries.is_empty()
+                && !target.requires_lease(&params)
+                && !children.might_decline(target.lab, &params)
+            {
+                fanout.record(place, Outcome::Covered);
+                continue;
+            }
+            let Some((id, child)) = id.and_then(|id| Some((id, children.by_id.get_mut(&id)?)))
+            else {
+                let is_linked = children.has_path(target.lab);
+                fanout
+                    .give_up(place, if is_linked { Reason::Stalled } else { Reason::Unreachable });
+                continue;
+            };
+            let tick = self.ticks.next(is_urgent, now);
+            let (due, lab) = (tick + child.round_trip(), &mut child.link.shedder);
+            let is_sent = offer.is_none_or(|offer| self.shedder.admit(lab, offer, due, now));
+            fanout.slots[place].tries.push((id, is_sent));
+            if !is_sent {
+                child.link.shed.add(entries.len());
+                // A lab that is sent nothing must still hear what is shed.
+                child.keep_in_touch(now);
+                shed.push(place);
+                continue;
+            }
+            if let Some(patience) = offer.and(self.shedder.patience(lab)) {
+                fanout.wait_briefly_for(place, now + budget.mul_f64(patience));
+            }
+            child.ask(fanout, smallvec![target], entries, tick);
+        }
+        shed
+    }
+
+    /// Another node of the same lab may be in better shape.
+    fn second_try(&self, outcome: Outcome) -> Option<SecondTry> {
+        (!matches!(outcome, Outcome::Missing(reason) if reason.is_final()))
+            .then_some(SecondTry::Free)
+    }
+
+    fn may_offer(link: &LabLink, routes: &[Route]) -> bool {
+        matches!(routes, [route] if route.lab == link.lab)
+    }
+
+    fn vet(
+        &mut self,
+        link: &mut LabLink,
+        fanout: Option<&Fanout>,
+        reply: &mut Reply,
+        now: Instant,
+    ) -> Result<(), Violation> {
+        link.shedder.handle_reply(reply.id, now);
+        let Some(Fanout { packed, params, .. }) = fanout else { return Ok(()) };
+        // A lab has one outcome, and its word on its own ceilings would pass for the leaf's.
+        if reply.outcomes.len() > 1 || !reply.ceilings.is_empty() {
+            return Err(Violation);
+        }
+        if reply.hits.is_empty() {
+            return Ok(());
+        }
+        let checks = self.hit_checks.entry(reply.id).or_default();
+        if !checks.could_be_found(&reply.hits, packed, &params.options) {
+            return Err(Violation);
+        }
+        if !link.byte_rate_limit.spend(&reply.hits, now) {
+            (reply.hits, reply.counts) = (Hits::default(), Vec::new());
+            reply.outcomes[0].1 = Outcome::Missing(Reason::Overloaded);
+        }
+        Ok(())
+    }
+
+    fn handle_other(&mut self, link: &mut LabLink, message: Up) -> Result<(), Violation> {
+        let Up::Outline { after, through, retired, outline } = message else {
+            return Err(Violation);
+        };
+        self.outlines.learn(link.lab, after, through, retired, &outline);
+        Ok(())
+    }
+
+    fn review_load(&mut self, children: &mut Children<LabLink>, now: Instant) -> Backlog {
+        let answering = children.by_id.values_mut().filter(|child| child.health != Health::Stalled);
+        let backlog = self.shedder.steer(answering.map(|child| &mut child.link.shedder), now);
+        for child in children.by_id.values_mut() {
+            child.suspect_at = child.link.shedder.suspect_at(child.last_heard);
+        }
+        backlog
+    }
+
+    fn before_frame(child: &mut Child<LabLink>, now: Instant) {
+        if child.link.shed.batches > 0 {
+            let counts = std::mem::take(&mut child.link.shed);
+            child.post(Down::Shed(counts), now);
+        }
+    }
+
+    /// Adds the ceilings that let the gateway rule out the labs that have not been heard.
+    fn before_results(&mut self, children: &Children<LabLink>, fanout: &mut Fanout) {
+        for place in 0..fanout.slots.len() {
+            let (slot, params) = (&mut fanout.slots[place], &fanout.params);
+            // A first wave's results go up before most of its labs could have answered.
+            let is_early = fanout.is_first_wave && slot.progress == LabProgress::Awaited;
+            if slot.progress != LabProgress::Covered
+                && !is_early
+                && !std::mem::replace(&mut slot.was_weighed, true)
+                && !children.might_decline(slot.target.lab, params)
+                && let Some(ceilings) = self.outlines.ceilings(&fanout.packed, params, slot.target)
+            {
+                fanout.add_ceilings(place, ceilings);
+            }
+        }
+    }
+
+    fn forget(&mut self, fanout: u64) {
+        self.hit_checks.remove(&fanout);
+    }
+}

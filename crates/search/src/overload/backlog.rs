@@ -1,0 +1,61 @@
+//! How far behind the labs below a node are, as each tier tells the one above.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::priority::Priority;
+use crate::tuning::ms;
+
+/// What the farthest leaves have left of a deadline of one second. A delay is a share of this, or of
+/// a request's own time if that is longer.
+pub(super) const USUAL_BUDGET: Duration = ms(600);
+
+/// A delay counts once over one lab in this many have it.
+const FULL_AT_ONE_IN: usize = 5;
+
+/// It goes up with every pong.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// In thousandths.
+    delay: u16,
+    /// How many labs it speaks for: those that have been asked lately.
+    labs: u16,
+    /// The lowest usual priority of their work.
+    pub(super) lowest: Priority,
+}
+
+impl Backlog {
+    pub(super) fn new(delay: f64, labs: usize, lowest: Priority) -> Backlog {
+        Backlog { delay: (delay * 1000.0) as u16, labs: labs.min(u16::MAX.into()) as u16, lowest }
+    }
+
+    /// The delay that its labs share.
+    pub fn delay(self) -> f64 {
+        f64::from(self.delay) / 1000.0
+    }
+
+    /// As seen through an aggregator that is itself so late.
+    pub(super) fn behind(self, lag: Duration) -> Backlog {
+        Backlog::new(
+            self.delay() + lag.div_duration_f64(USUAL_BUDGET),
+            self.labs.into(),
+            self.lowest,
+        )
+    }
+
+    /// The delay that over a fifth of the labs have. One of several `members` is never enough.
+    pub(crate) fn of_all(mut parts: Vec<Backlog>, members: usize) -> Backlog {
+        parts.retain(|part| part.labs > 0);
+        parts.sort_unstable_by_key(|part| std::cmp::Reverse(part.delay));
+        let labs: usize = parts.iter().map(|part| usize::from(part.labs)).sum();
+        let mut ignored = labs / members.clamp(2, FULL_AT_ONE_IN);
+        let Some(deciding) = parts.iter().find(|part| {
+            ignored.checked_sub(part.labs.into()).map(|rest| ignored = rest).is_none()
+        }) else {
+            return Backlog::default();
+        };
+        let ranks = parts.iter().map(|part| part.lowest.rank() * f64::from(part.labs));
+        Backlog::new(deciding.delay(), labs, Priority::of_rank(ranks.sum::<f64>() / labs as f64))
+    }
+}

@@ -1,0 +1,111 @@
+//! The one controller: from a delay to a cut, which is the lowest priority that is let through.
+//!
+//! It is proportional and integral. Raising a cut by `x` lets through `exp(-x)` times as much.
+
+use std::time::{Duration, Instant};
+
+use super::priority::Priority;
+use crate::tuning::ms;
+
+/// It lets through one of a light researcher's batches in 150.
+const HIGHEST_LEVEL: f64 = 5.0;
+/// A cut that is further than this under the usual work would stop none of it. That happens when a
+/// heavy researcher has gone.
+const DEEPEST_BELOW_USUAL: f64 = 0.5;
+/// The longest step, in seconds, over which a delay is taken to have lasted.
+const LONGEST_STEP: f64 = 0.1;
+/// A cut rises only while it is offered work. Otherwise the delay is that of an old backlog.
+const OFFERED_WITHIN: Duration = ms(200);
+/// A delay cannot fall far below its aim. So after this long under it, a cut falls twice as fast,
+/// and then faster and faster.
+const HASTE_AFTER: Duration = ms(1200);
+/// A cut ends once it has stopped nothing, and the delay has been low, for this long.
+const RELEASE_AFTER: Duration = ms(2000);
+
+/// What differs between the scopes.
+#[derive(Clone, Copy)]
+pub(super) struct Gains {
+    /// The delay that the controller aims at.
+    pub aim: f64,
+    /// How much delay beyond the aim, times seconds, passes for a burst.
+    pub burst: f64,
+    pub proportional: f64,
+    /// In a second.
+    pub integral: f64,
+    /// The integral fades over so many seconds, so that equal delays lead to equal cuts.
+    pub memory: f64,
+    /// The most by which the cut falls in a second. Whatever it overshoots by spoils batches.
+    pub fastest_fall: f64,
+}
+
+pub(super) struct Controller {
+    gains: Gains,
+    state: State,
+    steered: Option<Instant>,
+}
+
+enum State {
+    /// Everything is let through. So much of a burst has been seen.
+    Open(f64),
+    Cutting(Cut),
+}
+
+struct Cut {
+    priority: Priority,
+    /// The same, less its proportional part.
+    level: f64,
+    last_late: Instant,
+    last_offer: Instant,
+    last_stopped: Instant,
+}
+
+impl Controller {
+    pub fn new(gains: Gains) -> Controller {
+        Controller { gains, state: State::Open(0.0), steered: None }
+    }
+
+    pub fn cut(&self) -> Option<Priority> {
+        match &self.state {
+            State::Open(_) => None,
+            State::Cutting(cut) => Some(cut.priority),
+        }
+    }
+
+    pub fn lets_through(&mut self, priority: Priority, now: Instant) -> bool {
+        let State::Cutting(cut) = &mut self.state else { return true };
+        cut.last_offer = now;
+        if priority < cut.priority {
+            cut.last_stopped = now;
+        }
+        priority >= cut.priority
+    }
+
+    /// `lowest` is the lowest usual priority of the work that is being done.
+    pub fn steer(&mut self, delay: f64, lowest: Priority, now: Instant) {
+        let Gains { aim, burst, proportional, integral, memory, fastest_fall } = self.gains;
+        let error = delay.min(1.0) - aim;
+        let seconds = (now - self.steered.replace(now).unwrap_or(now)).as_secs_f64();
+        let mut step = error * if error > 0.0 { seconds.min(LONGEST_STEP) } else { seconds };
+        let cut = match &mut self.state {
+            State::Cutting(cut) => cut,
+            State::Open(seen) if *seen + step <= burst => return *seen = (*seen + step).max(0.0),
+            State::Open(_) => {
+                let [last_late, last_offer, last_stopped] = [now; 3];
+                let (priority, level) = (lowest, lowest.value());
+                let cut = Cut { priority, level, last_late, last_offer, last_stopped };
+                return self.state = State::Cutting(cut);
+            }
+        };
+        if error > 0.0 {
+            (cut.level, cut.last_late) = (cut.level.max(lowest.value() - DEEPEST_BELOW_USUAL), now);
+            step *= f64::from(now - cut.last_offer <= OFFERED_WITHIN);
+        }
+        step *= 1.0 + (now - cut.last_late).div_duration_f64(HASTE_AFTER).powi(3);
+        cut.level -= cut.level.max(0.0) * (seconds / memory).min(1.0);
+        cut.level = (cut.level + (integral * step).max(-fastest_fall * seconds)).min(HIGHEST_LEVEL);
+        cut.priority = Priority::of(cut.level + proportional * error);
+        if now - cut.last_late.max(cut.last_stopped) > RELEASE_AFTER {
+            self.state = State::Open(0.0);
+        }
+    }
+}

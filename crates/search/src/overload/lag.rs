@@ -1,0 +1,70 @@
+//! An aggregator that is slow but never silent, which shows in how late its pongs are.
+
+use std::time::{Duration, Instant};
+
+use super::backlog::Backlog;
+use crate::tuning::ms;
+
+/// The lag is an average over about this long, in which no pong counts as later than this.
+const MEMORY: Duration = ms(300);
+/// A lost packet or two stay under this.
+const TOLERATED_LAG: Duration = ms(60);
+/// Only real work shows whether it has recovered, and that may spoil batches. So it is avoided for
+/// this long at first, and then this many times as long each time.
+const FIRST_AVOIDANCE: Duration = ms(5000);
+const BACKOFF: u32 = 4;
+const LONGEST_AVOIDANCE: Duration = ms(120_000);
+/// What it said longer ago than this is out of date.
+const FRESH_FOR: Duration = ms(300);
+
+/// What a relay knows of the load at one aggregator below it.
+#[derive(Default)]
+pub(crate) struct AggregatorLoad {
+    lag: Duration,
+    last_pong: Option<Instant>,
+    backlog: Backlog,
+    /// Until when it was last avoided, and for how long.
+    avoidance: Option<(Instant, Duration)>,
+}
+
+impl AggregatorLoad {
+    /// The pong took `lag` longer than the round trip.
+    pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
+        let gap = now - self.last_pong.replace(now).unwrap_or(now);
+        let weight = gap.min(MEMORY / 2).div_duration_f64(MEMORY);
+        self.lag = self.lag.mul_f64(1.0 - weight) + lag.min(MEMORY).mul_f64(weight);
+    }
+
+    pub fn handle_backlog(&mut self, backlog: Backlog) {
+        self.backlog = backlog;
+    }
+
+    /// Absent if it has not been asked lately.
+    pub fn lag(&self, now: Instant) -> Option<Duration> {
+        self.last_pong.filter(|&pong| now - pong < FRESH_FOR).map(|_| self.lag)
+    }
+
+    /// That of its labs, with its own lag added.
+    pub fn backlog(&self, now: Instant) -> Option<Backlog> {
+        self.lag(now).map(|lag| self.backlog.behind(lag))
+    }
+
+    /// Whether to prefer any other path. `usual` is the lag of the relay's other children: if they
+    /// are late too, the fault is not this one's.
+    pub fn review(&mut self, usual: Duration, now: Instant) -> bool {
+        if self.avoidance.is_some_and(|(until, _)| now < until) {
+            self.lag = Duration::ZERO;
+            return true;
+        }
+        let is_lagging = self.lag(now) > Some(usual + TOLERATED_LAG);
+        if is_lagging {
+            let length = match self.avoidance {
+                Some((until, length)) if now < until + length => BACKOFF * length,
+                _ => FIRST_AVOIDANCE,
+            };
+            let length = length.min(LONGEST_AVOIDANCE);
+            self.avoidance = Some((now + length, length));
+        }
+        is_lagging
+    }
+}

@@ -1,0 +1,23 @@
+//! What is left out when there is more work than the mesh, or a part of it, can do.
+//!
+//! A gateway gives each batch one [`priority`], which every node sees alike. One [`controller`]
+//! turns a delay into a *cut*: the lowest priority that is let through. It runs at three scopes:
+//!
+//! | Scope | It steers by | What is under its cut is |
+//! |---|---|---|
+//! | A lab ([`shedding`]) | The delay that is the lab's own | Not sent to that lab |
+//! | A leaf ([`shedding`]) | The delay that its labs share | Not sent to any of them |
+//! | A gateway ([`admission`]) | The delay that a fifth of all labs share ([`backlog`]) | Refused |
+//!
+//! Since all cuts are on one scale, the batches above the highest cut stay complete. An aggregator
+//! that is slow has a twin, so its work is moved and not cut ([`lag`]).
+//!
+//! A *delay* here is the share of a request's time that it has spent waiting at a lab, so a
+//! researcher who sets a long deadline may queue for longer.
+
+pub(crate) mod admission;
+pub(crate) mod backlog;
+mod controller;
+pub(crate) mod lag;
+pub(crate) mod priority;
+pub(crate) mod shedding;

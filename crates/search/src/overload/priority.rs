@@ -1,0 +1,111 @@
+//! The order in which batches are given up, after DAGOR (Zhou et al., SoCC 2018).
+//!
+//! A batch's *rank* is a draw between 0 and 1, times a weight that grows with what its researcher
+//! has sent lately. Its priority is minus the logarithm of that. So under any cut all light
+//! researchers keep the same share of their batches, and all heavy ones the same amount.
+
+use std::time::{Duration, Instant};
+
+use compact_str::CompactString;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// A researcher who sends up to this many default spectra a second has the weight 1.
+const LIGHT_RATE: f64 = 500.0;
+const MAX_WEIGHT: f64 = 256.0;
+/// A batch for only some labs is of no use without them, and costs the others nothing. Its rank is
+/// scaled by their share of the mesh, which counts as no less than this.
+const LEAST_LAB_SHARE: f64 = 1.0 / 16.0;
+/// Rates and means are taken over about this long.
+const MEMORY: Duration = Duration::from_secs(1);
+/// Its multiples fill the range from 0 to 1 more evenly than random numbers do.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+
+/// In thousandths. The lowest is given up first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Priority(i16);
+
+impl Priority {
+    pub(super) fn of(value: f64) -> Priority {
+        Priority((value * 1000.0) as i16)
+    }
+
+    pub(super) fn value(self) -> f64 {
+        f64::from(self.0) / 1000.0
+    }
+
+    pub(super) fn of_rank(rank: f64) -> Priority {
+        Priority::of(-rank.ln())
+    }
+
+    pub(super) fn rank(self) -> f64 {
+        (-self.value()).exp()
+    }
+
+    /// For a batch that asks only this share of the mesh's labs.
+    pub(crate) fn for_lab_share(self, share: f64) -> Priority {
+        Priority::of_rank(self.rank() * share.max(LEAST_LAB_SHARE))
+    }
+}
+
+/// A gateway's record of how much each researcher has sent lately.
+#[derive(Default)]
+pub(super) struct Weights {
+    researchers: FxHashMap<CompactString, Sender>,
+    pruned: Option<Instant>,
+    draw: f64,
+}
+
+struct Sender {
+    /// Default spectra a second, as of `updated`.
+    rate: f64,
+    updated: Instant,
+    /// A batch is ranked before it is read, so it is taken to be as large as the one before.
+    latest_work: f64,
+}
+
+impl Weights {
+    /// A draw for a new batch, and its researcher's weight. A refused batch counts too.
+    pub fn draw(&mut self, researcher: &str, now: Instant) -> (f64, f64) {
+        if self.pruned.is_none_or(|pruned| now - pruned > 10 * MEMORY) {
+            self.researchers.retain(|_, sender| now - sender.updated < 10 * MEMORY);
+            self.pruned = Some(now);
+        }
+        let new = Sender { rate: 0.0, updated: now, latest_work: 1.0 };
+        let sender = self.researchers.entry(researcher.into()).or_insert(new);
+        let earlier = sender.rate * decay(now - sender.updated);
+        (sender.rate, sender.updated) = (earlier + sender.latest_work / MEMORY.as_secs_f64(), now);
+        self.draw = (self.draw + GOLDEN_RATIO).fract();
+        (self.draw, (earlier / LIGHT_RATE).clamp(1.0, MAX_WEIGHT))
+    }
+
+    pub fn note_work(&mut self, researcher: &str, work: f64) {
+        self.researchers.get_mut(researcher).into_iter().for_each(|it| it.latest_work = work);
+    }
+}
+
+/// The priorities of the work that has come to a leaf lately.
+#[derive(Default)]
+pub(super) struct RecentWork {
+    work: f64,
+    work_times_rank: f64,
+    updated: Option<Instant>,
+}
+
+impl RecentWork {
+    pub fn add(&mut self, priority: Priority, work: f64, now: Instant) {
+        let kept = decay(now - self.updated.replace(now).unwrap_or(now));
+        self.work = self.work * kept + work;
+        self.work_times_rank = self.work_times_rank * kept + work * priority.rank();
+    }
+
+    /// The lowest usual priority, at which a cut should begin. Draws are even, so the highest rank
+    /// is twice the mean.
+    pub fn lowest(&self) -> Priority {
+        Priority::of_rank(2.0 * self.work_times_rank / self.work)
+    }
+}
+
+fn decay(elapsed: Duration) -> f64 {
+    (-elapsed.div_duration_f64(MEMORY)).exp()
+}

@@ -1,0 +1,190 @@
+//! What a leaf does not send to labs that cannot keep up.
+//!
+//! The leaf times each lab's replies, so one rule serves a lab that is short of CPU and one on a thin
+//! link, and a shed batch costs the lab nothing. A delay that most of its labs show is *shared*: they
+//! are short of the same thing, such as a machine or the leaf itself. They then get one cut, since
+//! with one each they would shed different batches, and leave none complete.
+//!
+//! Costly searches have lab threads of their own, and play no part here.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use super::backlog::{Backlog, USUAL_BUDGET};
+use super::controller::{Controller, Gains};
+use super::priority::{Priority, RecentWork};
+use crate::tuning::ms;
+
+const LEAF_GAINS: Gains = Gains {
+    aim: 0.12,
+    burst: 0.15,
+    proportional: 2.0,
+    integral: 0.8,
+    memory: 20.0,
+    fastest_fall: 0.5,
+};
+/// A lab's cut takes longer to begin, since the delay may yet turn out to be shared.
+const LAB_GAINS: Gains = Gains {
+    aim: 0.1,
+    burst: 0.25,
+    proportional: 1.5,
+    integral: 1.0,
+    memory: 100.0,
+    fastest_fall: 3.0,
+};
+/// On a full machine, the slowest lab waits up to this many times as long as the median one.
+const SPREAD: f64 = 6.0;
+/// Nothing is sent behind a request that has this delay, since it could not be answered in time.
+const HOPELESS_DELAY: f64 = 0.75;
+/// A slow lab is waited for during at least this share of a request's time.
+const LEAST_PATIENCE: f64 = 0.25;
+/// A slow lab is often silent, and a hedge would only add to its load.
+const SLOW_LAB_SILENCE: Duration = ms(2000);
+/// A lab counts among its leaf's for this long after it was last wanted.
+const ACTIVE_FOR: Duration = ms(1000);
+/// A request that is this old is taken for lost.
+const LOST_AFTER: Duration = ms(5000);
+
+/// A request that may be shed.
+#[derive(Clone, Copy)]
+pub(crate) struct Offer {
+    pub id: u64,
+    pub priority: Priority,
+    /// The time that the leaf has for it.
+    pub budget: Duration,
+}
+
+/// The cut that all labs of a leaf share.
+pub(crate) struct LeafShedder {
+    recent: RecentWork,
+    slow_labs: usize,
+    controller: Controller,
+}
+
+/// One node of a lab: how far behind it is, and its own cut.
+pub(crate) struct LabShedder {
+    /// Oldest first, each with the time at which a reply would be back if the lab took no time.
+    /// They outlive their batches, as the frames do.
+    pending: VecDeque<(Offer, Instant)>,
+    /// The longest delay among the latest replies, and when that reply came.
+    latest: Option<(f64, Instant)>,
+    wanted: Option<Instant>,
+    controller: Controller,
+}
+
+impl Default for LeafShedder {
+    fn default() -> LeafShedder {
+        LeafShedder {
+            recent: RecentWork::default(),
+            slow_labs: 0,
+            controller: Controller::new(LEAF_GAINS),
+        }
+    }
+}
+
+impl LeafShedder {
+    /// Counts a request of so many (spectrum, lab) pairs, whether or not it is sent.
+    pub fn note_work(&mut self, priority: Priority, work: f64, now: Instant) {
+        self.recent.add(priority, work, now);
+    }
+
+    /// Whether to send the request to `lab`. If so, its reply could be back at `due`.
+    pub fn admit(
+        &mut self,
+        lab: &mut LabShedder,
+        offer: Offer,
+        due: Instant,
+        now: Instant,
+    ) -> bool {
+        lab.wanted = Some(now);
+        let is_hopeless = lab
+            .pending
+            .front()
+            .is_some_and(|(_, oldest)| offer.delay(*oldest, now) > HOPELESS_DELAY);
+        let is_sent = !is_hopeless
+            && self.controller.lets_through(offer.priority, now)
+            && lab.controller.lets_through(offer.priority, now);
+        if is_sent {
+            lab.pending.push_back((offer, due));
+        }
+        is_sent
+    }
+
+    /// The share of a request's time for which to wait for `lab`, if it is slow. Among many slow labs
+    /// one is late for every batch, so the more there are, the less each gets.
+    pub fn patience(&self, lab: &LabShedder) -> Option<f64> {
+        lab.is_slow().then(|| (1.0 / (1 + self.slow_labs.max(1)) as f64).max(LEAST_PATIENCE))
+    }
+
+    /// Moves every cut, and returns what the tier above should know.
+    pub fn steer<'a>(
+        &mut self,
+        labs: impl Iterator<Item = &'a mut LabShedder>,
+        now: Instant,
+    ) -> Backlog {
+        let mut labs: Vec<(f64, &mut LabShedder)> = labs.map(|lab| (lab.delay(now), lab)).collect();
+        labs.sort_unstable_by(|(one, _), (other, _)| other.total_cmp(one));
+        let is_active = |lab: &LabShedder| lab.wanted.is_some_and(|at| now - at < ACTIVE_FOR);
+        let active = labs.iter().filter(|(_, lab)| is_active(lab));
+        self.slow_labs = labs.iter().filter(|(_, lab)| lab.is_slow()).count();
+        let count = active.clone().count();
+        let median = active.clone().nth(count / 2).map_or(0.0, |(delay, _)| *delay);
+        let slowest = active.clone().find(|(_, lab)| !lab.is_slow());
+        let shared = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
+
+        let lowest = self.recent.lowest();
+        self.controller.steer(shared, lowest, now);
+        for (delay, lab) in labs {
+            let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
+            lab.controller.steer((delay - not_its_own).max(0.0), lowest, now);
+        }
+        Backlog::new(shared, count, lowest)
+    }
+}
+
+impl Default for LabShedder {
+    fn default() -> LabShedder {
+        let controller = Controller::new(LAB_GAINS);
+        LabShedder { pending: VecDeque::new(), latest: None, wanted: None, controller }
+    }
+}
+
+impl LabShedder {
+    /// Whether it has a cut of its own.
+    fn is_slow(&self) -> bool {
+        self.controller.cut().is_some()
+    }
+
+    /// When silence makes it suspect, if it is slow and owes a reply.
+    pub fn suspect_at(&self, last_heard: Instant) -> Option<Instant> {
+        let (_, due) = self.pending.front().filter(|_| self.is_slow())?;
+        Some(last_heard.max(*due) + SLOW_LAB_SILENCE)
+    }
+
+    pub fn handle_reply(&mut self, id: u64, now: Instant) {
+        // Replies nearly always come in order.
+        let place = self.pending.iter().position(|(offer, _)| offer.id == id);
+        if let Some((offer, due)) = place.and_then(|place| self.pending.remove(place)) {
+            self.latest = Some((offer.delay(due, now).max(self.latest_delay(now)), now));
+        }
+    }
+
+    fn delay(&mut self, now: Instant) -> f64 {
+        while self.pending.pop_front_if(|(_, due)| *due + LOST_AFTER < now).is_some() {}
+        let oldest = self.pending.front().map_or(0.0, |(offer, due)| offer.delay(*due, now));
+        oldest.max(self.latest_delay(now))
+    }
+
+    /// It fades as a queue that nothing joins would.
+    fn latest_delay(&self, now: Instant) -> f64 {
+        let faded =
+            |(delay, came): (f64, Instant)| delay - (now - came).div_duration_f64(USUAL_BUDGET);
+        self.latest.map_or(0.0, faded)
+    }
+}
+
+impl Offer {
+    fn delay(&self, due: Instant, now: Instant) -> f64 {
+        now.saturating_duration_since(due).div_duration_f64(self.budget.max(USUAL_BUDGET)).min(1.0)
+    }
+}

@@ -1,0 +1,9 @@
+//! What the tiers say to each other, and how it is written.
+
+pub(crate) mod catch_up_hint;
+pub(crate) mod fetch_peaks;
+pub(crate) mod hits;
+pub(crate) mod message;
+pub(crate) mod packed_batch;
+pub(crate) mod queue_delay;
+pub mod wire;

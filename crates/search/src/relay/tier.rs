@@ -1,0 +1,76 @@
+//! What a relay leaves to its tier, which knows whether the children are labs or aggregators.
+
+use std::time::{Duration, Instant};
+
+use super::child::{Child, ChildId};
+use super::children::Children;
+use super::fanout::Fanout;
+use crate::{Backlog, Outcome, Reason, Reply, Route, Up};
+
+/// For some of a fan-out's places: the child to ask, if there is one.
+pub(crate) type Plan = Vec<(usize, Option<ChildId>)>;
+
+/// How a lab that one child has failed is asked of another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SecondTry {
+    /// The first try is over, and so cannot be adding to anyone's load.
+    Free,
+    /// Only within the budget for hedges.
+    Hedge,
+    /// Only if another path leads to another of the lab's nodes.
+    OtherNode,
+}
+
+/// The child sent something that no honest one would.
+pub(crate) struct Violation;
+
+pub(crate) trait Tier {
+    /// What the tier keeps for each child.
+    type Link;
+    /// Why a silent child's labs are missing.
+    const SILENCE: Reason;
+    /// How often a child that is being asked anyway is pinged.
+    const PING_EVERY: Duration;
+
+    /// Carries out a plan, and returns the places that it has shed.
+    fn send(
+        &mut self,
+        children: &mut Children<Self::Link>,
+        fanout: &mut Fanout,
+        plan: Plan,
+        now: Instant,
+    ) -> Vec<usize>;
+
+    fn second_try(&self, outcome: Outcome) -> Option<SecondTry>;
+
+    fn may_offer(link: &Self::Link, routes: &[Route]) -> bool;
+
+    /// Sees each reply before it is merged, with its fan-out unless that has ended.
+    fn vet(
+        &mut self,
+        _link: &mut Self::Link,
+        _fanout: Option<&Fanout>,
+        _reply: &mut Reply,
+        _now: Instant,
+    ) -> Result<(), Violation> {
+        Ok(())
+    }
+
+    /// Takes in a pong that took `lag` longer than the round trip.
+    fn handle_pong(_link: &mut Self::Link, _lag: Duration, _now: Instant) {}
+
+    /// Takes in a message that only one tier understands.
+    fn handle_other(&mut self, link: &mut Self::Link, message: Up) -> Result<(), Violation>;
+
+    /// Looks at the children's load, and says how far behind their labs are.
+    fn review_load(&mut self, children: &mut Children<Self::Link>, now: Instant) -> Backlog;
+
+    /// May add to a child's frame as it leaves.
+    fn before_frame(_child: &mut Child<Self::Link>, _now: Instant) {}
+
+    /// May add to a fan-out's results as they go up.
+    fn before_results(&mut self, _children: &Children<Self::Link>, _fanout: &mut Fanout) {}
+
+    /// A fan-out has ended.
+    fn forget(&mut self, _fanout: u64) {}
+}

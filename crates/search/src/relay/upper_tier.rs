@@ -1,0 +1,97 @@
+//! The tiers whose children are aggregators: regional aggregators, and gateways.
+
+use std::time::{Duration, Instant};
+
+use smallvec::{SmallVec, smallvec};
+
+use super::child::ChildId;
+use super::children::Children;
+use super::fanout::Fanout;
+use super::tier::{Plan, SecondTry, Tier, Violation};
+use crate::overload::lag::AggregatorLoad;
+use crate::tuning::ms;
+use crate::{Backlog, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum UpperTier {
+    Regional,
+    Gateway,
+}
+
+impl Tier for UpperTier {
+    type Link = AggregatorLoad;
+    const SILENCE: Reason = Reason::Unreachable;
+    const PING_EVERY: Duration = ms(50);
+
+    fn send(
+        &mut self,
+        children: &mut Children<AggregatorLoad>,
+        fanout: &mut Fanout,
+        plan: Plan,
+        now: Instant,
+    ) -> Vec<usize> {
+        let mut by_child: Vec<(ChildId, SmallVec<[Target; 1]>)> = Vec::new();
+        for (place, child) in plan {
+            let target = fanout.slots[place].target;
+            let Some(child) = child else {
+                let is_spent = target.pin.is_spent() && !target.requires_lease(&fanout.params);
+                match is_spent && !children.might_decline(target.lab, &fanout.params) {
+                    true => fanout.record(place, Outcome::Covered),
+                    false => fanout.give_up(place, Reason::Unreachable),
+                }
+                continue;
+            };
+            match by_child.iter_mut().find(|(id, _)| *id == child) {
+                Some((_, targets)) => targets.push(target),
+                None => by_child.push((child, smallvec![target])),
+            }
+            fanout.slots[place].tries.push((child, true));
+        }
+        for (id, targets) in by_child {
+            let child = children.by_id.get_mut(&id).expect("a plan names only present children");
+            child.ask(fanout, targets, QuerySubset::all(fanout.packed.clone()), now);
+        }
+        Vec::new()
+    }
+
+    fn second_try(&self, outcome: Outcome) -> Option<SecondTry> {
+        match outcome {
+            Outcome::Missing(Reason::Unreachable) => Some(SecondTry::Hedge),
+            // A gateway's children have each tried all else that can be done for a lab.
+            _ if *self == UpperTier::Gateway => None,
+            // The fault may lie in the path between the lab and one of its leaves, and the lab's
+            // other nodes may have dialled other leaves.
+            Outcome::Late | Outcome::Missing(Reason::Stalled | Reason::Behind) => {
+                Some(SecondTry::Hedge)
+            }
+            Outcome::Missing(Reason::Overloaded) => Some(SecondTry::OtherNode),
+            _ => None,
+        }
+    }
+
+    fn may_offer(_: &AggregatorLoad, routes: &[Route]) -> bool {
+        routes.len() <= MAX_LABS
+    }
+
+    fn handle_pong(load: &mut AggregatorLoad, lag: Duration, now: Instant) {
+        load.handle_pong(lag, now);
+    }
+
+    fn handle_other(&mut self, load: &mut AggregatorLoad, message: Up) -> Result<(), Violation> {
+        let Up::Backlog(backlog) = message else { return Err(Violation) };
+        load.handle_backlog(backlog);
+        Ok(())
+    }
+
+    fn review_load(&mut self, children: &mut Children<AggregatorLoad>, now: Instant) -> Backlog {
+        let loads = children.by_id.values().map(|child| &child.link);
+        let parts = loads.clone().filter_map(|load| load.backlog(now)).collect();
+        let mut lags: Vec<Duration> = loads.filter_map(|load| load.lag(now)).collect();
+        lags.sort_unstable();
+        let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
+        for child in children.by_id.values_mut() {
+            child.is_avoided = child.link.review(usual, now);
+        }
+        Backlog::of_all(parts, children.lab_count())
+    }
+}
