@@ -102,8 +102,7 @@ impl Tier for Leaf {
                 fanout.record(place, Outcome::Covered);
                 continue;
             }
-            let Some((id, child)) = id.and_then(|id| Some((id, children.by_id.get_mut(&id)?)))
-            else {
+            let Some((id, child)) = id.and_then(|id| Some((id, children.get_mut(id)?))) else {
                 let is_linked = children.has_path(target.lab);
                 fanout
                     .give_up(place, if is_linked { Reason::Stalled } else { Reason::Unreachable });

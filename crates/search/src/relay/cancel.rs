@@ -31,7 +31,7 @@ impl<T: Tier> Relay<T> {
         at_work.sort_unstable();
         at_work.dedup();
         for id in at_work {
-            self.children.by_id.entry(id).and_modify(|it| it.post(Down::Cancel(ended.id), now));
+            self.children.post(id, Down::Cancel(ended.id), now);
         }
     }
 }

@@ -15,7 +15,10 @@ const SUSPECT_COST: u8 = Route::DOWN - 1;
 const AVOIDED_COST: u8 = 2;
 
 pub(crate) struct Children<Link> {
+    /// Between polls, a child is changed only through [`Children::get_mut`].
     pub by_id: FxHashMap<ChildId, Child<Link>>,
+    /// Those whose timers may have moved since the latest poll.
+    changed: Vec<ChildId>,
     /// A lab stays listed after its last link is gone, since its ceilings are still known.
     paths: FxHashMap<LabId, SmallVec<[(ChildId, u8); 4]>>,
     /// The latest word on each lab. Its paths differ only while a change is on its way up.
@@ -24,12 +27,43 @@ pub(crate) struct Children<Link> {
 
 impl<Link> Default for Children<Link> {
     fn default() -> Self {
-        let (by_id, paths, guards) = Default::default();
-        Children { by_id, paths, guards }
+        let (by_id, changed, paths, guards) = Default::default();
+        Children { by_id, changed, paths, guards }
     }
 }
 
 impl<Link> Children<Link> {
+    pub fn insert(&mut self, id: ChildId, child: Child<Link>) {
+        self.by_id.insert(id, child);
+        self.changed.push(id);
+    }
+
+    pub fn get_mut(&mut self, id: ChildId) -> Option<&mut Child<Link>> {
+        if self.changed.last() != Some(&id) {
+            self.changed.push(id);
+        }
+        self.by_id.get_mut(&id)
+    }
+
+    /// The children that may have changed since the last call, some perhaps twice.
+    pub fn take_changed(&mut self) -> impl Iterator<Item = &Child<Link>> {
+        self.changed.drain(..).filter_map(|id| self.by_id.get(&id))
+    }
+
+    /// Queues a message for a child, unless it is gone.
+    pub fn post(&mut self, id: ChildId, message: Down, now: Instant) {
+        if let Some(child) = self.get_mut(id) {
+            child.post(message, now);
+        }
+    }
+
+    /// One lab's outcome is no longer owed by a child, unless it is gone.
+    pub fn complete(&mut self, id: ChildId, fanout: u64) {
+        if let Some(child) = self.get_mut(id) {
+            child.complete(fanout);
+        }
+    }
+
     /// The labs that any child has ever offered.
     pub fn lab_count(&self) -> usize {
         self.paths.len()
@@ -103,11 +137,10 @@ impl<Link> Children<Link> {
 
     /// Goes down every path, since each of the lab's nodes may be behind.
     pub fn hint_catch_up(&mut self, catch_up_hint: &CatchUpHint, now: Instant) {
-        for (id, _) in self.paths.get(&catch_up_hint.lab).into_iter().flatten() {
-            let child = self.by_id.get_mut(id).filter(|child| child.health != Health::Stalled);
-            child
-                .into_iter()
-                .for_each(|child| child.post(Down::CatchUpHint(catch_up_hint.clone()), now));
+        for (id, _) in self.paths.get(&catch_up_hint.lab).cloned().unwrap_or_default() {
+            if self.by_id[&id].health != Health::Stalled {
+                self.post(id, Down::CatchUpHint(catch_up_hint.clone()), now);
+            }
         }
     }
 

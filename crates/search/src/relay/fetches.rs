@@ -21,8 +21,7 @@ impl<T: Tier> Relay<T> {
         match self.children.best(fetch.lab, |_| true) {
             Some((child, _)) if self.fetches.len() < MAX_FETCHES => {
                 self.fetches.insert(id, (child, now));
-                let fetch = Down::PeaksFetch(id, fetch);
-                self.children.by_id.entry(child).and_modify(|child| child.post(fetch, now));
+                self.children.post(child, Down::PeaksFetch(id, fetch), now);
             }
             _ => self.events.push(Event::Peaks(id, PeaksReply::Unavailable)),
         }

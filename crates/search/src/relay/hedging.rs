@@ -108,7 +108,7 @@ impl<T: Tier> Relay<T> {
                 let has_other = slot.awaited().any(|other| other != child && !is_stalled(other));
                 if verdict.is_some() {
                     slot.stop_awaiting(child);
-                    self.children.by_id.entry(child).and_modify(|child| child.complete(id));
+                    self.children.complete(child, id);
                 }
                 if !has_other {
                     fanout.record(place, verdict.map_or(Outcome::Late, Outcome::Missing));

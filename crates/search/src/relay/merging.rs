@@ -27,7 +27,7 @@ impl<T: Tier> Relay<T> {
         mut reply: Reply,
         now: Instant,
     ) -> Result<(), Violation> {
-        let Some(child) = self.children.by_id.get_mut(&child_id) else { return Ok(()) };
+        let Some(child) = self.children.get_mut(child_id) else { return Ok(()) };
         // A reply may outlive its fan-out.
         let fanout = self.fanouts.get_mut(&reply.id);
         if fanout.as_ref().is_some_and(|fanout| !fanout.is_plausible(child_id, &reply)) {
@@ -79,7 +79,7 @@ impl<T: Tier> Relay<T> {
 
         let ended = self.fanouts.remove(&id).expect("it was just found");
         for child in ended.slots.iter().flat_map(|slot| slot.awaited()) {
-            self.children.by_id.entry(child).and_modify(|child| child.complete(id));
+            self.children.complete(child, id);
         }
         self.cancel_below(&ended, now);
         self.tier.forget(id);

@@ -79,7 +79,7 @@ impl<T: Tier> Relay<T> {
     }
 
     pub fn add_child(&mut self, id: ChildId, link: T::Link, now: Instant) {
-        self.children.by_id.insert(id, Child::new(link, T::PING_EVERY, now));
+        self.children.insert(id, Child::new(link, T::PING_EVERY, now));
     }
 
     pub fn has_child(&self, id: ChildId) -> bool {
@@ -99,7 +99,7 @@ impl<T: Tier> Relay<T> {
     }
 
     fn hear(&mut self, id: ChildId, message: Up, now: Instant) -> Result<(), Violation> {
-        let Some(child) = self.children.by_id.get_mut(&id) else { return Ok(()) };
+        let Some(child) = self.children.get_mut(id) else { return Ok(()) };
         // A child that hears nothing from here still sends these, so they lift no suspicion.
         let is_unasked = matches!(message, Up::Routes { .. } | Up::Outline { .. });
         if !is_unasked && child.health == Health::Stalled {
@@ -134,11 +134,13 @@ impl<T: Tier> Relay<T> {
 
     /// Does what is due. Call it after events, and at `wake_at`.
     pub fn poll(&mut self, now: Instant) -> Vec<Event> {
-        if self.load_reviewed.is_none_or(|reviewed| reviewed + REVIEW_LOAD_EVERY <= now) {
+        let is_load_due = self.load_reviewed.is_none_or(|then| then + REVIEW_LOAD_EVERY <= now);
+        if is_load_due {
             self.load_reviewed = Some(now);
             self.review_load(now);
         }
-        if let Some(due) = self.wake_at.take_if(|due| *due <= now) {
+        let alarm = self.wake_at.take_if(|due| *due <= now);
+        if let Some(due) = alarm {
             self.review_children(now, now - due);
             let due = self.fanouts.values().filter(|fanout| fanout.alarm() <= now);
             for id in due.map(|fanout| fanout.id).collect::<Vec<_>>() {
@@ -146,6 +148,26 @@ impl<T: Tier> Relay<T> {
             }
             self.wake_by(self.fanouts.values().map(Fanout::alarm).min(), now);
         }
+        // Most polls follow one child's frame, and have no reason to look at the others.
+        let mut next = None;
+        for child in self.children.take_changed() {
+            self.next_frame = earlier(self.next_frame, child.send_at);
+            next = earlier(next, child.due(&self.tuning));
+        }
+        self.wake_by(next, now);
+        if is_load_due || alarm.is_some() || self.next_frame.is_some_and(|due| due <= now) {
+            self.send_frames(now);
+        }
+        debug_assert!(
+            (self.children.by_id.values().filter_map(|child| child.send_at))
+                .all(|due| self.next_frame.is_some_and(|next| next <= due)),
+            "a child was changed unnoticed"
+        );
+        std::mem::take(&mut self.events)
+    }
+
+    /// Sends the frames that are due, and sets the timers from all children.
+    fn send_frames(&mut self, now: Instant) {
         let (mut next, mut next_frame) = (None, None);
         for (&id, child) in &mut self.children.by_id {
             if child.send_at.is_some_and(|due| due <= now) {
@@ -157,7 +179,6 @@ impl<T: Tier> Relay<T> {
         }
         self.wake_by(next, now);
         self.next_frame = next_frame;
-        std::mem::take(&mut self.events)
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

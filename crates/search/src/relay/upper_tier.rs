@@ -48,7 +48,7 @@ impl Tier for UpperTier {
             fanout.slots[place].tries.push((child, true));
         }
         for (id, targets) in by_child {
-            let child = children.by_id.get_mut(&id).expect("a plan names only present children");
+            let child = children.get_mut(id).expect("a plan names only present children");
             child.ask(fanout, targets, QuerySubset::all(fanout.packed.clone()), now);
         }
         Vec::new()
