@@ -128,10 +128,9 @@ impl Aggregator {
                 own
             }
         };
-        let for_labs = Request { targets: own, ..request.clone() };
-        if !for_labs.targets.is_empty() {
+        if !own.is_empty() {
             let id = self.add_origin(parent);
-            self.labs.start(id, for_labs, now);
+            self.labs.start(id, Request { targets: own, ..request.clone() }, now);
         }
         if !request.targets.is_empty() {
             let id = self.add_origin(parent);

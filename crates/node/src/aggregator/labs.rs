@@ -18,6 +18,8 @@ use crate::driver::Driver;
 
 /// Decoding a larger frame would hold up the other labs, so another thread does it.
 const LARGE_FRAME_BYTES: usize = 256 << 10;
+/// A busy lab answers about so many requests in one frame, or fewer.
+const USUAL_FRAME_MESSAGES: usize = 32;
 
 pub struct LabLinks {
     driver: Arc<Driver<Aggregator>>,
@@ -95,5 +97,9 @@ impl LabLinks {
 }
 
 fn decode(frame: &Bytes) -> Result<Vec<Up>, WireError> {
-    wire::decode_up(frame).collect()
+    let mut messages = Vec::with_capacity(USUAL_FRAME_MESSAGES);
+    for message in wire::decode_up(frame) {
+        messages.push(message?);
+    }
+    Ok(messages)
 }

@@ -6,7 +6,9 @@ use std::time::Instant;
 
 use super::wave::FirstWave;
 use crate::protocol::hits::TopKMerger;
-use crate::{Batch, Hits, Outcome, PackedBatch, QuerySubset, Reason, Reply, Request, Roster};
+use crate::{
+    Batch, Hits, Outcome, PackedBatch, QuerySubset, Reason, Reply, Request, Roster, Target,
+};
 
 #[derive(Debug, PartialEq)]
 pub struct Answer {
@@ -20,6 +22,7 @@ pub struct Answer {
 }
 
 pub(crate) struct PendingBatch {
+    /// Its targets are those that have not been asked yet.
     batch: Batch,
     cut_off: Instant,
     first_wave: Option<FirstWave>,
@@ -49,7 +52,7 @@ impl PendingBatch {
         for &(ordinal, reason) in &batch.left_out {
             outcomes[usize::from(ordinal)] = Some(Outcome::Missing(reason));
         }
-        let pending_batch = PendingBatch {
+        let mut pending_batch = PendingBatch {
             cut_off,
             first_wave: (!first_wave.is_empty()).then(|| FirstWave::new(first_wave, now)),
             outcomes,
@@ -59,9 +62,11 @@ impl PendingBatch {
             ceilings: Vec::new(),
             batch,
         };
-        let wave = pending_batch.first_wave.as_ref();
-        let is_asked = |ordinal| wave.is_none_or(|wave| wave.holds(ordinal));
-        let request = pending_batch.request(id, is_asked, pending_batch.batch.packed.clone(), now);
+        let targets = match &pending_batch.first_wave {
+            Some(wave) => wave.take_from(&mut pending_batch.batch.targets),
+            None => std::mem::take(&mut pending_batch.batch.targets),
+        };
+        let request = pending_batch.request(id, targets, pending_batch.batch.packed.clone(), now);
         (pending_batch, request)
     }
 
@@ -69,16 +74,17 @@ impl PendingBatch {
     /// thresholds are sound, because the hits behind them never leave the answer.
     pub fn second_wave(&mut self, id: u64, now: Instant) -> Option<Request> {
         let is_awaited = |ordinal| self.outcomes[usize::from(ordinal)].is_none();
-        let first_wave = self.first_wave.take_if(|wave| wave.is_over(is_awaited, now))?;
+        self.first_wave.take_if(|wave| wave.is_over(is_awaited, now))?;
         let thresholds = self.thresholds();
         let packed = Arc::new(self.batch.packed.with_thresholds(&thresholds));
-        Some(self.request(id, |ordinal| !first_wave.holds(ordinal), packed, now))
+        let targets = std::mem::take(&mut self.batch.targets);
+        Some(self.request(id, targets, packed, now))
     }
 
     fn request(
         &self,
         id: u64,
-        is_asked: impl Fn(u16) -> bool,
+        targets: Vec<Target>,
         packed: Arc<PackedBatch>,
         now: Instant,
     ) -> Request {
@@ -87,13 +93,7 @@ impl PendingBatch {
             budget_ms: self.cut_off.saturating_duration_since(now).as_millis() as u32,
             is_first_wave: self.first_wave.is_some(),
             params: self.batch.params.clone(),
-            targets: self
-                .batch
-                .targets
-                .iter()
-                .copied()
-                .filter(|target| is_asked(target.ordinal))
-                .collect(),
+            targets: targets.into(),
             entries: QuerySubset::all(packed),
         }
     }

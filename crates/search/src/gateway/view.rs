@@ -202,7 +202,8 @@ impl View {
         };
         let mut roster =
             self.leased.as_ref().filter(|_| params.require_lease).unwrap_or(&self.roster).clone();
-        let (mut targets, mut ruled_out, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+        let mut targets = Vec::with_capacity(roster.len());
+        let (mut ruled_out, mut left_out) = (Vec::new(), Vec::new());
         for place in 0..roster.len() {
             let (member, ordinal) = (&roster[place], place as u16);
             let pin = match self.pin(member, selection) {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use spectra::LabId;
 
 use crate::tuning::ms;
-use crate::{Batch, Tuning};
+use crate::{Batch, Target, Tuning};
 
 /// A lab is near if the link toward it has no longer a round trip.
 pub(super) const NEAR: Duration = ms(50);
@@ -55,8 +55,10 @@ impl FirstWave {
         FirstWave { ordinals, started: now }
     }
 
-    pub fn holds(&self, ordinal: u16) -> bool {
-        self.ordinals.binary_search(&ordinal).is_ok()
+    /// Takes its own labs out of a batch's targets.
+    pub fn take_from(&self, targets: &mut Vec<Target>) -> Vec<Target> {
+        let mut own = self.ordinals.iter().peekable();
+        targets.extract_if(.., |target| own.next_if_eq(&&target.ordinal).is_some()).collect()
     }
 
     pub fn is_over(&self, is_awaited: impl Fn(u16) -> bool, now: Instant) -> bool {

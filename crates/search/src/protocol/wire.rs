@@ -64,7 +64,9 @@ fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 
 /// The parts of one frame. Query entries are shared with their packed batch, and not copied.
 pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
-    let (mut heads, mut parts) = (vec![VERSION], Vec::with_capacity(8 * messages.len()));
+    let mut heads = Vec::with_capacity(1 + messages.iter().map(rough_head_size).sum::<usize>());
+    heads.push(VERSION);
+    let mut parts = Vec::with_capacity(4 * messages.len());
     // For each message, where its head ends in `heads` and where it goes in `parts`.
     let mut places = Vec::with_capacity(messages.len());
     let mut previous_params = None;
@@ -140,6 +142,13 @@ fn are_sane(options: &SearchOptions) -> bool {
     (1..=MAX_K).contains(&options.k)
         && [precursor, fragment].iter().all(|tolerance| (0.0..=f64::MAX).contains(tolerance))
         && options.isotope_errors.len() <= usize::from(u8::MAX)
+}
+
+fn rough_head_size(message: &Down) -> usize {
+    match message {
+        Down::Request(request) => 80 + 16 * request.targets.len(),
+        _ => 16,
+    }
 }
 
 fn rough_size(message: &Up) -> usize {

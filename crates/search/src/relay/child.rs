@@ -156,7 +156,9 @@ impl<Link> Child<Link> {
         }
         self.send_at = None;
         self.outbox.insert(0, Down::Timestamp { micros, is_ping });
-        std::mem::take(&mut self.outbox)
+        // The next frame will be of about this size.
+        let next = Vec::with_capacity(self.outbox.len() * 3 / 2);
+        std::mem::replace(&mut self.outbox, next)
     }
 
     /// Restarts the count of its silence, which this node itself was too late to notice.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use spectra::{Entry, score};
 
 use super::child::ChildId;
@@ -24,6 +24,9 @@ pub(crate) enum LabProgress {
     Missing,
     Covered,
 }
+
+/// For each of a reply's outcomes, the place of its lab in the fan-out.
+pub(crate) type Places = SmallVec<[usize; 32]>;
 
 pub(crate) struct Slot {
     pub target: Target,
@@ -113,7 +116,11 @@ impl Fanout {
             ordinals: request.targets.iter().map(|target| target.ordinal).collect(),
             awaited: request.targets.len(),
             open: request.targets.len(),
-            unsent: Reply { id: request.id, ..Reply::default() },
+            unsent: Reply {
+                id: request.id,
+                outcomes: SmallVec::with_capacity(request.targets.len()),
+                ..Reply::default()
+            },
         }
     }
 
@@ -122,7 +129,7 @@ impl Fanout {
         self.unsent.id
     }
 
-    pub fn place_of(&self, ordinal: u16) -> Option<usize> {
+    fn place_of(&self, ordinal: u16) -> Option<usize> {
         self.ordinals.binary_search(&ordinal).ok()
     }
 
@@ -187,40 +194,61 @@ impl Fanout {
         }
     }
 
-    /// Whether an honest `child` could have sent `reply`.
-    pub fn is_plausible(&self, child: ChildId, reply: &Reply) -> bool {
-        let asked =
-            |ordinal| self.place_of(ordinal).filter(|&place| self.slots[place].has_tried(child));
-        let mut covered: SmallVec<[Target; 4]> = SmallVec::new();
+    /// Finds the labs that `reply` speaks of, unless no honest `child` could have sent it.
+    pub fn places_in(&self, child: ChildId, reply: &Reply) -> Option<Places> {
+        let mut places = Places::with_capacity(reply.outcomes.len());
         for &(ordinal, outcome) in &reply.outcomes {
-            let Some(place) = asked(ordinal) else { return false };
-            match outcome {
-                Outcome::Covered => covered.push(self.slots[place].target),
-                // Only a gateway gives these reasons.
-                Outcome::Missing(Reason::Excluded | Reason::Suspended) => return false,
-                _ => {}
+            // Only a gateway gives these reasons.
+            if matches!(outcome, Outcome::Missing(Reason::Excluded | Reason::Suspended)) {
+                return None;
             }
+            places.push(self.place_of(ordinal)?);
         }
-        covered.sort_unstable_by_key(|target| target.ordinal);
+        let was_asked = |place: usize| self.slots[place].has_tried(child);
+        let is_plausible = places.iter().copied().all(was_asked)
+            && self.are_findings_plausible(reply, &places)
+            && reply.ceilings.iter().all(|(ordinal, ceilings)| {
+                self.place_of(*ordinal).is_some_and(was_asked)
+                    && ceilings.len() == self.packed.len()
+            });
+        is_plausible.then_some(places)
+    }
+
+    /// Whether the labs that `reply` covers could have found its hits and counts.
+    fn are_findings_plausible(&self, reply: &Reply, places: &[usize]) -> bool {
+        if reply.hits.is_empty() && reply.counts.is_empty() {
+            return true;
+        }
+        let mut covered: SmallVec<[u64; 8]> = smallvec![0; self.slots.len().div_ceil(64)];
+        for (&place, &(_, outcome)) in places.iter().zip(&reply.outcomes) {
+            covered[place / 64] |= u64::from(outcome == Outcome::Covered) << (place % 64);
+        }
+        let pin_if_covered = |ordinal| {
+            // A lab's own reply has one outcome, which saves a search for each hit.
+            let place = match places {
+                &[only] if self.ordinals[only] == ordinal => only,
+                _ => self.place_of(ordinal)?,
+            };
+            (covered[place / 64] >> (place % 64) & 1 == 1).then(|| self.slots[place].target.pin)
+        };
+        let (entries, options) = (self.packed.len(), &self.params.options);
         let hits_are_plausible = reply.hits.iter().all(|(number, hit)| {
-            let lab = covered.binary_search_by_key(&hit.lab, |target| target.ordinal);
-            lab.is_ok_and(|lab| covered[lab].pin.spans(hit.deposit))
-                && usize::from(number) < self.packed.len()
-                && (self.params.options.floor..=score::PERFECT).contains(&hit.score)
+            pin_if_covered(hit.lab).is_some_and(|pin| pin.spans(hit.deposit))
+                && usize::from(number) < entries
+                && (options.floor..=score::PERFECT).contains(&hit.score)
                 && (1..=Entry::MAX_PEPTIDE_BYTES).contains(&hit.peptide.len())
                 && hit.usi.len() <= Entry::MAX_USI_BYTES
                 && hit.precursor_mz.is_finite()
         });
-        let is_covered = |lab| covered.binary_search_by_key(&lab, |target| target.ordinal).is_ok();
         let counts_are_plausible = (self.params.work.is_lookup() || reply.counts.is_empty())
             && reply.counts.is_sorted_by(|one, next| one.0 < next.0)
-            && reply.counts.iter().all(|&(lab, spectra)| spectra > 0 && is_covered(lab));
+            && reply
+                .counts
+                .iter()
+                .all(|&(lab, spectra)| spectra > 0 && pin_if_covered(lab).is_some());
         hits_are_plausible
             && counts_are_plausible
-            && reply.hits.len() <= self.packed.len() * usize::from(self.params.options.k)
-            && (reply.ceilings.iter()).all(|(ordinal, ceilings)| {
-                asked(*ordinal).is_some() && ceilings.len() == self.packed.len()
-            })
+            && reply.hits.len() <= entries * usize::from(options.k)
     }
 
     /// Whether the results would still fit a frame with `hits` in it. If not, they must go up
@@ -231,10 +259,10 @@ impl Fanout {
     }
 
     /// Takes in a plausible reply's hits, and the coverage that goes with them.
-    pub fn merge(&mut self, reply: &mut Reply) {
-        let covered = reply.outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::Covered);
-        for &(ordinal, _) in covered {
-            let Some(place) = self.place_of(ordinal) else { continue };
+    pub fn merge(&mut self, reply: &mut Reply, places: &[usize]) {
+        self.unsent.outcomes.reserve(places.len());
+        let outcomes = reply.outcomes.iter().zip(places);
+        for (&(ordinal, _), &place) in outcomes.filter(|((_, it), _)| *it == Outcome::Covered) {
             // A hedge's twin is reported again, so that each reply stands alone: its hits may have
             // displaced others' here, and the reply that first covered it may be overtaken.
             if self.slots[place].progress == LabProgress::Covered

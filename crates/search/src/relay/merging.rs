@@ -29,19 +29,17 @@ impl<T: Tier> Relay<T> {
     ) -> Result<(), Violation> {
         let Some(child) = self.children.get_mut(child_id) else { return Ok(()) };
         // A reply may outlive its fan-out.
-        let fanout = self.fanouts.get_mut(&reply.id);
-        if fanout.as_ref().is_some_and(|fanout| !fanout.is_plausible(child_id, &reply)) {
-            return Err(Violation);
-        }
-        self.tier.vet(&mut child.link, fanout.as_deref(), &mut reply, now)?;
-        let Some(fanout) = fanout else { return Ok(()) };
+        let Some(fanout) = self.fanouts.get_mut(&reply.id) else {
+            return self.tier.vet(&mut child.link, None, &mut reply, now);
+        };
+        let places = fanout.places_in(child_id, &reply).ok_or(Violation)?;
+        self.tier.vet(&mut child.link, Some(fanout), &mut reply, now)?;
         if !fanout.has_room_for(&reply.hits) {
             self.events.extend(fanout.take_unsent().map(|unsent| Event::Results(reply.id, unsent)));
         }
-        fanout.merge(&mut reply);
+        fanout.merge(&mut reply, &places);
         let mut failures = Vec::new();
-        for (ordinal, outcome) in reply.outcomes {
-            let Some(place) = fanout.place_of(ordinal) else { continue };
+        for (&(_, outcome), &place) in reply.outcomes.iter().zip(&places) {
             if outcome != Outcome::Late && fanout.slots[place].stop_awaiting(child_id) {
                 child.complete(reply.id);
             }

@@ -2,8 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use smallvec::{SmallVec, smallvec};
-
 use super::child::ChildId;
 use super::children::Children;
 use super::fanout::Fanout;
@@ -30,7 +28,8 @@ impl Tier for UpperTier {
         plan: Plan,
         now: Instant,
     ) -> Vec<usize> {
-        let mut by_child: Vec<(ChildId, SmallVec<[Target; 1]>)> = Vec::new();
+        let mut by_child: Vec<(ChildId, Vec<Target>)> = Vec::with_capacity(children.by_id.len());
+        let ample = plan.len().min(3 * plan.len() / children.by_id.len().max(1));
         for (place, child) in plan {
             let target = fanout.slots[place].target;
             let Some(child) = child else {
@@ -41,15 +40,16 @@ impl Tier for UpperTier {
                 }
                 continue;
             };
-            match by_child.iter_mut().find(|(id, _)| *id == child) {
-                Some((_, targets)) => targets.push(target),
-                None => by_child.push((child, smallvec![target])),
-            }
+            let share = by_child.iter().position(|(id, _)| *id == child).unwrap_or_else(|| {
+                by_child.push((child, Vec::with_capacity(ample)));
+                by_child.len() - 1
+            });
+            by_child[share].1.push(target);
             fanout.slots[place].tries.push((child, true));
         }
         for (id, targets) in by_child {
             let child = children.get_mut(id).expect("a plan names only present children");
-            child.ask(fanout, targets, QuerySubset::all(fanout.packed.clone()), now);
+            child.ask(fanout, targets.into(), QuerySubset::all(fanout.packed.clone()), now);
         }
         Vec::new()
     }
