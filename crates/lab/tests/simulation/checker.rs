@@ -46,13 +46,12 @@ pub struct Promises {
     last_unblocking_ended: Option<Instant>,
 
     pub has_lost_a_disk: bool,
-    /// The directory and the lab's disks have both gone back, so that promises are lost. The lab must
-    /// still remove only what it was asked to, keep to each removal that is left, and recover.
-    pub has_forgotten: bool,
+    /// How often promises were lost, because the directory and the lab's disks had both gone back.
+    pub losses: u32,
 }
 
 impl Promises {
-    /// In a lab that has forgotten, the number may by now be another file's.
+    /// After a loss, the number may by now be another file's.
     pub fn begin_withdrawal(&mut self, number: u32, digest: Digest, history: &[Digest]) {
         self.asked_to_withdraw.insert(digest);
         self.asked_to_withdraw.extend(history.get(number as usize - 1));
@@ -90,7 +89,7 @@ impl Promises {
     pub fn check_directory(&mut self, history: &[Digest], retired: &[u32]) {
         let named =
             self.numbers_being_withdrawn.iter().filter_map(|n| history.get(*n as usize - 1));
-        self.asked_to_withdraw.extend(named.filter(|_| self.has_forgotten));
+        self.asked_to_withdraw.extend(named.filter(|_| self.losses > 0));
         let are_asked = retired.iter().all(|&n| self.may_be_retired(&history[n as usize - 1]));
         assert!(are_asked, "a deposit is retired that nobody removed");
     }
@@ -134,24 +133,25 @@ impl World {
             "a receipt has too few copies"
         );
         promises.receipts.push((number, digest, self.now));
-        self.see_whether_forgotten(lab);
-        let Promises { receipts, has_forgotten, .. } = &self.promises[lab];
+        self.drop_lost_promises(lab);
+        let receipts = &self.promises[lab].receipts;
         let agrees = |(n, file, _): &(u32, Digest, _)| (*n == number) == (*file == digest);
-        assert!(*has_forgotten || receipts.iter().all(agrees), "two receipts disagree on a number");
+        let is_kept = receipts.iter().any(|receipt| (receipt.0, receipt.1) == (number, digest));
+        assert!(!is_kept || receipts.iter().all(agrees), "two receipts disagree on a number");
     }
 
     pub fn note_withdrawal(&mut self, lab: usize, digest: Digest) {
         trace!(self, "curator: {} is withdrawn", files::name(&digest));
         self.count("withdrawals");
         self.promises[lab].withdrawals.push((digest, self.now));
-        self.see_whether_forgotten(lab);
+        self.drop_lost_promises(lab);
     }
 
     pub fn note_departure(&mut self, lab: usize) {
         trace!(self, "curator: lab {lab} has left");
         self.count("departures");
         self.promises[lab].left_at.get_or_insert(self.now);
-        self.see_whether_forgotten(lab);
+        self.drop_lost_promises(lab);
     }
 
     fn disks_with(&self, lab: usize, test: impl Fn(&Disk) -> bool) -> usize {
@@ -159,29 +159,41 @@ impl World {
     }
 
     /// A promise is lost only if the directory lacks it, a disk was lost, and too few disks are left
-    /// that have it: none, or in a lab of three nodes fewer than two.
-    pub fn see_whether_forgotten(&mut self, lab: usize) {
-        let (promises, page) = (&self.promises[lab], self.directory.page(lab));
-        if promises.has_forgotten || !promises.has_lost_a_disk || page == Err(DirectoryError::Left)
-        {
+    /// that have it: none, or in a lab of three nodes fewer than two. All others still hold, and so
+    /// do those that are made afterwards.
+    pub fn drop_lost_promises(&mut self, lab: usize) {
+        let page = self.directory.page(lab);
+        if !self.promises[lab].has_lost_a_disk || page == Err(DirectoryError::Left) {
             return;
         }
+        let mut promises = std::mem::take(&mut self.promises[lab]);
+        let Promises { receipts, withdrawals, left_at, losses, .. } = &mut promises;
         let (page, needed) = (page.unwrap_or_default(), self.labs[lab].len().div_ceil(2));
         let is_held =
             |fact| self.disks_with(lab, |disk| disk.synced_ledger.contains(&fact)) >= needed;
         let recorded = |number: &u32| page.deposits.get(*number as usize - 1).map(|it| it.digest);
-        let is_all_kept = promises.receipts.iter().all(|(number, digest, _)| {
-            recorded(number) == Some(*digest)
-                || self.disks_with(lab, |disk| disk.remembers_deposit(*number, digest)) >= needed
-        }) && promises.withdrawals.iter().all(|(digest, _)| {
+        let before = (receipts.len(), withdrawals.len(), *left_at);
+        let history = &self.directory.histories[lab];
+        receipts.retain(|&(number, digest, _)| {
+            let is_its = |it: &&Vec<Digest>| it.get(number as usize - 1) == Some(&digest);
+            let deposits = &history.iter().rfind(is_its).unwrap()[..number as usize];
+            // Nobody can tell a disk from before an earlier loss from one that is right.
+            let is_disputed =
+                *losses > 0 && self.disks_with(lab, |disk| disk.disputes(deposits)) > 0;
+            recorded(&number) == Some(digest)
+                || !is_disputed && self.disks_with(lab, |disk| disk.remembers(deposits)) >= needed
+        });
+        withdrawals.retain(|(digest, _)| {
             page.withdrawn.iter().any(|number| recorded(number) == Some(*digest))
                 || is_held(Fact::Withdrawn(*digest))
-        }) && (promises.left_at.is_none() || is_held(Fact::Left));
-        if !is_all_kept {
-            trace!(self, "lab {lab} has forgotten");
-            self.count("labs that forgot");
-            self.promises[lab].has_forgotten = true;
+        });
+        left_at.take_if(|_| !is_held(Fact::Left));
+        if before != (receipts.len(), withdrawals.len(), *left_at) {
+            *losses += 1;
+            trace!(self, "lab {lab} has lost promises");
+            self.count("losses of promises");
         }
+        self.promises[lab] = promises;
     }
 
     pub fn check_answer(&mut self, sent: &Sent, answer: &Answer) {
@@ -208,9 +220,6 @@ impl World {
             } else {
                 "labs covered"
             });
-        }
-        if covered.iter().any(|(_, member)| self.promises[member.id.0 as usize].has_forgotten) {
-            return;
         }
         // A number that no receipt names may have meant several files. Any of them will do.
         let mut readings = vec![Vec::new()];

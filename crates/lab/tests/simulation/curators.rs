@@ -74,10 +74,11 @@ impl World {
         let promises = &mut self.promises[lab];
         let Some(&(number, digest, _)) = promises.receipts.choose(&mut self.random) else { return };
         promises.begin_withdrawal(number, digest, self.directory.present_history(lab));
+        let losses = promises.losses;
         trace!(self, "curator: withdraws {number} at node {node}");
         self.request(node, Request::Withdraw(number), move |world, outcome| {
             world.promises[lab].end_withdrawal(number);
-            if outcome.is_ok() {
+            if outcome.is_ok() && world.promises[lab].losses == losses {
                 world.note_withdrawal(lab, digest);
             }
         });

@@ -64,14 +64,20 @@ impl Disk {
         self.synced_ledger = self.ledger.clone();
     }
 
-    pub fn remembers_deposit(&self, number: u32, digest: &Digest) -> bool {
-        // A record is no use without all those before it.
-        let has = |number, digest: Option<&Digest>| {
-            self.synced_ledger.iter().any(|fact| {
-                matches!(fact, Fact::Recorded(record)
-                    if record.number == number && digest.is_none_or(|one| *one == record.digest))
-            })
-        };
-        has(number, Some(digest)) && (1..number).all(|earlier| has(earlier, None))
+    fn records(&self) -> impl Iterator<Item = (usize, &Digest)> {
+        self.synced_ledger.iter().filter_map(|fact| match fact {
+            Fact::Recorded(record) => Some((record.number as usize - 1, &record.digest)),
+            _ => None,
+        })
+    }
+
+    /// Whether the ledger file begins with these deposits.
+    pub fn remembers(&self, deposits: &[Digest]) -> bool {
+        deposits.iter().enumerate().all(|deposit| self.records().any(|record| record == deposit))
+    }
+
+    /// Whether it gives one of their numbers to another file.
+    pub fn disputes(&self, deposits: &[Digest]) -> bool {
+        self.records().any(|(place, digest)| deposits.get(place).is_some_and(|it| it != digest))
     }
 }

@@ -14,7 +14,7 @@ use crate::directory_host::member;
 use crate::disk::Disk;
 use crate::world::{Act, Host, NodeId, World, ms, trace};
 
-const FAULTS: [(&str, Act); 16] = [
+const FAULTS: [(&str, Act); 17] = [
     ("crashes", World::crash),
     ("power cuts of a lab", World::cut_labs_power),
     ("crashes armed", |world, node| {
@@ -27,6 +27,7 @@ const FAULTS: [(&str, Act); 16] = [
     ("full disks", World::fill_disk),
     ("cuts of a link", World::cut_link),
     ("cuts of a node", World::isolate),
+    ("cuts of a lab from its leaf", World::cut_from_leaf),
     ("cuts of a gateway", World::cut_gateway),
     ("restarts of a gateway", |world, node| world.restart_gateway(node % world.gateways.len())),
     ("outages of the directory", World::stop_directory),
@@ -143,7 +144,7 @@ impl World {
         let lab = self.nodes[node].lab;
         self.stop_for_a_while(node, false);
         (self.nodes[node].disk, self.promises[lab].has_lost_a_disk) = (disk, true);
-        self.see_whether_forgotten(lab);
+        self.drop_lost_promises(lab);
     }
 
     fn replace_disk(&mut self, node: NodeId) {
@@ -199,6 +200,11 @@ impl World {
         self.cut(Host::Node(node), &Vec::from_iter(peers.chain([Host::Directory])));
     }
 
+    fn cut_from_leaf(&mut self, node: NodeId) {
+        let nodes = self.labs[self.nodes[node].lab].iter().map(|&node| Host::Node(node));
+        self.cut(Host::Leaf, &Vec::from_iter(nodes));
+    }
+
     fn cut_gateway(&mut self, _: NodeId) {
         let gateway = self.random.random_range(0..self.gateways.len());
         self.cut(Host::Gateway(gateway), &[Host::Directory]);
@@ -218,7 +224,7 @@ impl World {
         let oldest = usize::from(self.directory.backups.len() > 1 && self.random.random_bool(0.9));
         let backup = self.random.random_range(oldest..self.directory.backups.len());
         self.directory.restore(backup);
-        (0..self.labs.len()).for_each(|lab| self.see_whether_forgotten(lab));
+        (0..self.labs.len()).for_each(|lab| self.drop_lost_promises(lab));
         if self.random.random() { self.directory.begin_era() } else { self.stop_directory(node) }
     }
 

@@ -28,7 +28,7 @@ use self::world::{World, ms};
 
 const USUAL_SEEDS: Range<u64> = 0..3000;
 /// A run stops after so many schedules have failed.
-const MOST_FAILURES: usize = 10;
+const MOST_FAILURES: usize = 20;
 
 type Tally = BTreeMap<&'static str, u64>;
 

@@ -25,15 +25,7 @@ impl World {
     /// Then every lab must take one more deposit, and every gateway must cover all of it.
     pub fn await_recovery(&mut self) {
         self.await_all(World::is_settled);
-        for lab in 0..self.labs.len() {
-            let promises = &mut self.promises[lab];
-            if promises.has_forgotten {
-                (promises.receipts, promises.withdrawals, promises.left_at) = Default::default();
-            }
-        }
         self.await_all(|world, lab| world.takes_a_deposit(lab).and(world.is_covered(lab)));
-        self.promises.iter_mut().for_each(|promises| promises.has_forgotten = false);
-        self.search_everything();
         self.run_for(ms(1000));
         assert!(
             self.gateways.iter().all(|it| it.batches.values().all(Option::is_none)),
@@ -57,8 +49,7 @@ impl World {
     }
 
     fn is_settled(&mut self, lab: usize) -> Result<(), &'static str> {
-        let Promises { receipts, withdrawals, left_at, is_blocked, has_forgotten, .. } =
-            &self.promises[lab];
+        let Promises { receipts, withdrawals, left_at, is_blocked, .. } = &self.promises[lab];
         let policy = &self.running(lab).next().unwrap().access.policy;
         require(
             self.running(lab).all(|node| node.access.policy == *policy),
@@ -77,9 +68,7 @@ impl World {
         }));
         // A lab that has left reads the directory no more, so only its own disks can tell it.
         let is_member = self.directory.page(lab).is_ok();
-        withdrawn.extend(
-            withdrawals.iter().filter(|_| is_member && !has_forgotten).map(|(digest, _)| digest),
-        );
+        withdrawn.extend(withdrawals.iter().filter(|_| is_member).map(|(digest, _)| digest));
         let mut held = disks.iter().flat_map(|disk| disk.files.keys().chain(disk.index.values()));
         require(
             !held.any(|digest| withdrawn.contains(digest)),
@@ -95,14 +84,13 @@ impl World {
             }
             page => page.unwrap(),
         };
-        let has_left =
-            facts().any(|fact| *fact == Fact::Left) || left_at.is_some() && !has_forgotten;
+        let has_left = facts().any(|fact| *fact == Fact::Left) || left_at.is_some();
         require(!has_left, "a lab that has left is a member")?;
         require(page.is_confirmed, "a lab is not confirmed")?;
         let history = self.directory.present_history(lab);
         let is_kept =
             |(number, digest, _): &(u32, _, _)| history.get(*number as usize - 1) == Some(digest);
-        require(*has_forgotten || receipts.iter().all(is_kept), "a saved deposit is lost")?;
+        require(receipts.iter().all(is_kept), "a saved deposit is lost")?;
         let is_live =
             |(number, digest)| withdrawn.contains(digest) && !page.withdrawn.contains(&number);
         require(!(1..).zip(history).any(is_live), "a withdrawn deposit is back")?;
