@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use directory::Command;
+use directory::{Command, Revocation};
 use library::Digest;
 use rand::prelude::*;
 use search::{Permission, PolicyEdit};
+use spectra::LabId;
 use spectramesh_lab::machine::{Request, Response};
 
 use crate::directory_host::member;
@@ -94,8 +95,23 @@ impl World {
         });
     }
 
-    /// The administrator's retirement is known to the directory alone at first, so a restore may
-    /// undo it. No promise is made of it.
+    /// Gateways do this, if they have heard of them. Their keeping is not simulated, so no promise is
+    /// made of a retirement.
+    pub fn give_back_retirements(&mut self) {
+        let retirements = (0..).zip(&self.promises).flat_map(|(lab, promises)| {
+            promises
+                .asked_to_retire
+                .iter()
+                .map(move |digest| Revocation::Retirement(LabId(lab), *digest))
+        });
+        let retirements = Vec::from_iter(retirements.filter(|_| self.random.random()));
+        self.later(move |world| {
+            if world.directory.is_up {
+                world.directory.state.apply(Command::RevokeAgain(retirements)).unwrap();
+            }
+        });
+    }
+
     fn retire(&mut self, node: NodeId) {
         let lab = self.nodes[node].lab;
         let history = (1..).zip(self.directory.present_history(lab).to_vec());

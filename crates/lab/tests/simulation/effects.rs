@@ -9,6 +9,7 @@ use spectramesh_lab::machine::*;
 
 use crate::directory_host::member;
 use crate::files;
+use crate::node::LARGE_INDEX;
 use crate::world::{Host, NodeId, World, ms};
 
 const DISK_FULL: &str = "the disk is full";
@@ -142,14 +143,30 @@ impl World {
                         digests.into_iter().for_each(|digest| self.note_file(id, digest));
                         self.on_disk(id, move |world| world.send(id, Event::Erased(store, Ok(()))));
                     }
-                    Store::Index => {
-                        disk.index.retain(|_, digest| is_full || !digests.contains(digest));
-                        self.note_index(id, Event::Erased(store, outcome));
-                    }
+                    Store::Index if is_full => self.note_index(id, Event::Erased(store, outcome)),
+                    Store::Index => self.purge_index(id, digests),
                 }
             }
             _ => unreachable!("the other actions need no disk"),
         }
+    }
+
+    fn purge_index(&mut self, id: NodeId, digests: Vec<Digest>) {
+        let node = &self.nodes[id];
+        let is_slow = node.spectra == LARGE_INDEX
+            && node.disk.index.values().any(|digest| digests.contains(digest));
+        self.after(ms(if is_slow { 5000 } else { 0 }), Host::Node(id), move |world| {
+            let node = &mut world.nodes[id];
+            node.disk.index.retain(|_, digest| !digests.contains(digest));
+            let contents = node.disk.index_contents(node.spectra);
+            world.send(id, Event::Index(contents));
+            let is_ready =
+                |world: &World| world.nodes[id].running.as_ref().map(|it| it.status.is_ready);
+            let was_ready = is_ready(world);
+            world.send(id, Event::Erased(Store::Index, Ok(())));
+            let has_waited = (was_ready, is_ready(world)) == (Some(false), Some(true));
+            assert!(!(is_slow && has_waited), "a node waits for its large index to be rewritten");
+        });
     }
 
     pub fn note_file(&mut self, id: NodeId, digest: Digest) {

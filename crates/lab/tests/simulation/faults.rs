@@ -85,11 +85,11 @@ impl World {
 
     /// Some are shorter than a lease, and some outlast a gateway's view and the ten seconds.
     fn duration(&mut self) -> Duration {
-        let longest = *[300, 3000, 16_000].choose(&mut self.random).unwrap();
+        let longest = *[300, 3000, 12_000, 24_000].choose(&mut self.random).unwrap();
         ms(self.random.random_range(longest / 4..longest))
     }
 
-    fn later(&mut self, task: impl FnOnce(&mut World) + 'static) {
+    pub fn later(&mut self, task: impl FnOnce(&mut World) + 'static) {
         let duration = self.duration();
         self.after(duration, Host::Outside, task);
     }
@@ -225,7 +225,24 @@ impl World {
         let backup = self.random.random_range(oldest..self.directory.backups.len());
         self.directory.restore(backup);
         (0..self.labs.len()).for_each(|lab| self.drop_lost_promises(lab));
-        if self.random.random() { self.directory.begin_era() } else { self.stop_directory(node) }
+        if self.random.random() {
+            self.directory.begin_era()
+        } else {
+            self.stop_directory(node)
+        }
+        // Numbers are given again, perhaps while somebody cannot hear of it.
+        let cuts: [Act; 4] = [World::isolate, World::cut_from_leaf, World::cut_gateway, |_, _| ()];
+        cuts.choose(&mut self.random).unwrap()(self, node);
+        for _ in 0..self.random.random_range(0..4) {
+            let (time, node) = (
+                ms(self.random.random_range(0..4000)),
+                self.random.random_range(0..self.nodes.len()),
+            );
+            self.after(time, Host::Outside, move |world| {
+                world.at_node(node, World::deposit_some_file)
+            });
+        }
+        self.give_back_retirements();
     }
 
     /// All of a lab's disks go back with the directory, or all but one.

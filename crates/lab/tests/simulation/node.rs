@@ -12,6 +12,9 @@ use spectramesh_lab::machine::*;
 use crate::disk::{Disk, PolicyFile};
 use crate::world::{Host, NodeId, World, ms, trace};
 
+/// In spectra. It takes seconds to rewrite.
+pub const LARGE_INDEX: u64 = 1_000_000;
+
 pub type Outcome = Result<Response, Refusal>;
 type Waiter = Box<dyn FnOnce(&mut World, Outcome)>;
 
@@ -23,8 +26,24 @@ pub struct Running {
     pub snapshot: IndexContents,
     pub access: Access,
     pub waiting: BTreeMap<RequestId, Waiter>,
+    /// When each longer list of retirements came, by the node's clock.
+    retirements: Vec<(Instant, usize)>,
     last_request: u64,
     alarm: Option<Instant>,
+}
+
+impl Running {
+    /// Nine seconds after a node has heard of a retirement, it searches the deposit for nobody.
+    fn check_grace_periods(&mut self, now: Instant) {
+        let count = self.status.retired.len() - self.status.hinted;
+        self.retirements.retain(|(_, earlier)| *earlier <= count);
+        if self.retirements.last().is_none_or(|(_, last)| *last < count) {
+            self.retirements.push((now, count));
+        }
+        let due = self.retirements.iter().rfind(|(heard, _)| *heard + ms(9000) <= now);
+        let is_in_time = due.is_none_or(|(_, count)| *count <= self.status.retired_at_least);
+        assert!(is_in_time, "a withdrawn deposit is kept for too long");
+    }
 }
 
 pub struct Node {
@@ -83,7 +102,7 @@ impl World {
             return;
         }
         node.run += 1;
-        node.spectra = *[10, 1_000_000].choose(&mut self.random).unwrap();
+        node.spectra = *[10, LARGE_INDEX].choose(&mut self.random).unwrap();
         node.disk.synced_ledger = node.disk.ledger.clone();
         let (decisions, snapshot) =
             (node.policy_file.written.clone(), node.disk.index_contents(node.spectra));
@@ -103,6 +122,7 @@ impl World {
             snapshot,
             access: Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) },
             waiting: BTreeMap::new(),
+            retirements: Vec::new(),
             last_request: 0,
             alarm: None,
         });
@@ -151,6 +171,7 @@ impl World {
         let actions = running.machine.handle(event, now);
         let status = running.machine.status();
         let has_changed = std::mem::replace(&mut running.status, status) != running.status;
+        running.check_grace_periods(now.monotonic);
         if has_changed || !is_routine && self.random.random_ratio(1, 8) {
             running.machine.assert_consistent();
         }
