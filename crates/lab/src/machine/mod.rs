@@ -180,7 +180,7 @@ impl LabMachine {
         upkeep.catch_up(services, turn);
         let Services { inventory, saver, policy, peers, reconciler, .. } = services;
         reconciler.step(inventory.ledger(), turn);
-        peers.step(inventory.ledger(), reconciler.is_reconciled(), policy.saved(), turn);
+        peers.step(inventory.ledger(), reconciler.standing(), policy.saved(), turn);
         saver.step(inventory.ledger_mut(), turn);
         policy.step(turn);
     }

@@ -16,6 +16,7 @@ use super::peers::Peers;
 use super::protocol::{Action, DirectoryChange, FileDescription, Purpose};
 use super::restoration;
 use super::rounds::{Rounds, Ticket};
+use super::sync_state::Standing;
 use super::turn::{RETRY, Turn};
 
 /// Bounds what a lab costs the directory if every batch asks for a read.
@@ -77,8 +78,9 @@ pub struct Reconciler {
     pause_until: Option<Instant>,
     /// Why the latest pass failed, if it did.
     failure: Option<DirectoryError>,
-    /// The ledger has all that was acknowledged before the node started. Until then it may be old.
-    is_reconciled: bool,
+    standing: Standing,
+    /// Since the pass began, records have come from a peer that may be in another era.
+    has_unchecked_records: bool,
     era: Option<Era>,
     /// The directory's counts of deposits and withdrawals at the latest pass that succeeded.
     recorded: (u32, usize),
@@ -86,7 +88,19 @@ pub struct Reconciler {
 
 impl Reconciler {
     pub fn is_reconciled(&self) -> bool {
-        self.is_reconciled
+        self.standing.is_reconciled
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    /// The ledger has taken records from a peer whose numbers are those of this era.
+    pub fn on_peers_records(&mut self, era: Option<Era>) {
+        if era.is_none() || era != self.standing.numbered_in {
+            (self.standing.numbered_in, self.has_unchecked_records) = (None, true);
+            self.request();
+        }
     }
 
     /// The era in which the directory was found to lack nothing. Deposits are recorded only in that
@@ -148,14 +162,14 @@ impl Reconciler {
         if !may_hurry && self.pause_until.is_some_and(|time| !turn.has_reached(time)) {
             return;
         }
-        (self.is_wanted, self.pause_until) = (false, None);
+        (self.is_wanted, self.pause_until, self.has_unchecked_records) = (false, None, false);
         self.passes.begin();
         if ledger.has_left() {
             self.stage = Stage::Leaving;
             return turn.act(Action::Change(DirectoryChange::Leave));
         }
         // The first read is of everything, for the ledger file has no names.
-        let after = if self.is_reconciled { ledger.count() } else { 0 };
+        let after = if self.standing.is_reconciled { ledger.count() } else { 0 };
         let (count, running_hash) = (ledger.count(), ledger.running_hash());
         let known = Known { count, running_hash, retired: ledger.retired().clone() };
         self.stage = Stage::Reading { after, known };
@@ -208,7 +222,7 @@ impl Reconciler {
         let extend = |hash, record: &RecordedDeposit| extend_running_hash(&hash, &record.digest);
         let base = ledger.running_hash_at(after.min(page.count));
         if base.map(|base| records.iter().fold(base, extend)) != Some(page.running_hash) {
-            (self.is_reconciled, self.era) = (false, None);
+            (self.standing, self.era) = (Standing::default(), None);
             return false;
         }
         if let Some(number) = ledger.first_difference(&records) {
@@ -236,7 +250,7 @@ impl Reconciler {
         let Stage::Hearing { page, ticket, rest_until } = &mut self.stage else { return };
         let needed = match peers.count() {
             // But one node of two may have confirmed a removal alone, while this one was stopped.
-            1 if !self.is_reconciled => 1,
+            1 if !self.standing.is_reconciled => 1,
             count => count.saturating_sub(1),
         };
         let (are_all_heard_out, ticket) = (peers.are_all_heard_out(*ticket), *ticket);
@@ -318,9 +332,11 @@ impl Reconciler {
             (Stage::Restoring { page, then: AfterRestoring::Succeed, .. }, _) => {
                 self.succeed(&page, inventory, turn);
             }
-            (Stage::Restoring { records, then, .. }, _) => {
+            (Stage::Restoring { page, records, then }, _) => {
                 let do_all_fit = records.into_iter().all(|record| inventory.append(record, turn));
-                self.is_reconciled |= do_all_fit && then == AfterRestoring::SearchAndRead;
+                if do_all_fit && then == AfterRestoring::SearchAndRead {
+                    self.reconcile(page.era);
+                }
                 inventory.ledger_mut().join();
                 self.request();
             }
@@ -349,9 +365,15 @@ impl Reconciler {
     fn succeed(&mut self, page: &DepositPage, inventory: &mut Inventory, turn: &Turn) {
         assert!(inventory.ledger().count() >= page.count, "the ledger has all the page's records");
         inventory.ledger_mut().join();
-        (self.is_reconciled, self.era) = (true, Some(page.era));
+        self.reconcile(page.era);
+        self.era = Some(page.era);
         self.recorded = (page.count, page.withdrawn.len());
         self.end_pass(turn);
+    }
+
+    fn reconcile(&mut self, era: Era) {
+        let numbered_in = (!self.has_unchecked_records).then_some(era);
+        self.standing = Standing { is_reconciled: true, numbered_in };
     }
 
     fn end_pass(&mut self, turn: &Turn) {

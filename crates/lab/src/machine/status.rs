@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use directory::RecordedDeposit;
+use directory::{Era, RecordedDeposit};
 
 /// What searches may rely on. It goes with the index of the latest [`Event::Index`].
 ///
@@ -12,6 +12,8 @@ pub struct Status {
     /// The index holds every deposit from 1 to this that is not retired. It falls when damage is
     /// found.
     pub through: u32,
+    /// The era of the directory in which these numbers mean the same, if that is known.
+    pub era: Option<Era>,
     /// In order of retirement.
     pub retired: Arc<[u32]>,
     /// The last so many of those are only a gateway's word, which the node must not pass on.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use directory::RecordedDeposit;
+use directory::{Era, RecordedDeposit};
 use library::Digest;
 use search::{Decisions, PolicyVersion};
 use serde::{Deserialize, Serialize};
@@ -23,12 +23,20 @@ pub struct Summary {
     pub policy: PolicyVersion,
 }
 
+/// How far a node's ledger can be relied on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// It has all that was acknowledged before the node started. Until then it may be old.
+    pub is_reconciled: bool,
+    /// The era of the directory in which every number in it has the same meaning, if that is known.
+    pub numbered_in: Option<Era>,
+}
+
 /// A node's summary, and what the receiver lacked when it last gave its own.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SyncState {
     pub summary: Summary,
-    /// The sender has checked its ledger against the directory since it started.
-    pub is_reconciled: bool,
+    pub standing: Standing,
     /// In an answer: all that the summary says is on the sender's disk.
     pub is_saved: bool,
     /// The count and the running hash of the records that come before `records`.
@@ -42,7 +50,7 @@ pub struct SyncState {
 
 impl SyncState {
     /// The ledger's part. A receiver that has not been heard yet gets only the summary.
-    pub(super) fn of(ledger: &Ledger, is_reconciled: bool, theirs: Option<&Summary>) -> SyncState {
+    pub(super) fn of(ledger: &Ledger, standing: Standing, theirs: Option<&Summary>) -> SyncState {
         let summary = Summary {
             count: ledger.count(),
             running_hash: ledger.running_hash(),
@@ -54,7 +62,7 @@ impl SyncState {
         let theirs = theirs.unwrap_or(&summary);
         let base = theirs.count.min(ledger.count());
         SyncState {
-            is_reconciled,
+            standing,
             is_saved: false,
             base: (base, ledger.running_hash_at(base).expect("it is within the count")),
             records: ledger.records_after(base).take(RECORDS_PER_MESSAGE).cloned().collect(),

@@ -128,6 +128,7 @@ impl Upkeep {
         };
         Status {
             through: if is_ready { self.hints.through(inventory) } else { 0 },
+            era: services.reconciler.standing().numbered_in,
             retired: self.hints.retired(inventory).clone(),
             hinted: self.hints.retired(inventory).len() - inventory.ledger().retired().len(),
             retired_at_least: self.retired_at_least(inventory),

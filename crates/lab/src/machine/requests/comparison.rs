@@ -8,7 +8,11 @@ use crate::machine::turn::Turn;
 
 /// Takes in a peer's question or its answer.
 pub fn take_in(theirs: &SyncState, services: &mut Services, turn: &mut Turn) -> Fit {
+    let count = services.inventory.ledger().count();
     let merged = merge(&mut services.inventory, theirs, turn);
+    if services.inventory.ledger().count() > count {
+        services.reconciler.on_peers_records(theirs.standing.numbered_in);
+    }
     if merged.needs_read {
         services.reconciler.request();
     }
@@ -29,7 +33,7 @@ impl Comparison {
     pub fn begin(theirs: SyncState, services: &mut Services, turn: &mut Turn) -> Comparison {
         take_in(&theirs, services, turn);
         let (ledger, theirs) = (services.inventory.ledger(), theirs.summary);
-        let answer = SyncState::of(ledger, services.reconciler.is_reconciled(), Some(&theirs));
+        let answer = SyncState::of(ledger, services.reconciler.standing(), Some(&theirs));
         Comparison { theirs, answer, saved: services.saver.ticket(ledger) }
     }
 
