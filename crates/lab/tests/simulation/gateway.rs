@@ -129,9 +129,10 @@ impl World {
     /// For some precursors or all, and for the best hit or all.
     pub fn search(&mut self, id: usize) {
         let researcher = *[ADA, "bo"].choose(&mut self.random).unwrap();
-        let (share, k) = *[(1.0, 100), (1.0, 1), (0.3, 100)].choose(&mut self.random).unwrap();
-        let precursors = (0..PRECURSORS).filter(|&one| one == 0 || self.random.random_bool(share));
-        let precursors = Vec::from_iter(precursors);
+        let (count, k) = *[(PRECURSORS, 100), (PRECURSORS, 1), (1, 100), (2, 100)]
+            .choose(&mut self.random)
+            .unwrap();
+        let precursors = (0..PRECURSORS).choose_multiple(&mut self.random, count.into());
         self.search_for(id, researcher, &precursors, k);
     }
 
