@@ -27,8 +27,6 @@ use rand::Rng;
 use self::world::{World, ms};
 
 const USUAL_SEEDS: Range<u64> = 0..3000;
-/// A run stops after so many schedules have failed.
-const MOST_FAILURES: usize = 20;
 
 type Tally = BTreeMap<&'static str, u64>;
 
@@ -59,7 +57,7 @@ fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
     let threads = std::env::var("THREADS").map_or(2, |text| text.parse().expect("a number"));
     let (left, outcome) = (Mutex::new(seeds()), Mutex::new((Tally::new(), Vec::new())));
     let work = || {
-        while outcome.lock().unwrap().1.len() < MOST_FAILURES {
+        while outcome.lock().unwrap().1.is_empty() {
             let Some(seed) = left.lock().unwrap().next() else { return };
             let schedule = catch_unwind(|| run(seed));
             let (total, failed) = &mut *outcome.lock().unwrap();
