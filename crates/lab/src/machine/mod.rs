@@ -9,7 +9,7 @@
 //!
 //! - Nothing is searched before the ledger has been checked against a confirmed directory.
 //! - A curator is told that something is safe only when it is on the disks of the directory and of
-//!   two nodes, or of as many as [`requests::confirmation`] allows.
+//!   two nodes, or of as many as `requests/confirmation.rs` allows.
 //! - Withdrawals, a departure and the curators' decisions are never forgotten. Only a curator makes
 //!   them, and only what was withdrawn is erased.
 
@@ -24,6 +24,7 @@ mod merging;
 mod peers;
 mod policy;
 mod protocol;
+mod reading;
 mod reconciler;
 mod refill;
 mod refusal;

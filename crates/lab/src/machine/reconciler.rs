@@ -5,15 +5,15 @@
 //! then also hears from enough peers, and *confirms* the lab. A pass succeeds once a confirmed
 //! directory has all that the ledger had when the pass began.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use directory::{DepositPage, DirectoryError, Era, RecordedDeposit, extend_running_hash};
+use directory::{DepositPage, DirectoryError, Era, RecordedDeposit};
 
 use super::inventory::Inventory;
-use super::ledger::{Ledger, absent_from};
+use super::ledger::Ledger;
 use super::peers::Peers;
 use super::protocol::{Action, DirectoryChange, FileDescription, Purpose};
+use super::reading::{Finding, Read, report_loss};
 use super::restoration;
 use super::rounds::{Rounds, Ticket};
 use super::sync_state::Standing;
@@ -26,21 +26,11 @@ const WAIT_FOR_THE_REST: Duration = Duration::from_millis(500);
 /// A directory that has not let a pass succeed in this time counts as silent.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
 
-/// What the ledger had when a read began. Whatever of it the reply lacks has been lost.
-struct Known {
-    count: u32,
-    running_hash: [u8; 32],
-    retired: Arc<[u32]>,
-}
-
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
-    Reading {
-        after: u32,
-        known: Known,
-    },
+    Reading(Read),
     Hearing {
         page: DepositPage,
         ticket: Ticket,
@@ -168,12 +158,7 @@ impl Reconciler {
             self.stage = Stage::Leaving;
             return turn.act(Action::Change(DirectoryChange::Leave));
         }
-        // The first read is of everything, for the ledger file has no names.
-        let after = if self.standing.is_reconciled { ledger.count() } else { 0 };
-        let (count, running_hash) = (ledger.count(), ledger.running_hash());
-        let known = Known { count, running_hash, retired: ledger.retired().clone() };
-        self.stage = Stage::Reading { after, known };
-        turn.act(Action::Read { after });
+        self.stage = Stage::Reading(Read::begin(ledger, self.standing.is_reconciled, turn));
     }
 
     pub fn on_read(
@@ -183,7 +168,7 @@ impl Reconciler {
         peers: &mut Peers,
         turn: &mut Turn,
     ) {
-        let Stage::Reading { after, known } = std::mem::take(&mut self.stage) else {
+        let Stage::Reading(read) = std::mem::take(&mut self.stage) else {
             unreachable!("only a read that began can end")
         };
         let mut page = match page {
@@ -191,15 +176,15 @@ impl Reconciler {
             Err(error) => return self.on_error(error, inventory, turn),
         };
         self.era.take_if(|era| *era != page.era);
-        if !self.take_in(&mut page, after, &known, inventory, turn) {
-            return self.request();
-        }
+        let has_lost = match read.take_in(&mut page, inventory, turn) {
+            Finding::Agrees { has_lost } => has_lost,
+            Finding::Overtaken => return self.request(),
+            Finding::OtherHistory => {
+                (self.standing, self.era) = (Standing::default(), None);
+                return self.request();
+            }
+        };
         let ledger = inventory.ledger();
-        let has_lost =
-            known.count > page.count || !absent_from(&page.retired, &known.retired).is_empty();
-        if has_lost {
-            report_loss(turn);
-        }
         if !page.is_confirmed {
             self.stage = Stage::Hearing { page, ticket: peers.ask_all(), rest_until: None };
         } else if has_lost || !restoration::unrecorded_withdrawals(ledger, &page).is_empty() {
@@ -207,42 +192,6 @@ impl Reconciler {
         } else {
             self.succeed(&page, inventory, turn);
         }
-    }
-
-    /// Where the two differ, the directory's word stands. Says no if it must be read again first.
-    fn take_in(
-        &mut self,
-        page: &mut DepositPage,
-        after: u32,
-        known: &Known,
-        inventory: &mut Inventory,
-        turn: &mut Turn,
-    ) -> bool {
-        let (ledger, records) = (inventory.ledger(), std::mem::take(&mut page.deposits));
-        let extend = |hash, record: &RecordedDeposit| extend_running_hash(&hash, &record.digest);
-        let base = ledger.running_hash_at(after.min(page.count));
-        if base.map(|base| records.iter().fold(base, extend)) != Some(page.running_hash) {
-            (self.standing, self.era) = (Standing::default(), None);
-            return false;
-        }
-        if let Some(number) = ledger.first_difference(&records) {
-            // A record that has come since the read began may be newer than the page.
-            if number > known.count || ledger.running_hash() != known.running_hash {
-                return false;
-            }
-            tracing::error!(deposit = number, "the directory has given a number to another file");
-            report_loss(turn);
-            inventory.truncate(number - 1, turn);
-        }
-        for record in records {
-            assert!(inventory.append(record, turn), "the two have the same history");
-        }
-        inventory.set_retired(&page.retired, turn);
-        for &number in &page.withdrawn {
-            let digest = inventory.ledger().record(number).map(|record| record.digest);
-            inventory.withdraw(digest.expect("the ledger has all the page's records"));
-        }
-        true
     }
 
     /// All that was acknowledged is in two ledgers, so all nodes but one have it between them.
@@ -388,9 +337,4 @@ impl Reconciler {
         (self.stage, self.is_wanted, self.failure) = (Stage::Idle, true, Some(error));
         self.pause_until = Some(turn.after(RETRY));
     }
-}
-
-fn report_loss(turn: &mut Turn) {
-    tracing::error!("{}", directory::WENT_BACK);
-    turn.act(Action::ReportLoss);
 }
