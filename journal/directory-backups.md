@@ -23,8 +23,8 @@ revision name one state, which is how running nodes notice a loss and say so. Bu
 rests on the labs, the only nodes that are sure to know what was acknowledged.
 
 For that, a lab had to keep what it had been careful not to keep: its own copy of the numbers. The `ledger` file is never
-searched by, and is only compared with the directory. A deposit's line is not synced, so deposits wait for no further disk
-write. A withdrawal's line is. In a lab of several nodes, the node that confirms first hears from as many peers as it would need
+searched by, and is only compared with the directory. At first a deposit's line was not synced, to spare a disk
+write; [now it is](lab-state-machine.md). In a lab of several nodes, the node that confirms first hears from as many peers as it would need
 to vouch ([lab-replicas.md](lab-replicas.md)). Every change that a lab asks for names the era in which it last compared, so that
 no deposit slips in between the restore and the comparison and takes a number that is in use.
 

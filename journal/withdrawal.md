@@ -62,7 +62,7 @@ this rule's weak point.
 - **A gateway's hint retired a new deposit.** The directory and a lab went back to a backup, and number 2 was given again. A gateway
   remembered that the old 2 was retired, told the lab so, and the lab recorded that in the directory. We had written that all in a hint
   "stays true however late it arrives". Now a hint's retirements never enter the ledger. The lab answers batches that are pinned to them
-  until it next reads the directory, and ignores a hint whose digests differ from its own. Ignoring them all was simpler, but left
+  until it next reads the directory, and ignores a hint of another era. Ignoring them all was simpler, but left
   the lab `behind` for a whole outage, which [hints were made to cure](lab-replicas.md). The nodes of a lab told each other of retirements by number
   too, and now use digests.
 - **A restart after a withdrawal** kept a lab of 5 million spectra missing for 16.0 s, where a plain one took 0.3 s. The node rewrote

@@ -1,0 +1,68 @@
+# The lab as a state machine
+
+## The problem
+
+At 76c8faa a lab's node was one struct, `DepositStore`, with 23 public fields, `impl` blocks in seven files, and a dozen tasks that woke each
+other. Twelve files imported each other in a circle, and `repair/` had no test of its own. Every fault that lost or revived data after a restore
+lay there. Each needed three or four things to go wrong in one order, and `chaos` tries about 70 faults a minute, so all were found by reading or by
+a staged scene.
+
+## The shape
+
+| Option | Trouble |
+|---|---|
+| Keep the tasks, and run them on a simulated runtime | Every lock and `await` is a place where the state may have changed. The faults came from that, and would only be found, not avoided |
+| One `handle` with a branch for each event, which begins the next step | Each branch must know all that its event may unblock. That is the old web of wake-ups in one file |
+| **Events only change what is known. Then every part looks at what is left to do** | Each event steps every part, so a step must cost nothing when there is nothing to do |
+
+Only the last was built. `Inventory` keeps the gaps between the ledger, the log and the index as sets, and each part closes one kind. A start is no
+special case, for it only has more gaps. A request waits by holding a *ticket* for the next write, read or comparison, and looks at it after every
+event. The machine has about 3,600 lines and its driver 380. The crate grew from 5,700 lines to 7,900, part of which is the round's other work.
+
+Budgets are not in the machine. They are charged on the path of every search, and `search::Budgets` was already pure.
+
+## What the design changed
+
+Writing each wait down as a state showed races in the old code, before any schedule had run.
+
+- **A receipt could name a record that the directory had lost.** A node's reply from the directory is late, the directory is restored, and the
+  other nodes confirm it. Then the node tells one of them, and gives the receipt. We first meant to have nodes refuse each other's words from an
+  earlier era. Reading the directory once more, after the second node has saved the record, needs no such agreement. It costs a lab of several nodes one
+  round trip for each deposit and removal, and a lab of one node nothing.
+- **A deposit's line in the ledger is now synced** before the receipt. Otherwise a power cut at both nodes of a lab and a restore could renumber it.
+- **The ledger has no gaps.** It used to take records in any order, and a restore filled a gap with a made-up, retired deposit. Now a reply that
+  overtakes an earlier one waits for it. Two ledgers are compared by their running hashes, and a peer with another history can make a node drop nothing.
+- **A removal enters the ledger first,** and reaches the directory as anything else does that the directory lacks. So withdrawing and repairing
+  a restore are one piece of code, which every withdrawal exercises. It takes four round trips to the directory where it took two.
+- **Nothing of a hint enters the ledger.** Its numbers did, and could earn a receipt.
+
+## The simulation
+
+`crates/lab/tests/simulation/` runs one or two labs of one to three nodes, the directory's `State`, a leaf and two gateways' `View` and
+`Coordinator`. Disks, the index and the network are models, and so is the loop in which a gateway follows the directory. Raft is left out, for the
+directory has its own fault tests. So are revoked tokens and groups, which no lab decides.
+
+A schedule lasts 10 to 50 s, and has only some of 17 kinds of fault, in bursts just after a deposit or a withdrawal. Every answer is compared with an
+oracle. Afterwards every lab must agree with the directory, erase what was withdrawn, take a deposit and be covered.
+
+The hard part was to say what may be lost. Our first checker stopped looking at a lab's answers once the lab and the directory had both gone back.
+An independent audit then found a wrong answer in just that state, with real processes. The checker now drops only those promises of which too few
+records are left, and holds the lab to all the others, and to every later one. With that it found the same fault, at first in 3 schedules of 100,000.
+
+## What it found
+
+| Fault | Cure |
+|---|---|
+| A node passed a hinted retirement on to a gateway, as its own word. So a forged hint took a deposit out of answers | The node vouches only for what its ledger has |
+| A node with an empty disk heard from its peer that the lab had left, and went on to confirm the lab. Gateways then covered it | It gives the directory the departure instead |
+| A record from before a crash committed after the node had read the directory, and an idle lab never heard of it | A node reads once more, 15 s after it starts |
+| A leaf ruled a lab out by the bins of deposits that a restore had taken away, and whose numbers had been given again | Below |
+
+A count of deposits means the same to two nodes only within one era of the directory. A checksum of the history in every pin would have cost about five
+bytes for each lab of each batch. Instead a batch names its era once, and so do an outline and a hint. A leaf uses an outline only in its era, a lab sends
+its whole outline again in each, and a node in another era than the batch must vouch for its pin.
+
+Twice the checker was wrong. It expected a lab that had left, and then lost all its disks, to erase a deposit of which only the directory knew. And its
+operator stopped sending lost files again too early.
+
+RESULTS
