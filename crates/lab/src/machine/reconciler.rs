@@ -88,7 +88,8 @@ impl Reconciler {
     /// The ledger has taken records from a peer whose numbers are those of this era.
     pub fn on_peers_records(&mut self, era: Option<Era>) {
         if era.is_none() || era != self.standing.numbered_in {
-            (self.standing.numbered_in, self.has_unchecked_records) = (None, true);
+            // A number that was given in this node's era must not be put after those.
+            (self.standing.numbered_in, self.era, self.has_unchecked_records) = (None, None, true);
             self.request();
         }
     }
@@ -315,7 +316,7 @@ impl Reconciler {
         assert!(inventory.ledger().count() >= page.count, "the ledger has all the page's records");
         inventory.ledger_mut().join();
         self.reconcile(page.era);
-        self.era = Some(page.era);
+        self.era = self.standing.numbered_in;
         self.recorded = (page.count, page.withdrawn.len());
         self.end_pass(turn);
     }

@@ -124,14 +124,14 @@ impl World {
         self.count("receipts");
         let is_recorded = |history: &Vec<Digest>| history.get(number as usize - 1) == Some(&digest);
         assert!(self.directory.histories[lab].iter().any(is_recorded), "a receipt has no record");
-        let copies =
-            self.disks_with(lab, |disk| disk.files.get(&digest).is_some_and(|file| file.is_synced));
+        let has_file = |disk: &Disk| disk.files.get(&digest).is_some_and(|file| file.is_synced);
+        if !self.promises[lab].asked_to_withdraw.contains(&digest) {
+            self.assert_durable(lab, 2, has_file);
+        }
+        self.assert_durable(lab, 2, |disk| {
+            disk.records().any(|record| record == (number as usize - 1, &digest))
+        });
         let promises = &mut self.promises[lab];
-        let may_be_gone = promises.has_lost_a_disk || promises.asked_to_withdraw.contains(&digest);
-        assert!(
-            may_be_gone || copies >= self.labs[lab].len().min(2),
-            "a receipt has too few copies"
-        );
         promises.receipts.push((number, digest, self.now));
         self.drop_lost_promises(lab);
         let receipts = &self.promises[lab].receipts;
@@ -143,6 +143,7 @@ impl World {
     pub fn note_withdrawal(&mut self, lab: usize, digest: Digest) {
         trace!(self, "curator: {} is withdrawn", files::name(&digest));
         self.count("withdrawals");
+        self.assert_removal_durable(lab, Fact::Withdrawn(digest));
         self.promises[lab].withdrawals.push((digest, self.now));
         self.drop_lost_promises(lab);
     }
@@ -150,8 +151,24 @@ impl World {
     pub fn note_departure(&mut self, lab: usize) {
         trace!(self, "curator: lab {lab} has left");
         self.count("departures");
+        self.assert_removal_durable(lab, Fact::Left);
         self.promises[lab].left_at.get_or_insert(self.now);
         self.drop_lost_promises(lab);
+    }
+
+    /// In a lab of two nodes, one may be stopped.
+    fn assert_removal_durable(&self, lab: usize, fact: Fact) {
+        self.assert_durable(lab, self.labs[lab].len().div_ceil(2), |disk| {
+            disk.synced_ledger.contains(&fact)
+        });
+    }
+
+    fn assert_durable(&self, lab: usize, copies: usize, has_it: impl Fn(&Disk) -> bool) {
+        let is_durable = self.disks_with(lab, has_it) >= copies.min(self.labs[lab].len());
+        assert!(
+            is_durable || self.promises[lab].has_lost_a_disk,
+            "something is confirmed that is on too few disks"
+        );
     }
 
     fn disks_with(&self, lab: usize, test: impl Fn(&Disk) -> bool) -> usize {

@@ -64,7 +64,8 @@ impl Disk {
         self.synced_ledger = self.ledger.clone();
     }
 
-    fn records(&self) -> impl Iterator<Item = (usize, &Digest)> {
+    /// Each with its place, from 0.
+    pub fn records(&self) -> impl Iterator<Item = (usize, &Digest)> {
         self.synced_ledger.iter().filter_map(|fact| match fact {
             Fact::Recorded(record) => Some((record.number as usize - 1, &record.digest)),
             _ => None,
