@@ -42,7 +42,7 @@ Writing each wait down as a state showed races in the old code, before any sched
 `Coordinator`. Disks, the index and the network are models, and so is the loop in which a gateway follows the directory. Raft is left out, for the
 directory has its own fault tests. So are revoked tokens and groups, which no lab decides.
 
-A schedule lasts 10 to 50 s, and has only some of 17 kinds of fault, in bursts just after a deposit or a withdrawal. Every answer is compared with an
+A schedule lasts 10 to 50 s, and has only some of 18 kinds of fault, in bursts just after a deposit or a withdrawal. Every answer is compared with an
 oracle. Afterwards every lab must agree with the directory, erase what was withdrawn, take a deposit and be covered.
 
 The hard part was to say what may be lost. Our first checker stopped looking at a lab's answers once the lab and the directory had both gone back.

@@ -35,14 +35,18 @@ impl World {
             ),
             Action::Change(change) => self.call_directory(
                 host,
-                move |world| world.serve_change(lab, change),
+                move |world| world.serve_change(lab, change).inspect(|_| world.after_change(id)),
                 move |world, outcome| world.send(id, Event::Changed(outcome.map(drop))),
             ),
             Action::Record(era, deposit) => {
                 let digest = deposit.digest;
                 self.call_directory(
                     host,
-                    move |world| world.change_lab(lab, Some(era), LabChange::Record(deposit)),
+                    move |world| {
+                        world
+                            .change_lab(lab, Some(era), LabChange::Record(deposit))
+                            .inspect(|_| world.after_change(id))
+                    },
                     move |world, number| world.send(id, Event::Recorded { digest, era, number }),
                 );
             }

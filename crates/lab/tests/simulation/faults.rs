@@ -14,7 +14,7 @@ use crate::directory_host::member;
 use crate::disk::Disk;
 use crate::world::{Act, Host, NodeId, World, ms, trace};
 
-const FAULTS: [(&str, Act); 17] = [
+const FAULTS: [(&str, Act); 18] = [
     ("crashes", World::crash),
     ("power cuts of a lab", World::cut_labs_power),
     ("crashes armed", |world, node| {
@@ -32,6 +32,7 @@ const FAULTS: [(&str, Act); 17] = [
     ("restarts of a gateway", |world, node| world.restart_gateway(node % world.gateways.len())),
     ("outages of the directory", World::stop_directory),
     ("restores of the directory", World::restore_directory),
+    ("changes doomed", |world, node| world.nodes[node].is_change_doomed = true),
     ("restores of everything", World::restore_everything),
     ("forged hints", World::forge_hint),
 ];
@@ -79,6 +80,7 @@ impl World {
         self.directory.state.apply(Command::AddLabs(members)).unwrap();
         for node in 0..self.nodes.len() {
             (self.nodes[node].is_disk_full, self.nodes[node].crash_before) = (false, None);
+            self.nodes[node].is_change_doomed = false;
             self.start_node(node);
         }
     }
@@ -243,6 +245,30 @@ impl World {
             });
         }
         self.give_back_retirements();
+    }
+
+    /// The node gets its reply late, and does not hear of the restore. Its peers confirm the lab
+    /// without the change, and one of them then loses the directory too.
+    pub fn after_change(&mut self, id: NodeId) {
+        if !std::mem::take(&mut self.nodes[id].is_change_doomed) {
+            return;
+        }
+        let lateness = ms(self.random.random_range(0..2500));
+        self.nodes[id].paused_until = self.nodes[id].paused_until.max(self.now + lateness);
+        self.after(ms(0), Host::Outside, move |world| {
+            trace!(world, "fault: the change of node {id} is lost");
+            world.cut(Host::Node(id), &[Host::Directory]);
+            if world.random.random() {
+                world.isolate(id);
+            }
+            world.restore_directory(id);
+        });
+        if let Some(&peer) = self.nodes[id].peers.choose(&mut self.random) {
+            let time = lateness.mul_f64(self.random.random_range(0.7..3.0));
+            self.after(time, Host::Outside, move |world| {
+                world.cut(Host::Node(peer), &[Host::Directory])
+            });
+        }
     }
 
     /// All of a lab's disks go back with the directory, or all but one.

@@ -63,6 +63,8 @@ pub struct Node {
     pub paused_until: Instant,
     /// The node loses power before it begins its next action but so many.
     pub crash_before: Option<u32>,
+    /// The directory is restored just after it has taken the node's next change.
+    pub is_change_doomed: bool,
     /// The monotonic clock does not count this time.
     pub suspended: Duration,
     pub wall_offset: Duration,
@@ -83,6 +85,7 @@ impl Node {
             refuses: true,
             paused_until: now,
             crash_before: None,
+            is_change_doomed: false,
             suspended: Duration::ZERO,
             wall_offset: Duration::from_secs(1 << 20),
         }
