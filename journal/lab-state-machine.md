@@ -63,7 +63,8 @@ A count of deposits means the same to two nodes only within one era of the direc
 bytes for each lab of each batch. Instead a batch names its era once, and so do an outline and a hint. A leaf uses an outline only in its era, a lab sends
 its whole outline again in each, and a node in another era than the batch must vouch for its pin.
 
-Twice the checker was wrong. It expected a lab that had left, and then lost all its disks, to erase a deposit of which only the directory knew. And its
-operator stopped sending lost files again too early.
+Three times the checker was wrong. It expected a lab that had left, and then lost all its disks, to erase a deposit of which only the directory knew. Its
+operator stopped sending lost files again too early. And it expected one good disk of two to prevail over a backup that gives the same number to another file,
+from before an earlier restore. No node can tell those apart, and the documents promise nothing unless two nodes remember.
 
 RESULTS

@@ -194,9 +194,10 @@ impl World {
         receipts.retain(|&(number, digest, _)| {
             let is_its = |it: &&Vec<Digest>| it.get(number as usize - 1) == Some(&digest);
             let deposits = &history.iter().rfind(is_its).unwrap()[..number as usize];
-            // Nobody can tell a disk from before an earlier loss from one that is right.
-            let is_disputed =
-                *losses > 0 && self.disks_with(lab, |disk| disk.disputes(deposits)) > 0;
+            // Nobody can tell a disk from before an earlier restore from one that is right.
+            let disputes =
+                |disk: &Disk| (disk.is_from_backup || *losses > 0) && disk.disputes(deposits);
+            let is_disputed = self.disks_with(lab, disputes) > 0;
             recorded(&number) == Some(digest)
                 || !is_disputed && self.disks_with(lab, |disk| disk.remembers(deposits)) >= needed
         });

@@ -22,6 +22,7 @@ pub struct Disk {
     pub ledger: Vec<Fact>,
     pub synced_ledger: Vec<Fact>,
     pub is_ledger_whole: bool,
+    pub is_from_backup: bool,
 }
 
 /// The policy file lies outside `data_dir`.

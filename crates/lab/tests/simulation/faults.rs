@@ -139,7 +139,9 @@ impl World {
 
     fn back_up(&mut self) {
         self.directory.backups.push(self.directory.state.clone());
-        self.nodes.iter_mut().for_each(|node| node.backups.push(node.disk.clone()));
+        self.nodes
+            .iter_mut()
+            .for_each(|node| node.backups.push(Disk { is_from_backup: true, ..node.disk.clone() }));
     }
 
     fn put_disk(&mut self, node: NodeId, disk: Disk) {
