@@ -36,7 +36,7 @@ fn view() -> View {
 fn outline(Query { key, charge, peaks }: Query) -> Up {
     let mut outline = Box::new(Outline::new(true));
     outline.add(key, charge, || peaks);
-    Up::Outline { after: 0, through: 1, retired: 0, outline }
+    Up::Outline { era: Default::default(), after: 0, through: 1, retired: 0, outline }
 }
 
 fn routes() -> Up {
@@ -78,6 +78,7 @@ pub fn down(bytes: &[u8]) {
     let state = LabState {
         through: 1,
         retired: &[],
+        era: Some(Default::default()),
         hinted: 0,
         retired_at_least: 0,
         damaged: false,
@@ -161,7 +162,10 @@ pub fn up(bytes: &[u8]) {
 
 pub fn down_seeds() -> Vec<Vec<u8>> {
     let (_, _, mut sent) = gateway(Instant::now());
-    sent.extend([Down::Cancel(1), Down::CatchUpHint(VIEW.roster()[0].catch_up_hint())]);
+    sent.extend([
+        Down::Cancel(1),
+        Down::CatchUpHint(VIEW.catch_up_hint(VIEW.roster()[0].id).unwrap()),
+    ]);
     vec![wire::encode_down(&sent).concat()]
 }
 

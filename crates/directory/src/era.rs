@@ -23,6 +23,11 @@ impl Era {
         Era(number)
     }
 
+    /// For messages that do not know this type.
+    pub fn number(self) -> u64 {
+        self.0
+    }
+
     pub(crate) fn fresh() -> Era {
         Era(rand::random_range(1..=u64::MAX))
     }

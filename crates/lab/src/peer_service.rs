@@ -71,7 +71,7 @@ impl PeerService {
                 let Ok(Response::Compared(own)) = answer.await else {
                     unreachable!("a comparison is always answered")
                 };
-                link.send(Message::Compare(Box::new(own), storage.names.own_key)).await
+                link.send(Message::Compare(own, storage.names.own_key)).await
             }
             Message::Offer(digest) => self.keep(link, digest).await,
             Message::Fetch(digest) => match link.while_working(self.can_send(digest)).await? {

@@ -44,8 +44,8 @@ pub use protocol::catch_up_hint::CatchUpHint;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
 pub use protocol::hits::Hits;
 pub use protocol::message::{
-    BatchParams, Decline, Down, Guard, MAX_LABS, Outcome, Pin, Reason, Reply, Request, Route,
-    ShedCounts, Target, Up, Work,
+    BatchParams, Decline, Down, EraId, Guard, MAX_LABS, Outcome, Pin, Reason, Reply, Request,
+    Route, ShedCounts, Target, Up, Work,
 };
 pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
 pub use protocol::queue_delay::QueueDelay;

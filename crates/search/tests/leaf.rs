@@ -15,7 +15,13 @@ struct Leaf {
 }
 
 fn outline(retired: u32) -> Up {
-    Up::Outline { after: 0, through: 2, retired, outline: Box::new(Outline::new(true)) }
+    Up::Outline {
+        era: Default::default(),
+        after: 0,
+        through: 2,
+        retired,
+        outline: Box::new(Outline::new(true)),
+    }
 }
 
 impl Leaf {
@@ -151,4 +157,21 @@ fn a_silent_lab_of_two_nodes_is_given_up_as_soon_as_one_of_one_node() {
     }
     assert!(given_up_at[1].is_some());
     assert_eq!(given_up_at[0], given_up_at[1]);
+}
+
+#[test]
+fn an_outline_of_another_era_rules_nothing_out() {
+    let is_asked = |outlines: &[(u64, u32)]| {
+        let mut leaf = Leaf::new(0);
+        for &(era, after) in outlines {
+            let (era, outline) = (EraId(era), Box::new(Outline::new(true)));
+            let outline = Up::Outline { era, after, through: 2, retired: 0, outline };
+            leaf.relay.handle_child_message(leaf.lab, outline, leaf.now);
+        }
+        // The batch is of era 0.
+        leaf.request(Pin { deposits: 2, retired: 0, after: 0 }).is_some()
+    };
+    assert!(!is_asked(&[]) && is_asked(&[(7, 0)]));
+    assert!(is_asked(&[(7, 0), (0, 1)]), "a part of an outline counts for the whole");
+    assert!(!is_asked(&[(7, 0), (0, 0)]));
 }

@@ -30,6 +30,7 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
     let state = LabState {
         through: 10,
         retired: at_lab,
+        era: Some(Default::default()),
         hinted: 0,
         retired_at_least: 0,
         damaged: false,

@@ -31,7 +31,7 @@ fn greeting() -> Vec<Up> {
     outline.add(50_000_000, 2, || query(0).peaks);
     let routes = vec![Route::new(LabId(7), 0)];
     vec![
-        Up::Outline { after: 0, through: 1, retired: 0, outline },
+        Up::Outline { era: Default::default(), after: 0, through: 1, retired: 0, outline },
         Up::Routes { version: 0, routes },
     ]
 }

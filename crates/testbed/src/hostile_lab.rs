@@ -183,5 +183,11 @@ fn perfect_hit(query: PackedQuery) -> Hit {
 fn large_outline() -> Bytes {
     let mut outline = Box::new(Outline::new(true));
     (0..FLOOD_BINS).for_each(|bin| outline.add(30_000_000 + 2000 * bin, 2, Peaks::default));
-    wire::encode_up(&[Up::Outline { after: 0, through: 0, retired: 0, outline }])
+    wire::encode_up(&[Up::Outline {
+        era: Default::default(),
+        after: 0,
+        through: 0,
+        retired: 0,
+        outline,
+    }])
 }

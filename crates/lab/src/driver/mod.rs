@@ -11,6 +11,7 @@ use index::Snapshot;
 use library::Digest;
 use net::DualClockInstant;
 use parking_lot::Mutex;
+use search::EraId;
 use tokio::sync::{oneshot, watch};
 
 use self::effects::{Effects, Witness};
@@ -28,6 +29,7 @@ pub struct Searchable {
     /// It may also hold deposits beyond `through`, which are not to be searched.
     pub snapshot: Arc<Snapshot>,
     pub through: u32,
+    pub era: Option<EraId>,
     pub retired: Arc<[u32]>,
     pub hinted: usize,
     pub retired_at_least: usize,
@@ -39,9 +41,18 @@ pub struct Searchable {
 
 impl Searchable {
     fn new(snapshot: Arc<Snapshot>, status: Status) -> Searchable {
-        let Status { through, retired, hinted, retired_at_least, health, .. } = status;
+        let Status { through, era, retired, hinted, retired_at_least, health, .. } = status;
         let (damaged, is_catching_up) = (health == Health::Damaged, health != Health::Sound);
-        Searchable { snapshot, through, retired, hinted, retired_at_least, damaged, is_catching_up }
+        Searchable {
+            snapshot,
+            through,
+            era,
+            retired,
+            hinted,
+            retired_at_least,
+            damaged,
+            is_catching_up,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a gateway says that the directory has recorded, for a node that cannot ask the directory.
 //!
-//! A hint may be from before a restore, and any aggregator can make one up. So nothing of it enters
+//! Only a hint of the node's own era counts. Any aggregator can make one up, so nothing of it enters
 //! the ledger, is told to a peer or earns a receipt. It only lets the node answer the batches that
 //! are pinned to it, until the directory is heard again.
 
@@ -21,12 +21,6 @@ pub struct Hints {
 impl Hints {
     pub fn of(hint: CatchUpHint, inventory: &Inventory) -> Hints {
         let (ledger, mut latest) = (inventory.ledger(), hint.latest.to_vec());
-        let is_of_another_history = |(number, half): &(u32, [u8; 16])| {
-            ledger.record(*number).is_some_and(|own| !own.digest.starts_with(half))
-        };
-        if latest.iter().any(is_of_another_history) {
-            return Hints::default();
-        }
         latest.retain(|(number, _)| *number > ledger.count());
         latest.sort_unstable();
         let mut files = Vec::from_iter(inventory.uncommitted().keys());

@@ -37,7 +37,7 @@ pub enum Response {
     Saved(u32),
     /// With the peers that do not have the new policy yet.
     PolicyChanged(Vec<PeerId>),
-    Compared(SyncState),
+    Compared(Box<SyncState>),
 }
 
 /// Something that has happened. From `Read` on, each ends the [`Action`] that names it.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use directory::{Era, RecordedDeposit};
+use directory::RecordedDeposit;
+use search::EraId;
 
 /// What searches may rely on. It goes with the index of the latest [`Event::Index`].
 ///
@@ -13,7 +14,7 @@ pub struct Status {
     /// found.
     pub through: u32,
     /// The era of the directory in which these numbers mean the same, if that is known.
-    pub era: Option<Era>,
+    pub era: Option<EraId>,
     /// In order of retirement.
     pub retired: Arc<[u32]>,
     /// The last so many of those are only a gateway's word, which the node must not pass on.

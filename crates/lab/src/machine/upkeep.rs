@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use search::CatchUpHint;
+use search::{CatchUpHint, EraId};
 
 use super::eraser::Eraser;
 use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
@@ -64,7 +64,7 @@ impl Upkeep {
 
     pub fn on_hint(&mut self, hint: CatchUpHint, services: &mut Services, turn: &Turn) {
         services.reconciler.request();
-        if services.reconciler.is_silent(turn) {
+        if services.reconciler.is_silent(turn) && era_of(services) == Some(hint.era) {
             self.hints = Hints::of(hint, &services.inventory);
         }
     }
@@ -90,7 +90,7 @@ impl Upkeep {
 
     /// Makes every recorded deposit searchable: from the index, else the log, else a peer.
     pub fn catch_up(&mut self, services: &mut Services, turn: &mut Turn) {
-        if !services.reconciler.is_silent(turn) {
+        if !services.reconciler.is_silent(turn) || era_of(services).is_none() {
             self.hints = Hints::default();
         }
         self.hints.step(&services.inventory);
@@ -128,7 +128,7 @@ impl Upkeep {
         };
         Status {
             through: if is_ready { self.hints.through(inventory) } else { 0 },
-            era: services.reconciler.standing().numbered_in,
+            era: era_of(services),
             retired: self.hints.retired(inventory).clone(),
             hinted: self.hints.retired(inventory).len() - inventory.ledger().retired().len(),
             retired_at_least: self.retired_at_least(inventory),
@@ -165,4 +165,8 @@ impl Upkeep {
         let recent = ledger.retired()[self.grace.expired().len()..].iter().rev();
         ledger.retired().len() - recent.take_while(is_indexed).count()
     }
+}
+
+fn era_of(services: &Services) -> Option<EraId> {
+    services.reconciler.standing().numbered_in.map(|era| EraId(era.number()))
 }

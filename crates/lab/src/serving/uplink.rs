@@ -33,23 +33,31 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
     let mut searchable = lab.driver.searchable();
     let mut choice = lab.route_costs.link(place);
     let mut guards = lab.access.watch_guard();
-    let (mut published, mut offered) = (None, None);
+    let (mut published, mut published_in, mut offered) = (None, None, None);
     let (mut most_published, mut next_outline) = (None, Instant::now());
     loop {
-        let Searchable { snapshot, through, retired, hinted, is_catching_up, .. } =
+        let Searchable { snapshot, through, era, retired, hinted, is_catching_up, .. } =
             searchable.borrow_and_update().clone();
-        // It falls when the lab starts over, after which the numbers may mean other deposits.
+        if era.is_some() && std::mem::replace(&mut published_in, era) != era {
+            // The leaf rules nothing out in this era until it has the whole outline again.
+            (published, most_published) = (None, None);
+        }
+        // It falls when the index is rebuilt, after which the numbers may mean other deposits.
         published = published.map(|published: u32| published.min(through));
         let has_news = |published: Option<u32>| published.is_none_or(|so_far| so_far < through);
         // An outline may wait only if the leaf knows that it lacks those deposits.
         let may_wait = published >= most_published;
-        if has_news(published) && (next_outline <= Instant::now() || !may_wait) {
+        if let Some(era) = era
+            && has_news(published)
+            && (next_outline <= Instant::now() || !may_wait)
+        {
             let (after, retired) = (published.unwrap_or(0), (retired.len() - hinted) as u32);
             let with_summary =
                 lab.publishes_summary && snapshot.spectra() <= MAX_SUMMARISED_SPECTRA;
             let frame = tokio::task::spawn_blocking(move || {
                 let outline = Box::new(snapshot.outline(after, with_summary)?);
-                anyhow::Ok(wire::encode_up(&[Up::Outline { after, through, retired, outline }]))
+                let outline = Up::Outline { era, after, through, retired, outline };
+                anyhow::Ok(wire::encode_up(&[outline]))
             });
             let frame = frame.await??;
             next_outline = Instant::now() + SendLimit::pause_after_outline(frame.len());
@@ -71,7 +79,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
             changed = searchable.changed() => changed?,
             changed = guards.changed() => changed?,
             () = choice.changed() => {}
-            () = sleep_until(next_outline.into()), if has_news(published) => {}
+            () = sleep_until(next_outline.into()), if era.is_some() && has_news(published) => {}
         }
     }
 }
@@ -123,6 +131,7 @@ fn handle_frame(
     let searchable = lab.driver.searchable().borrow().clone();
     let state = LabState {
         through: searchable.through,
+        era: searchable.era,
         retired: &searchable.retired,
         hinted: searchable.hinted,
         retired_at_least: searchable.retired_at_least,

@@ -210,7 +210,7 @@ impl World {
             node if node.running.is_some() => {
                 world.request(other, Request::Compare(own), move |world, answer| {
                     let Ok(Response::Compared(theirs)) = answer else { unreachable!() };
-                    world.reply(caller, Ok((other.to_string(), theirs)));
+                    world.reply(caller, Ok((other.to_string(), *theirs)));
                 })
             }
             node if node.refuses => world.reply(caller, Err(PeerFailure::Stopped)),

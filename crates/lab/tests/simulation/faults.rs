@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use directory::Command;
 use rand::prelude::*;
-use search::CatchUpHint;
+use search::{CatchUpHint, EraId};
 use spectra::LabId;
 use spectramesh_lab::machine::Event;
 
@@ -292,7 +292,12 @@ impl World {
             let lab = world.nodes[node].lab;
             let retired = world.directory.page(lab).unwrap_or_default().retired;
             let retired = retired.into_iter().chain([number]).collect();
-            let hint = CatchUpHint { lab: LabId(lab as u32), latest: Arc::default(), retired };
+            let hint = CatchUpHint {
+                lab: LabId(lab as u32),
+                era: EraId(world.directory.state.cursor().era.number()),
+                latest: Arc::default(),
+                retired,
+            };
             world.send(node, Event::Hint(hint));
         });
     }

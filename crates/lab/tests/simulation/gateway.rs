@@ -96,6 +96,7 @@ impl World {
         let delay = gateway.settled_at - now;
         self.after(delay, Host::Gateway(id), move |world| {
             let Gateway { view, as_of, .. } = &mut world.gateways[id];
+            view.set_era(EraId(delta.cursor.era.number()));
             if starts_over {
                 view.doubt_all();
             }
@@ -173,7 +174,9 @@ impl World {
                 Reason::Ahead(deposits) => view.note_leased(member.id, deposits),
                 Reason::AlsoRetired(number) => view.note_retired(member, number),
                 Reason::Behind | Reason::Damaged => {
-                    coordinator.hint_catch_up(member.catch_up_hint(), self.now)
+                    if let Some(hint) = view.catch_up_hint(member.id) {
+                        coordinator.hint_catch_up(hint, self.now);
+                    }
                 }
                 Reason::Invalid => panic!("a lab has sent an invalid reply"),
                 _ => {}

@@ -17,7 +17,7 @@ struct Uplink {
     child: ChildId,
     link: LeafLink,
     /// The deposits that the leaf has an outline of.
-    published: Option<u32>,
+    published: Option<(EraId, u32)>,
     route: Option<Route>,
 }
 
@@ -155,14 +155,19 @@ impl World {
             Uplink { child, link: LeafLink::new(lab), published: None, route: None }
         });
         let (mut messages, through) = (Vec::new(), status.through);
-        let before = uplink.published.replace(through);
-        if before < Some(through) {
+        let before =
+            uplink.published.filter(|(era, _)| Some(*era) == status.era).map(|(_, count)| count);
+        uplink.published = status.era.map(|era| (era, through)).or(uplink.published);
+        if let Some(era) = status.era
+            && before < Some(through)
+        {
             let (after, mut outline) = (before.unwrap_or(0), Box::new(Outline::new(true)));
             for (_, digest) in snapshot.deposits.iter().filter(|(number, _)| *number > after) {
                 let spectrum = files::spectrum(digest);
                 outline.add(spectrum.key, spectrum.charge, || spectrum.peaks.clone());
             }
             messages.push(Up::Outline {
+                era,
                 after,
                 through,
                 retired: (status.retired.len() - status.hinted) as u32,
@@ -185,6 +190,7 @@ impl World {
             self.nodes[id].running.as_mut().unwrap();
         let state = LabState {
             through: status.through,
+            era: status.era,
             retired: &status.retired,
             hinted: status.hinted,
             retired_at_least: status.retired_at_least,

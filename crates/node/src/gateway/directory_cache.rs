@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use compact_str::CompactString;
 use directory::{Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
 use net::{DualClockInstant, Endpoint};
-use search::{Member, View};
+use search::{EraId, Member, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
@@ -109,6 +109,7 @@ impl DirectoryCache {
 /// One page of changes, on its way into the view.
 struct Settling {
     due: Instant,
+    era: EraId,
     /// Each with whether it has been revoked.
     members: Vec<(Member, bool)>,
     /// Set on the last page of a read.
@@ -159,7 +160,8 @@ pub(super) async fn follow(
         };
         let due = Instant::now() + if is_fresh { SETTLE } else { Duration::ZERO };
         let starts_over = std::mem::take(&mut starts_over);
-        if queue.send(Settling { due, members, as_of, starts_over }).await.is_err() {
+        let era = EraId(cursor.era.number());
+        if queue.send(Settling { due, era, members, as_of, starts_over }).await.is_err() {
             return;
         }
         if as_of.is_some() {
@@ -169,9 +171,10 @@ pub(super) async fn follow(
 }
 
 async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
-    while let Some(Settling { due, members, as_of, starts_over }) = queue.recv().await {
+    while let Some(Settling { due, era, members, as_of, starts_over }) = queue.recv().await {
         tokio::time::sleep_until(due.into()).await;
         let mut directory_cache = gateway.directory_cache.write();
+        directory_cache.view.set_era(era);
         if starts_over {
             directory_cache.view.doubt_all();
         }

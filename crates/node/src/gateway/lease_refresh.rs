@@ -53,9 +53,10 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
             }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {
-                gateway
-                    .driver
-                    .handle(|waiters, now| waiters.hint_catch_up(member.catch_up_hint(), now));
+                let hint = gateway.directory_cache.read().view.catch_up_hint(member.id);
+                if let Some(hint) = hint {
+                    gateway.driver.handle(|waiters, now| waiters.hint_catch_up(hint, now));
+                }
             }
             _ => {}
         }

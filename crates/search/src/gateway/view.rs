@@ -7,7 +7,9 @@ use spectra::{Bins, LabId};
 
 use crate::bin_index::BinIndex;
 use crate::protocol::message::retired_checksum;
-use crate::{BatchParams, CatchUpHint, MAX_LABS, PackedBatch, Pin, Reason, Selection, Target};
+use crate::{
+    BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Selection, Target,
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -27,10 +29,6 @@ pub struct Member {
 impl Member {
     fn knows_all_of(&self, other: &Member) -> bool {
         self.deposits >= other.deposits && self.retired.starts_with(&other.retired)
-    }
-
-    pub fn catch_up_hint(&self) -> CatchUpHint {
-        CatchUpHint { lab: self.id, latest: self.latest.clone(), retired: self.retired.clone() }
     }
 }
 
@@ -65,6 +63,7 @@ impl Batch {
 /// more.
 #[derive(Default)]
 pub struct View {
+    era: EraId,
     roster: Roster,
     /// The roster, with counts that labs have vouched for since the directory fell silent. The
     /// bin indexes may lack those deposits' bins, so this serves only batches that ask every lab.
@@ -140,6 +139,21 @@ impl View {
         self.former_members.insert(former.name);
     }
 
+    /// To be called before the members of each page are set. The counts of an earlier era may mean
+    /// other deposits, so every lab is in doubt until its own update comes.
+    pub fn set_era(&mut self, era: EraId) {
+        if std::mem::replace(&mut self.era, era) != era {
+            self.doubt_all();
+        }
+    }
+
+    /// For a lab that was `behind`. What is kept of an unconfirmed one may be of an earlier era.
+    pub fn catch_up_hint(&self, lab: LabId) -> Option<CatchUpHint> {
+        let member = self.roster.iter().find(|one| one.id == lab && one.is_confirmed)?;
+        let (latest, retired) = (member.latest.clone(), member.retired.clone());
+        Some(CatchUpHint { lab, era: self.era, latest, retired })
+    }
+
     /// The directory has gone back, and may no longer know that some of these labs exist.
     pub fn doubt_all(&mut self) {
         Arc::make_mut(&mut self.roster).iter_mut().for_each(|member| member.is_confirmed = false);
@@ -180,6 +194,7 @@ impl View {
     pub fn route(&self, params: BatchParams, packed: PackedBatch, selection: &Selection) -> Batch {
         let params = BatchParams {
             spectra: packed.len() as u16,
+            era: self.era,
             as_of: selection.as_of.is_some(),
             ..params
         };

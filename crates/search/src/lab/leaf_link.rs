@@ -11,14 +11,16 @@ use spectra::LabId;
 
 use crate::protocol::message::retired_checksum;
 use crate::{
-    Access, BatchParams, CatchUpHint, Decline, Down, PeaksFetch, PeaksReply, Pin, QueueDelay,
-    Reason, Reply, Request, ShedCounts, Up, Work,
+    Access, BatchParams, CatchUpHint, Decline, Down, EraId, PeaksFetch, PeaksReply, Pin,
+    QueueDelay, Reason, Reply, Request, ShedCounts, Up, Work,
 };
 
 /// What a lab's node can search at the moment when a frame is read.
 pub struct LabState<'a> {
     /// The node holds every deposit from 1 to this that is not retired.
     pub through: u32,
+    /// The era in which the node's numbers are known to mean the same as the directory's.
+    pub era: Option<EraId>,
     /// In order of retirement.
     pub retired: &'a [u32],
     /// The last so many of those are only a gateway's word, which the node must not pass on.
@@ -159,7 +161,10 @@ impl LeafLink {
             [target] if target.lab == self.lab => target,
             _ => return Err(Reason::Unreachable),
         };
-        let (pin, requires_lease) = (target.pin, target.requires_lease(&request.params));
+        // In another era, the pin may count a deposit that this node has never heard of.
+        let is_of_another_era = state.era != Some(request.params.era);
+        let (pin, requires_lease) =
+            (target.pin, is_of_another_era || target.requires_lease(&request.params));
         // A gateway that asks the lab to vouch is told below what it has missed.
         let at_least = if requires_lease { 0 } else { state.retired_at_least };
         let can_leave_out = at_least..=state.retired.len();

@@ -165,10 +165,10 @@ impl Tier for Leaf {
     }
 
     fn handle_other(&mut self, link: &mut LabLink, message: Up) -> Result<(), Violation> {
-        let Up::Outline { after, through, retired, outline } = message else {
+        let Up::Outline { era, after, through, retired, outline } = message else {
             return Err(Violation);
         };
-        self.outlines.learn(link.lab, after, through, retired, &outline);
+        self.outlines.learn(link.lab, era, after, through, retired, &outline);
         Ok(())
     }
 

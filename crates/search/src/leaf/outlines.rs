@@ -9,7 +9,7 @@ use spectra::{Bins, LabId, Outline, Query, Summary, score};
 use crate::bin_index::BinIndex;
 use crate::protocol::packed_batch::Selected;
 use crate::relay::extra_work::ExtraWorkBudget;
-use crate::{BatchParams, PackedBatch, QuerySubset, Target};
+use crate::{BatchParams, EraId, PackedBatch, QuerySubset, Target};
 
 /// What became of the (spectrum, lab) pairs that reached a leaf.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,17 +22,26 @@ pub struct PairCounts {
 }
 
 /// Invariant: an outline speaks only for the deposits that it was built from. For a pin beyond
-/// them nothing is ruled out, nor for one that still counts a deposit which the lab knew as retired.
+/// them nothing is ruled out, nor for one that still counts a deposit which the lab knew as retired,
+/// nor for one of another era.
 #[derive(Default)]
 struct Known {
     /// Its place in the bin indexes.
     lab_bit: usize,
+    /// That of the latest whole outline. The counts below are of that era.
+    era: Option<EraId>,
     retired: u32,
     /// Those in the bin index, so that a lab which repeats itself costs little.
     bins: Bins,
     bins_through: u32,
     summary: Summary,
     summary_through: u32,
+}
+
+impl Known {
+    fn speaks_for(&self, target: Target, params: &BatchParams) -> bool {
+        self.era == Some(params.era) && self.retired <= target.pin.retired
+    }
 }
 
 pub(crate) struct Outlines {
@@ -59,9 +68,25 @@ impl Default for Outlines {
 }
 
 impl Outlines {
-    pub fn learn(&mut self, lab: LabId, after: u32, through: u32, retired: u32, outline: &Outline) {
+    pub fn learn(
+        &mut self,
+        lab: LabId,
+        era: EraId,
+        after: u32,
+        through: u32,
+        retired: u32,
+        outline: &Outline,
+    ) {
         let lab_bit = self.labs.len();
         let known = self.labs.entry(lab).or_insert_with(|| Known { lab_bit, ..Known::default() });
+        if known.era != Some(era) {
+            if after > 0 {
+                return;
+            }
+            // The bins and the summary may keep what is no longer there.
+            (known.era, known.retired, known.bins_through, known.summary_through) =
+                (Some(era), 0, 0, 0);
+        }
         known.retired = known.retired.max(retired);
         let new_bins = outline.bins.without(&known.bins);
         known.bins.union_with(&new_bins);
@@ -119,7 +144,7 @@ impl Outlines {
         }
         self.pairs.offered += packed.len() as u64;
         self.ceiling_budget.earn(packed.len(), 0);
-        let known = self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired);
+        let known = self.labs.get(&target.lab).filter(|known| known.speaks_for(target, params));
         let Some(known) = known.filter(|known| known.bins_through >= target.pin.deposits) else {
             self.pairs.routed += packed.len() as u64;
             return QuerySubset::all(packed.clone());
@@ -146,8 +171,7 @@ impl Outlines {
         params: &BatchParams,
         target: Target,
     ) -> Option<Vec<u32>> {
-        let known =
-            self.labs.get(&target.lab).filter(|known| known.retired <= target.pin.retired)?;
+        let known = self.labs.get(&target.lab).filter(|known| known.speaks_for(target, params))?;
         let ceilings = packed.iter().map(|entry| {
             let query = entry.query.unpack();
             let ceiling = self

@@ -10,9 +10,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
+use crate::EraId;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatchUpHint {
     pub lab: LabId,
+    pub era: EraId,
     /// The number of each of the lab's latest deposits, and the first half of its digest.
     pub latest: Arc<[(u32, [u8; 16])]>,
     /// In order of retirement.
@@ -36,8 +39,12 @@ mod tests {
             coordinator.handle_child_message(child, Up::Routes { version: 0, routes }, now);
             child
         });
-        let catch_up_hint =
-            CatchUpHint { lab: LabId(1), latest: [(3, [7; 16])].into(), retired: [2].into() };
+        let catch_up_hint = CatchUpHint {
+            lab: LabId(1),
+            era: EraId(4),
+            latest: [(3, [7; 16])].into(),
+            retired: [2].into(),
+        };
         let mut hinted_at = |now| {
             coordinator.hint_catch_up(catch_up_hint.clone(), now);
             let mut hinted = Vec::new();

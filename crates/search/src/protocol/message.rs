@@ -57,8 +57,9 @@ pub enum Up {
         routes: Vec<Route>,
     },
     /// A lab's outline of at least its deposits `after + 1` to `through`, less the first so many
-    /// that were `retired`.
+    /// that were `retired`, as they are numbered in `era`.
     Outline {
+        era: EraId,
         after: u32,
         through: u32,
         retired: u32,
@@ -105,6 +106,11 @@ pub enum Guard {
     /// Some researchers may not search the lab at all.
     Any,
 }
+
+/// Names the time between two restarts of the directory. After a restore, a count of deposits may
+/// stand for other files, so two nodes are sure to mean the same by it only within one era.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EraId(pub u64);
 
 /// The state of a lab that an answer must be exact over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +196,8 @@ pub struct BatchParams {
     pub batch: u64,
     /// How many spectra the whole batch has.
     pub spectra: u16,
+    /// That of the gateway's view, in which the pins are counted.
+    pub era: EraId,
     /// The researcher chose the pins, so they need not be the labs' latest counts.
     pub as_of: bool,
     /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that

@@ -46,7 +46,13 @@ pub fn outline() -> Outline {
 }
 
 pub fn greeting(lab: LabId, cost: u8) -> Vec<Up> {
-    let outline = Up::Outline { after: 0, through: 1, retired: 0, outline: outline().into() };
+    let outline = Up::Outline {
+        era: Default::default(),
+        after: 0,
+        through: 1,
+        retired: 0,
+        outline: outline().into(),
+    };
     vec![outline, Up::Routes { version: 0, routes: vec![Route::new(lab, cost)] }]
 }
 
@@ -74,6 +80,7 @@ impl Lab {
             retired: &[],
             retired_at_least: 0,
             damaged: false,
+            era: Some(Default::default()),
             hinted: 0,
             leased_count: &|| None,
             was_complete_lately: &|_| false,

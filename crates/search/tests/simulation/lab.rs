@@ -116,7 +116,13 @@ impl Lab {
     /// What a node that holds `held` tells its leaves about the deposits beyond `after`.
     pub fn publish(&self, after: u32, held: Pin) -> Up {
         let outline = self.outline(after, held).into();
-        Up::Outline { after, through: held.deposits, retired: held.retired, outline }
+        Up::Outline {
+            era: Default::default(),
+            after,
+            through: held.deposits,
+            retired: held.retired,
+            outline,
+        }
     }
 
     pub fn outline(&self, after: u32, pin: Pin) -> Outline {

@@ -74,7 +74,7 @@ impl Requests {
                     change.step(services, turn).map(|lacking| lacking.map(Response::PolicyChanged))
                 }
                 Progress::Comparison(comparison) => {
-                    comparison.step(services).map(Response::Compared).map(Ok)
+                    comparison.step(services).map(|own| Ok(Response::Compared(Box::new(own))))
                 }
             };
             outcome.map(|outcome| turn.act(Action::Reply(*id, outcome))).is_none()

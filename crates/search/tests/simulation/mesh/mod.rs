@@ -296,6 +296,7 @@ impl Mesh {
         let state = LabState {
             through: held.deposits,
             retired: &self.labs[lab].retired[..held.retired as usize],
+            era: Some(Default::default()),
             hinted: 0,
             retired_at_least: held.retired as usize,
             damaged: false,
