@@ -55,7 +55,7 @@ records are left, and holds the lab to all the others, and to every later one. W
 |---|---|
 | A node passed a hinted retirement on to a gateway, as its own word. So a forged hint took a deposit out of answers | The node vouches only for what its ledger has |
 | A node with an empty disk heard from its peer that the lab had left, and went on to confirm the lab. Gateways then covered it | It gives the directory the departure instead |
-| A record from before a crash committed after the node had read the directory, and an idle lab never heard of it | A node reads once more, 15 s after it starts |
+| A record committed after its sender had crashed or given up, and had read the directory. A lab that nobody searched never heard of it | A node reads once more 15 s after it starts, and after such an error |
 | A node took a record of the new era from its peer, and put a late number of the old era after it. That list had never been the directory's. One schedule in 200,000 | Records of another era end the node's own |
 | A leaf ruled a lab out by the bins of deposits that a restore had taken away, and whose numbers had been given again | Below |
 

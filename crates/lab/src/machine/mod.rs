@@ -98,7 +98,8 @@ impl LabMachine {
             reconciler: Default::default(),
             indexer: Default::default(),
         };
-        services.reconciler.request();
+        // The node's last run may have sent one.
+        services.reconciler.expect_late_commit(&turn);
         let upkeep = Upkeep::new(&mut services, &turn);
         let (requests, past_counts) = Default::default();
         LabMachine { services, requests, upkeep, past_counts, wake_at: Some(now.monotonic) }
@@ -138,6 +139,10 @@ impl LabMachine {
             Event::Read(page) => reconciler.on_read(page, inventory, peers, turn),
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, era, number } => {
+                // An error may hide a success, even if no commit waits for it any more.
+                if number.is_err() {
+                    reconciler.expect_late_commit(turn);
+                }
                 let commits = requests.commits().chain(&mut upkeep.settler.commit);
                 commits.for_each(|commit| commit.on_recorded(&digest, era, &number));
             }

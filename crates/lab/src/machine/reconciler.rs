@@ -23,6 +23,8 @@ use super::turn::{RETRY, Turn};
 const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(200);
 /// Peers beyond the needed ones are given this long, for a needed one may have an old disk.
 const WAIT_FOR_THE_REST: Duration = Duration::from_millis(500);
+/// A record whose reply never came may commit for up to so long afterwards.
+const LATE_COMMITS_END: Duration = Duration::from_secs(15);
 /// A directory that has not let a pass succeed in this time counts as silent.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
 
@@ -66,6 +68,7 @@ pub struct Reconciler {
     wanted_since: Option<Instant>,
     is_wanted: bool,
     pause_until: Option<Instant>,
+    read_again_at: Option<Instant>,
     /// Why the latest pass failed, if it did.
     failure: Option<DirectoryError>,
     standing: Standing,
@@ -113,6 +116,11 @@ impl Reconciler {
         self.is_wanted = true;
     }
 
+    /// For a record that may or may not commit: there will be a pass soon, and one when that is over.
+    pub fn expect_late_commit(&mut self, turn: &Turn) {
+        (self.is_wanted, self.read_again_at) = (true, Some(turn.after(LATE_COMMITS_END)));
+    }
+
     /// There will be a pass as soon as there can be.
     pub fn ticket(&mut self) -> Ticket {
         self.passes.ask()
@@ -144,6 +152,7 @@ impl Reconciler {
 
     /// Begins a pass, if one is due.
     pub fn step(&mut self, ledger: &Ledger, turn: &mut Turn) {
+        self.is_wanted |= self.read_again_at.take_if(|time| turn.has_reached(*time)).is_some();
         let is_awaited = self.passes.is_awaited();
         if !matches!(self.stage, Stage::Idle) || !(self.is_wanted || is_awaited) {
             return;

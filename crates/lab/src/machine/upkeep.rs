@@ -1,7 +1,7 @@
 //! The work that a node does unasked, to close the gaps between its ledger, its log and its index,
 //! and what follows from it for searches.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use search::{CatchUpHint, EraId};
 
@@ -19,8 +19,6 @@ use super::turn::Turn;
 
 /// An index of no more spectra than this is rewritten in a moment.
 const SMALL_INDEX: u64 = 50_000;
-/// A record that the node's last run sent may commit for up to so long after this one has started.
-const LATE_COMMITS_END: Duration = Duration::from_secs(15);
 
 pub struct Upkeep {
     pub settler: Settler,
@@ -34,7 +32,6 @@ pub struct Upkeep {
     /// Rewriting a large index would hold up a node that is starting. So that waits until the node
     /// has caught up, or until this time.
     spare_index_until: Option<Instant>,
-    read_again_at: Option<Instant>,
     /// Since it started, the node has checked its ledger and erased what that called withdrawn.
     has_started: bool,
     /// Every deposit has been searchable at some time since the start or the last rebuild.
@@ -52,7 +49,6 @@ impl Upkeep {
             hints: Hints::default(),
             policy_catch_up: Some(PolicyCatchUp::begin(services, turn)),
             spare_index_until: is_large.then(|| turn.after(TIME_FOR_GATEWAYS)),
-            read_again_at: Some(turn.after(LATE_COMMITS_END)),
             has_started: false,
             has_caught_up: false,
         }
@@ -94,9 +90,6 @@ impl Upkeep {
             self.hints = Hints::default();
         }
         self.hints.step(&services.inventory);
-        if self.read_again_at.take_if(|time| turn.has_reached(*time)).is_some() {
-            services.reconciler.request();
-        }
         if !self.is_ready(services) || services.inventory.ledger().has_left() {
             return;
         }

@@ -146,8 +146,6 @@ impl Commit {
                     Stage::Copied
                 }
                 (Stage::Recorded(_, Err(error)), None) => {
-                    // An error may hide a success.
-                    reconciler.request();
                     return Err(Refusal::Directory(error.clone()));
                 }
                 // The reply may be older than a backup that has been restored since.
