@@ -22,7 +22,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [deposit-log.md](deposit-log.md) | Every peak, checksummed and compressed |
 | [index-damage.md](index-damage.md) | Searching a checked copy in memory, and what a scrub cannot promise |
 | [lab-replicas.md](lab-replicas.md) | A lab of several nodes |
-| [lab-state-machine.md](lab-state-machine.md) | A lab's decisions in one machine, and a million schedules of faults |
+| [lab-state-machine.md](lab-state-machine.md) | A lab's decisions in one machine, and what its simulation found |
 | [directory-backups.md](directory-backups.md) | A directory that went back, and labs that remember |
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |

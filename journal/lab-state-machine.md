@@ -66,5 +66,3 @@ its whole outline again in each, and a node in another era than the batch must v
 Three times the checker was wrong. It expected a lab that had left, and then lost all its disks, to erase a deposit of which only the directory knew. Its
 operator stopped sending lost files again too early. And it expected one good disk of two to prevail over a backup that gives the same number to another file,
 from before an earlier restore. No node can tell those apart, and the documents promise nothing unless two nodes remember.
-
-RESULTS
