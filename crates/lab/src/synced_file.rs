@@ -1,4 +1,7 @@
-//! Replacing a small file that a node saves now and then.
+//! Replacing a small file that a node saves now and then, and may lose the last save of.
+//!
+//! Unlike [`net::replace_file`], this does not sync the folder. That halves the waits for the disk
+//! on a machine that many labs share.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

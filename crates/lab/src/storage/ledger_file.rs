@@ -11,7 +11,6 @@ use directory::{RecordedDeposit, SealedName};
 use library::{Digest, hex};
 
 use crate::machine::Fact;
-use crate::synced_file;
 
 pub struct LedgerFile {
     path: PathBuf,
@@ -42,11 +41,7 @@ impl LedgerFile {
 
     /// Durable when it returns.
     pub fn replace(&self, facts: &[Fact]) -> io::Result<()> {
-        synced_file::replace(
-            &self.path,
-            &self.path.with_extension("draft"),
-            lines(facts).as_bytes(),
-        )
+        net::replace_file(&self.path, &lines(facts), 0o644).map_err(io::Error::other)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The file in which a node keeps the decisions that make its lab's policy.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -67,9 +67,7 @@ pub fn read(path: &Path) -> anyhow::Result<Decisions> {
 /// Durable when it returns.
 pub fn write(path: &Path, decisions: Decisions) -> anyhow::Result<()> {
     let text = toml::to_string(&Contents { format: FORMAT, decisions })?;
-    net::replace_file(path, &format!("{HEADING}{text}"), 0o600)?;
-    let path = std::path::absolute(path)?;
-    Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
+    Ok(net::replace_file(path, &format!("{HEADING}{text}"), 0o600)?)
 }
 
 #[cfg(test)]
