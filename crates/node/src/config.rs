@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use net::NetConfig;
 use net::http::TlsFiles;
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use lab::LabConfig;
 pub use search::Tuning;
@@ -13,6 +14,10 @@ pub use search::Tuning;
 const MAX_THREADS: usize = 1024;
 /// An aggregator or a leaf that waited longer would make every batch miss its deadline.
 const MAX_PAUSE_MS: u64 = 1000;
+
+/// The keys under `[tuning]` that earlier releases had. They are accepted, and have no effect.
+pub const RETIRED_TUNING: [&str; 6] =
+    ["busy_ms", "hold_ms", "labs_per_first_wave_lab", "lanes", "stripes", "two_copies_from_ms"];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,8 +30,21 @@ pub struct NodeConfig {
     pub registrar: Option<String>,
     pub net: NetConfig,
     pub role: RoleConfig,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "tuning_without_retired_keys")]
     pub tuning: Tuning,
+}
+
+fn tuning_without_retired_keys<'de, D: Deserializer<'de>>(section: D) -> Result<Tuning, D::Error> {
+    let mut table = toml::Table::deserialize(section)?;
+    let retired: Vec<_> =
+        RETIRED_TUNING.into_iter().filter(|&key| table.remove(key).is_some()).collect();
+    if !retired.is_empty() {
+        tracing::warn!(
+            ?retired,
+            "these settings have no effect any more; remove them from [tuning]"
+        );
+    }
+    table.try_into().map_err(D::Error::custom)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,14 +137,33 @@ impl NodeConfig {
 mod tests {
     use super::*;
 
+    fn read(settings: &str) -> Result<Tuning, toml::de::Error> {
+        let file = format!(
+            "data_dir = 'd'\ndirectory = ['a:1']\n[role.aggregator]\nlisten = 'a:2'\n\
+             [net]\nauthority = 'a'\ncertificate = 'c'\nkey = 'k'\n[tuning]\n{}",
+            settings.replace(' ', "\n")
+        );
+        toml::from_str(&file).map(|config: NodeConfig| config.tuning)
+    }
+
     #[test]
-    fn settings_load_under_the_names_of_the_first_release() {
-        let expected =
-            Tuning { wake_interval_ms: 7, stripes: 3, hedge_after_ms: 9, ..Tuning::default() };
-        let old = [("nap_ms", 7), ("lanes", 3), ("quiet_ms", 9)];
-        for keys in [old, old.map(|(key, value)| (Tuning::current_name(key), value))] {
-            let file = keys.map(|(key, value)| format!("{key} = {value}\n")).concat();
-            assert_eq!(toml::from_str::<Tuning>(&file).unwrap(), expected);
+    fn every_setting_of_an_earlier_release_loads_and_a_misspelt_one_does_not() {
+        let in_both = "tick_ms=5 first_wave=6 labs_per_first_wave_lab=2 two_copies_from_ms=1 \
+                       busy_ms=1 hold_ms=1 stalled_ms=10 ceilings_from=11";
+        let expected = Tuning {
+            tick_ms: 5,
+            first_wave: 6,
+            wake_interval_ms: 7,
+            hedge_after_ms: 9,
+            stalled_ms: 10,
+            ceilings_from: 11,
+            ..Tuning::default()
+        };
+        for renamed in
+            ["nap_ms=7 lanes=3 quiet_ms=9", "wake_interval_ms=7 stripes=3 hedge_after_ms=9"]
+        {
+            assert_eq!(read(&format!("{in_both} {renamed}")).unwrap(), expected);
         }
+        assert!(read("tik_ms=5").unwrap_err().to_string().contains("tik_ms"));
     }
 }

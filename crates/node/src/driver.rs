@@ -8,7 +8,7 @@ use bytes::Bytes;
 use directory::Offence;
 use net::Identity;
 use parking_lot::Mutex;
-use search::{Aggregator, ChildId, ChildKind, Command, ParentId, ParentNode, Route, Tuning, wire};
+use search::{Aggregator, ChildId, ChildKind, Command, ParentId, ParentNode, Route, wire};
 use spectra::LabId;
 use tokio::sync::Notify;
 
@@ -16,6 +16,8 @@ use net::striped::{StripedLink, StripedSender};
 
 /// For how long `spectramesh status` shows what a lab did.
 const OFFENCES_KEPT: Duration = Duration::from_secs(600);
+/// Over a round trip of at least this, each frame is sent on two stripes.
+const TWO_COPIES_FROM: Duration = Duration::from_millis(120);
 
 /// A gateway's or an aggregator's state.
 pub trait Machine: Send + 'static {
@@ -40,7 +42,6 @@ struct State<M> {
     machine: M,
     children: HashMap<ChildId, Downlink>,
     parents: HashMap<ParentId, StripedSender>,
-    two_copies_from: Duration,
     alarm: Option<Instant>,
     to_labs: LabTraffic,
     /// When each was last seen.
@@ -60,18 +61,10 @@ pub struct LabTraffic {
 }
 
 impl<M: Machine> Driver<M> {
-    pub fn start(machine: M, tuning: &Tuning) -> Arc<Self> {
+    pub fn start(machine: M) -> Arc<Self> {
         let (children, parents, to_labs, offences) = Default::default();
-        let two_copies_from = Duration::from_millis(tuning.two_copies_from_ms);
-        let state = Mutex::new(State {
-            machine,
-            children,
-            parents,
-            two_copies_from,
-            alarm: None,
-            to_labs,
-            offences,
-        });
+        let state =
+            Mutex::new(State { machine, children, parents, alarm: None, to_labs, offences });
         let driver = Arc::new(Driver { state, alarm_moved: Notify::new() });
         tokio::spawn(driver.clone().keep_time());
         driver
@@ -209,7 +202,7 @@ impl<M: Machine> State<M> {
                 let parts = wire::encode_down(&messages);
                 if link.kind == ChildKind::Aggregator {
                     let round_trip = self.machine.node().round_trip(child);
-                    link.sender.set_doubled(round_trip >= Some(self.two_copies_from));
+                    link.sender.set_doubled(round_trip >= Some(TWO_COPIES_FROM));
                 } else {
                     self.to_labs.frames += 1;
                     self.to_labs.bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();

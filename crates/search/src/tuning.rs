@@ -14,18 +14,10 @@ pub struct Tuning {
     pub wake_interval_ms: u64,
     /// The most labs in a batch's first wave. With 0, all labs are asked at once.
     pub first_wave: usize,
-    /// A first wave has one lab for every so many that the batch concerns.
+    /// A first wave has one lab for every so many that the batch concerns. This is no setting:
+    /// only the simulation lowers it, so that its small meshes have waves of several labs.
+    #[serde(skip)]
     pub labs_per_first_wave_lab: usize,
-    /// Connections from a gateway to each aggregator.
-    #[serde(alias = "lanes")]
-    pub stripes: u8,
-    /// Over a round trip of at least this, each frame is sent on two stripes.
-    pub two_copies_from_ms: u64,
-    /// It has no effect any more, and is read only so that older configurations still load.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub busy_ms: Option<u64>,
-    /// How long an aggregator holds results back for the labs that it has not heard from.
-    pub hold_ms: u64,
     /// A child that is this much overdue is hedged.
     #[serde(alias = "quiet_ms")]
     pub hedge_after_ms: u64,
@@ -41,7 +33,6 @@ impl Tuning {
     pub fn current_name(key: &str) -> &str {
         match key {
             "nap_ms" => "wake_interval_ms",
-            "lanes" => "stripes",
             "quiet_ms" => "hedge_after_ms",
             _ => key,
         }
@@ -55,10 +46,6 @@ impl Default for Tuning {
             wake_interval_ms: 2,
             first_wave: 32,
             labs_per_first_wave_lab: 8,
-            stripes: 8,
-            two_copies_from_ms: 120,
-            busy_ms: None,
-            hold_ms: 300,
             hedge_after_ms: 130,
             stalled_ms: 380,
             ceilings_from: 500_000,

@@ -17,10 +17,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    arguments.logging.start();
     let config = NodeConfig::load(&arguments.config)?;
     #[cfg(feature = "testbed")]
     testbed::mesh::follow_launcher();
-    arguments.logging.start();
     #[cfg(not(feature = "testbed"))]
     let library = None;
     #[cfg(feature = "testbed")]

@@ -40,6 +40,9 @@ use self::waiters::Waiters;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::driver::Driver;
 
+/// Connections to each aggregator.
+const STRIPES: usize = 8;
+
 struct Gateway {
     directory_cache: RwLock<DirectoryCache>,
     driver: Arc<Driver<Waiters>>,
@@ -63,7 +66,7 @@ pub async fn run(
     }
     let gateway = Arc::new(Gateway {
         directory_cache: RwLock::default(),
-        driver: Driver::start(Waiters::new(&node.tuning), &node.tuning),
+        driver: Driver::start(Waiters::new(&node.tuning)),
         quotas: Quotas::new(tokio::runtime::Handle::current().metrics().num_workers()),
         first_hits: FirstHits::default(),
         answered: AtomicU64::new(0),
@@ -87,17 +90,11 @@ pub async fn run(
     }));
     for aggregator in &config.aggregators {
         let driver = gateway.driver.clone();
-        tokio::spawn(redial(
-            endpoint.clone(),
-            aggregator.clone(),
-            node.tuning.stripes.max(1).into(),
-            move |stripes| {
-                driver.clone().serve_child(
-                    stripes[0].peer().clone(),
-                    striped::dialled(stripes, MAX_FRAME_BYTES),
-                )
-            },
-        ));
+        tokio::spawn(redial(endpoint.clone(), aggregator.clone(), STRIPES, move |stripes| {
+            driver
+                .clone()
+                .serve_child(stripes[0].peer().clone(), striped::dialled(stripes, MAX_FRAME_BYTES))
+        }));
     }
 
     let own = gateway.clone();

@@ -51,7 +51,7 @@ impl Coordinator {
         Coordinator {
             admission: Admission::default(),
             // The pending batch merges last, so its relay has no reason to hold anything back.
-            relay: Relay::new(UpperTier::Gateway, Tuning { hold_ms: 0, ..tuning.clone() }),
+            relay: Relay::new(UpperTier::Gateway, tuning.clone()),
             tuning,
             pending_batches,
             alarms,

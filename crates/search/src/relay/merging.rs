@@ -6,7 +6,6 @@ use super::child::ChildId;
 use super::fanout::Fanout;
 use super::tier::{Tier, Violation};
 use super::{Event, Relay};
-use crate::tuning::ms;
 use crate::{Outcome, Reply, Request};
 
 impl<T: Tier> Relay<T> {
@@ -14,7 +13,7 @@ impl<T: Tier> Relay<T> {
     pub fn start(&mut self, id: u64, request: Request, now: Instant) {
         // Enough may be saved up to hedge all that is in flight.
         self.hedges.earn(request.targets.len(), request.targets.len() * self.fanouts.len());
-        let mut fanout = Fanout::new(id, request, ms(self.tuning.hold_ms), now);
+        let mut fanout = Fanout::new(id, request, self.tier.hold(), now);
         let (mut dispatch, fanouts) = self.dispatch(now);
         dispatch.start(&mut fanout);
         assert!(fanouts.insert(id, fanout).is_none(), "a fan-out's number is used once");

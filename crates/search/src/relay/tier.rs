@@ -5,7 +5,10 @@ use std::time::{Duration, Instant};
 use super::child::{Child, ChildId};
 use super::children::Children;
 use super::fanout::Fanout;
+use crate::tuning::ms;
 use crate::{Backlog, Outcome, Reason, Reply, Route, Up};
+
+pub(super) const AGGREGATOR_HOLD: Duration = ms(300);
 
 /// For some of a fan-out's places: the child to ask, if there is one.
 pub(crate) type Plan = Vec<(usize, Option<ChildId>)>;
@@ -31,6 +34,11 @@ pub(crate) trait Tier {
     const SILENCE: Reason;
     /// How often a child that is being asked anyway is pinged.
     const PING_EVERY: Duration;
+
+    /// How long results are held back, to be merged with those of the labs not yet heard from.
+    fn hold(&self) -> Duration {
+        AGGREGATOR_HOLD
+    }
 
     /// Carries out a plan, and returns the places that it has shed.
     fn send(

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::child::ChildId;
 use super::children::Children;
 use super::fanout::Fanout;
-use super::tier::{Plan, SecondTry, Tier, Violation};
+use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
 use crate::overload::lag::AggregatorLoad;
 use crate::tuning::ms;
 use crate::{Backlog, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
@@ -20,6 +20,13 @@ impl Tier for UpperTier {
     type Link = AggregatorLoad;
     const SILENCE: Reason = Reason::Unreachable;
     const PING_EVERY: Duration = ms(50);
+
+    fn hold(&self) -> Duration {
+        match self {
+            UpperTier::Regional => AGGREGATOR_HOLD,
+            UpperTier::Gateway => Duration::ZERO,
+        }
+    }
 
     fn send(
         &mut self,

@@ -83,7 +83,7 @@ pub struct MeshOptions {
     /// A gateway dials only so many of each region's regionals. [default: all]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Tiers")]
     pub regionals_per_gateway: Option<u32>,
-    /// Overrides a setting of the nodes, as in `gateway.threads=4` or `all.hold_ms=50`. WHO is
+    /// Overrides a setting of the nodes, as in `gateway.threads=4` or `all.tick_ms=50`. WHO is
     /// `all`, `directory`, `gateway`, `regional`, `leaf`, `lab`, or a node's name.
     #[arg(long, value_name = "WHO.KEY=VALUE", help_heading = "Tiers")]
     pub set: Vec<String>,

@@ -1,6 +1,6 @@
 //! `--set WHO.KEY=VALUE`: any setting of any node, without a flag for each.
 
-use node::config::{NodeConfig, Tuning};
+use node::config::{NodeConfig, RETIRED_TUNING, Tuning};
 use toml::{Table, Value};
 
 use super::{LaunchError, Plan, PlannedNode};
@@ -52,9 +52,11 @@ pub(super) fn apply(
         if !change.concerns(node) {
             continue;
         }
-        let section = match file["tuning"].get(change.key) {
-            Some(_) => file["tuning"].as_table_mut(),
-            None => (file["role"].as_table_mut())
+        let is_tuning =
+            file["tuning"].get(change.key).is_some() || RETIRED_TUNING.contains(&change.key);
+        let section = match is_tuning {
+            true => file["tuning"].as_table_mut(),
+            false => (file["role"].as_table_mut())
                 .and_then(|roles| roles.iter_mut().next()?.1.as_table_mut()),
         };
         section.expect("both are tables").insert(change.key.to_owned(), change.value);
