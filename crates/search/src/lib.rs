@@ -14,7 +14,6 @@
 
 mod aggregator;
 mod bin_index;
-mod cost;
 mod gateway;
 mod lab;
 mod leaf;
@@ -25,7 +24,6 @@ mod relay;
 mod tuning;
 
 pub use aggregator::Aggregator;
-pub use cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use gateway::coordinator::{BatchId, Coordinator};
 pub use gateway::pending_batch::Answer;
 pub use gateway::selection::Selection;
@@ -38,6 +36,7 @@ pub use leaf::outlines::PairCounts;
 pub use leaf::send_limit::SendLimit;
 pub use overload::admission::AdmissionError;
 pub use overload::backlog::Backlog;
+pub use overload::cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use overload::priority::Priority;
 pub use parent_node::{ChildKind, Command, ParentId, ParentNode};
 pub use protocol::catch_up_hint::CatchUpHint;

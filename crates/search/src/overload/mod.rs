@@ -13,11 +13,12 @@
 //! that is slow has a twin, so its work is moved and not cut ([`lag`]).
 //!
 //! A *delay* here is the share of a request's time that it has spent waiting at a lab, so a
-//! researcher who sets a long deadline may queue for longer.
+//! researcher who sets a long deadline may queue for longer. Work is measured by one model of [`cost`].
 
 pub(crate) mod admission;
 pub(crate) mod backlog;
 mod controller;
+pub(crate) mod cost;
 pub(crate) mod lag;
 pub(crate) mod priority;
 pub(crate) mod shedding;
