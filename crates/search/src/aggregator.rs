@@ -205,7 +205,7 @@ impl ParentNode for Aggregator {
     fn add_child(&mut self, kind: ChildKind, now: Instant) -> ChildId {
         let id = ChildId(self.fresh_id());
         match kind {
-            ChildKind::Lab(lab) => self.labs.add_child(id, LabLink::new(lab, now), now),
+            ChildKind::Lab(lab) => self.labs.add_child(id, LabLink::new(lab), now),
             ChildKind::Aggregator => self.aggregators.add_child(id, Default::default(), now),
         }
         id

@@ -1,7 +1,7 @@
 //! Hits whose peptides and USIs are as long as may be. A frame that outgrew the limit would break
 //! the link that all of a leaf's labs share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -48,14 +48,17 @@ fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Ou
     }
 
     let now = now + Duration::from_millis(50);
+    let mut limits = HashMap::new();
     for command in leaf.poll(now) {
         let Command::SendDown(child, messages) = command else { continue };
+        let limit = limits.entry(child).or_insert_with(|| SendLimit::new(now));
         for message in messages {
             let Down::Request(request) = message else { continue };
             let frame = wire::encode_up(&[Up::Reply(reply(&request, behaviour))]);
             assert!(frame.len() <= wire::MAX_FRAME_BYTES, "the lab could not have sent this");
-            wire::decode_up(&frame)
-                .for_each(|up| leaf.handle_child_message(child, up.unwrap(), now));
+            let mut sent: Vec<_> = wire::decode_up(&frame).map(Result::unwrap).collect();
+            limit.admit_frame(frame.len(), &mut sent, now);
+            sent.into_iter().for_each(|up| leaf.handle_child_message(child, up, now));
         }
     }
 

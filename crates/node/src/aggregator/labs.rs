@@ -74,18 +74,18 @@ impl LabLinks {
     ) -> anyhow::Result<()> {
         while let Some(frame) = receiver.next().await? {
             let frame_bytes = frame.len();
-            let messages = match frame_bytes > LARGE_FRAME_BYTES {
+            let mut messages = match frame_bytes > LARGE_FRAME_BYTES {
                 true => tokio::task::spawn_blocking(move || decode(&frame)).await?,
                 false => decode(&frame),
             };
-            let price = SendLimit::price(frame_bytes, messages.as_deref().unwrap_or_default());
             let wait = self.driver.handle(|leaf, now| {
-                let mut limit = limit.lock();
-                limit.charge(price, now);
+                // A frame that cannot be read is charged for too.
+                let readable = messages.as_deref_mut().unwrap_or_default();
+                let wait = limit.lock().admit_frame(frame_bytes, readable, now);
                 messages?
                     .into_iter()
                     .for_each(|message| leaf.handle_child_message(child, message, now));
-                Ok::<_, WireError>(limit.wait(now))
+                Ok::<_, WireError>(wait)
             });
             if let Some(wait) = wait? {
                 self.driver.note_offence(lab, Offence::Flooding);

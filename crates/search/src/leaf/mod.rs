@@ -1,7 +1,6 @@
 //! The tier whose children are labs. It sends each only what concerns it and what it can serve, and
 //! does not trust what comes back.
 
-mod byte_rate_limit;
 mod hit_checks;
 pub(crate) mod outlines;
 pub(crate) mod send_limit;
@@ -13,7 +12,6 @@ use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 use spectra::LabId;
 
-use self::byte_rate_limit::ByteRateLimit;
 use self::hit_checks::HitChecks;
 use self::outlines::Outlines;
 use self::ticks::Ticks;
@@ -23,9 +21,7 @@ use crate::relay::children::Children;
 use crate::relay::fanout::{Fanout, LabProgress};
 use crate::relay::tier::{Plan, SecondTry, Tier, Violation};
 use crate::tuning::ms;
-use crate::{
-    Backlog, Down, Hits, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, relative_cost,
-};
+use crate::{Backlog, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, relative_cost};
 
 /// A request with less time than this cannot afford a whole tick.
 const SHORT_BUDGET: Duration = ms(150);
@@ -42,7 +38,6 @@ pub(crate) struct Leaf {
 /// One node of a lab, which may speak for no other lab.
 pub(crate) struct LabLink {
     lab: LabId,
-    byte_rate_limit: ByteRateLimit,
     shedder: LabShedder,
     /// What has been shed for it since its last frame.
     shed: ShedCounts,
@@ -61,9 +56,9 @@ impl Leaf {
 }
 
 impl LabLink {
-    pub fn new(lab: LabId, now: Instant) -> LabLink {
+    pub fn new(lab: LabId) -> LabLink {
         let (shedder, shed) = Default::default();
-        LabLink { lab, byte_rate_limit: ByteRateLimit::new(now), shedder, shed }
+        LabLink { lab, shedder, shed }
     }
 }
 
@@ -141,7 +136,7 @@ impl Tier for Leaf {
         &mut self,
         link: &mut LabLink,
         fanout: Option<&Fanout>,
-        reply: &mut Reply,
+        reply: &Reply,
         now: Instant,
     ) -> Result<(), Violation> {
         link.shedder.handle_reply(reply.id, now);
@@ -156,10 +151,6 @@ impl Tier for Leaf {
         let checks = self.hit_checks.entry(reply.id).or_default();
         if !checks.could_be_found(&reply.hits, packed, &params.options) {
             return Err(Violation);
-        }
-        if !link.byte_rate_limit.spend(&reply.hits, now) {
-            (reply.hits, reply.counts) = (Hits::default(), Vec::new());
-            reply.outcomes[0].1 = Outcome::Missing(Reason::Overloaded);
         }
         Ok(())
     }

@@ -2,12 +2,16 @@
 //!
 //! A leaf has one thread for all its labs. So whatever a lab sends is priced, as the time that must
 //! pass before it could send the same again, and the leaf stops reading from a lab that is in
-//! debt. Each price keeps one kind of traffic to a small part of that thread, far
-//! above any honest need.
+//! debt. Each price keeps one kind of traffic to a small part of that thread, far above any honest
+//! need.
+//!
+//! The longest peptides and USIs make a hit forty times its usual size. With top scores, one lab's
+//! would fill the links that all labs share, and a pause afterwards would come too late. So they
+//! are paid for in advance, out of smaller savings, and hits that the node cannot afford are dropped.
 
 use std::time::{Duration, Instant};
 
-use crate::Up;
+use crate::{Hits, Outcome, Reason, Up};
 
 const CONNECTION: Duration = Duration::from_secs(1);
 const OUTLINE: Duration = Duration::from_millis(20);
@@ -18,20 +22,26 @@ const NANOS_PER_HIT_BYTE: u64 = 4;
 const NANOS_PER_OTHER_BYTE: u64 = 250;
 /// Enough for a node to restart several times in a row, with a large outline each time.
 const MAX_SAVINGS: Duration = Duration::from_secs(16);
+/// Room for a modified peptide and a long USI. What a reply takes beyond that counts as long texts.
+const ORDINARY_HIT_BYTES: usize = 300;
+const LONG_TEXT_BYTES_A_SECOND: f64 = (8 << 20) as f64;
+const MAX_SAVINGS_FOR_LONG_TEXTS: Duration = Duration::from_secs(1);
 
-/// It outlives the node's connections, so that dialling again gains nothing.
+/// What one node may still send. It outlives the node's connections, so that dialling again gains
+/// nothing.
 pub struct SendLimit {
     /// When the savings will be full again.
     full_at: Instant,
+    long_texts_full_at: Instant,
 }
 
 impl SendLimit {
     pub fn new(now: Instant) -> SendLimit {
-        SendLimit { full_at: now }
+        SendLimit { full_at: now, long_texts_full_at: now }
     }
 
     /// How long nothing may be read from the node, if it is in debt.
-    pub fn wait(&self, now: Instant) -> Option<Duration> {
+    fn wait(&self, now: Instant) -> Option<Duration> {
         self.full_at.checked_duration_since(now + MAX_SAVINGS)
     }
 
@@ -44,12 +54,49 @@ impl SendLimit {
         is_admitted
     }
 
-    pub fn charge(&mut self, price: Duration, now: Instant) {
+    /// Charges for a frame of so many bytes, in which these messages could be read. A reply whose
+    /// long texts the node cannot afford loses its hits, and reports the lab as overloaded.
+    ///
+    /// Returns how long nothing more may be read from the node, if it is now in debt.
+    pub fn admit_frame(
+        &mut self,
+        frame_bytes: usize,
+        messages: &mut [Up],
+        now: Instant,
+    ) -> Option<Duration> {
+        self.charge(Self::price(frame_bytes, messages), now);
+        for message in messages {
+            if let Up::Reply(reply) = message
+                && !self.pay_for_long_texts(&reply.hits, now)
+            {
+                (reply.hits, reply.counts) = Default::default();
+                for (_, outcome) in &mut reply.outcomes {
+                    *outcome = Outcome::Missing(Reason::Overloaded);
+                }
+            }
+        }
+        self.wait(now)
+    }
+
+    /// Returns false, and charges nothing, if too little is left.
+    fn pay_for_long_texts(&mut self, hits: &Hits, now: Instant) -> bool {
+        let Some(bytes) = hits.byte_count().checked_sub(hits.len() * ORDINARY_HIT_BYTES) else {
+            return true;
+        };
+        let price = Duration::from_secs_f64(bytes as f64 / LONG_TEXT_BYTES_A_SECOND);
+        let full_at = self.long_texts_full_at.max(now) + price;
+        let is_affordable = full_at <= now + MAX_SAVINGS_FOR_LONG_TEXTS;
+        if is_affordable {
+            self.long_texts_full_at = full_at;
+        }
+        is_affordable
+    }
+
+    fn charge(&mut self, price: Duration, now: Instant) {
         self.full_at = self.full_at.max(now) + price;
     }
 
-    /// The price of a frame of so many bytes, in which these messages could be read.
-    pub fn price(frame_bytes: usize, messages: &[Up]) -> Duration {
+    fn price(frame_bytes: usize, messages: &[Up]) -> Duration {
         let (mut price, mut hit_bytes) = (FRAME, 0);
         for message in messages {
             price += if matches!(message, Up::Outline { .. }) { OUTLINE } else { MESSAGE };

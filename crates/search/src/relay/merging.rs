@@ -29,10 +29,10 @@ impl<T: Tier> Relay<T> {
         let Some(child) = self.children.get_mut(child_id) else { return Ok(()) };
         // A reply may outlive its fan-out.
         let Some(fanout) = self.fanouts.get_mut(&reply.id) else {
-            return self.tier.vet(&mut child.link, None, &mut reply, now);
+            return self.tier.vet(&mut child.link, None, &reply, now);
         };
         let places = fanout.places_in(child_id, &reply).ok_or(Violation)?;
-        self.tier.vet(&mut child.link, Some(fanout), &mut reply, now)?;
+        self.tier.vet(&mut child.link, Some(fanout), &reply, now)?;
         if !fanout.has_room_for(&reply.hits) {
             self.events.extend(fanout.take_unsent().map(|unsent| Event::Results(reply.id, unsent)));
         }

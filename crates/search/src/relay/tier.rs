@@ -58,7 +58,7 @@ pub(crate) trait Tier {
         &mut self,
         _link: &mut Self::Link,
         _fanout: Option<&Fanout>,
-        _reply: &mut Reply,
+        _reply: &Reply,
         _now: Instant,
     ) -> Result<(), Violation> {
         Ok(())
