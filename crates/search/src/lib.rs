@@ -38,7 +38,7 @@ pub use overload::admission::AdmissionError;
 pub use overload::backlog::Backlog;
 pub use overload::cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use overload::priority::Priority;
-pub use parent_node::{ChildKind, Command, ParentId, ParentNode};
+pub use parent_node::{ChildId, ChildKind, Command, ParentId, ParentNode};
 pub use protocol::catch_up_hint::CatchUpHint;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
 pub use protocol::hits::Hits;
@@ -50,5 +50,4 @@ pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, Que
 pub use protocol::queue_delay::QueueDelay;
 pub use protocol::wire;
 pub use relay::HEARTBEAT;
-pub use relay::child::ChildId;
 pub use tuning::Tuning;

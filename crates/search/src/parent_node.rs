@@ -4,11 +4,15 @@ use std::time::{Duration, Instant};
 
 use spectra::LabId;
 
-use crate::{ChildId, Down, Route, Up};
+use crate::{Down, Route, Up};
 
 /// An aggregator's name for one of its links upward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ParentId(pub(crate) u64);
+
+/// A node's name for one of its links downward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ChildId(pub(crate) u64);
 
 /// Who is at the far end of a link downward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,10 +5,9 @@ use std::time::Instant;
 use smallvec::SmallVec;
 
 use super::Relay;
-use super::child::ChildId;
 use super::fanout::Fanout;
 use super::tier::Tier;
-use crate::Down;
+use crate::{ChildId, Down};
 
 impl<T: Tier> Relay<T> {
     /// Ends each fan-out that `is_meant`, given its number and that of its request.

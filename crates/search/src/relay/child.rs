@@ -23,10 +23,6 @@ const LONGEST_ROUND_TRIP: Duration = ms(300);
 /// The estimate of a round trip rises by at most one part in this many of the time that passes.
 const ROUND_TRIP_RISE: u32 = 1000;
 
-/// A node's name for one of its links downward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ChildId(pub(crate) u64);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Live,

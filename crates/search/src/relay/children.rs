@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use spectra::LabId;
 
-use super::child::{Child, ChildId, Health};
-use crate::{BatchParams, CatchUpHint, Down, Guard, Route};
+use super::child::{Child, Health};
+use crate::{BatchParams, CatchUpHint, ChildId, Down, Guard, Route};
 
 /// A suspect child is worse than any path that is up, and better than none.
 const SUSPECT_COST: u8 = Route::DOWN - 1;

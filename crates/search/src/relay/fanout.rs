@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use spectra::{Entry, score};
 
-use super::child::ChildId;
 use crate::protocol::hits::TopKMerger;
 use crate::wire::FULL_FRAME_BYTES;
-use crate::{BatchParams, Hits, Outcome, PackedBatch, Reason, Reply, Request, Target};
+use crate::{BatchParams, ChildId, Hits, Outcome, PackedBatch, Reason, Reply, Request, Target};
 
 /// The second wave waits for the first, so its results are held no longer than this.
 const FIRST_WAVE_HOLD: Duration = Duration::from_millis(65);

@@ -5,10 +5,9 @@ use std::time::Instant;
 use rustc_hash::FxHashMap;
 use spectra::MAX_PEAKS;
 
-use super::child::ChildId;
 use super::tier::Tier;
 use super::{Event, Relay};
-use crate::{Down, PeaksFetch, PeaksReply};
+use crate::{ChildId, Down, PeaksFetch, PeaksReply};
 
 const MAX_FETCHES: usize = 1024;
 

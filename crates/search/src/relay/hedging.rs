@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use super::child::{ChildId, Health};
+use super::child::Health;
 use super::fanout::LabProgress;
 use super::tier::{SecondTry, Tier};
 use super::{Event, HEARTBEAT, Relay};
-use crate::{Outcome, Reason};
+use crate::{ChildId, Outcome, Reason};
 
 /// When more labs than this are late at once, load is the likely cause, and hedges would add to it.
 const MAX_LATE_TOGETHER: usize = 3;

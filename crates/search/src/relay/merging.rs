@@ -2,11 +2,10 @@
 
 use std::time::Instant;
 
-use super::child::ChildId;
 use super::fanout::Fanout;
 use super::tier::{Tier, Violation};
 use super::{Event, Relay};
-use crate::{Outcome, Reply, Request};
+use crate::{ChildId, Outcome, Reply, Request};
 
 impl<T: Tier> Relay<T> {
     /// `id` must be higher than any before it.

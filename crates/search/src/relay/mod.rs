@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
-use self::child::{Child, ChildId, Health};
+use self::child::{Child, Health};
 use self::children::Children;
 use self::dispatch::Dispatch;
 use self::extra_work::ExtraWorkBudget;
@@ -25,7 +25,7 @@ use self::fanout::Fanout;
 use self::fetches::PendingFetches;
 use self::tier::{Tier, Violation};
 use crate::tuning::{earlier, ms};
-use crate::{Backlog, Down, PeaksReply, Reason, Reply, Tuning, Up};
+use crate::{Backlog, ChildId, Down, PeaksReply, Reason, Reply, Tuning, Up};
 
 /// How often a node at work tells its parents that it is alive.
 pub const HEARTBEAT: Duration = ms(50);

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use super::child::{Child, ChildId};
+use super::child::Child;
 use super::children::Children;
 use super::fanout::Fanout;
 use crate::tuning::ms;
-use crate::{Backlog, Outcome, Reason, Reply, Route, Up};
+use crate::{Backlog, ChildId, Outcome, Reason, Reply, Route, Up};
 
 pub(super) const AGGREGATOR_HOLD: Duration = ms(300);
 

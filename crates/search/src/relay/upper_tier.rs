@@ -2,13 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use super::child::ChildId;
 use super::children::Children;
 use super::fanout::Fanout;
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
 use crate::overload::lag::AggregatorLoad;
 use crate::tuning::ms;
-use crate::{Backlog, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
+use crate::{Backlog, ChildId, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum UpperTier {
