@@ -1,10 +1,10 @@
 //! `bench mesh` counts and checks. How fast the mesh is does not matter here.
 
 use std::fs;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::Value;
-use testbed::mesh::PortReservation;
+use testbed::mesh::{MeshOptions, PortReservation};
 use tokio::process::Command;
 
 use crate::launcher::{signal, spectramesh, up};
@@ -16,6 +16,12 @@ async fn figures(command: &mut Command) -> (bool, Value) {
     let text = String::from_utf8_lossy(&output.stdout);
     let figures = serde_json::from_str(text.lines().last().unwrap_or_default());
     (output.status.success(), figures.unwrap_or_else(|_| panic!("{output:?}")))
+}
+
+/// Keeps other tests' meshes off the ports of `machines` that all are this one.
+fn reserve_ports(machines: usize, options: MeshOptions) -> PortReservation {
+    let hosts = vec!["127.0.0.1".to_owned(); machines];
+    PortReservation::for_mesh(&MeshOptions { hosts, ..options }).unwrap()
 }
 
 #[tokio::test]
@@ -74,7 +80,8 @@ async fn the_shares_of_two_machines_make_one_report() {
     let dir = tempfile::tempdir().unwrap();
     let authority = dir.path().join("authority");
     net::Authority::generate().unwrap().save(&authority).unwrap();
-    let ports = PortReservation::new(64).unwrap();
+    let ports =
+        reserve_ports(2, MeshOptions { labs: 4, gateways_per_region: 4, ..Default::default() });
     let base_port = ports.base;
     let homes = [0, 1].map(|machine| (machine, dir.path().join(format!("machine-{machine}"))));
     let launchers = futures::future::join_all(homes.iter().map(|(machine, home)| async move {
@@ -87,15 +94,23 @@ async fn the_shares_of_two_machines_make_one_report() {
     }))
     .await;
 
-    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
-    let bench = format!("bench mesh {LOAD} --start-at {start} --mesh");
-    let shares = futures::future::join_all(homes.iter().map(async |(_, home)| {
-        let share = home.join("share.json");
-        let run = spectramesh(&bench).arg(home).arg("--share").arg(&share).output().await.unwrap();
-        assert!(run.status.success(), "{run:?}");
-        share
-    }))
-    .await;
+    let shares = homes.each_ref().map(|(_, home)| home.join("share.json"));
+    // A busy machine needs longer to prepare, and says so before it sends anything.
+    for notice_s in [10, 40, 160] {
+        let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + notice_s;
+        let bench = format!("bench mesh {LOAD} --start-at {start} --mesh");
+        let runs = homes.iter().zip(&shares).map(async |((_, home), share)| {
+            let run =
+                spectramesh(&bench).arg(home).arg("--share").arg(share).output().await.unwrap();
+            let is_too_soon =
+                String::from_utf8_lossy(&run.stderr).contains("--start-at is too soon");
+            assert!(run.status.success() || (is_too_soon && notice_s < 160), "{run:?}");
+            run.status.success()
+        });
+        if futures::future::join_all(runs).await == [true, true] {
+            break;
+        }
+    }
     let (success, figures) = figures(spectramesh("bench merge").args(&shares)).await;
     assert!(success, "{figures}");
     assert_eq!((&figures["offered_batches"], &figures["spectra"]), (&40.into(), &20_000.into()));
@@ -112,9 +127,11 @@ async fn the_shares_of_two_machines_make_one_report() {
 async fn a_machine_that_never_starts_counts_as_missing_and_holds_nobody_up() {
     let dir = tempfile::tempdir().unwrap();
     net::Authority::generate().unwrap().save(&dir.path().join("authority")).unwrap();
-    let ports = PortReservation::new(160).unwrap();
+    let ports =
+        reserve_ports(5, MeshOptions { labs: 10, wan: "lan".to_owned(), ..Default::default() });
     let base_port = ports.base;
-    let start_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 60;
+    // In the year 2286, so the steps start only because the machines agree that the labs are ready.
+    let start_by = 10_000_000_000_u64;
     let machines = [0, 2, 3, 4].map(async |machine| {
         let scale = format!(
             "bench scale --machine {machine} --machines 5 --host-pattern 127.0.0.1 --wan lan \
@@ -126,7 +143,9 @@ async fn a_machine_that_never_starts_counts_as_missing_and_holds_nobody_up() {
         let run = spectramesh(&scale).current_dir(dir.path()).output().await.unwrap();
         assert!(run.status.success(), "{run:?}");
     });
-    futures::future::join_all(machines).await;
+    let all_done =
+        tokio::time::timeout(Duration::from_secs(300), futures::future::join_all(machines));
+    all_done.await.expect("the machines agreed on no start");
 
     let (success, figures) = figures(spectramesh("bench report results").current_dir(&dir)).await;
     assert!(success && figures["checked"].as_u64().unwrap() > 0, "{figures}");

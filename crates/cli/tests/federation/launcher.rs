@@ -20,7 +20,8 @@ pub async fn up(dir: &Path, flags: &str) -> (Child, MeshFile) {
     let mut up =
         spectramesh("up --json --dir").arg(dir).args(flags.split_whitespace()).spawn().unwrap();
     let line = BufReader::new(up.stdout.as_mut().unwrap()).lines().next_line().await.unwrap();
-    serde_json::from_str::<serde_json::Value>(&line.expect("up failed")).unwrap();
+    let said: serde_json::Value = serde_json::from_str(&line.expect("up failed")).unwrap();
+    assert!(said["error"].is_null(), "up failed: {said}");
     (up, MeshFile::load(dir).unwrap())
 }
 

@@ -2,12 +2,17 @@
 
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
+use std::time::Duration;
 
-use super::LaunchError;
+use super::{LaunchError, MeshOptions, Plan};
 
 /// Lower ports are left to other services.
 const LOWEST: u16 = 10_240;
 pub const BLOCK: u16 = 32;
+/// A program that is being started holds a copy of its parent's sockets for a moment. So ports that
+/// have just been tried and given up can still look taken.
+const RETRIES: usize = 50;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// A run of TCP ports. A mesh claims each block of them by binding the UDP port of its first
 /// number: that excludes other meshes even while nodes are down, and ends with the process.
@@ -26,18 +31,26 @@ pub struct PortReservation {
 }
 
 impl PortReservation {
-    pub fn new(count: u16) -> Result<PortReservation, LaunchError> {
-        let ports = Ports::find(None, count)?;
-        let claims = bind_blocks(ports.base + 1, count).ok_or(LaunchError::PortBusy(ports.base))?;
-        Ok(PortReservation { base: ports.base, _claims: claims })
+    /// Reserves the ports of all the machines of such a mesh.
+    pub fn for_mesh(options: &MeshOptions) -> Result<PortReservation, LaunchError> {
+        let plan = Plan::new(options)?;
+        let count = plan.spare_port(plan.machines() - 1) + 1;
+        Ok(Ports::find_unreserved(count)?.1)
     }
 }
 
 impl Ports {
     pub fn exactly(base: u16, offsets: Range<u16>) -> Result<Ports, LaunchError> {
         let (first, count) = (base.saturating_add(offsets.start), offsets.end - offsets.start);
-        let ports = Ports::claim(first, count).ok_or(LaunchError::PortBusy(first))?;
-        Ok(Ports { base, ..ports.vacant(count)? })
+        let take = || Ports::claim(first, count).ok_or(LaunchError::PortBusy(first))?.vacant(count);
+        let mut taken = take();
+        for _ in 0..RETRIES {
+            taken = taken.or_else(|_| {
+                std::thread::sleep(RETRY_AFTER);
+                take()
+            });
+        }
+        Ok(Ports { base, ..taken? })
     }
 
     /// Takes the ports that the mesh had before, unless another mesh has them now.
@@ -47,6 +60,10 @@ impl Ports {
             // to other ports would put a second node on its disk.
             return ports.vacant(count);
         }
+        Ok(Ports::find_unreserved(count)?.0)
+    }
+
+    fn find_unreserved(count: u16) -> Result<(Ports, PortReservation), LaunchError> {
         let outgoing = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
         let free = free_range(&outgoing.unwrap_or_default(), count);
         let top_third = free.end - (free.end - free.start) / 3;
@@ -61,9 +78,9 @@ impl Ports {
         let mut found = order.into_iter().chain(&bases);
         found
             .find_map(|&base| {
-                let ports = Ports::claim(base, count)?.vacant(count).ok()?;
-                let is_reserved = bind_blocks(base + 1, count).is_none();
-                (!is_reserved).then_some(ports)
+                // This comes first: even a brief claim on reserved ports could fail their launcher.
+                let reservation = PortReservation { base, _claims: bind_blocks(base + 1, count)? };
+                Some((Ports::claim(base, count)?.vacant(count).ok()?, reservation))
             })
             .ok_or(LaunchError::NoPorts(count))
     }
@@ -101,6 +118,29 @@ fn free_range(outgoing: &str, count: u16) -> Range<u16> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_launcher_waits_for_reserved_ports_that_still_look_taken() {
+        let (claim, reservation) = Ports::find_unreserved(BLOCK).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(RETRY_AFTER);
+            drop(claim);
+        });
+        Ports::exactly(reservation.base, 0..BLOCK).unwrap();
+    }
+
+    #[test]
+    fn a_reservation_covers_every_block_that_any_machine_claims() {
+        let hosts = vec!["127.0.0.1".to_owned(); 2];
+        let options = MeshOptions { labs: 100, hosts, ..Default::default() };
+        let reservation = PortReservation::for_mesh(&options).unwrap();
+        for machine in 0..2 {
+            let plan = Plan::new(&MeshOptions { machine, ..options.clone() }).unwrap();
+            for offset in plan.local_ports().step_by(BLOCK.into()) {
+                assert!(bind_blocks(reservation.base + offset + 1, 1).is_none(), "{offset}");
+            }
+        }
+    }
 
     #[test]
     fn a_mesh_keeps_clear_of_the_ports_of_outgoing_connections() {
