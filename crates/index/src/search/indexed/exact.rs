@@ -1,7 +1,7 @@
 //! One lane's exact score, from the peaks of it that the query's runs hold.
 //!
-//! The score takes pairs greedily, each peak at most once. But most pairs have no rival, and are
-//! simply added up. Only the others are sorted.
+//! The score takes pairs greedily, each peak at most once. But most query peaks have their library
+//! peaks to themselves, and simply take the heaviest. Only the pairs of the others are sorted.
 
 use super::pairs::{Pairs, Tag, room_for, vector_at};
 use super::plan::Plan;
@@ -18,8 +18,9 @@ pub(super) struct GroupScorer {
     /// The places of its pairs among the shortlist's.
     columns: Places,
     singles: Places,
-    /// A lane's peaks. Only damage, or a query that is out of order, can make them more than fit.
-    found: [Found; PADDED_PEAKS],
+    /// A lane's peaks that several query peaks may compete for. Only damage, or a query that is out
+    /// of order, can make them more than fit.
+    contested: [Peak; PADDED_PEAKS],
     rivals: Vec<u64>,
 }
 
@@ -30,13 +31,10 @@ struct Places {
     count: usize,
 }
 
-/// A library peak, and the run that holds it.
 #[derive(Clone, Copy, Default)]
-#[repr(C, align(8))]
-struct Found {
+struct Peak {
     position: u32,
     weight: u8,
-    run: u8,
 }
 
 /// The spectrum to score.
@@ -51,7 +49,7 @@ pub(super) struct Lane<'a> {
 impl Default for GroupScorer {
     fn default() -> GroupScorer {
         let (columns, singles, rivals) = Default::default();
-        GroupScorer { columns, singles, found: [Found::default(); _], rivals }
+        GroupScorer { columns, singles, contested: [Peak::default(); _], rivals }
     }
 }
 
@@ -67,47 +65,19 @@ impl GroupScorer {
     pub fn score(
         &mut self,
         vectors: impl Vectors,
-        lane: Lane<'_>,
-        (query, plan, shortlist): (&QueryBins, &Plan, &Shortlist),
-    ) -> (u32, u8) {
-        let count = self.find_peaks(vectors, lane, (query, plan, shortlist));
-        let found = &mut self.found[..count.min(PADDED_PEAKS)];
-        // The query peaks that have a library peak, and those whose pairs may compete.
-        let (mut met, mut contested) = (0u64, query.overlapping);
-        for one in &*found {
-            let peak = 1 << one.query_peak(query);
-            (met, contested) = (met | peak, contested | met & peak);
-        }
-        let (mut dot, mut matched, mut left) = (0, 0, 0);
-        for place in 0..found.len() {
-            let (one, peak) = (found[place], found[place].query_peak(query));
-            let is_contested = contested >> peak & 1 == 1;
-            let is_pair = one.position.wrapping_sub(query.lowest[peak])
-                <= query.highest[peak] - query.lowest[peak];
-            let is_pair = u32::from(is_pair & !is_contested);
-            (dot, matched) = (dot + is_pair * one.product(query, peak), matched + is_pair);
-            (found[left], left) = (one, left + usize::from(is_contested));
-        }
-        if left > 0 {
-            let (more_dot, more_matched) = settle(vectors, &found[..left], query, &mut self.rivals);
-            (dot, matched) = (dot + more_dot, matched + more_matched);
-        }
-        (dot, matched as u8)
-    }
-
-    /// Fills `self.found`, and returns how many they are.
-    #[inline(always)]
-    fn find_peaks(
-        &mut self,
-        vectors: impl Vectors,
         Lane { sheet, head, number: lane, squared_norm }: Lane<'_>,
         (query, plan, shortlist): (&QueryBins, &Plan, &Shortlist),
-    ) -> usize {
-        let mut count = 0;
+    ) -> (u32, u8) {
+        let (mut heaviest, mut contested) = ([0u8; PADDED_PEAKS], 0);
         let mut add = |has_peak: bool, bin: u32, (offset, weight): (u32, u8), tag: &Tag| {
             let position = bin.wrapping_mul(BIN_STEP).wrapping_add(offset);
-            self.found[count % PADDED_PEAKS] = Found { position, weight, run: tag.run() as u8 };
-            count += usize::from(has_peak);
+            let peak = usize::from(query.peaks[tag.run()]) % PADDED_PEAKS;
+            let is_contested = query.overlapping >> peak & 1 == 1;
+            let is_near = (query.lowest[peak] <= position) & (position <= query.highest[peak]);
+            heaviest[peak] =
+                heaviest[peak].max(weight * u8::from(has_peak & is_near & !is_contested));
+            self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
+            contested += usize::from(has_peak & is_contested);
         };
         for dense_bin in ones(head.dense_bins & plan.dense_bins) {
             let peak = sheet.dense_peak(head, dense_bin, lane);
@@ -129,7 +99,15 @@ impl GroupScorer {
             let peak = (line.offset_of_single(slot), length.weight(posting.value()));
             add(posting.lane() == lane, posting.bin_from(query.first_bins[tag.run()]), peak, tag);
         }
-        count
+
+        let (mut dots, mut matched) = (vectors.splat(0), 0);
+        for (library, query) in heaviest.as_chunks().0.iter().zip(query.weights.as_chunks().0) {
+            dots = dots + vectors.widen(library).times(vectors.widen(query));
+            matched += vectors.widen(library).at_least(1).count_ones();
+        }
+        let contested = &self.contested[..contested.min(PADDED_PEAKS)];
+        let (more_dot, more_matched) = settle(vectors, contested, query, &mut self.rivals);
+        (dots.words().iter().sum::<u32>() + more_dot, (matched + more_matched) as u8)
     }
 }
 
@@ -158,28 +136,16 @@ impl Places {
     }
 }
 
-impl Found {
-    #[inline(always)]
-    fn query_peak(self, query: &QueryBins) -> usize {
-        usize::from(query.peaks[usize::from(self.run)]) % PADDED_PEAKS
-    }
-
-    #[inline(always)]
-    fn product(self, query: &QueryBins, peak: usize) -> u32 {
-        u32::from(self.weight) * u32::from(query.weights[peak])
-    }
-}
-
 /// The dot product and the number of matched peaks, by the score's whole rule.
 #[inline(always)]
 fn settle(
     vectors: impl Vectors,
-    found: &[Found],
+    contested: &[Peak],
     query: &QueryBins,
     rivals: &mut Vec<u64>,
 ) -> (u32, u32) {
     rivals.clear();
-    for (place, one) in found.iter().enumerate() {
+    for (place, one) in contested.iter().enumerate() {
         let (position, mut peaks) = (one.position & LAST_POSITION, 0);
         for (part, (lowest, highest)) in
             parts_of(&query.lowest).iter().zip(parts_of(&query.highest)).enumerate()
@@ -189,8 +155,9 @@ fn settle(
             peaks |= u64::from(some) << (VECTOR * part);
         }
         for peak in ones(peaks & query.all_peaks()) {
+            let product = u32::from(one.weight) * u32::from(query.weights[peak]);
             // These order as the score takes pairs.
-            let order = u64::from(!one.product(query, peak)) << 8 | peak as u64;
+            let order = u64::from(!product) << 8 | peak as u64;
             rivals.push(order << 32 | u64::from(position) << 8 | place as u64);
         }
     }
