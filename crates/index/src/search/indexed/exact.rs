@@ -11,11 +11,11 @@ use super::vectors::{PLACES, VECTOR, Vectors};
 use crate::sheet::bins::{BIN_STEP, LAST_POSITION};
 use crate::sheet::column::Column;
 use crate::sheet::posting::{Length, Posting};
-use crate::sheet::{Head, Sheet, ones};
+use crate::sheet::{Sheet, ones};
 
 /// Holds one group at a time.
 pub(super) struct GroupScorer {
-    /// The places of its pairs among the shortlist's.
+    /// The places among the shortlist's pairs of its columns, and of one lane's singles.
     columns: Places,
     singles: Places,
     /// A lane's peaks that several query peaks may compete for. Only damage, or a query that is out
@@ -41,7 +41,7 @@ struct Peak {
 #[derive(Clone, Copy)]
 pub(super) struct Lane<'a> {
     pub sheet: Sheet<'a>,
-    pub head: &'a Head,
+    pub group: usize,
     pub number: usize,
     pub squared_norm: u32,
 }
@@ -56,8 +56,7 @@ impl Default for GroupScorer {
 impl GroupScorer {
     #[inline(always)]
     pub fn load(&mut self, vectors: impl Vectors, shortlist: &Shortlist, group: usize) {
-        self.columns.find(vectors, &shortlist.columns, group);
-        self.singles.find(vectors, &shortlist.singles, group);
+        self.columns.find(vectors, &shortlist.columns, group, None);
     }
 
     /// The dot product and the number of matched peaks.
@@ -65,7 +64,7 @@ impl GroupScorer {
     pub fn score(
         &mut self,
         vectors: impl Vectors,
-        Lane { sheet, head, number: lane, squared_norm }: Lane<'_>,
+        Lane { sheet, group, number: lane, squared_norm }: Lane<'_>,
         (query, plan, shortlist): (&QueryBins, &Plan, &Shortlist),
     ) -> (u32, u8) {
         let (mut heaviest, mut contested) = ([0u8; PADDED_PEAKS], 0);
@@ -79,6 +78,7 @@ impl GroupScorer {
             self.contested[contested % PADDED_PEAKS] = Peak { position, weight };
             contested += usize::from(has_peak & is_contested);
         };
+        let head = &sheet.heads()[group];
         for dense_bin in ones(head.dense_bins & plan.dense_bins) {
             let peak = sheet.dense_peak(head, dense_bin, lane);
             add(peak.1 > 0, sheet.entry().dense_bins[dense_bin], peak, plan.dense_tag(dense_bin));
@@ -90,6 +90,7 @@ impl GroupScorer {
             let bin = Posting(postings[place]).bin_from(query.first_bins[tag.run()]);
             add(column.lanes() >> lane & 1 == 1, bin, column.peak(lane), tag);
         }
+        self.singles.find(vectors, &shortlist.singles, group, Some(lane));
         let (lines, length) = (sheet.lines(), Length::of(squared_norm));
         for place in self.singles.iter() {
             let (posting, tag) = shortlist.singles.get(place);
@@ -97,7 +98,7 @@ impl GroupScorer {
             let line = &lines[tag.line()];
             let slot = vectors.load(&line.0).equal(posting.0).trailing_zeros();
             let peak = (line.offset_of_single(slot), length.weight(posting.value()));
-            add(posting.lane() == lane, posting.bin_from(query.first_bins[tag.run()]), peak, tag);
+            add(true, posting.bin_from(query.first_bins[tag.run()]), peak, tag);
         }
 
         let (mut dots, mut matched) = (vectors.splat(0), 0);
@@ -113,10 +114,10 @@ impl GroupScorer {
 
 impl Places {
     #[inline(always)]
-    fn find(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize) {
+    fn find(&mut self, vectors: impl Vectors, pairs: &Pairs, group: usize, lane: Option<usize>) {
         let (mut places, mut count) = (vectors.load(&PLACES), 0);
-        let [wanted, all_bits] =
-            [group as u32, u32::MAX].map(|group| Posting::new(0, 0, group, 0).0);
+        let wanted = Posting::new(0, 0, group as u32, lane.unwrap_or(0) as u32).0;
+        let all_bits = Posting::new(0, 0, u32::MAX, lane.map_or(0, |_| Posting::LANE)).0;
         let all = room_for(&mut self.all, pairs.len() + 2 * VECTOR);
         for postings in pairs.padded().0 {
             let own = (vectors.load(postings) & all_bits).equal(wanted);

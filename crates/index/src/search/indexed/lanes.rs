@@ -11,10 +11,11 @@ use super::vectors::{PLACES, Vector, Vectors, Words};
 use crate::prefetch::LINE;
 use crate::sheet::column::Column;
 use crate::sheet::posting::Posting;
-use crate::sheet::{Head, LANES, LabelFront, WHOLE_SHARE, ones};
+use crate::sheet::{Head, LANES, LabelFront, TILE, WHOLE_SHARE, ones};
 
-/// The labels of this many candidates are asked for. Those of later ones are seldom read.
-const PREFETCHED: usize = 8;
+/// Of a peptide's many groups only the best are scored. So of the candidates after this many, only
+/// a peptide's first group is asked for.
+const LIKELY_SCORED: usize = 4;
 
 /// A lane's bound, and in the lowest four bits its number. A lane outside the window has 0.
 #[derive(Clone, Copy, Default)]
@@ -166,17 +167,22 @@ impl Candidates {
         self.count = count;
     }
 
-    /// Asks for what an exact score reads, and the rest of the label.
+    /// Asks for what an exact score reads, and the rest of the label, of `most` candidates.
     #[inline(always)]
     pub fn prefetch(
         &self,
         vectors: impl Vectors,
         range: &SheetRange<'_>,
+        most: usize,
         prefetch_queue: &mut PrefetchQueue,
     ) {
         let (sheet, heads) = (range.sheet, range.sheet.heads());
-        for candidate in self.all().iter().take(PREFETCHED) {
-            let head = &heads[candidate.group()];
+        let first_groups = sheet.first_groups();
+        for (nth, candidate) in self.all().iter().take(most).enumerate() {
+            let (group, head) = (candidate.group(), &heads[candidate.group()]);
+            if nth >= LIKELY_SCORED && first_groups[group / TILE] >> (group % TILE) & 1 == 0 {
+                continue;
+            }
             let (offsets, weights) = head.offsets_and_weights();
             let label_end = head.label() + sheet.label_front(head).least_bytes();
             for bytes in [offsets..weights, head.label() + LabelFront::BYTES..label_end] {

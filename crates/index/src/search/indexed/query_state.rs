@@ -109,7 +109,8 @@ impl<'a, 'buffers> QueryState<'a, 'buffers> {
                 with!(vectors, {
                     let groups = (shortlist.groups(), &*sums);
                     candidates.find(vectors, (range, plan), groups, least, prefetch_queue);
-                    candidates.prefetch(vectors, range, prefetch_queue);
+                    let most = 2 * usize::from(search.options.k);
+                    candidates.prefetch(vectors, range, most, prefetch_queue);
                 });
                 *step = Step::Rank;
                 if candidates.all().is_empty() {

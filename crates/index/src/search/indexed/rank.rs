@@ -52,7 +52,7 @@ impl<'a> Best<'a> {
         candidate: Candidate,
     ) -> Result<u32, Damaged> {
         let (sheet, options, scorer) = (range.sheet, search.options, &mut search.scratch.scorer);
-        let (head, label) = (&sheet.heads()[candidate.group()], sheet.label(candidate.group())?);
+        let (group, label) = (candidate.group(), sheet.label(candidate.group())?);
         let mut needed = self.needed_by(label.peptide, options);
         let (mut bound, mut scored) = (candidate.highest(), 0);
         while bound.reaches(query.bound_for(needed)) {
@@ -62,12 +62,12 @@ impl<'a> Best<'a> {
                 continue;
             }
             if scored == 0 {
-                scorer.load(vectors, shortlist, candidate.group());
+                scorer.load(vectors, shortlist, group);
             }
             scored += 1;
             search.prefetch_queue.ask::<16>();
             let squared_norm = label.front.key_and_norm(number).1;
-            let lane = Lane { sheet, head, number, squared_norm };
+            let lane = Lane { sheet, group, number, squared_norm };
             let (dot, matched_peaks) = vectors.enable(
                 #[inline(always)]
                 || scorer.score(vectors, lane, (query, plan, shortlist)),
