@@ -2,6 +2,8 @@
 
 use spectra::PackedQuery;
 
+use crate::stored::{Place, place_of};
+
 /// The deposits that a search may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope<'a> {
@@ -27,4 +29,12 @@ impl Scope<'_> {
 pub struct IndexQuery<'a> {
     pub query: PackedQuery<'a>,
     pub threshold: u32,
+}
+
+impl IndexQuery<'_> {
+    /// Where in the index its charge and precursor lie.
+    #[inline]
+    pub(crate) fn precursor(&self) -> Place {
+        place_of(self.query.charge(), self.query.key())
+    }
 }

@@ -18,6 +18,9 @@ use scan::Scan;
 use crate::scorer::Scorer;
 use crate::{IndexQuery, Scope, Simd, Snapshot};
 
+/// Hits that have waited for a whole frame are asked for this many queries before they are emitted.
+const EMIT_AHEAD: usize = 8;
+
 /// One thread's working memory for searches. Keep it from call to call.
 pub struct Searcher(Method);
 
@@ -77,26 +80,33 @@ impl Searcher {
                 kernel.search(snapshot, scope, options, index_queries, &mut cancel_check, finish)
             }
             Method::Fast { kernel, scan } => {
-                // The sheets hold most of the lab, so their hits spare the scan most work.
-                let mut best: Vec<_> = index_queries.iter().map(|_| Ranking::default()).collect();
-                let mut raised = index_queries.to_vec();
+                // The sheets hold most of the lab, so their hits spare the scan most work. It too is
+                // quicker if the queries are in order.
+                let mut places: Vec<_> = (0..index_queries.len()).collect();
+                places.sort_by_cached_key(|&place| index_queries[place].precursor());
+                let sorted: Vec<_> = places.iter().map(|&place| index_queries[place]).collect();
+                let mut best: Vec<_> = sorted.iter().map(|_| Ranking::default()).collect();
+                let mut raised = sorted.clone();
+                let cancel_check = &mut cancel_check;
                 kernel.search(
                     snapshot,
                     scope,
                     options,
-                    index_queries,
-                    &mut cancel_check,
-                    &mut |place, hits| {
-                        let threshold = &mut raised[place].threshold;
+                    &sorted,
+                    cancel_check,
+                    &mut |nth, hits| {
+                        let threshold = &mut raised[nth].threshold;
                         *threshold = hits.threshold(options.k.into()).max(*threshold);
-                        best[place] = std::mem::take(hits);
+                        best[nth] = std::mem::take(hits);
                     },
                 )?;
-                scan.search(snapshot, scope, options, &raised, &mut cancel_check, |place, hit| {
-                    best[place].offer(hit, options);
+                scan.search(snapshot, scope, options, &raised, cancel_check, |nth, hit| {
+                    best[nth].offer(hit, options);
                 })?;
-                for (place, hits) in best.iter_mut().enumerate() {
-                    hits.drain().for_each(|hit| emit(place, hit));
+                for (nth, place) in places.into_iter().enumerate() {
+                    best.get(nth + 2 * EMIT_AHEAD).inspect(|later| later.prefetch_hits());
+                    best.get(nth + EMIT_AHEAD).inspect(|later| later.prefetch_peptides());
+                    best[nth].drain().for_each(|hit| emit(place, hit));
                 }
                 Ok(())
             }

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 
 use spectra::{Distinct, HitRef, SearchOptions};
 
+use crate::prefetch;
+
 #[derive(Default)]
 pub(crate) struct Ranking<'a> {
     /// Best first, each with its peptide's first bytes, which nearly always tell peptides apart.
@@ -58,6 +60,16 @@ impl<'a> Ranking<'a> {
     #[inline]
     pub fn len(&self) -> usize {
         self.hits.len()
+    }
+
+    #[inline]
+    pub fn prefetch_hits(&self) {
+        self.hits.iter().for_each(prefetch::start);
+    }
+
+    #[inline]
+    pub fn prefetch_peptides(&self) {
+        self.hits.iter().for_each(|(_, hit)| prefetch::whole(hit.peptide));
     }
 
     /// Empties the list, best first, and keeps its memory.

@@ -18,7 +18,9 @@ impl<'a> Column<'a> {
     /// `peaks` are (offset, weight), one for each of `lanes` in order. It appends an even number
     /// of bytes.
     pub(super) fn write(lanes: u16, peaks: impl Iterator<Item = (u32, u8)>, out: &mut Vec<u8>) {
-        let (mut bytes, mut offsets, mut count) = ([0; Column::READ_BYTES], 0, 0);
+        let (start, mut offsets, mut count) = (out.len(), 0, 0);
+        out.extend_from_slice(&[0; Column::READ_BYTES]);
+        let bytes = &mut out[start..];
         for (offset, weight) in peaks {
             bytes[2 + count] = weight;
             offsets |= u64::from(offset) << (OFFSET_BITS * count);
@@ -26,9 +28,7 @@ impl<'a> Column<'a> {
         }
         bytes[..2].copy_from_slice(&lanes.to_le_bytes());
         bytes[2 + count..][..8].copy_from_slice(&offsets.to_le_bytes());
-        let end = out.len() + (2 + count + (OFFSET_BITS * count).div_ceil(8)).next_multiple_of(2);
-        out.extend_from_slice(&bytes);
-        out.truncate(end);
+        out.truncate(start + (2 + count + (OFFSET_BITS * count).div_ceil(8)).next_multiple_of(2));
     }
 
     #[inline(always)]

@@ -71,7 +71,7 @@ impl ListWriter {
         Column::write(lanes, peaks, &mut list.columns);
     }
 
-    #[inline]
+    #[inline(always)]
     fn take_slot(&mut self, bin: u32, group: u32, is_column: bool) -> (&mut List, usize) {
         let number = list_of(bin);
         if self.lists.len() <= number as usize {

@@ -74,10 +74,12 @@ impl Sheet<'_> {
 
 /// Appends all of a record but its label. `peaks` are the (offset, weight) of every slot, in order.
 pub(super) fn write(peaks: &[(u8, u8)], out: &mut Vec<u8>) {
+    let end = out.len() + (OFFSET_BITS * peaks.len()).div_ceil(8);
     for eight in peaks.chunks(8) {
         let offsets = eight.iter().rev().map(|&(offset, _)| u32::from(offset));
         let bits = offsets.fold(0, |bits, offset| bits << OFFSET_BITS | offset);
-        out.extend_from_slice(&bits.to_le_bytes()[..(OFFSET_BITS * eight.len()).div_ceil(8)]);
+        out.extend_from_slice(&bits.to_le_bytes()[..OFFSET_BITS]);
     }
+    out.truncate(end);
     out.extend(peaks.iter().map(|&(_, weight)| weight));
 }

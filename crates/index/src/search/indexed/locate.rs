@@ -11,7 +11,7 @@ use spectra::SearchOptions;
 use super::sheet_range::SheetRange;
 use crate::segment::Segment;
 use crate::sheet::{CHUNK, KeyLimits};
-use crate::stored::{Place, place_of};
+use crate::stored::Place;
 use crate::window::Windows;
 use crate::{IndexQuery, Snapshot, prefetch};
 
@@ -48,8 +48,8 @@ impl<'a, 'call> Locator<'a, 'call> {
         options: &'call SearchOptions,
         index_queries: &[IndexQuery<'_>],
     ) -> Self {
-        let precursor = |one: &IndexQuery<'_>| place_of(one.query.charge(), one.query.key());
-        let mut waiting: Vec<_> = index_queries.iter().map(precursor).zip(0..).collect();
+        let mut waiting: Vec<_> =
+            index_queries.iter().map(IndexQuery::precursor).zip(0..).collect();
         waiting.sort_unstable_by_key(|&(precursor, _)| precursor);
         waiting.reverse();
         let (windows, in_segments, ranges, searches, handed_out) = Default::default();
