@@ -38,7 +38,6 @@ pub use overload::admission::AdmissionError;
 pub use overload::backlog::Backlog;
 pub use overload::cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use overload::priority::Priority;
-pub use overload::ways::{Directive, Way};
 pub use parent_node::{ChildId, ChildKind, Command, ParentId, ParentNode};
 pub use protocol::catch_up_hint::CatchUpHint;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};

@@ -26,9 +26,6 @@ pub struct Tuning {
     /// A leaf checks a lab's ceiling before asking it only if the threshold, in millionths, is at
     /// least this: lower ones rarely rule anything out.
     pub ceilings_from: u32,
-    /// Only the simulation sets it.
-    #[serde(skip)]
-    pub way: crate::Way,
 }
 
 impl Tuning {
@@ -52,7 +49,6 @@ impl Default for Tuning {
             hedge_after_ms: 130,
             stalled_ms: 380,
             ceilings_from: 500_000,
-            way: crate::Way::default(),
         }
     }
 }

@@ -49,7 +49,7 @@ impl Coordinator {
     pub fn new(tuning: Tuning) -> Coordinator {
         let (pending_batches, alarms, commands, answers, peaks_replies) = Default::default();
         Coordinator {
-            admission: Admission::new(tuning.way),
+            admission: Admission::default(),
             // The pending batch merges last, so its relay has no reason to hold anything back.
             relay: Relay::new(UpperTier::Gateway, tuning.clone()),
             tuning,
@@ -77,7 +77,6 @@ impl Coordinator {
         let lab_share = batch.targets.len() as f64 / batch.roster.len().max(1) as f64;
         let params = Arc::make_mut(&mut batch.params);
         params.priority = params.priority.for_lab_share(lab_share);
-        params.directive = self.admission.directive();
         let work = batch.packed.len() as f64 * relative_cost(&params.options);
         self.admission.note_work(&params.researcher, work);
 

@@ -48,7 +48,7 @@ impl Leaf {
         Leaf {
             outlines: Outlines::default(),
             ticks: Ticks::new(ms(tuning.tick_ms)),
-            shedder: LeafShedder::new(tuning.way),
+            shedder: LeafShedder::default(),
             hit_checks: FxHashMap::default(),
             ceilings_from: tuning.ceilings_from,
         }
@@ -57,7 +57,8 @@ impl Leaf {
 
 impl LabLink {
     pub fn new(lab: LabId) -> LabLink {
-        LabLink { lab, shedder: LabShedder::new(lab), shed: ShedCounts::default() }
+        let (shedder, shed) = Default::default();
+        LabLink { lab, shedder, shed }
     }
 }
 
@@ -81,7 +82,6 @@ impl Tier for Leaf {
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
         let offer = (!params.is_costly() && !packed.is_empty()).then(|| {
             let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
-            self.shedder.directive = params.directive;
             self.shedder.note_work(params.priority, work, now);
             Offer { id: fanout.id, priority: params.priority, budget }
         });

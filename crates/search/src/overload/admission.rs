@@ -8,7 +8,6 @@ use std::time::Instant;
 use super::backlog::Backlog;
 use super::controller::{Controller, Gains};
 use super::priority::{Priority, Weights};
-use super::ways::{Directive, TailControl, Way};
 
 /// It aims lower than the leaves do. So they stop shedding once it refuses enough.
 const GAINS: Gains = Gains {
@@ -31,24 +30,17 @@ pub enum AdmissionError {
 pub(crate) struct Admission {
     weights: Weights,
     controller: Controller,
-    by_tail: Option<TailControl>,
+}
+
+impl Default for Admission {
+    fn default() -> Admission {
+        Admission { weights: Weights::default(), controller: Controller::new(GAINS) }
+    }
 }
 
 impl Admission {
-    pub fn new(way: Way) -> Admission {
-        let by_tail = (way != Way::SharedDelay).then(|| TailControl::new(way));
-        Admission { weights: Weights::default(), controller: Controller::new(GAINS), by_tail }
-    }
-
     pub fn steer(&mut self, backlog: Backlog, now: Instant) {
-        match &mut self.by_tail {
-            Some(by_tail) => by_tail.steer(backlog.tail, backlog.lowest, now),
-            None => self.controller.steer(backlog.delay(), backlog.lowest, now),
-        }
-    }
-
-    pub fn directive(&self) -> Directive {
-        self.by_tail.as_ref().map(TailControl::directive).unwrap_or_default()
+        self.controller.steer(backlog.delay(), backlog.lowest, now);
     }
 
     /// The batch's size plays no part, so that it need not be read to be refused, and so that large
@@ -56,9 +48,6 @@ impl Admission {
     pub fn admit(&mut self, researcher: &str, now: Instant) -> Result<Priority, AdmissionError> {
         let (draw, weight) = self.weights.draw(researcher, now);
         let [priority, if_light] = [draw * weight, draw].map(Priority::of_rank);
-        if self.by_tail.as_mut().is_some_and(|by_tail| !by_tail.admits(priority, now)) {
-            return Err(AdmissionError::Busy);
-        }
         match self.controller.lets_through(priority, now) {
             true => Ok(priority),
             false if Some(if_light) >= self.controller.cut() => Err(AdmissionError::Greedy),

@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::priority::Priority;
-use super::ways::Tail;
 use crate::tuning::ms;
 
 /// What the farthest leaves have left of a deadline of one second. A delay is a share of this, or of
@@ -24,22 +23,11 @@ pub struct Backlog {
     labs: u16,
     /// The lowest usual priority of their work.
     pub(super) lowest: Priority,
-    #[serde(skip)]
-    pub(super) tail: Tail,
 }
 
 impl Backlog {
     pub(super) fn new(delay: f64, labs: usize, lowest: Priority) -> Backlog {
-        Backlog {
-            delay: (delay * 1000.0) as u16,
-            labs: labs.min(u16::MAX.into()) as u16,
-            lowest,
-            tail: Tail::default(),
-        }
-    }
-
-    pub(super) fn with(self, tail: Tail) -> Backlog {
-        Backlog { tail, ..self }
+        Backlog { delay: (delay * 1000.0) as u16, labs: labs.min(u16::MAX.into()) as u16, lowest }
     }
 
     /// The delay that its labs share.
@@ -54,7 +42,6 @@ impl Backlog {
             self.labs.into(),
             self.lowest,
         )
-        .with(self.tail.later_by(lag.div_duration_f64(USUAL_BUDGET)))
     }
 
     /// The delay that over a fifth of the labs have. One of several `members` is never enough.
@@ -70,6 +57,5 @@ impl Backlog {
         };
         let ranks = parts.iter().map(|part| part.lowest.rank() * f64::from(part.labs));
         Backlog::new(deciding.delay(), labs, Priority::of_rank(ranks.sum::<f64>() / labs as f64))
-            .with(parts.iter().map(|part| part.tail).fold(Tail::default(), Tail::merge))
     }
 }

@@ -71,22 +71,6 @@ impl Controller {
         }
     }
 
-    /// The cut, less its proportional part.
-    pub fn level(&self) -> Option<Priority> {
-        let State::Cutting(cut) = &self.state else { return None };
-        Some(Priority::of(cut.level))
-    }
-
-    /// Takes the cut back to an earlier level, and ends it if that stopped next to nothing.
-    pub fn restore(&mut self, level: Priority, lowest: Priority) {
-        match &mut self.state {
-            State::Cutting(cut) if level.rank() < 0.9 * lowest.rank() => {
-                (cut.level, cut.priority) = (level.value(), level);
-            }
-            _ => self.state = State::Open(0.0),
-        }
-    }
-
     pub fn lets_through(&mut self, priority: Priority, now: Instant) -> bool {
         let State::Cutting(cut) = &mut self.state else { return true };
         cut.last_offer = now;

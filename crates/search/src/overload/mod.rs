@@ -22,4 +22,3 @@ pub(crate) mod cost;
 pub(crate) mod lag;
 pub(crate) mod priority;
 pub(crate) mod shedding;
-pub(crate) mod ways;

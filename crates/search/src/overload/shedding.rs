@@ -10,12 +10,9 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use spectra::LabId;
-
 use super::backlog::{Backlog, USUAL_BUDGET};
 use super::controller::{Controller, Gains};
 use super::priority::{Priority, RecentWork};
-use super::ways::{Directive, Standing, Tail, Way};
 use crate::tuning::ms;
 
 const LEAF_GAINS: Gains = Gains {
@@ -59,9 +56,6 @@ pub(crate) struct Offer {
 
 /// The cut that all labs of a leaf share.
 pub(crate) struct LeafShedder {
-    way: Way,
-    /// That of the latest request.
-    pub directive: Directive,
     recent: RecentWork,
     slow_labs: usize,
     controller: Controller,
@@ -75,17 +69,12 @@ pub(crate) struct LabShedder {
     /// The longest delay among the latest replies, and when that reply came.
     latest: Option<(f64, Instant)>,
     wanted: Option<Instant>,
-    lab: LabId,
-    standing: Standing,
-    is_under_gateways_cut: bool,
     controller: Controller,
 }
 
-impl LeafShedder {
-    pub fn new(way: Way) -> LeafShedder {
+impl Default for LeafShedder {
+    fn default() -> LeafShedder {
         LeafShedder {
-            way,
-            directive: Directive::default(),
             recent: RecentWork::default(),
             slow_labs: 0,
             controller: Controller::new(LEAF_GAINS),
@@ -112,11 +101,7 @@ impl LeafShedder {
             .pending
             .front()
             .is_some_and(|(_, oldest)| offer.delay(*oldest, now) > HOPELESS_DELAY);
-        let is_cut = self.way == Way::DegradeBeforeRefusing
-            && lab.standing.is_behind()
-            && Some(offer.priority) < self.directive.cut;
         let is_sent = !is_hopeless
-            && !is_cut
             && self.controller.lets_through(offer.priority, now)
             && lab.controller.lets_through(offer.priority, now);
         if is_sent {
@@ -148,27 +133,6 @@ impl LeafShedder {
         let shared = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
 
         let lowest = self.recent.lowest();
-        if self.way != Way::SharedDelay {
-            let mut tail = Tail::default();
-            for (delay, lab) in labs {
-                lab.standing.review(self.way, delay, self.directive, now);
-                let (is_behind, is_refusing) =
-                    (lab.standing.is_behind(), self.directive.is_refusing);
-                let mut is_the_leafs = false;
-                if self.way == Way::DegradeBeforeRefusing {
-                    lab.is_under_gateways_cut =
-                        is_behind && self.directive.cut.is_some() && !is_refusing;
-                } else {
-                    is_the_leafs = lab.standing.is_handed();
-                    let own = if is_the_leafs || !is_refusing && is_behind { delay } else { 0.0 };
-                    lab.controller.steer(own, lowest, now);
-                }
-                if is_active(lab) && !is_the_leafs {
-                    tail = tail.merge(Tail::of_lab(lab.lab, delay, is_behind));
-                }
-            }
-            return Backlog::new(shared, count, lowest).with(tail);
-        }
         self.controller.steer(shared, lowest, now);
         for (delay, lab) in labs {
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
@@ -178,25 +142,17 @@ impl LeafShedder {
     }
 }
 
-impl LabShedder {
-    pub fn new(lab: LabId) -> LabShedder {
+impl Default for LabShedder {
+    fn default() -> LabShedder {
         let controller = Controller::new(LAB_GAINS);
-        LabShedder {
-            pending: VecDeque::new(),
-            latest: None,
-            wanted: None,
-            lab,
-            standing: Standing::default(),
-            is_under_gateways_cut: false,
-            controller,
-        }
+        LabShedder { pending: VecDeque::new(), latest: None, wanted: None, controller }
     }
 }
 
 impl LabShedder {
     /// Whether it has a cut of its own.
     fn is_slow(&self) -> bool {
-        self.controller.cut().is_some() || self.is_under_gateways_cut
+        self.controller.cut().is_some()
     }
 
     /// When silence makes it suspect, if it is slow and owes a reply.

@@ -205,8 +205,6 @@ pub struct BatchParams {
     pub require_lease: bool,
     /// Given when the batch is admitted.
     pub priority: Priority,
-    #[serde(skip)]
-    pub directive: crate::Directive,
     pub work: Work,
 }
 

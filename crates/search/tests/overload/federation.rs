@@ -63,10 +63,10 @@ impl Federation {
         let mut mesh = Mesh::new(0, machines, [us(4), us(100)]);
         let machine = |region: usize| if shape.is_spread { region } else { 0 };
         let near = |mesh: &mut Mesh| ms(mesh.random.random_range(5..=40));
-        let aggregator = || Role::Aggregator(Box::new(Aggregator::new(crate::tuning())));
+        let aggregator = || Role::Aggregator(Box::new(Aggregator::new(Tuning::default())));
         let [mut gateways, mut regionals, mut leaves] = [(); 3].map(|()| Vec::new());
         for region in 0..REGIONS {
-            let gateway = Coordinator::new(crate::tuning());
+            let gateway = Coordinator::new(Tuning::default());
             gateways.push(mesh.add(Role::Gateway(Box::new(gateway)), machine(region)));
             regionals.extend([(); 2].map(|()| mesh.add(aggregator(), machine(region))));
         }

@@ -14,7 +14,6 @@ mod slow_nodes;
 use std::time::Duration;
 
 use federation::Shape;
-use spectramesh_search::{Tuning, Way};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -35,14 +34,4 @@ const ONE_MACHINE: Shape = Shape {
 
 fn seed() -> u64 {
     std::env::var("SIMULATION_SEED").map_or(1, |seed| seed.parse().unwrap())
-}
-
-/// `SIMULATION_WAY=A` or `B` runs the cases with another way to tell slow labs from a full mesh.
-fn tuning() -> Tuning {
-    let way = match std::env::var("SIMULATION_WAY").as_deref() {
-        Ok("A") => Way::AskWhetherCuttingHelped,
-        Ok("B") => Way::DegradeBeforeRefusing,
-        _ => Way::SharedDelay,
-    };
-    Tuning { way, ..Tuning::default() }
 }
