@@ -31,7 +31,7 @@ batch.
 The second row is from a quiet 32-core machine, the others from 16 cores of a busy one. Goodput can pass
 the peak because the peak is where 99% are good, with the machine about 80% busy.
 
-A model of one shared queue, now `crates/search/tests/admission.rs`, showed in seconds why the first
+A model of one shared queue, kept in `crates/search/tests/admission.rs` at 76c8faa, showed in seconds why the first
 two failed the greedy researcher's neighbours. It did not show the swinging, because its queue has no
 knee. Only the real mesh did.
 

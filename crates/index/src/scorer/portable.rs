@@ -1,4 +1,4 @@
-//! The matcher for any processor: a table from a cell to the query peaks that reach it.
+//! The scorer for any processor: a table from a cell to the query peaks that reach it.
 
 use spectra::score::PERFECT;
 use spectra::{FragmentTolerance, MAX_PEAKS, MAX_POSITION, PackedQuery};

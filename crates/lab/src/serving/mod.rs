@@ -1,5 +1,5 @@
 //! Searching the lab's deposits for its leaves. Of the deposits, it sees only what is
-//! [`Searchable`](crate::store::Searchable).
+//! [`Searchable`](crate::driver::Searchable).
 
 pub mod cancellation;
 pub mod lab;

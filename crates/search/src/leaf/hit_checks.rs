@@ -24,7 +24,7 @@ struct Limits {
 }
 
 impl HitChecks {
-    /// Whether a search of `pack` could have found `hits`. Their query entries must be in the
+    /// Whether a search of `packed` could have found `hits`. Their query entries must be in the
     /// packed batch.
     pub fn could_be_found(
         &mut self,

@@ -269,7 +269,7 @@ pub enum Reason {
     Unreachable,
     /// Still searching when the answer was due.
     Deadline,
-    /// It is short of CPU or bandwidth and shed this batch, or its hits were over its ration of bytes.
+    /// It is short of CPU or bandwidth and shed this batch, or its hits were over its limit on bytes.
     Overloaded,
     /// It has not yet caught up with the deposits that the directory has recorded.
     Behind,

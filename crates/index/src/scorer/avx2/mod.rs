@@ -1,4 +1,4 @@
-//! The matcher for AVX2. As with AVX-512, 32 library peaks at a time make a binary search of the
+//! The scorer for AVX2. As with AVX-512, 32 library peaks at a time make a binary search of the
 //! query, and no branch or address depends on a row.
 //!
 //! The only quick permutation here chooses among 16 bytes. So cells are split into their two bytes,

@@ -1,4 +1,4 @@
-//! The matcher for AVX-512. The whole query lives in registers, and 32 library peaks at a time
+//! The scorer for AVX-512. The whole query lives in registers, and 32 library peaks at a time
 //! make a binary search of it, with a permutation for each step. Nothing is looked up in memory,
 //! and no branch depends on a row.
 //!
