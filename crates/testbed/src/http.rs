@@ -1,21 +1,27 @@
-//! Plain HTTP to the nodes on this machine. Unlike a researcher's client it never retries or backs
-//! off, so that what is measured is the mesh.
+//! HTTP to the nodes of a mesh. Unlike a researcher's client it never retries or backs off, so that
+//! what is measured is the mesh.
 
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::{Method, Request, Response, header};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
 
 /// Sooner than a node would hang up, which could cross with a request.
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
-pub struct Http(Client<HttpConnector, Full<Bytes>>);
+pub struct Http(Client<HttpsConnector<HttpConnector>, Full<Bytes>>);
 
 #[derive(Clone, Debug)]
 pub struct Reply {
@@ -32,17 +38,39 @@ pub enum NoReply {
     Broken(String),
 }
 
+/// For plain HTTP alone, since it trusts no certificate.
 impl Default for Http {
     fn default() -> Http {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let mut client = Client::builder(TokioExecutor::new());
-        client.pool_idle_timeout(IDLE_LIMIT).pool_timer(TokioTimer::new());
-        Http(client.build(connector))
+        Http::with_roots(RootCertStore::empty())
     }
 }
 
 impl Http {
+    /// For HTTPS too, to nodes that the authority in this PEM file has certified.
+    pub fn trusting(authority: &Path) -> std::io::Result<Http> {
+        let mut roots = RootCertStore::empty();
+        let certificate =
+            CertificateDer::from_pem_file(authority).map_err(std::io::Error::other)?;
+        roots.add(certificate).map_err(std::io::Error::other)?;
+        Ok(Http::with_roots(roots))
+    }
+
+    fn with_roots(roots: RootCertStore) -> Http {
+        #[allow(deprecated, reason = "it is the provider that the nodes use")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let tls = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.enforce_http(false);
+        let mut client = Client::builder(TokioExecutor::new());
+        client.pool_idle_timeout(IDLE_LIMIT).pool_timer(TokioTimer::new());
+        Http(client.build((connector, tls).into()))
+    }
+
     pub async fn get(&self, url: &str, token: &str, limit: Duration) -> Result<Reply, NoReply> {
         self.send(Method::GET, url, token, Bytes::new(), limit).await
     }

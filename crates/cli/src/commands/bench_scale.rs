@@ -22,6 +22,7 @@ const MACHINES_PER_PAIR_OF_GATEWAYS: u32 = 16;
     mut_arg("spectra_per_lab", |flag| flag.default_value("20000000")),
     mut_arg("deposit_size", |flag| flag.default_value("1000000")),
     mut_arg("researchers", |flag| flag.default_value("3000")),
+    mut_arg("check", |flag| flag.default_value("1500")),
     mut_arg("wan", |flag| flag.default_value("global")),
     mut_arg("authority", |flag| flag.required(true)),
     mut_arg("pack_labs", |flag| flag.default_value("true").hide(true)),
@@ -69,6 +70,9 @@ pub struct ReportArguments {
     /// Leave out the check against brute force, which takes core-hours at 40 billion spectra.
     #[arg(long)]
     no_check: bool,
+    /// Print how busy each machine was in each step, and how much it sent.
+    #[arg(long)]
+    by_machine: bool,
     /// Print the figures as one JSON object too.
     #[arg(long)]
     json: bool,
@@ -90,6 +94,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             2 * machines_per_region.div_ceil(MACHINES_PER_PAIR_OF_GATEWAYS);
     }
     prepare_for(&workload, &mut options);
+    options.network_faults |= scale.cuts() && !options.real_network;
     // Labs then fill themselves, so that a slow machine's other nodes and its load need not wait.
     options.set.insert(0, "lab.index_in_memory=true".to_owned());
 
@@ -115,6 +120,9 @@ pub fn report(arguments: ReportArguments) -> anyhow::Result<ExitCode> {
     } else {
         eprintln!("Checking {sampled} query spectra against brute force...");
         report.check();
+    }
+    if arguments.by_machine {
+        println!("{}", report.by_machine());
     }
     println!("{report}");
     if arguments.json {

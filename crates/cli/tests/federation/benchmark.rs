@@ -156,3 +156,47 @@ async fn a_machine_that_never_starts_counts_as_missing_and_holds_nobody_up() {
     }
     assert!(figures["steps"][1]["killed"].as_array().unwrap().len() >= 3);
 }
+
+/// Two regions of two machines, on which leaves and researchers are apart from those they serve.
+async fn four_machines_apart(flags: &str) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    net::Authority::generate().unwrap().save(&dir.path().join("authority")).unwrap();
+    let wan = dir.path().join("wan.toml");
+    fs::write(&wan, "between_regions_ms = [[0, 20], [20, 0]]").unwrap();
+    let wan = wan.display().to_string();
+    let ports = reserve_ports(4, MeshOptions { wan, apart: true, ..Default::default() });
+    let base_port = ports.base;
+    let start_by = 10_000_000_000_u64;
+    let machines = [0, 1, 2, 3].map(async |machine| {
+        let scale = format!(
+            "bench scale --machine {machine} --machines 4 --host-pattern 127.0.0.1 --wan wan.toml \
+             --base-port {base_port} --authority authority --dir mesh-{machine} --apart \
+             --results results/{machine} --start-by {start_by} --labs 4 --lab-sizes 4x3000 \
+             --researchers 20 --warm-up 1 --no-stalls --check 40 {flags}"
+        );
+        let run = spectramesh(&scale).current_dir(dir.path()).output().await.unwrap();
+        assert!(run.status.success(), "{run:?}");
+    });
+    let all_done =
+        tokio::time::timeout(Duration::from_secs(300), futures::future::join_all(machines));
+    all_done.await.expect("the machines agreed on no start");
+    let (success, mut figures) =
+        figures(spectramesh("bench report results").current_dir(&dir)).await;
+    assert!(success && figures["checked"].as_u64().unwrap() > 0, "{figures}");
+    figures["steps"][0].take()
+}
+
+#[tokio::test]
+async fn on_a_real_network_nothing_is_simulated_and_killed_labs_come_back() {
+    let step = four_machines_apart("--real-network --steps 10:10:24:kill --kill-labs 2").await;
+    assert_eq!(step["simulator_lateness_mean_ms"], 0.0);
+    let labs = step["restarted_labs"].as_array().unwrap();
+    assert_eq!(labs.iter().filter(|lab| lab["back_after_ms"].is_u64()).count(), 2, "{step}");
+}
+
+#[tokio::test]
+async fn the_researchers_of_a_region_that_is_cut_off_lack_the_other_labs() {
+    let step = four_machines_apart("--steps 20:10:12:cut").await;
+    let share = |second: usize| step["good_share_by_second"][second].as_f64().unwrap();
+    assert!(share(5) < 1.0 && share(6) < 1.0, "{step}");
+}

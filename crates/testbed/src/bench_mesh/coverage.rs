@@ -86,6 +86,11 @@ impl CoverageTally {
         }
     }
 
+    /// For more labs of a batch that has been counted.
+    pub fn add_pairs(&mut self, second: u64, Covered { healthy, covered }: Covered) {
+        *self.others.entry(second).or_default() += [healthy, covered, 0, 0, 0].into();
+    }
+
     pub fn absorb(&mut self, other: CoverageTally) {
         super::tally::add_all(&mut self.others, other.others);
         super::tally::add_all(&mut self.slow, other.slow);

@@ -1,5 +1,6 @@
 //! Each lab's curator deposits the lab's next generated file when it is due.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -27,7 +28,8 @@ pub struct SentFile {
     /// The number that it must get.
     pub number: u32,
     pub sent: Duration,
-    pub receipt: Option<(Duration, DepositReceipt)>,
+    /// With its time. Without one, what had happened when the run gave up.
+    pub receipt: Result<(Duration, DepositReceipt), String>,
 }
 
 impl LabDeposits {
@@ -68,7 +70,12 @@ impl LabDeposits {
             }
             let (name, file) =
                 (format!("run-{number}.mgf"), file_of(self.collection.deposit(number)).await);
-            let attempt = async |node| curator.deposit(node, &name, file.clone()).await;
+            let last_refusal = Mutex::new(None);
+            let last_refusal = || last_refusal.lock().expect("no holder panics");
+            let attempt = async |node| {
+                let outcome = curator.deposit(node, &name, file.clone()).await;
+                outcome.inspect_err(|refusal| *last_refusal() = Some(refusal.to_string()))
+            };
             let sent = clock.now();
             let out_of_grace = async {
                 drop(over.wait_for(|&over| over).await);
@@ -80,6 +87,15 @@ impl LabDeposits {
                 }
                 () = out_of_grace => None,
             };
+            let receipt = receipt.ok_or_else(|| {
+                let waited = (clock.now() - sent).as_millis();
+                match last_refusal().take() {
+                    Some(refusal) => {
+                        format!("given up after {waited} ms; it had met: {refusal:.200}")
+                    }
+                    None => format!("given up after {waited} ms, with no reply"),
+                }
+            });
             files.push(SentFile { number, sent, receipt });
         }
         files

@@ -6,11 +6,13 @@
 mod bodies;
 mod coverage;
 mod curators;
+mod deposits;
 mod faults;
 mod find_max;
 mod report;
 mod report_text;
 mod researchers;
+mod restarts;
 mod run;
 mod sample;
 mod sample_ranges;

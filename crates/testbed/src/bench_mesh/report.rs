@@ -9,6 +9,8 @@ use net::SimulatorLag;
 use serde::Serialize;
 
 use super::coverage::SlowLabs;
+use super::deposits::Unacknowledged;
+use super::restarts::{self, Restart};
 use super::sample::Exactness;
 use super::slow_labs::SlowUsage;
 use super::tally::{BatchTally, add_all};
@@ -52,6 +54,10 @@ pub struct Report {
     pub cpu_ms_per_spectrum: BTreeMap<String, f64>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub killed: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub restarted_labs: Vec<Restart>,
+    /// Every deposit that was due and got no receipt.
+    pub deposits_unacknowledged: Vec<Unacknowledged>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub greedy: Option<Batches>,
     /// The first few.
@@ -149,14 +155,13 @@ impl Share {
         self.cores += other.cores;
         self.batches.absorb(other.batches);
         self.greedy.absorb(other.greedy);
-        self.deposits.spectra_before += other.deposits.spectra_before;
-        self.deposits.due += other.deposits.due;
-        self.deposits.acknowledged.absorb(other.deposits.acknowledged);
+        self.deposits.absorb(other.deposits);
         self.freshness.absorb(other.freshness);
         self.checked += other.checked;
         self.candidates += other.candidates;
         self.violations.extend(other.violations);
         self.killed.extend(other.killed);
+        self.restarts.extend(other.restarts);
         self.slow_usage += other.slow_usage;
         add_all(&mut self.gauges, other.gauges);
         add_all(&mut self.usage, other.usage);
@@ -198,6 +203,11 @@ impl Report {
         let mut all = shares.remove(0);
         shares.into_iter().for_each(|share| all.absorb(share));
         all.cores = all.cores * plan.machines() / present;
+        if let Some(killed_at) = all.workload.kill_time() {
+            for tally in [&mut all.batches, &mut all.greedy] {
+                restarts::judge_again(tally, &all.restarts, killed_at);
+            }
+        }
 
         let skew = if plan.machines() > 1 { CLOCK_SKEW } else { Duration::ZERO };
         let stale = all.freshness.violations(&Members::new(plan.lab_names()), skew);
@@ -273,6 +283,8 @@ impl Report {
             gauges: all.gauges,
             usage: all.usage,
             killed: all.killed,
+            restarted_labs: all.restarts,
+            deposits_unacknowledged: all.deposits.unacknowledged,
             workload: all.workload,
             mesh: all.options,
         }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::report::{Batches, GOOD_SHARE_NEEDED, Report};
+use super::restarts::Restart;
 use super::slow_labs::SlowUsage;
 use super::usage::DutyUsage;
 
@@ -37,10 +38,23 @@ impl fmt::Display for Report {
         if let Some(greedy) = &self.greedy {
             writeln!(f, "the greedy researcher, {greedy}")?;
         }
+        for Restart { lab, spectra, back_after_ms } in &self.restarted_labs {
+            let back =
+                back_after_ms.map_or("never back".to_owned(), |ms| format!("back after {ms} ms"));
+            writeln!(f, "killed lab {lab}, of {spectra} spectra: {back}")?;
+        }
+        if let Some((region, during)) = self.workload.cut() {
+            let [from, until] =
+                [during.start, during.end].map(|t| t.as_secs() - self.workload.warm_up);
+            writeln!(f, "region {region} is to be cut off from second {from} until {until}")?;
+        }
         if !self.killed.is_empty() {
+            writeln!(f, "killed {:?}", self.killed)?;
+        }
+        if !self.killed.is_empty() || self.workload.cut_region.is_some() {
             let lossy = self.good_share_by_second.iter().enumerate();
             let lossy: Vec<_> = lossy.filter(|(_, share)| **share < GOOD_SHARE_NEEDED).collect();
-            writeln!(f, "killed {:?}; seconds under 99% good: {lossy:?}", self.killed)?;
+            writeln!(f, "seconds under 99% good: {lossy:?}")?;
         }
         if !self.missing_machines.is_empty() {
             let (machines, unsent) = (&self.missing_machines, self.unsent_batches);
@@ -48,6 +62,7 @@ impl fmt::Display for Report {
         }
         let (done, due) = (self.deposits_acknowledged, self.deposits_due);
         writeln!(f, "deposits: {done} of {due} acknowledged, p50 {} ms", self.deposit_p50_ms)?;
+        self.deposits_unacknowledged.iter().try_for_each(|deposit| writeln!(f, "  {deposit}"))?;
         writeln!(
             f,
             "network: {} messages/s ({} to labs), {:.1} MB/s, {:.0} bytes per query per lab",

@@ -11,10 +11,11 @@ use bytes::Bytes;
 
 use super::bodies::Supply;
 use super::coverage::Covered;
+use super::restarts::AfterKill;
 use super::sample::Sample;
-use super::skim;
 use super::tally::{BatchTally, add_all};
 use super::workload::{Batch, Schedule, Workload};
+use super::{faults, skim};
 use crate::checker::{Freshness, GOOD_WAIT, LabFaults, Members, Promise, Shortfall, Violation};
 use crate::http::{Http, Reply};
 use crate::load::{Clock, Researcher};
@@ -42,6 +43,7 @@ pub struct Researchers {
     prefilled_deposits: Vec<u32>,
     /// In order.
     slow_labs: Vec<usize>,
+    killed_labs: Vec<usize>,
     faults: LabFaults,
     http: Http,
     observations: Mutex<Observations>,
@@ -52,8 +54,6 @@ impl Researchers {
         let researchers = (0..).zip(&mesh.file.researchers).map(|(number, listed)| {
             (Researcher::new(&listed.token, &listed.gateways), mesh.researcher_round_trip(number))
         });
-        let mut faults = LabFaults::default();
-        schedule.stalls.iter().for_each(|stall| faults.insert(stall.lab, stall.during.clone()));
         Researchers {
             researchers: researchers.collect(),
             workload: workload.clone(),
@@ -65,8 +65,9 @@ impl Researchers {
                 .map(|lab| lab.collection.prefilled_deposits())
                 .collect(),
             slow_labs: workload.slowdown.labs(&mesh.plan),
-            faults,
-            http: Http::default(),
+            killed_labs: schedule.killed_labs.clone(),
+            faults: faults::excuses(&mesh.plan, workload, schedule),
+            http: mesh.http.clone(),
             observations: Mutex::new(Observations {
                 batches: BatchTally::default(),
                 greedy: BatchTally::default(),
@@ -95,7 +96,7 @@ impl Researchers {
         });
         sending.await;
         if !is_hopeless.load(Relaxed) {
-            // A machine without a gateway sends nothing, and still takes part to the end.
+            // A machine without researchers sends nothing, and still takes part to the end.
             clock.sleep_until(shared.workload.measured().end).await;
         }
         let researchers = Arc::into_inner(shared).expect("every batch has finished");
@@ -115,7 +116,7 @@ impl Researchers {
         };
 
         let mut seen = self.observations.lock().expect("judging a batch does not panic");
-        let mut missed = Vec::new();
+        let (mut missed, mut killed_and_lacking) = (Vec::new(), Vec::new());
         let shortfall = match (&reply, &listing) {
             (Err(error), _) => Some((Shortfall::NoAnswer, error.to_string())),
             (Ok(Reply { status: 429 | 503, retry_after: true, body }), _) => {
@@ -136,6 +137,7 @@ impl Researchers {
                 let lacks = |lab: usize| listing.counts[lab] < Some(self.prefilled_deposits[lab]);
                 let lacking = (0..listing.counts.len()).filter(|&lab| lacks(lab));
                 missed.extend(lacking.filter(|&lab| !self.faults.excuse(lab, &during)));
+                killed_and_lacking.extend(self.killed_labs.iter().filter(|&&lab| lacks(lab)));
                 if wait > GOOD_WAIT {
                     Some((Shortfall::Late, "answered late".to_owned()))
                 } else {
@@ -160,6 +162,15 @@ impl Researchers {
             let is_in_time = wait <= GOOD_WAIT && matches!(listing, Some(Ok(_)));
             let [others, slow] = self.covered(&during, is_in_time.then_some(&missed));
             tally.coverage.count(since_warm_up.as_secs(), others, slow);
+            if !self.killed_labs.is_empty() && Some(sent) >= self.workload.kill_time() {
+                tally.after_kill.push(AfterKill {
+                    second: since_warm_up.as_secs(),
+                    sent_ms: sent.as_millis() as u64,
+                    spectra: batch.spectra as u64,
+                    is_good: shortfall.is_none(),
+                    lacked: is_in_time.then_some(killed_and_lacking),
+                });
+            }
             tally.count(since_warm_up.as_secs(), batch.spectra as u64, shortfall);
             let machines = BTreeSet::from_iter(missed.iter().map(|&lab| self.machine_of_lab[lab]));
             add_all(&mut tally.missed_by_machine, machines.into_iter().map(|machine| (machine, 1)));

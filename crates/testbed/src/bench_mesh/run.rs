@@ -13,22 +13,24 @@ use tokio::sync::watch;
 
 use super::Workload;
 use super::bodies::{Requests, Supply};
-use super::curators::{LabDeposits, SentFile};
-use super::faults::{kill_at, stall_labs};
+use super::curators::LabDeposits;
+use super::deposits::{Deposits, Planned};
+use super::faults::{self, cut_region, kill_at, stall_labs};
 use super::researchers::Researchers;
+use super::restarts::Restart;
 use super::sample::{self, Sample, Sampled};
 use super::sample_ranges::SampleRanges;
 use super::slow_labs::{SlowUsage, slow_labs};
-use super::tally::{BatchTally, Waits};
+use super::tally::BatchTally;
 use super::usage::{
     CounterReading, Counters, CpuReading, DutyUsage, Gauge, MachineUsage, available_memory,
     read_gauges,
 };
 use super::workload::Batch;
-use crate::checker::{Freshness, Promise, Violation};
+use crate::checker::{Freshness, Violation};
 use crate::http::Http;
 use crate::load::Clock;
-use crate::mesh::{Cores, Duty, LIVE_DEPOSIT_SPECTRA, LocalMesh, MeshOptions, Pinned, Stopper};
+use crate::mesh::{Cores, Duty, LocalMesh, MeshOptions, Pinned, Stopper};
 
 /// Time to read every node's counters just before an agreed start.
 const LEAD_TIME: Duration = Duration::from_secs(1);
@@ -44,8 +46,8 @@ const LITTLE_MEMORY: usize = 200 << 20;
 /// goes on without the labs that are not ready.
 #[derive(Clone, Debug)]
 pub(super) struct AsStep {
-    /// Each step stalls other labs.
-    pub number: u64,
+    /// For its schedule. Each step stalls other labs.
+    pub seed: u64,
     pub ranges: Option<Arc<SampleRanges>>,
 }
 
@@ -81,19 +83,14 @@ pub struct Share {
     pub(super) candidates: u64,
     pub(super) violations: Vec<Violation>,
     pub(super) killed: Vec<String>,
+    #[serde(default)]
+    pub(super) restarts: Vec<Restart>,
     pub(super) usage: BTreeMap<String, DutyUsage>,
     pub(super) slow_usage: SlowUsage,
     pub(super) machine: MachineUsage,
     pub(super) counters: Counters,
     /// As the load ended.
     pub(super) gauges: BTreeMap<String, Gauge>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Deposits {
-    pub spectra_before: u64,
-    pub due: u64,
-    pub acknowledged: Waits,
 }
 
 pub async fn run(
@@ -130,10 +127,10 @@ pub(super) async fn run_unchecked(
         "--hot-bins does not go with --mass-slice"
     );
     workload.slowdown.validate(plan, workload.warm_up)?;
-    let seed = options.seed.wrapping_add(step.as_ref().map_or(0, |step| step.number));
+    let seed = step.as_ref().map_or(options.seed, |step| step.seed);
     let schedule = workload.schedule(seed, plan.labs.len(), options.researchers);
     let is_ours: Vec<bool> =
-        (0..options.researchers).map(|number| plan.is_local(plan.gateways_of(number)[0])).collect();
+        (0..options.researchers).map(|number| plan.machine_of(number) == options.machine).collect();
     let mut batches = schedule.batches.clone();
     batches.retain(|batch| is_ours[batch.researcher as usize]);
     let sample_size = (workload.check * batches.len()).div_ceil(schedule.batches.len().max(1));
@@ -166,7 +163,7 @@ pub(super) async fn run_unchecked(
     let depositing = curators.iter().map(|curator| {
         curator.run(&http, &schedule.deposits[curator.lab], clock, over.clone(), timeout)
     });
-    let (mut slow_usage, mut slowed) = (SlowUsage::default(), Ok(()));
+    let (mut slow_usage, mut slowed, mut cut) = (SlowUsage::default(), Ok(()), Ok(()));
     let searching = async {
         let (stopper, stalls) = (&Stopper::default(), &schedule.stalls[..]);
         let (mut cpu_before, mut killed) = (CpuReading::take(mesh, &cores), Vec::new());
@@ -174,11 +171,11 @@ pub(super) async fn run_unchecked(
             let slowing = async {
                 slowed = slow_labs(mesh, workload, (stopper, stalls), clock, &mut slow_usage).await;
             };
-            tokio::join!(stall_labs(mesh, stopper, stalls, clock), slowing, async {
+            let cutting = async { cut = cut_region(mesh, workload, clock).await };
+            tokio::join!(stall_labs(mesh, stopper, stalls, clock), slowing, cutting, async {
                 clock.sleep_until(workload.measured().start).await;
                 cpu_before = CpuReading::take(mesh, &cores);
-                if let Some(second) = workload.kill_at {
-                    let time = workload.measured().start + Duration::from_secs(second);
+                if let Some(time) = workload.kill_time() {
                     killed = kill_at(mesh, clock, time).await;
                 }
             });
@@ -197,13 +194,23 @@ pub(super) async fn run_unchecked(
     let (files, ((observations, ran_for, (usage, machine), killed), gauges)) =
         tokio::join!(futures::future::join_all(depositing), searching);
     slowed?;
+    cut?;
     let mut observations = observations?;
     let counters = CounterReading::take(mesh, timeout).await.since(&counters_before);
 
-    let due = local_labs(mesh).flat_map(|(lab, _)| &schedule.deposits[lab]);
-    let mut deposits =
-        Deposits { due: due.filter(|&&due| due < ran_for).count() as u64, ..Default::default() };
-    for (curator, files) in curators.iter().zip(files) {
+    let (mut deposits, faults) = (Deposits::default(), faults::of_labs(plan, workload, &schedule));
+    for (lab, listed) in local_labs(mesh) {
+        let faults = faults.iter().filter(|fault| fault.0 == lab);
+        let planned = Planned {
+            name: &listed.name,
+            due: &schedule.deposits[lab],
+            faults: faults.map(|(_, fault, during)| (*fault, during.clone())).collect(),
+            end: ran_for.min(workload.measured().end),
+        };
+        let place = curators.iter().position(|curator| curator.lab == lab);
+        deposits.account_for(&planned, place.map(|place| &files[place][..]));
+    }
+    for (curator, files) in curators.iter().zip(&files) {
         deposits.note(curator, files, &mut observations.freshness, &mut observations.violations);
     }
     let sample = observations.sample.read(plan, &mut observations.violations);
@@ -225,6 +232,7 @@ pub(super) async fn run_unchecked(
         candidates: 0,
         violations: observations.violations,
         killed,
+        restarts: Vec::new(),
         usage,
         slow_usage,
         machine,
@@ -262,29 +270,4 @@ async fn await_start(supply: &Supply, start_at: Option<SystemTime>) -> bool {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     true
-}
-
-impl Deposits {
-    fn note(
-        &mut self,
-        curator: &LabDeposits,
-        files: Vec<SentFile>,
-        freshness: &mut Freshness,
-        violations: &mut Vec<Violation>,
-    ) {
-        for number in 1..=curator.earlier {
-            self.spectra_before += u64::from(curator.collection.deposit(number).spectra());
-            freshness.deposited(curator.lab, number, Duration::ZERO, Some(Duration::ZERO));
-        }
-        for SentFile { number, sent, receipt } in files {
-            freshness.deposited(curator.lab, number, sent, receipt.as_ref().map(|(time, _)| *time));
-            let Some((acknowledged, receipt)) = receipt else { continue };
-            self.acknowledged.record(acknowledged - sent);
-            if (receipt.deposit, receipt.spectra) != (number, LIVE_DEPOSIT_SPECTRA.into()) {
-                let lab = &curator.listed.name;
-                violations
-                    .push(Promise::Saved.broken(format!("file {number} of {lab} got {receipt:?}")));
-            }
-        }
-    }
 }

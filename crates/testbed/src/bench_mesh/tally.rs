@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::coverage::CoverageTally;
+use super::restarts::AfterKill;
 use crate::checker::Shortfall;
 
 /// How many durations fell in each millisecond.
@@ -65,6 +66,9 @@ pub struct BatchTally {
     pub refusals: Waits,
     /// How long after its time a batch was sent: the load's own fault, but part of the wait.
     pub send_delays: Waits,
+    /// To be judged again, once it is known when the killed labs were back.
+    #[serde(default)]
+    pub after_kill: Vec<AfterKill>,
 }
 
 impl BatchTally {
@@ -89,6 +93,14 @@ impl BatchTally {
         }
     }
 
+    /// For a batch that was counted as good, and lacked a lab that turns out to have been healthy.
+    pub fn take_back(&mut self, second: u64, spectra: u64, reason: &str) {
+        self.good_spectra -= spectra;
+        *self.good.get_mut(&second).expect("the batch was counted as good") -= 1;
+        *self.shortfalls.entry(Shortfall::HealthyLabMissing).or_default() += 1;
+        *self.reasons.entry(reason.to_owned()).or_default() += 1;
+    }
+
     pub fn not_good(&self) -> u64 {
         self.shortfalls.values().sum()
     }
@@ -106,5 +118,6 @@ impl BatchTally {
         self.answers.absorb(other.answers);
         self.refusals.absorb(other.refusals);
         self.send_delays.absorb(other.send_delays);
+        self.after_kill.extend(other.after_kill);
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use api::MAX_BATCH_SPECTRA;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,14 @@ pub struct Workload {
     /// At this second, kill the directory's leader, a gateway, and an aggregator of each tier.
     #[arg(long, value_name = "SECOND")]
     pub kill_at: Option<u64>,
+    /// At --kill-at so many labs are killed too, and started again. Only a step does that.
+    #[arg(skip)]
+    #[serde(default)]
+    pub killed_labs: usize,
+    /// This region is cut off during the middle third of the measured time. Only a step has that.
+    #[arg(skip)]
+    #[serde(default)]
+    pub cut_region: Option<u32>,
     /// Make only so many batches, beforehand, and send them again and again. It is for rates at
     /// which the load could not make them fast enough.
     #[arg(long, value_name = "N")]
@@ -88,6 +96,8 @@ pub struct Stall {
 pub struct Schedule {
     pub batches: Vec<Batch>,
     pub stalls: Vec<Stall>,
+    /// In order.
+    pub killed_labs: Vec<usize>,
     /// For each lab, when its deposits are due.
     pub deposits: Vec<Vec<Duration>>,
 }
@@ -97,11 +107,34 @@ impl Workload {
         Duration::from_secs(self.warm_up)..Duration::from_secs(self.warm_up + self.seconds)
     }
 
+    /// When nodes are killed, if any are.
+    pub fn kill_time(&self) -> Option<Duration> {
+        Some(self.measured().start + Duration::from_secs(self.kill_at?))
+    }
+
+    /// The region that is cut off, and when.
+    pub fn cut(&self) -> Option<(u32, Range<Duration>)> {
+        let (Range { start, end }, third) =
+            (self.measured(), Duration::from_secs(self.seconds / 3));
+        Some((self.cut_region?, start + third..end - third))
+    }
+
+    /// The labs to kill, in order. None is stalled in this run, so there may be fewer than asked for.
+    pub fn labs_to_kill(&self, seed: u64, labs: usize) -> Vec<usize> {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let stalls = self.stalls(labs, &mut random);
+        let never_stalled = (0..labs).filter(|&lab| stalls.iter().all(|stall| stall.lab != lab));
+        let mut chosen = never_stalled.choose_multiple(&mut random, self.killed_labs);
+        chosen.sort();
+        chosen
+    }
+
     pub fn schedule(&self, seed: u64, labs: usize, researchers: u32) -> Schedule {
         // Faults come first, so that they do not change with the rate.
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         Schedule {
             stalls: self.stalls(labs, &mut random),
+            killed_labs: self.labs_to_kill(seed, labs),
             deposits: self.deposits(labs, &mut random),
             batches: self.batches(researchers, &mut random),
         }

@@ -131,7 +131,7 @@ impl Mesh {
             let log = folder.log(&node.name);
             super::old_logs::remove_file_names(&log).map_err(LaunchError::at(&log))?;
         }
-        let local = LocalMesh { folder, plan, file, base_port };
+        let local = LocalMesh::new(folder, plan, file, base_port)?;
         Ok(Mesh {
             local,
             running: HashMap::new(),

@@ -20,9 +20,22 @@ pub struct LocalMesh {
     /// Its nodes are the plan's local ones, in order.
     pub file: MeshFile,
     pub base_port: u16,
+    /// It trusts the mesh's authority.
+    pub http: Http,
 }
 
 impl LocalMesh {
+    pub(super) fn new(
+        folder: Folder,
+        plan: Plan,
+        file: MeshFile,
+        base_port: u16,
+    ) -> Result<LocalMesh, LaunchError> {
+        let authority = NetConfig::in_dir(&folder.admin()).authority;
+        let http = Http::trusting(&authority).map_err(LaunchError::at(&authority))?;
+        Ok(LocalMesh { folder, plan, file, base_port, http })
+    }
+
     /// The mesh that `up` keeps running in `dir`.
     pub fn attach(dir: &Path) -> Result<LocalMesh, LaunchError> {
         process::allow_many_files();
@@ -32,7 +45,7 @@ impl LocalMesh {
             LaunchError::Options(format!("`spectramesh up` is not running in {}", dir.display()))
         })?;
         let plan = Plan::new(&launch.options)?;
-        Ok(LocalMesh { folder, plan, file, base_port: launch.base_port })
+        LocalMesh::new(folder, plan, file, launch.base_port)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (&PlannedNode, &MeshNode)> {
@@ -76,7 +89,7 @@ impl LocalMesh {
     /// The samples at a node's `/metrics`, by name without the `spectramesh_` prefix.
     pub async fn metrics(&self, name: &str) -> Option<BTreeMap<String, f64>> {
         let url = format!("{}/metrics", self.node(name)?.status_url.as_ref()?);
-        let page = Http::default().get(&url, "", Duration::from_secs(5)).await.ok()?.body;
+        let page = self.http.get(&url, "", Duration::from_secs(5)).await.ok()?.body;
         let samples = str::from_utf8(&page).ok()?.lines().filter_map(|line| {
             let (series, value) = line.strip_prefix("spectramesh_")?.rsplit_once(' ')?;
             Some((series.to_owned(), value.parse().ok()?))
@@ -84,8 +97,11 @@ impl LocalMesh {
         Some(samples.collect())
     }
 
-    /// From a researcher to their gateway and back, on the simulated network.
+    /// From a researcher to their gateway and back, as far as no real link takes that time.
     pub fn researcher_round_trip(&self, researcher: u32) -> Duration {
+        if self.plan.options.real_network && self.plan.options.apart {
+            return Duration::ZERO;
+        }
         let gateway = self.plan.gateways_of(researcher)[0];
         let home = (gateway.region, &*researcher_name(researcher));
         self.plan.wan.round_trip(home, (gateway.region, &gateway.name))

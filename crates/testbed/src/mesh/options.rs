@@ -100,10 +100,19 @@ pub struct MeshOptions {
     /// Nodes listen on the ports from this one up. [default: any free ones; 7400 with --hosts]
     #[arg(long, help_heading = "Several machines")]
     pub base_port: Option<u16>,
-    /// Put labs wherever that evens out the machines' memory, and not in the regions by turns.
+    /// Put labs wherever that evens out the machines' memory and CPU, and not in the regions by turns.
     #[arg(long, help_heading = "Several machines")]
     #[serde(default)]
     pub pack_labs: bool,
+    /// Put each lab's leaves, and each gateway's researchers, on other machines of their region.
+    /// Gateways then serve HTTPS.
+    #[arg(long, help_heading = "Several machines")]
+    #[serde(default)]
+    pub apart: bool,
+    /// Simulate nothing, because the machines' own network is like --wan. It still gives the regions.
+    #[arg(long, conflicts_with = "network_faults", help_heading = "Several machines")]
+    #[serde(default)]
+    pub real_network: bool,
     /// A folder on another disk. It takes some labs' data, in proportion to its free space.
     #[arg(long, value_name = "DIR", help_heading = "Several machines")]
     pub second_dir: Option<PathBuf>,
@@ -215,6 +224,7 @@ impl MeshOptions {
                 format!("--mass-slice {}", options.mass_slice.unwrap_or(1.0)),
                 format!("--deposit-size {}", options.deposit_size),
                 format!("--pack-labs {}", if options.pack_labs { "on" } else { "off" }),
+                format!("--apart {}", if options.apart { "on" } else { "off" }),
                 format!("--peaks {}", if options.prepared_only() { "prepared" } else { "all" }),
                 format!("--specialists {}", options.specialists),
                 format!("--directory-replicas {}", options.directory_replicas),

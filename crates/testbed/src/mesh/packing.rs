@@ -1,65 +1,144 @@
-//! Deals labs to machines, and to a machine's two disks, so that all fill up evenly.
+//! Deals labs to machines by the memory and the CPU that they take, and to a machine's two disks.
 
 use std::cmp::Reverse;
 use std::fs;
+use std::ops::AddAssign;
 use std::path::Path;
 
 use super::{Duty, Folder, LaunchError, Plan};
 
-/// The share of a machine that a node other than a lab or a leaf is taken to need. A gateway shares
-/// its machine with its stand-in, and with a benchmark's researchers.
-pub(super) fn room_for(duty: &Duty) -> f64 {
-    match duty {
-        Duty::Directory { .. } => 0.05,
-        Duty::Gateway => 0.04,
-        Duty::Regional => 0.02,
-        Duty::Leaf | Duty::Lab { .. } => 0.0,
+/// A lab takes memory as if it had so many more spectra, because fewer replicates share their peaks,
+const MEMORY_OF_AN_EMPTY_LAB: f64 = 2e6;
+/// and CPU as if it had so many more: one of 5 million takes over half as much as one of 20.
+const CPU_OF_AN_EMPTY_LAB: f64 = 12e6;
+/// To even out the CPU, a machine may be given so much of the mean memory. It has little to spare.
+const MOST_MEMORY: f64 = 1.015;
+
+/// In shares of what the labs of an average machine take.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Load {
+    memory: f64,
+    cpu: f64,
+}
+
+impl Load {
+    fn plus(self, times: f64, other: Load) -> Load {
+        Load { memory: self.memory + times * other.memory, cpu: self.cpu + times * other.cpu }
     }
 }
 
-/// The bin for each size. `loads` is what the bins hold already.
-pub(super) fn pack(sizes: &[u64], mut loads: Vec<u64>) -> Vec<usize> {
-    let mut bins = vec![Vec::new(); loads.len()];
-    let mut items: Vec<usize> = (0..sizes.len()).collect();
-    items.sort_by_key(|&item| Reverse(sizes[item]));
-    for item in items {
-        let emptiest = (0..bins.len()).min_by_key(|&bin| (loads[bin], bins[bin].len()));
-        let emptiest = emptiest.expect("there is a bin");
-        loads[emptiest] += sizes[item];
-        bins[emptiest].push(item);
+impl AddAssign for Load {
+    fn add_assign(&mut self, other: Load) {
+        *self = self.plus(1.0, other);
     }
-    // That leaves gaps of the smallest item's size, which exchanges close.
-    for _ in 0..sizes.len() {
-        if !relieve_fullest(sizes, &mut bins, &mut loads) {
-            break;
+}
+
+/// What a node other than a lab or a leaf took at full size. A gateway's includes its researchers.
+pub(super) fn share_of(duty: &Duty) -> Load {
+    let (memory, cpu) = match duty {
+        Duty::Directory { .. } => (0.01, 0.05),
+        Duty::Gateway => (0.01, 0.06),
+        Duty::Regional => (0.003, 0.08),
+        Duty::Leaf | Duty::Lab { .. } => (0.0, 0.0),
+    };
+    Load { memory, cpu }
+}
+
+/// The machine for each lab, given the labs' spectra and what each machine carries already.
+pub(super) fn pack(sizes: &[u64], taken: &[Load]) -> Vec<usize> {
+    let (spectra, count) = (sizes.iter().sum::<u64>() as f64, sizes.len() as f64);
+    let share = |size: u64, empty: f64| {
+        (size as f64 + empty) * taken.len() as f64 / (spectra + count * empty)
+    };
+    let labs = sizes.iter().map(|&size| Load {
+        memory: share(size, MEMORY_OF_AN_EMPTY_LAB),
+        cpu: share(size, CPU_OF_AN_EMPTY_LAB),
+    });
+    let machines = taken.iter().map(|&load| Machine { labs: Vec::new(), load });
+    let mut packing = Packing { labs: labs.collect(), machines: machines.collect() };
+
+    let mut largest_first: Vec<usize> = (0..sizes.len()).collect();
+    largest_first.sort_by_key(|&lab| Reverse(sizes[lab]));
+    for lab in largest_first {
+        let emptiest = packing.highest(|load| -load.memory);
+        packing.machines[emptiest].labs.push(lab);
+        packing.machines[emptiest].load += packing.labs[lab];
+    }
+    // That leaves gaps of the smallest lab's size, which exchanges close.
+    packing.even_out(|load| load.memory);
+    let memory = || packing.machines.iter().map(|machine| machine.load.memory);
+    let most = memory().fold(MOST_MEMORY * memory().sum::<f64>() / taken.len() as f64, f64::max);
+    packing.even_out(|load| if load.memory <= most { load.cpu } else { f64::INFINITY });
+
+    let mut machine_of_lab = vec![0; sizes.len()];
+    for (machine, Machine { labs, .. }) in packing.machines.into_iter().enumerate() {
+        labs.into_iter().for_each(|lab| machine_of_lab[lab] = machine);
+    }
+    machine_of_lab
+}
+
+struct Machine {
+    labs: Vec<usize>,
+    load: Load,
+}
+
+struct Packing {
+    labs: Vec<Load>,
+    machines: Vec<Machine>,
+}
+
+impl Packing {
+    fn highest(&self, cost: impl Fn(Load) -> f64) -> usize {
+        let cost = |&machine: &usize| cost(self.machines[machine].load);
+        let machines = (0..self.machines.len()).rev();
+        machines.max_by(|a, b| cost(a).total_cmp(&cost(b))).expect("there is a machine")
+    }
+
+    /// Relieves the machine with the highest cost, for as long as an exchange can.
+    fn even_out(&mut self, cost: impl Fn(Load) -> f64 + Copy) {
+        for _ in 0..self.labs.len() {
+            let worst = self.highest(cost);
+            let Some((given, other, taken)) = self.best_exchange(worst, cost) else { return };
+            given.into_iter().for_each(|lab| self.shift(lab, worst, other));
+            self.shift(taken, other, worst);
         }
     }
-    let mut bin_of_item = vec![0; sizes.len()];
-    for (bin, items) in bins.into_iter().enumerate() {
-        items.into_iter().for_each(|item| bin_of_item[item] = bin);
-    }
-    bin_of_item
-}
 
-/// Exchanges an item of the fullest bin for a smaller one, if that leaves both bins less full.
-fn relieve_fullest(sizes: &[u64], bins: &mut [Vec<usize>], loads: &mut [u64]) -> bool {
-    let fullest = (0..bins.len()).max_by_key(|&bin| loads[bin]).expect("there is a bin");
-    let (mut least, mut best) = (loads[fullest], None);
-    for (other, items) in bins.iter().enumerate() {
-        for (theirs, &taken) in items.iter().enumerate() {
-            for (ours, &given) in bins[fullest].iter().enumerate() {
-                let moved = sizes[given].saturating_sub(sizes[taken]);
-                let fuller = (loads[fullest] - moved).max(loads[other] + moved);
-                if fuller < least {
-                    (least, best) = (fuller, Some((ours, other, theirs, moved)));
+    /// One or two labs to give, to which machine, and the lab to take for them. Two for one changes
+    /// the CPU and leaves the memory as it was.
+    fn best_exchange(
+        &self,
+        worst: usize,
+        cost: impl Fn(Load) -> f64,
+    ) -> Option<(Vec<usize>, usize, usize)> {
+        /// Less than this may be a rounding error.
+        const LEAST_GAIN: f64 = 1e-6;
+        let Machine { labs: ours, load: our_load } = &self.machines[worst];
+        let pairs = (0..ours.len()).flat_map(|a| (0..a).map(move |b| vec![ours[a], ours[b]]));
+        let (mut least, mut best) = (cost(*our_load) - LEAST_GAIN, None);
+        for given in ours.iter().map(|&lab| vec![lab]).chain(pairs) {
+            let offer =
+                given.iter().fold(Load::default(), |sum, &lab| sum.plus(1.0, self.labs[lab]));
+            for (other, theirs) in self.machines.iter().enumerate().filter(|(m, _)| *m != worst) {
+                for &taken in &theirs.labs {
+                    let moved = offer.plus(-1.0, self.labs[taken]);
+                    let higher =
+                        cost(our_load.plus(-1.0, moved)).max(cost(theirs.load.plus(1.0, moved)));
+                    if higher < least {
+                        (least, best) = (higher, Some((given.clone(), other, taken)));
+                    }
                 }
             }
         }
+        best
     }
-    let Some((ours, other, theirs, moved)) = best else { return false };
-    (bins[fullest][ours], bins[other][theirs]) = (bins[other][theirs], bins[fullest][ours]);
-    (loads[fullest], loads[other]) = (loads[fullest] - moved, loads[other] + moved);
-    true
+
+    fn shift(&mut self, lab: usize, from: usize, to: usize) {
+        self.machines[from].labs.retain(|&other| other != lab);
+        self.machines[from].load = self.machines[from].load.plus(-1.0, self.labs[lab]);
+        self.machines[to].labs.push(lab);
+        self.machines[to].load += self.labs[lab];
+    }
 }
 
 /// Links the data folders of some labs to `--second-dir`, unless the mesh has data already.

@@ -2,6 +2,7 @@
 //! the same plan from the same options.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use api::NodeRole;
@@ -106,7 +107,11 @@ impl Plan {
             ports: vec![0..0; options.hosts.len().max(1)],
         };
         // Gateways and regionals take a region's machines from opposite ends.
-        let last_shelf = (plan.machines() as u32 / regions).max(1) - 1;
+        let last_shelf = plan.shelves() - 1;
+        if options.apart && (last_shelf == 0 || !plan.machines().is_multiple_of(regions as usize)) {
+            let problem = "--apart needs as many machines in each region, and at least two";
+            return Err(LaunchError::Options(problem.to_owned()));
+        }
         let from_the_end = |shelf: u32| last_shelf - shelf % (last_shelf + 1);
         for slot in 0..options.directory_replicas {
             let region = slot * regions / options.directory_replicas;
@@ -116,7 +121,8 @@ impl Plan {
         for region in 0..regions {
             for n in 0..options.gateways_per_region.max(2u32.div_ceil(regions)) {
                 // Plain HTTP stays on its machine, so a gateway's stand-in shares that machine.
-                plan.add(format!("gateway-{region}-{n}"), Duty::Gateway, region, n / 2);
+                let shelf = if options.apart { n } else { n / 2 };
+                plan.add(format!("gateway-{region}-{n}"), Duty::Gateway, region, shelf);
             }
         }
         let collections = Collection::all(options, plan.slice.as_ref());
@@ -173,13 +179,12 @@ impl Plan {
         let of_region =
             |(region, seats): (usize, &Vec<_>)| (0..seats.len()).map(move |n| (region, n));
         let seats: Vec<_> = seats_of_region.iter().enumerate().flat_map(of_region).collect();
-        let mut room = vec![0.0; self.machines()];
-        self.nodes.iter().for_each(|node| room[node.machine] += packing::room_for(&node.duty));
-        let per_seat = sizes.iter().sum::<u64>() as f64 / seats.len() as f64;
-        let loads = seats.iter().map(|&(region, seat)| {
-            (per_seat * room[self.nodes[seats_of_region[region][seat].leaves[0]].machine]) as u64
+        let mut taken = vec![packing::Load::default(); self.machines()];
+        self.nodes.iter().for_each(|node| taken[node.machine] += packing::share_of(&node.duty));
+        let taken = seats.iter().map(|&(region, seat)| {
+            taken[self.machine_at(region as u32, seats_of_region[region][seat].shelf)]
         });
-        packing::pack(&sizes, loads.collect()).into_iter().map(|seat| seats[seat]).collect()
+        packing::pack(&sizes, &Vec::from_iter(taken)).into_iter().map(|seat| seats[seat]).collect()
     }
 
     /// Returns a seat at each leaf that is a first choice. Every machine has as many.
@@ -190,7 +195,9 @@ impl Plan {
     fn add_leaves(&mut self, region: u32, labs: u32, shelves: u32) -> Vec<Seat> {
         let in_use = labs.div_ceil(self.options.fan_out()).next_multiple_of(shelves);
         let standing_by = if shelves > 1 || in_use == 1 { shelves } else { 0 };
-        let leaves: Vec<NodeId> = ((0..in_use).chain(0..standing_by).enumerate())
+        let [first, second] = if self.options.apart { [1, 2.min(shelves - 1)] } else { [0, 0] };
+        let homes = (first..first + in_use).chain(second..second + standing_by);
+        let leaves: Vec<NodeId> = (homes.enumerate())
             .map(|(n, shelf)| self.add(format!("leaf-{region}-{n}"), Duty::Leaf, region, shelf))
             .collect();
         let seats = (0..in_use).map(|shelf| {
@@ -213,9 +220,18 @@ impl Plan {
         }
     }
 
+    /// How many machines each region has.
+    fn shelves(&self) -> u32 {
+        (self.machines() as u32 / self.regions).max(1)
+    }
+
     /// `shelf` counts through the machines of the region, and wraps around.
+    fn machine_at(&self, region: u32, shelf: u32) -> usize {
+        (shelf * self.regions + region) as usize % self.machines()
+    }
+
     fn add(&mut self, name: String, duty: Duty, region: u32, shelf: u32) -> NodeId {
-        let machine = (shelf * self.regions + region) as usize % self.machines();
+        let machine = self.machine_at(region, shelf);
         let http_port = self.take_port(machine);
         let listens = !matches!(duty, Duty::Gateway | Duty::Lab { .. });
         let mesh_port = listens.then(|| self.take_port(machine));
@@ -297,6 +313,20 @@ impl Plan {
         let own = (researcher / self.regions) as usize % gateways.len();
         gateways.rotate_left(own);
         gateways
+    }
+
+    /// The machine from which a benchmark sends this researcher's batches.
+    pub fn machine_of(&self, researcher: u32) -> usize {
+        let gateways = self.gateways_of(researcher);
+        // Past all the region's gateways, if it has machines enough.
+        let away = if self.options.apart { gateways.len() as u32 } else { 0 };
+        let away = self.regions * away.min(self.shelves() - 1);
+        (gateways[0].machine + away as usize) % self.machines()
+    }
+
+    /// The machines that send batches.
+    pub fn machines_with_researchers(&self) -> BTreeSet<usize> {
+        (0..self.options.researchers).map(|researcher| self.machine_of(researcher)).collect()
     }
 }
 

@@ -8,13 +8,11 @@ use futures::StreamExt;
 use generator::QueryMix;
 
 use super::LocalMesh;
-use crate::http::Http;
 
 const TIME_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct Readiness<'a> {
     mesh: &'a LocalMesh,
-    http: Http,
     /// The nodes that have not said yet that they are healthy.
     unheard: Vec<&'a api::MeshNode>,
     /// Labs that have left the mesh, or were revoked.
@@ -45,7 +43,7 @@ impl<'a> Readiness<'a> {
         };
         let probe = serde_json::to_vec(&probe).expect("a request is valid JSON").into();
         let unheard = mesh.file.nodes.iter().collect();
-        Readiness { mesh, http: Http::default(), unheard, former_labs: Vec::new(), probe }
+        Readiness { mesh, unheard, former_labs: Vec::new(), probe }
     }
 
     pub fn leave_out(&mut self, former_labs: Vec<String>) {
@@ -59,7 +57,7 @@ impl<'a> Readiness<'a> {
         let mut health_checks = Vec::new();
         for node in std::mem::take(&mut self.unheard) {
             let (http, url) =
-                (&self.http, node.status_url.clone().unwrap_or_default() + "/healthz");
+                (&self.mesh.http, node.status_url.clone().unwrap_or_default() + "/healthz");
             health_checks.push(async move { (node, http.get(&url, "", TIME_LIMIT).await) });
         }
         let mut replies = futures::stream::iter(health_checks).buffer_unordered(64);
@@ -83,7 +81,7 @@ impl<'a> Readiness<'a> {
 
     async fn ask(&self, gateway: &str, body: Bytes) -> Result<SearchAnswer, String> {
         let (url, token) = (format!("{gateway}/v1/search"), &self.mesh.file.researchers[0].token);
-        let reply = self.http.post(&url, token, body, TIME_LIMIT).await;
+        let reply = self.mesh.http.post(&url, token, body, TIME_LIMIT).await;
         let reply = reply.map_err(|error| error.to_string())?;
         serde_json::from_slice(&reply.body)
             .map_err(|_| String::from_utf8_lossy(&reply.body).into_owned())

@@ -41,7 +41,7 @@ impl<'a> Setup<'a> {
 
     pub fn write_files(&self) -> Result<(), LaunchError> {
         overrides::check_targets(self.plan)?;
-        self.certify(&self.folder.admin(), Identity::node(Role::Admin, "admin"))?;
+        self.certify(&self.folder.admin(), Identity::node(Role::Admin, "admin"), None)?;
         self.write_admin_settings()?;
         let example = self.folder.example();
         self.write_example(&example).map_err(LaunchError::at(&example))?;
@@ -77,24 +77,39 @@ impl<'a> Setup<'a> {
     }
 
     /// A certificate that is there stays, since it may have been revoked or renewed.
-    fn certify(&self, home: &Path, identity: Identity) -> Result<NetConfig, LaunchError> {
+    fn certify(
+        &self,
+        home: &Path,
+        identity: Identity,
+        https_host: Option<&String>,
+    ) -> Result<NetConfig, LaunchError> {
         let config = NetConfig::in_dir(home);
         if config.certificate.exists() {
             return Ok(config);
         }
-        Ok(self.authority.issue(&identity, &[])?.save(home)?)
+        Ok(self.authority.issue(&identity, https_host.cloned().as_slice())?.save(home)?)
     }
 
     fn token(&self, name: &str) -> String {
         blake3::keyed_hash(&self.token_key, name.as_bytes()).to_hex()[..40].to_owned()
     }
 
+    /// The name under which other machines reach a node's HTTP, if they do.
+    fn https_host(&self, node: &PlannedNode) -> Option<&'a String> {
+        let options = &self.plan.options;
+        options.hosts.get(node.machine).filter(|_| options.apart && node.duty == Duty::Gateway)
+    }
+
     fn http_address(&self, node: &PlannedNode) -> String {
-        format!("127.0.0.1:{}", self.base_port + node.http_port)
+        let host = if self.https_host(node).is_some() { "0.0.0.0" } else { "127.0.0.1" };
+        format!("{host}:{}", self.base_port + node.http_port)
     }
 
     fn url(&self, node: &PlannedNode) -> String {
-        format!("http://{}", self.http_address(node))
+        match self.https_host(node) {
+            Some(host) => format!("https://{host}:{}", self.base_port + node.http_port),
+            None => format!("http://{}", self.http_address(node)),
+        }
     }
 
     fn listen_address(&self, node: &PlannedNode) -> Option<String> {
@@ -169,7 +184,7 @@ impl<'a> Setup<'a> {
             registrar: None,
             net: NetConfig {
                 wan: self.wan(node)?,
-                ..self.certify(&self.folder.node(&node.name), identity)?
+                ..self.certify(&self.folder.node(&node.name), identity, self.https_host(node))?
             },
             role,
             tuning: self.tuning(),
@@ -193,6 +208,7 @@ impl<'a> Setup<'a> {
     fn wan(&self, node: &PlannedNode) -> Result<Option<WanConfig>, LaunchError> {
         let (options, wan) = (&self.plan.options, &self.plan.wan);
         let profile = match options.wan.as_str() {
+            _ if options.real_network => return Ok(None),
             "lan" if !options.network_faults => return Ok(None),
             "lan" | "global" => options.wan.clone(),
             file => {
@@ -214,9 +230,12 @@ impl<'a> Setup<'a> {
         let local_urls = |nodes: &mut dyn Iterator<Item = &PlannedNode>| -> Vec<String> {
             nodes.filter(|node| plan.is_local(node)).map(|node| self.url(node)).collect()
         };
+        let is_in_reach =
+            |node: &&PlannedNode| plan.is_local(node) || self.https_host(node).is_some();
         let researchers = (0..plan.options.researchers).map(|number| {
             let name = researcher_name(number);
-            let gateways = local_urls(&mut plan.gateways_of(number).into_iter());
+            let gateways = plan.gateways_of(number).into_iter().filter(is_in_reach);
+            let gateways = gateways.map(|gateway| self.url(gateway)).collect();
             MeshResearcher { token: self.token(&name), name, gateways }
         });
         let labs = plan.labs.iter().enumerate().filter_map(|(number, lab)| {

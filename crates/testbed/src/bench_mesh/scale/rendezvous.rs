@@ -1,10 +1,10 @@
 //! The figures that machines cannot know beforehand: when the labs were ready, and how each step went.
 //!
-//! Only machines with a gateway see either. Each of those writes what it knows to whoever connects,
+//! Only machines with researchers see either. Each of those writes what it knows to whoever connects,
 //! and reads nothing from them. Readers keep the earliest time and every count, so they come to the
 //! same view in any order, and no one machine is needed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
@@ -19,11 +19,11 @@ use tokio::time::timeout;
 
 use super::super::Share;
 use super::super::report::ratio;
-use crate::mesh::{Duty, LocalMesh};
+use crate::mesh::LocalMesh;
 
 const READ_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_BYTES: u64 = 1 << 20;
-/// From how many others a machine without a gateway reads at a time.
+/// From how many others a machine without researchers reads at a time.
 const FEW: usize = 3;
 
 /// Of the batches of one step.
@@ -49,30 +49,29 @@ struct Known {
 pub struct Rendezvous {
     known: Arc<Mutex<Known>>,
     machine: usize,
-    /// Those of the machines with a gateway.
+    /// Those of the machines with researchers.
     addresses: Vec<String>,
-    has_gateway: bool,
+    has_researchers: bool,
     _server: JoinSet<()>,
 }
 
 impl Rendezvous {
     pub async fn open(mesh: &LocalMesh) -> anyhow::Result<Rendezvous> {
         let (plan, machine) = (&mesh.plan, mesh.plan.options.machine);
-        let gateways = plan.nodes.iter().filter(|node| node.duty == Duty::Gateway);
-        let machines: BTreeSet<usize> = gateways.map(|node| node.machine).collect();
+        let machines = plan.machines_with_researchers();
         let port = |machine| mesh.base_port + plan.spare_port(machine);
         let address =
             |&machine: &usize| format!("{}:{}", plan.options.hosts[machine], port(machine));
         let (known, mut server) = (Arc::<Mutex<Known>>::default(), JoinSet::new());
-        let has_gateway = machines.contains(&machine);
-        if has_gateway {
+        let has_researchers = machines.contains(&machine);
+        if has_researchers {
             let listener = TcpListener::bind(("0.0.0.0", port(machine))).await;
             let listener =
                 listener.with_context(|| format!("cannot listen on port {}", port(machine)))?;
             server.spawn(serve(listener, known.clone()));
         }
         let addresses = machines.iter().map(address).collect();
-        Ok(Rendezvous { known, machine, addresses, has_gateway, _server: server })
+        Ok(Rendezvous { known, machine, addresses, has_researchers, _server: server })
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -88,14 +87,14 @@ impl Rendezvous {
     }
 
     pub fn post_counts(&self, step: usize, counts: Counts) {
-        if self.has_gateway {
+        if self.has_researchers {
             self.known().counts.entry(step).or_default().insert(self.machine, counts);
         }
     }
 
     /// Learns what other machines know.
     pub async fn refresh(&self) {
-        let count = if self.has_gateway { self.addresses.len() } else { FEW };
+        let count = if self.has_researchers { self.addresses.len() } else { FEW };
         let chosen: Vec<_> = self.addresses.choose_multiple(&mut rand::rng(), count).collect();
         let reads = chosen.into_iter().map(|address| timeout(READ_TIMEOUT, read(address)));
         for theirs in futures::future::join_all(reads).await.into_iter().flatten().flatten() {

@@ -9,18 +9,21 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 
 use super::super::bodies::Requests;
+use super::super::report::{ratio, rounded};
 use super::super::sample::{self, Sampled};
 use super::super::tally::add_all;
 use super::super::{Report, Share};
 use super::files::Gathered;
 use super::vitals::{Vitals, commonest};
 use crate::checker::Freshness;
-use crate::mesh::Plan;
+use crate::mesh::{Duty, Plan};
 
 #[derive(Serialize)]
 pub struct ScaleReport {
     pub machines: Vec<Vitals>,
     pub steps: Vec<Report>,
+    /// Each step's good spectra a second, as a share of the best step's.
+    pub shares_of_best_step: Vec<f64>,
     /// Over all steps.
     pub checked: u64,
     pub wrong: u64,
@@ -56,7 +59,10 @@ impl ScaleReport {
             steps.push(join(&plan, shares, &mut earlier)?);
         }
         let wrong = steps.iter().map(|step| step.wrong).sum();
-        Ok(ScaleReport { machines, steps, checked: 0, wrong, plan, samples })
+        let good_spectra = || steps.iter().map(|step| step.batches.spectra_per_s);
+        let best = good_spectra().fold(0.0, f64::max);
+        let shares_of_best_step = good_spectra().map(|rate| rounded(ratio(rate, best))).collect();
+        Ok(ScaleReport { machines, steps, shares_of_best_step, checked: 0, wrong, plan, samples })
     }
 
     /// How many query spectra await the check.
@@ -108,6 +114,47 @@ fn spread(figures: impl IntoIterator<Item = f64>) -> String {
 }
 
 impl ScaleReport {
+    /// A line for each machine, with its busy share and the Mbit/s that it sent in each step.
+    pub fn by_machine(&self) -> String {
+        let senders = self.plan.machines_with_researchers();
+        let line = |machine: usize| {
+            let figures = self.steps.iter().map(|step| {
+                let busy = 100.0 * step.machine_busy[machine];
+                format!("{busy:>5.0}% {:>4.0}", step.machine_sent_mbit_per_s[machine])
+            });
+            let nodes = || self.plan.nodes.iter().filter(|node| node.machine == machine);
+            let labs = nodes().filter(|node| matches!(node.duty, Duty::Lab { .. })).count();
+            let others = nodes().filter(|node| !matches!(node.duty, Duty::Lab { .. } | Duty::Leaf));
+            let others = others.map(|node| node.duty.name());
+            let others = others.chain(senders.contains(&machine).then_some("researchers"));
+            let others = String::from_iter(others.map(|duty| format!(", {duty}")));
+            format!("{machine:>7} {}   {labs} labs{others}\n", String::from_iter(figures))
+        };
+        let lines = String::from_iter((0..self.plan.machines()).map(line));
+        format!("machine   busy, and Mbit/s sent, in each step\n{lines}")
+    }
+
+    fn write_summary(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "\nbatches/s   mean     good   good spectra/s   of the best   busiest   most Mbit/s"
+        )?;
+        let most = |figures: &[f64]| figures.iter().copied().fold(0.0, f64::max);
+        self.steps.iter().zip(&self.shares_of_best_step).try_for_each(|(step, of_the_best)| {
+            writeln!(
+                f,
+                "{:>9} {:>6} {:>7.2}% {:>16} {:>12.0}% {:>8.0}% {:>13.0}",
+                step.workload.batches_per_s,
+                step.workload.mean_batch,
+                100.0 * step.batches.good_share,
+                step.batches.spectra_per_s,
+                100.0 * of_the_best,
+                100.0 * most(&step.machine_busy),
+                most(&step.machine_sent_mbit_per_s)
+            )
+        })
+    }
+
     fn write_machines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (heard, all) = (self.machines.len(), self.plan.machines());
         writeln!(f, "{heard} of {all} machines left results. The least, the median and the most:")?;
@@ -154,6 +201,7 @@ impl fmt::Display for ScaleReport {
             missed.truncate(8);
             writeln!(f, "machines most often missed, and in how many batches: {missed:?}")?;
         }
+        self.write_summary(f)?;
         write!(f, "\nIn all: {} spectra checked, {} wrong", self.checked, self.wrong)
     }
 }

@@ -12,7 +12,6 @@ use super::rendezvous::Rendezvous;
 use super::vitals::VitalsRecorder;
 use super::{ScaleOptions, unix_seconds};
 use crate::checker::Members;
-use crate::http::Http;
 use crate::mesh::LocalMesh;
 
 /// Seconds for the news to reach every machine.
@@ -52,14 +51,18 @@ async fn watch_labs(
     rendezvous: &Rendezvous,
     vitals: &VitalsRecorder,
 ) {
-    let Some(gateway) = mesh.file.gateways.first() else { return std::future::pending().await };
+    let is_here = |&number: &u32| mesh.plan.machine_of(number) == mesh.plan.options.machine;
+    let Some(researcher) = (0..mesh.plan.options.researchers).find(is_here) else {
+        return std::future::pending().await;
+    };
+    let gateway = &mesh.file.researchers[researcher as usize].gateways[0];
     let queries = mesh.plan.queries(QueryMix::default());
     let requests = Requests { queries, min_score: None };
-    let (http, labs) = (Http::default(), mesh.plan.labs.len());
+    let labs = mesh.plan.labs.len();
     let (mut last_told, mut post_at) = (None, f64::INFINITY);
     for number in 0.. {
         let batch = Batch { number, scheduled: PERIOD, researcher: 0, spectra: 8, greedy: false };
-        let search = ready_labs(mesh, &http, gateway, requests.body(&batch));
+        let search = ready_labs(mesh, gateway, requests.body(&batch));
         let (ready, ()) = tokio::join!(search, tokio::time::sleep(PERIOD));
         let Some(ready) = ready else { continue };
         if last_told.replace(ready) != Some(ready) {
@@ -76,9 +79,9 @@ async fn watch_labs(
 }
 
 /// The labs that a search covers with all the deposits that they start with.
-async fn ready_labs(mesh: &LocalMesh, http: &Http, gateway: &str, body: Bytes) -> Option<usize> {
+async fn ready_labs(mesh: &LocalMesh, gateway: &str, body: Bytes) -> Option<usize> {
     let (url, token) = (format!("{gateway}/v1/search"), &mesh.file.researchers[0].token);
-    let reply = http.post(&url, token, body, 2 * PERIOD).await.ok()?;
+    let reply = mesh.http.post(&url, token, body, 2 * PERIOD).await.ok()?;
     let listing = skim::listing(&reply.body, &Members::new(mesh.plan.lab_names())).ok()?;
     let labs = listing.counts.iter().zip(&mesh.plan.labs);
     Some(labs.filter(|(count, lab)| **count >= Some(lab.collection.prefilled_deposits())).count())

@@ -2,7 +2,6 @@
 
 use std::str::FromStr;
 
-use super::Workload;
 use super::rendezvous::Counts;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -11,7 +10,15 @@ pub struct Step {
     /// `None` stands for the largest that has passed so far.
     pub mean_batch: Option<f64>,
     pub seconds: u64,
-    pub kills: bool,
+    pub fault: Option<Fault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Nodes and labs are killed halfway.
+    Kill,
+    /// A region is cut off for the middle third.
+    Cut,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -26,7 +33,11 @@ impl FromStr for Step {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Step, Self::Err> {
-        let figures = text.strip_suffix(":kill").unwrap_or(text);
+        let (figures, fault) = match text.rsplit_once(':') {
+            Some((figures, "kill")) => (figures, Some(Fault::Kill)),
+            Some((figures, "cut")) => (figures, Some(Fault::Cut)),
+            _ => (text, None),
+        };
         let parse = || {
             let [rate, mean, seconds] = *figures.split(':').collect::<Vec<_>>() else {
                 return None;
@@ -40,24 +51,10 @@ impl FromStr for Step {
                     Some(mean.parse().ok().filter(in_range)?)
                 },
                 seconds: seconds.parse().ok().filter(|seconds| (1..=86_400).contains(seconds))?,
-                kills: figures != text,
+                fault,
             })
         };
-        parse().ok_or("a step is like 400:100:30 or 400:best:180:kill, with a mean from 1 to 200")
-    }
-}
-
-impl Step {
-    pub(super) fn workload(&self, common: &Workload, mean_batch: f64, all: &[Step]) -> Workload {
-        let longest = all.iter().map(|step| step.seconds).max().unwrap_or(self.seconds);
-        Workload {
-            batches_per_s: self.batches_per_s,
-            mean_batch,
-            seconds: self.seconds,
-            check: (common.check as u64 * self.seconds).div_ceil(longest) as usize,
-            kill_at: self.kills.then_some(self.seconds / 2),
-            ..common.clone()
-        }
+        parse().ok_or("a step is like 400:100:30, 400:best:180:kill or 400:10:90:cut, with a mean from 1 to 200")
     }
 }
 
@@ -82,7 +79,8 @@ mod tests {
     fn the_largest_size_that_passed_is_held() {
         let steps =
             ["4:25:30", "4:50:30", "4:100:30", "4:best:180:kill"].map(|s| s.parse().unwrap());
-        let hold = Step { batches_per_s: 4.0, mean_batch: None, seconds: 180, kills: true };
+        let hold =
+            Step { batches_per_s: 4.0, mean_batch: None, seconds: 180, fault: Some(Fault::Kill) };
         assert_eq!(steps[3], hold);
         assert!(["4:25", "4:300:30", "4:25:30:kil"].iter().all(|s| s.parse::<Step>().is_err()));
 

@@ -29,7 +29,7 @@ pub struct Vitals {
     /// When all its labs listed all the deposits that they start with.
     pub filled_at: Option<u64>,
     pub first_step_at: Option<u64>,
-    /// Each change in the number of labs that its gateway found ready, if it has one.
+    /// Each change in the number of labs that its researchers found ready, if it has any.
     pub ready_labs: Vec<(u64, usize)>,
     /// What was available at first, the least ever, and the least during the steps.
     pub first_free_memory_mib: u64,

@@ -33,7 +33,7 @@ fn a_large_mesh_spreads_evenly_and_keeps_labs_beside_their_leaves() {
 }
 
 #[test]
-fn packed_labs_fill_the_machines_evenly_and_leave_room_for_gateways() {
+fn packed_labs_even_out_memory_and_cpu_together() {
     let options = MeshOptions {
         labs: 2000,
         spectra_per_lab: 20_000_000,
@@ -46,20 +46,58 @@ fn packed_labs_fill_the_machines_evenly_and_leave_room_for_gateways() {
         ..Default::default()
     };
     let plan = Plan::new(&options).unwrap();
-    let (mut spectra, mut dialled) = ([0; 256], [0; 256]);
+    // In millions of spectra, with what an empty lab and the other nodes take.
+    let (mut memory, mut cpu, mut dialled) = ([0.0; 256], [0.0; 256], [0; 256]);
+    for node in &plan.nodes {
+        cpu[node.machine] += match node.duty {
+            Duty::Gateway => 15.0,
+            Duty::Regional => 20.0,
+            _ => 0.0,
+        };
+    }
     for lab in &plan.labs {
         let node = &plan.nodes[lab.nodes.start];
         assert_eq!(plan.nodes[node.leaves[0]].machine, node.machine);
         assert_eq!(node.machine % 8, node.region as usize);
-        spectra[node.machine] += lab.collection.prefilled_spectra / 1000;
+        memory[node.machine] += lab.collection.prefilled_spectra as f64 / 1e6 + 2.0;
+        cpu[node.machine] += lab.collection.prefilled_spectra as f64 / 1e6 + 12.0;
     }
-    assert!(spectra.iter().all(|&thousands| thousands < 159_500), "{spectra:?}");
+    let [memory, cpu] = [memory, cpu]
+        .map(|loads| loads.into_iter().fold(0.0, f64::max) * 256.0 / loads.iter().sum::<f64>());
+    assert!(memory < 1.02 && cpu < 1.01, "the fullest has {memory} of the mean, the busiest {cpu}");
     for gateway in plan.nodes.iter().filter(|node| node.duty == Duty::Gateway) {
-        assert!(spectra[gateway.machine] < 148_000);
         plan.regionals_of(gateway).iter().for_each(|regional| dialled[regional.machine] += 1);
     }
     assert_eq!(dialled, *[[0; 128], [6; 128]].as_flattened());
     assert!(plan.spare_port(255) < 256 * 32);
+}
+
+#[test]
+fn apart_no_lab_shares_a_machine_with_its_leaves_nor_a_researcher_with_their_gateway() {
+    for machines in [16, 24, 64, 96] {
+        let options = MeshOptions {
+            labs: 512,
+            spectra_per_lab: 100_000,
+            researchers: 100,
+            hosts: (0..machines).map(|machine| format!("host{machine}")).collect(),
+            wan: "global".into(),
+            pack_labs: true,
+            apart: true,
+            gateways_per_region: 2,
+            ..Default::default()
+        };
+        let plan = Plan::new(&options).unwrap();
+        for node in &plan.nodes {
+            assert_eq!(node.machine % 8, node.region as usize);
+            assert!(node.leaves.iter().all(|&leaf| plan.nodes[leaf].machine != node.machine));
+        }
+        for researcher in 0..100 {
+            let (home, gateway) = (plan.machine_of(researcher), plan.gateways_of(researcher)[0]);
+            assert!(home != gateway.machine && home % 8 == gateway.machine % 8);
+        }
+        let one_for_each_region = MeshOptions { hosts: options.hosts[..8].to_vec(), ..options };
+        assert!(Plan::new(&one_for_each_region).is_err());
+    }
 }
 
 #[test]
