@@ -40,11 +40,12 @@ pub use overload::cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
 pub use overload::priority::Priority;
 pub use parent_node::{ChildId, ChildKind, Command, ParentId, ParentNode};
 pub use protocol::catch_up_hint::CatchUpHint;
+pub use protocol::era::EraId;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
 pub use protocol::hits::Hits;
 pub use protocol::message::{
-    BatchParams, Decline, Down, EraId, Guard, MAX_LABS, Outcome, Pin, Reason, Reply, Request,
-    Route, ShedCounts, Target, Up, Work,
+    BatchParams, Decline, Down, Guard, MAX_LABS, Outcome, Pin, Reason, Reply, Request, Route,
+    ShedCounts, Target, Up, Work,
 };
 pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
 pub use protocol::queue_delay::QueueDelay;

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{LabId, Outline, SearchOptions};
 
-use crate::{Backlog, CatchUpHint, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset, is_costly};
+use crate::{
+    Backlog, CatchUpHint, EraId, Hits, PeaksFetch, PeaksReply, Priority, QuerySubset, is_costly,
+};
 
 /// Ordinals are 16 bits wide.
 pub const MAX_LABS: usize = 1 << 16;
@@ -106,11 +108,6 @@ pub enum Guard {
     /// Some researchers may not search the lab at all.
     Any,
 }
-
-/// Names the time between two restarts of the directory. After a restore, a count of deposits may
-/// stand for other files, so two nodes are sure to mean the same by it only within one era.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EraId(pub u64);
 
 /// The state of a lab that an answer must be exact over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
