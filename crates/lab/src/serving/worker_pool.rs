@@ -11,8 +11,9 @@ use search::Reason;
 
 use super::search_job::SearchJob;
 
-/// An ordinary job gets one more thread each time that it has waited this long.
-const ONE_MORE_THREAD_AFTER: Duration = Duration::from_millis(15);
+/// An ordinary job has one thread, which is cheapest, and twice as many each time that it has
+/// waited this long.
+const DOUBLE_THREADS_AFTER: Duration = Duration::from_millis(30);
 /// A job that would wait longer could not be answered in time.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const MAX_QUEUED_JOBS: usize = 1024;
@@ -87,23 +88,15 @@ impl WorkerPool {
         if is_behind || queue.jobs.len() >= MAX_QUEUED_JOBS {
             return search_job.refuse(Reason::Overloaded);
         }
-        // No thread has a job that is not shared, so it may still grow.
-        let mut unshared =
-            queue.jobs.iter_mut().filter_map(|job| Arc::get_mut(&mut job.search_job));
-        match unshared.rfind(|waiting| waiting.can_merge(&search_job)) {
-            Some(waiting) => waiting.merge(search_job),
-            None => {
-                queue.jobs.push_back(QueuedJob { search_job: Arc::new(search_job), next: first })
-            }
-        }
+        queue.jobs.push_back(QueuedJob { search_job: Arc::new(search_job), next: first });
         self.call_one_more(&mut queue);
     }
 
     /// Wakes or starts a thread, if the queue needs one more.
     fn call_one_more(self: &Arc<Self>, queue: &mut Queue) {
         let Some(oldest) = queue.jobs.front() else { return };
-        let is_needed = self.kind == Kind::Costly
-            || oldest.search_job.age() >= ONE_MORE_THREAD_AFTER * queue.awake as u32;
+        let doublings = oldest.search_job.age().div_duration_f64(DOUBLE_THREADS_AFTER).floor();
+        let is_needed = self.kind == Kind::Costly || (queue.awake as f64) < doublings.exp2();
         if !is_needed || queue.awake >= queue.cores() {
             return;
         }

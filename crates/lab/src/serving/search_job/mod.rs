@@ -1,4 +1,4 @@
-//! Requests that are alike, from one frame or a few, searched together and answered together.
+//! The requests of one frame that are alike, searched together and answered together.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,8 +29,6 @@ pub struct JobContext {
 /// The query entries of a part, with the default options. Fewer would starve the index's kernel,
 /// which keeps many in flight.
 const PART_ENTRIES: f64 = 512.0;
-/// Jobs are merged only if they were sent this close together, since the older waits for the newer.
-const MERGE_WITHIN: Duration = Duration::from_millis(100);
 
 /// Invariant: all requests have one target, the same pin and the same options.
 pub struct SearchJob {
@@ -77,9 +75,7 @@ impl SearchJob {
                 Entry { charge: query.charge(), key: query.key(), owner, place: place as u8 }
             }));
         }
-
         entries.sort_unstable_by_key(Entry::precursor);
-
         let expiry = |request: &Request| arrival + Duration::from_millis(request.budget_ms.into());
         let results = vec![Ok(Hits::default()); requests.len()];
         SearchJob {
@@ -93,32 +89,6 @@ impl SearchJob {
         }
     }
 
-    /// Whether a later job could be searched as one with this. That costs less for each entry.
-    pub fn can_merge(&self, later: &SearchJob) -> bool {
-        let can_grow = |job: &SearchJob| !job.is_costly() && job.progress.lock().entries_done == 0;
-        can_grow(self)
-            && can_grow(later)
-            && self.age().abs_diff(later.age()) <= MERGE_WITHIN
-            && Arc::ptr_eq(&self.context.replies, &later.context.replies)
-            && Arc::ptr_eq(&self.context.snapshot, &later.context.snapshot)
-            && self.requests[0].targets[0].pin == later.requests[0].targets[0].pin
-            && self.scope().without == later.scope().without
-            && self.options() == later.options()
-    }
-
-    /// Takes over the requests of a job that [can be merged](Self::can_merge).
-    pub fn merge(&mut self, later: SearchJob) {
-        let first = self.requests.len() as u32;
-        let moved =
-            later.entries.iter().map(|&entry| Entry { owner: first + entry.owner, ..entry });
-        self.entries.extend(moved);
-        // The stable sort finds the two sorted runs, and only merges them.
-        self.entries.sort_by_key(Entry::precursor);
-        self.requests.extend(later.requests);
-        self.expiries.extend(later.expiries);
-        self.progress.get_mut().results.resize(self.requests.len(), Ok(Hits::default()));
-    }
-
     pub fn is_costly(&self) -> bool {
         self.cancelled.is_some()
     }
@@ -127,7 +97,7 @@ impl SearchJob {
         self.cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed))
     }
 
-    /// How long the oldest request has waited, on its way and here.
+    /// How long the job has waited, on its way and here.
     pub fn age(&self) -> Duration {
         self.context.queue_delay + self.arrival.elapsed()
     }

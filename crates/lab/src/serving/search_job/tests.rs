@@ -22,7 +22,7 @@ fn lab() -> (JobContext, Receiver<Vec<Reply>>) {
     let (sender, receiver) = channel();
     let context = JobContext {
         snapshot: index.snapshot(),
-        retired: [1].into(),
+        retired: [].into(),
         replies: Arc::new(move |replies| sender.send(replies).unwrap()),
         queue_delay: Duration::ZERO,
     };
@@ -75,41 +75,18 @@ fn assert_exact(context: &JobContext, reply: &Reply) {
 }
 
 #[test]
-fn each_request_of_a_merged_job_gets_its_own_hits_and_its_own_deadline() {
+fn each_request_of_a_sorted_job_gets_its_own_hits_and_its_own_deadline() {
     let (context, replies) = lab();
-    let mut merged = job(&context, [request(1), request(2)]);
-    merged.merge(job(&context, [Request { budget_ms: 0, ..request(3) }, request(4)]));
-    assert!(merged.entries.is_sorted_by_key(Entry::precursor));
-    Scheduler::new(3).search(merged);
+    let expired = Request { budget_ms: 0, ..request(3) };
+    let job = job(&context, [request(1), request(2), expired, request(4)]);
+    assert!(job.entries.is_sorted_by_key(Entry::precursor));
+    assert!(job.part_from(0).len() < 100, "each request is spread over many parts");
+    Scheduler::new(3).search(job);
 
     let mut replies = replies.recv().unwrap();
     assert_eq!(replies.remove(2), Reply::refusing(&request(3), Reason::Deadline));
     assert_eq!(replies.iter().map(|reply| reply.id).collect::<Vec<_>>(), [1, 2, 4]);
     replies.iter().for_each(|reply| assert_exact(&context, reply));
-}
-
-#[test]
-fn only_jobs_that_ask_the_same_of_the_same_lab_are_merged() {
-    let (context, _replies) = lab();
-    let waiting = job(&context, [request(1)]);
-    let accepts = |change: fn(&mut JobContext, &mut Request)| {
-        let (mut context, mut request) = (context.clone(), request(2));
-        change(&mut context, &mut request);
-        let later = SearchJob { arrival: waiting.arrival, ..job(&context, [request]) };
-        waiting.can_merge(&later)
-    };
-    assert!(accepts(|_, _| {}));
-    assert!(!accepts(|_, request| request.targets[0].pin.deposits = 1));
-    assert!(!accepts(|_, request| request.targets[0].pin.after = 1));
-    assert!(!accepts(|_, request| request.targets[0].pin.retired = 1));
-    assert!(!accepts(|_, request| Arc::make_mut(&mut request.params).options.k = 5));
-    assert!(!accepts(|_, it| Arc::make_mut(&mut it.params).work = Work::Lookup("PEPTIDEK".into())));
-    assert!(!accepts(|context, _| context.snapshot = Arc::default()));
-    assert!(!accepts(|context, _| context.replies = Arc::new(drop)));
-    assert!(!accepts(|context, _| context.queue_delay = 100 * MERGE_WITHIN));
-
-    waiting.search(&mut Searcher::default(), 0..1, None).unwrap();
-    assert!(!accepts(|_, _| {}), "a job that has begun keeps its order");
 }
 
 #[test]
