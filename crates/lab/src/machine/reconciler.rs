@@ -5,6 +5,7 @@
 //! then also hears from enough peers, and *confirms* the lab. A pass succeeds once a confirmed
 //! directory has all that the ledger had when the pass began.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use directory::{DepositPage, DirectoryError, Era, RecordedDeposit};
@@ -72,8 +73,8 @@ pub struct Reconciler {
     /// Why the latest pass failed, if it did.
     failure: Option<DirectoryError>,
     standing: Standing,
-    /// Since the pass began, records have come from a peer that may be in another era.
-    has_unchecked_records: bool,
+    /// The eras of the records that have entered the ledger since the pass began. It checks none.
+    eras_of_news: BTreeSet<Option<Era>>,
     era: Option<Era>,
     /// The directory's counts of deposits and withdrawals at the latest pass that succeeded.
     recorded: (u32, usize),
@@ -88,11 +89,12 @@ impl Reconciler {
         self.standing
     }
 
-    /// The ledger has taken records from a peer whose numbers are those of this era.
-    pub fn on_peers_records(&mut self, era: Option<Era>) {
+    /// The ledger has taken records, from a peer or a reply, whose numbers are those of this era.
+    pub fn on_records(&mut self, era: Option<Era>) {
+        self.eras_of_news.insert(era);
         if era.is_none() || era != self.standing.numbered_in {
             // A number that was given in this node's era must not be put after those.
-            (self.standing.numbered_in, self.era, self.has_unchecked_records) = (None, None, true);
+            (self.standing.numbered_in, self.era) = (None, None);
             self.request();
         }
     }
@@ -162,7 +164,8 @@ impl Reconciler {
         if !may_hurry && self.pause_until.is_some_and(|time| !turn.has_reached(time)) {
             return;
         }
-        (self.is_wanted, self.pause_until, self.has_unchecked_records) = (false, None, false);
+        (self.is_wanted, self.pause_until) = (false, None);
+        self.eras_of_news.clear();
         self.passes.begin();
         if ledger.has_left() {
             self.stage = Stage::Leaving;
@@ -331,8 +334,9 @@ impl Reconciler {
     }
 
     fn reconcile(&mut self, era: Era) {
-        let numbered_in = (!self.has_unchecked_records).then_some(era);
-        self.standing = Standing { is_reconciled: true, numbered_in };
+        let is_of_one_era = self.eras_of_news.iter().all(|news| *news == Some(era));
+        self.standing = Standing { is_reconciled: true, numbered_in: is_of_one_era.then_some(era) };
+        self.is_wanted |= !is_of_one_era;
     }
 
     fn end_pass(&mut self, turn: &Turn) {

@@ -155,6 +155,7 @@ impl Commit {
                     Stage::Copied
                 }
                 (&mut Stage::Recorded(era, Ok(number)), None) => {
+                    reconciler.on_records(Some(era));
                     if inventory.append(record(&self.deposit, number), turn) {
                         Stage::Copied
                     } else {
@@ -163,7 +164,8 @@ impl Commit {
                         Stage::Reading { number, era, ticket, deadline }
                     }
                 }
-                (&mut Stage::Reading { number, ticket, deadline, .. }, None) => {
+                (&mut Stage::Reading { number, era, ticket, deadline }, None) => {
+                    reconciler.on_records(Some(era));
                     if !inventory.append(record(&self.deposit, number), turn) {
                         let Some(read) = reconciler.outcome(ticket, deadline, turn) else {
                             return Ok(None);

@@ -11,7 +11,7 @@ pub fn take_in(theirs: &SyncState, services: &mut Services, turn: &mut Turn) -> 
     let count = services.inventory.ledger().count();
     let merged = merge(&mut services.inventory, theirs, turn);
     if services.inventory.ledger().count() > count {
-        services.reconciler.on_peers_records(theirs.standing.numbered_in);
+        services.reconciler.on_records(theirs.standing.numbered_in);
     }
     if merged.needs_read {
         services.reconciler.request();
