@@ -188,7 +188,9 @@ impl Reconciler {
             Ok(page) => page,
             Err(error) => return self.on_error(error, inventory, turn),
         };
-        self.era.take_if(|era| *era != page.era);
+        if self.standing.numbered_in != Some(page.era) {
+            (self.standing.numbered_in, self.era) = (None, None);
+        }
         let has_lost = match read.take_in(&mut page, inventory, turn) {
             Finding::Agrees { has_lost } => has_lost,
             Finding::Overtaken => return self.request(),
