@@ -68,13 +68,44 @@ fn no_replicates_at_all() {
     assert_exact(library(8000, u32::MAX, || spectrum(random, 900.0)), &query);
 }
 
-/// The small library is searched through its postings. The large one has too many for that.
+/// The small libraries are searched through their postings. The large one has too many for that.
 #[test]
 fn fifty_peaks_within_one_tolerance() {
     let random = &mut StdRng::seed_from_u64(3);
-    for (count, peptides) in [(40, 3), (40, u32::MAX), (300, 100)] {
+    for (count, peptides) in [(40, 3), (40, u32::MAX), (300, 100), (3000, u32::MAX)] {
         let query = spectrum(random, 0.02);
         assert_exact(library(count, peptides, || spectrum(random, 0.02)), &query);
+    }
+}
+
+/// A posting has only the low bits of its group. Here most lists have a few postings in thousands of
+/// groups, and the queries look for the peaks of spectra that lie 2,048 groups from their windows.
+#[test]
+fn narrow_windows_in_sheets_of_thousands_of_groups() {
+    let (random, mut precursors) = (&mut StdRng::seed_from_u64(4), 0..);
+    let deposits = [library(9000, u32::MAX, || {
+        let precursor_mz = 500.0 + 0.0001 * f64::from(precursors.next().unwrap());
+        let mut one = Spectrum { precursor_mz, ..spectrum(random, 3400.0) };
+        (one.mz[0], one.mz[1]) = (175.119, 175.13 + random.random_range(0.0..0.02));
+        one.mz.truncate(5);
+        one.intensity.truncate(5);
+        one
+    })];
+    let dir = tempfile::tempdir().unwrap();
+    let (index, entries) = (index_of_sheets(dir.path()), &deposits[0]);
+    install(&index, 1, entries);
+    let query = |place: usize| {
+        let other = &entries[(place + 2048 * (place % 4)) % entries.len()].spectrum;
+        let precursor_mz = entries[place].spectrum.precursor_mz;
+        (Query::prepare(&Spectrum { precursor_mz, ..other.clone() }), 0)
+    };
+    let queries: Vec<_> = (0..entries.len()).step_by(23).map(query).collect();
+    let (options, brute_force) = (SearchOptions::default(), BruteForce::new(&deposits));
+    let answer = |(query, _): &(Query, u32)| brute_force.search(Scope::EVERYTHING, &options, query);
+    let expected: Vec<_> = queries.iter().map(answer).collect();
+    for searcher in &mut searchers() {
+        let hits = search(searcher, &index.snapshot(), Scope::EVERYTHING, &options, &queries);
+        assert!(hits == expected);
     }
 }
 

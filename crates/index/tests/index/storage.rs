@@ -282,6 +282,23 @@ fn the_files_of_version_0_1_are_cleared_away() {
     assert!(numbers(&Index::open(dir.path()).unwrap()).is_empty() && files(dir.path()).is_empty());
 }
 
+/// The lab then builds them again from its log.
+#[test]
+fn the_segments_of_an_earlier_format_are_cleared_away() {
+    let (dir, index, _) = lab(1, 200);
+    drop(index);
+    let mut earlier = contents(dir.path());
+    for bytes in earlier.values_mut().filter(|bytes| !bytes.starts_with(b"SpectraMesh layer")) {
+        // The version, eight bytes of magic, and the checksum.
+        let end = bytes.len() - 4;
+        bytes[end - 12] -= 1;
+        let checksum = crc32fast::hash(&bytes[..end]);
+        bytes[end..].copy_from_slice(&checksum.to_le_bytes());
+    }
+    let dir = folder_with(&earlier);
+    assert!(numbers(&Index::open(dir.path()).unwrap()).is_empty() && files(dir.path()).is_empty());
+}
+
 #[test]
 fn a_number_keeps_its_content_until_the_index_is_cleared() {
     let (dir, index, deposits) = lab(1, 200);
