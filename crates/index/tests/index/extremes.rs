@@ -73,9 +73,21 @@ fn no_replicates_at_all() {
 fn fifty_peaks_within_one_tolerance() {
     let random = &mut StdRng::seed_from_u64(3);
     for (count, peptides) in [(40, 3), (40, u32::MAX), (300, 100), (3000, u32::MAX)] {
-        let query = spectrum(random, 0.02);
+        // Each peak is heavier than the one before, and so reads the same lines again.
+        let mut query = spectrum(random, 0.02);
+        query.intensity = query.mz.iter().map(|mz| mz - 500.0).collect();
         assert_exact(library(count, peptides, || spectrum(random, 0.02)), &query);
     }
+}
+
+/// Their postings would be the same word, and the query reaches only the second.
+#[test]
+fn two_equal_peaks_in_one_bin() {
+    let mut one = spectrum(&mut StdRng::seed_from_u64(6), 900.0);
+    one.mz[..2].copy_from_slice(&[1600.002, 1600.005]);
+    one.intensity[..2].fill(4.0);
+    let query = Spectrum { mz: vec![1600.024], intensity: vec![1.0], ..one.clone() };
+    assert_exact(library(1, 1, || one.clone()), &query);
 }
 
 /// A posting has only the low bits of its group. Here most lists have a few postings in thousands of
