@@ -80,8 +80,8 @@ impl Searcher {
                 kernel.search(snapshot, scope, options, index_queries, &mut cancel_check, finish)
             }
             Method::Fast { kernel, scan } => {
-                // The sheets hold most of the lab, so their hits spare the scan most work. It too is
-                // quicker if the queries are in order.
+                // The sheets hold most of the lab, so their hits spare the scan most work. It too
+                // is quicker if the queries are in order.
                 let mut places: Vec<_> = (0..index_queries.len()).collect();
                 places.sort_by_cached_key(|&place| index_queries[place].precursor());
                 let sorted: Vec<_> = places.iter().map(|&place| index_queries[place]).collect();

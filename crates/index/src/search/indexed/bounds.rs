@@ -9,9 +9,9 @@ use bytemuck::{Pod, Zeroable};
 use super::pairs::{Pairs, Tag};
 use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
-use super::query_bins::{MAX_RUNS, QueryBins, parts_of};
+use super::query_bins::{MAX_RUNS, QueryBins};
 use super::sheet_range::{SLOTS, SheetRange, TILES};
-use super::vectors::{VECTOR, Vector, Vectors, Words, first};
+use super::vectors::{VECTOR, Vector, Vectors, Words, first, parts_of};
 use crate::prefetch::{self, LINE};
 use crate::sheet::dense::{DENSE_BINS, SHARES_PER_BYTE};
 use crate::sheet::posting::{Line, Posting};
@@ -48,8 +48,8 @@ impl GroupBounds {
 #[derive(Zeroable)]
 #[repr(C, align(64))]
 pub(super) struct Sums {
-    /// A row for each class and then one for the columns, all zero between ranges. The rest is never
-    /// touched, but with so many any 16 bits are a place.
+    /// A row for each class and then one for the columns, all zero between ranges. The rest is
+    /// never touched, but with so many any 16 bits are a place.
     sums: [u32; 1 << 16],
     terms: [[Term; VECTOR]; TERM_VECTORS],
     /// For each run, the bins and groups that it wants: see [`Vector::halves_within`].

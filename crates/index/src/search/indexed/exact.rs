@@ -5,9 +5,9 @@
 
 use super::pairs::{Pairs, Tag, room_for, vector_at};
 use super::plan::Plan;
-use super::query_bins::{PADDED_PEAKS, QueryBins, parts_of};
+use super::query_bins::{PADDED_PEAKS, QueryBins};
 use super::shortlist::Shortlist;
-use super::vectors::{PLACES, VECTOR, Vectors};
+use super::vectors::{PLACES, VECTOR, Vectors, parts_of};
 use crate::sheet::bins::{BIN_STEP, LAST_POSITION};
 use crate::sheet::column::Column;
 use crate::sheet::posting::{Length, Posting};

@@ -44,7 +44,8 @@ use super::cancel_check::CancelCheck;
 use super::ranking::Ranking;
 use crate::{IndexQuery, Scope, Simd, Snapshot, Stopped};
 
-/// With more, the lines that they have asked for crowd each other out of the cache.
+/// With fewer, pages are touched in smaller batches. With more, the lines that they have asked for
+/// crowd each other out of the cache.
 const MAX_UNDER_WAY: usize = 12;
 /// New queries start this many turns apart, so that long and short steps are mixed.
 const TURNS_BETWEEN_STARTS: usize = 1;

@@ -7,9 +7,9 @@ use bytemuck::Zeroable;
 
 use super::pairs::{Tag, room_for, vector_at};
 use super::prefetch_queue::PrefetchQueue;
-use super::query_bins::{MAX_RUNS, QueryBins, parts_of};
+use super::query_bins::{MAX_RUNS, QueryBins};
 use super::sheet_range::SheetRange;
-use super::vectors::{PLACES, VECTOR, Vectors, Words, first};
+use super::vectors::{PLACES, VECTOR, Vectors, Words, first, parts_of};
 use crate::prefetch::{self, LINE};
 use crate::sheet::bins::BIN_STEP;
 use crate::sheet::dense::DENSE_BINS;

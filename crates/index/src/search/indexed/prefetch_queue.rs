@@ -10,10 +10,11 @@ use super::vectors::{PLACES, VECTOR, Vector, Vectors, first};
 use crate::prefetch::{self, LINE};
 
 const LINES_PER_PAGE: u32 = 64;
-/// Pages are touched before they must be if no more than this many lines are left to ask for,
-const FEWEST_TOUCHED: usize = 64;
-/// and at least this many wait for it.
+/// A touch stops the core for about 0.3 µs however few its pages. So it comes before it must only
+/// if this many lines wait for it,
 const FEWEST_UNTOUCHED: usize = 300;
+/// and no more than this many are left to ask for.
+const FEWEST_TOUCHED: usize = 64;
 /// Before a query's turn, this many lines are asked for beyond its own.
 const MARGIN: usize = 8;
 

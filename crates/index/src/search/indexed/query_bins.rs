@@ -1,13 +1,13 @@
 //! A query as the runs of bins that its peaks reach.
 //!
 //! A *run* lies in one list, and no two share a bin. A library peak pairs only once, so where
-//! several query peaks reach a bin, it is enough that the heaviest has it. Each peak's first run has
-//! the peak's own number, and most have no other.
+//! several query peaks reach a bin, it is enough that the heaviest has it. Each peak's first run
+//! has the peak's own number, and most have no other.
 
 use bytemuck::Zeroable;
 use spectra::{FragmentTolerance, MAX_PEAKS, Peaks};
 
-use super::vectors::{VECTOR, Vectors, Words};
+use super::vectors::{VECTOR, Vectors, parts_of};
 use crate::sheet::bins::{BIN_STEP, LAST_POSITION, MAX_OFFSET, last_bin_of, list_of};
 use crate::sheet::{WHOLE_SHARE, ones};
 
@@ -164,9 +164,4 @@ impl QueryBins {
         }
         Some(runs)
     }
-}
-
-#[inline(always)]
-pub(super) fn parts_of(words: &[u32]) -> &[Words] {
-    words.as_chunks().0
 }

@@ -13,7 +13,7 @@ use super::plan::Plan;
 use super::prefetch_queue::PrefetchQueue;
 use super::query_bins::QueryBins;
 use super::sheet_range::{SheetRange, TILES};
-use super::vectors::{BitSet, PLACES, VECTOR, Vectors, Words, first};
+use super::vectors::{BitSet, PLACES, VECTOR, Vectors, Words, first, parts_of};
 use crate::prefetch::LINE;
 use crate::sheet::column::Column;
 use crate::sheet::posting::{Line, Posting};
@@ -74,10 +74,31 @@ impl Shortlist {
             (chosen, count) = self.reaching(vectors, range, bounds, cut);
         }
         (self.has_left_some, self.quota) = (cut > least, self.quota.saturating_mul(4));
+        self.list_groups(vectors, range, &chosen, count as usize);
 
-        let groups = room_for(&mut self.groups, count as usize + VECTOR);
-        let (mut numbers, mut listed) =
-            (vectors.load(&PLACES) + (range.tiles().start * TILE) as u32, 0);
+        let mut lines_before = vectors.splat(u32::MAX);
+        let padded = &self.groups[..self.group_count.next_multiple_of(VECTOR)];
+        for (part, groups) in parts_of(padded).iter().enumerate() {
+            let lines = vectors.load(groups) >> (LINE / size_of::<Head>()).ilog2();
+            let new = !lines.equal(lines.after(lines_before));
+            let left = self.group_count - VECTOR * part;
+            prefetch_queue.push(range.sheet.heads(), lines, new & first(left));
+            lines_before = lines;
+        }
+        chosen
+    }
+
+    /// Moves `count` chosen slots from the remaining ones to the list of groups.
+    #[inline(always)]
+    fn list_groups(
+        &mut self,
+        vectors: impl Vectors,
+        range: &SheetRange<'_>,
+        chosen: &BitSet,
+        count: usize,
+    ) {
+        let (groups, mut listed) = (room_for(&mut self.groups, count + VECTOR), 0);
+        let mut numbers = vectors.load(&PLACES) + (range.tiles().start * TILE) as u32;
         for tile in range.tiles() {
             self.remaining[tile % TILES] &= !chosen[tile % TILES];
             for some in bytemuck::cast::<u64, [u16; TILE / VECTOR]>(chosen[tile % TILES]) {
@@ -85,18 +106,7 @@ impl Shortlist {
                 (numbers, listed) = (numbers + VECTOR as u32, listed + some.count_ones());
             }
         }
-        self.group_count = count as usize;
-        let mut lines_before = vectors.splat(u32::MAX);
-        for (part, groups) in
-            groups[..self.group_count.next_multiple_of(VECTOR)].as_chunks().0.iter().enumerate()
-        {
-            let lines = vectors.load(groups) >> (LINE / size_of::<Head>()).ilog2();
-            let new =
-                !lines.equal(lines.after(lines_before)) & first(self.group_count - VECTOR * part);
-            prefetch_queue.push(range.sheet.heads(), lines, new);
-            lines_before = lines;
-        }
-        chosen
+        self.group_count = count;
     }
 
     /// The remaining groups whose bound is at least `least`, and how many they are.
@@ -127,13 +137,13 @@ impl Shortlist {
         mut low: u32,
         mut high: u32,
     ) -> u32 {
-        let all_count = if distinct == Distinct::Peptide { 0 } else { u64::MAX };
+        let other_groups = if distinct == Distinct::Peptide { 0 } else { u64::MAX };
         let (mut middle, mut reaching_low) = (low, u32::MAX);
         let first_groups = range.sheet.first_groups();
         loop {
             let mut reaching = 0;
             for tile in range.tiles() {
-                let counted = self.remaining[tile % TILES] & (first_groups[tile] | all_count);
+                let counted = self.remaining[tile % TILES] & (first_groups[tile] | other_groups);
                 reaching += (counted & bounds.reaching(vectors, tile, middle)).count_ones();
             }
             if middle == low && reaching / 2 <= self.quota {

@@ -52,7 +52,10 @@ impl Avx2 {
 /// Works an expression out for the low halves of some vectors, and for their high halves.
 macro_rules! each_half {
     ($($vector:ident),* => $half:expr) => {
-        [{ $(let $vector = $vector[0];)* unsafe { $half } }, { $(let $vector = $vector[1];)* unsafe { $half } }]
+        [
+            { $(let $vector = $vector[0];)* unsafe { $half } },
+            { $(let $vector = $vector[1];)* unsafe { $half } },
+        ]
     };
 }
 

@@ -140,7 +140,7 @@ impl<V: Vectors> Vector<V> {
     }
 
     /// Times `factor` and over the root of `squares`, give or take one part in 2,500, and rounded
-    /// down. No square may be 0, and a place in which anything reaches 2^31 gets any word.
+    /// down. No square may be 0. A place in which anything reaches 2^31 gets any word.
     #[inline(always)]
     pub fn over_root(self, factor: f32, squares: Self) -> Self {
         Vector(self.0, self.0.over_root(self.1, factor, squares.1))
@@ -201,6 +201,12 @@ impl<V: Vectors> Vector<V> {
     pub fn compress(self, kept: u16, out: &mut Words) {
         self.0.compress(self.1, kept, out);
     }
+}
+
+/// The whole vectors among some words.
+#[inline(always)]
+pub(super) fn parts_of(words: &[u32]) -> &[Words] {
+    words.as_chunks().0
 }
 
 /// The set of a vector's first words.
