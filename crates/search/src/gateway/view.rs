@@ -196,6 +196,7 @@ impl View {
             spectra: packed.len() as u16,
             era: self.era,
             as_of: selection.as_of.is_some(),
+            names_labs: selection.labs.is_some(),
             ..params
         };
         let concerned: Vec<u64> = (self.bin_indexes.iter().enumerate())

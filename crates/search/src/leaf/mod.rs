@@ -114,7 +114,9 @@ impl Tier for Leaf {
                 shed.push(place);
                 continue;
             }
-            if let Some(patience) = offer.and(self.shedder.patience(lab)) {
+            if let Some(patience) = offer.and(self.shedder.patience(lab))
+                && !params.names_labs
+            {
                 fanout.wait_briefly_for(place, now + budget.mul_f64(patience));
             }
             child.ask(fanout, smallvec![target], entries, tick);
@@ -153,6 +155,10 @@ impl Tier for Leaf {
             return Err(Violation);
         }
         Ok(())
+    }
+
+    fn handle_pong(link: &mut LabLink, lag: Duration, now: Instant) {
+        link.shedder.handle_pong(lag, now);
     }
 
     fn handle_other(&mut self, link: &mut LabLink, message: Up) -> Result<(), Violation> {

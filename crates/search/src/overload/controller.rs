@@ -72,6 +72,10 @@ impl Controller {
     }
 
     pub fn lets_through(&mut self, priority: Priority, now: Instant) -> bool {
+        // An idle node does not steer, so its cut has had no chance to end.
+        if self.steered.is_some_and(|steered| now - steered > RELEASE_AFTER) {
+            self.state = State::Open(0.0);
+        }
         let State::Cutting(cut) = &mut self.state else { return true };
         cut.last_offer = now;
         if priority < cut.priority {

@@ -42,7 +42,8 @@ const LEAST_PATIENCE: f64 = 0.25;
 const SLOW_LAB_SILENCE: Duration = ms(2000);
 /// A lab counts among its leaf's for this long after it was last wanted.
 const ACTIVE_FOR: Duration = ms(1000);
-/// A request that is this old is taken for lost.
+/// A request is taken for lost once a ping that left this long after it has come back. Its age alone
+/// proves nothing: it may still be waiting on a thin link, which must not be filled again.
 const LOST_AFTER: Duration = ms(5000);
 
 /// A request that may be shed.
@@ -58,6 +59,8 @@ pub(crate) struct Offer {
 pub(crate) struct LeafShedder {
     recent: RecentWork,
     slow_labs: usize,
+    /// How many labs were active when the cut began.
+    labs_behind_cut: usize,
     controller: Controller,
 }
 
@@ -77,6 +80,7 @@ impl Default for LeafShedder {
         LeafShedder {
             recent: RecentWork::default(),
             slow_labs: 0,
+            labs_behind_cut: 0,
             controller: Controller::new(LEAF_GAINS),
         }
     }
@@ -132,6 +136,13 @@ impl LeafShedder {
         let slowest = active.clone().find(|(_, lab)| !lab.is_slow());
         let shared = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
 
+        // A leaf that stands by is asked only for late labs. Their cut must not meet all the others
+        // when it takes over.
+        if self.controller.cut().is_none() {
+            self.labs_behind_cut = count;
+        } else if count > 2 * self.labs_behind_cut {
+            self.controller = Controller::new(LEAF_GAINS);
+        }
         let lowest = self.recent.lowest();
         self.controller.steer(shared, lowest, now);
         for (delay, lab) in labs {
@@ -169,8 +180,12 @@ impl LabShedder {
         }
     }
 
-    fn delay(&mut self, now: Instant) -> f64 {
-        while self.pending.pop_front_if(|(_, due)| *due + LOST_AFTER < now).is_some() {}
+    /// The pong took `lag` longer than the round trip.
+    pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
+        while self.pending.pop_front_if(|(_, due)| *due + LOST_AFTER + lag < now).is_some() {}
+    }
+
+    fn delay(&self, now: Instant) -> f64 {
         let oldest = self.pending.front().map_or(0.0, |(offer, due)| offer.delay(*due, now));
         oldest.max(self.latest_delay(now))
     }

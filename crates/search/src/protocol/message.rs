@@ -197,6 +197,8 @@ pub struct BatchParams {
     pub era: EraId,
     /// The researcher chose the pins, so they need not be the labs' latest counts.
     pub as_of: bool,
+    /// The researcher named the labs, as a retry does, so even a slow one is waited for to the end.
+    pub names_labs: bool,
     /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
     /// its pin is still current.
     pub require_lease: bool,
