@@ -22,3 +22,5 @@ pub(crate) mod cost;
 pub(crate) mod lag;
 pub(crate) mod priority;
 pub(crate) mod shedding;
+#[cfg(test)]
+mod tests;

@@ -109,3 +109,17 @@ impl RecentWork {
 fn decay(elapsed: Duration) -> f64 {
     (-elapsed.div_duration_f64(MEMORY)).exp()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_researchers_take_no_memory() {
+        let (mut weights, start) = (Weights::default(), Instant::now());
+        for number in 0..1000 {
+            weights.draw(&number.to_string(), start + number * MEMORY);
+        }
+        assert!(weights.researchers.len() < 30);
+    }
+}

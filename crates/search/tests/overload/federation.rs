@@ -46,6 +46,9 @@ pub struct Federation {
     pub regionals: Vec<NodeId>,
     /// The batches a second that one more researcher sends.
     pub greedy_rate: f64,
+    /// The labs that those batches ask for, and the time that they have.
+    pub greedy_selection: Selection,
+    pub greedy_cut_off: Duration,
     /// Apart from the mesh's own, so that a change to the mesh leaves the load as it was.
     random: StdRng,
     gateways: Vec<NodeId>,
@@ -115,6 +118,8 @@ impl Federation {
             leaves,
             regionals,
             greedy_rate,
+            greedy_selection: Selection::default(),
+            greedy_cut_off: CUT_OFF,
             random,
             gateways,
             view,
@@ -165,6 +170,12 @@ impl Federation {
         nodes.iter().for_each(|&node| self.mesh.nodes[node].process.stopped_until = resumes);
     }
 
+    /// The (spectrum, lab) pairs that have reached a leaf.
+    pub fn pairs_at(&self, leaf: NodeId) -> u64 {
+        let Role::Aggregator(leaf) = &self.mesh.nodes[leaf].role else { unreachable!() };
+        leaf.pairs().offered
+    }
+
     fn send(&mut self, is_greedy: bool) {
         let (random, now) = (&mut self.random, self.mesh.now);
         let researcher = if is_greedy { 0 } else { random.random_range(1..RESEARCHERS) };
@@ -173,8 +184,11 @@ impl Federation {
         let Role::Gateway(gateway) = &mut self.mesh.nodes[node].role else { unreachable!() };
         if let Ok(priority) = gateway.admit(&name, now) {
             let params = BatchParams { researcher: name.into(), priority, ..Default::default() };
-            let batch = self.view.route(params, packed, &Selection::default());
-            let id = gateway.submit(batch, now + CUT_OFF, now);
+            let (selection, cut_off) = match is_greedy {
+                true => (&self.greedy_selection, self.greedy_cut_off),
+                false => (&Selection::default(), CUT_OFF),
+            };
+            let id = gateway.submit(self.view.route(params, packed, selection), now + cut_off, now);
             self.in_flight.insert((node, id), self.samples.len());
         }
         self.mesh.poll(node);

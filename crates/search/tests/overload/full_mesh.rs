@@ -1,6 +1,7 @@
 //! More load than the whole mesh can take.
 
 use crate::federation::{Federation, Shape};
+use crate::record::Record;
 use crate::{LARGE_SPREAD, ONE_MACHINE, THIN_SPREAD, ms, seed};
 
 /// The shape's peak passes and a tenth more does not. Beyond it, nine tenths of it stay good.
@@ -74,4 +75,26 @@ fn a_crowd_that_follows_a_greedy_researcher_meets_no_cliff() {
     let record = federation.observe(2.0 * peak, 6, 10);
     println!("{record}");
     assert!(2.0 * record.good() >= 0.9);
+}
+
+#[test]
+fn a_researcher_with_a_long_deadline_may_queue_for_longer() {
+    let mut federation = Federation::new(LARGE_SPREAD, seed());
+    (federation.greedy_rate, federation.greedy_cut_off) = (2.0 * LARGE_SPREAD.peak, ms(30_000));
+    let batches = federation.offer(0.0, ms(1500));
+    federation.greedy_rate = 0.0;
+    federation.offer(1.0, ms(10_000));
+    let Record(samples) = federation.record(batches, 1.0);
+    assert!(
+        samples.iter().all(|it| it.answer.as_ref().is_some_and(|(_, missing)| missing.is_empty()))
+    );
+}
+
+#[test]
+fn a_researcher_with_a_short_deadline_costs_the_others_nothing() {
+    let (mut federation, peak) = (Federation::new(LARGE_SPREAD, seed()), LARGE_SPREAD.peak);
+    (federation.greedy_rate, federation.greedy_cut_off) = (0.1 * peak, ms(120));
+    let (_, others) = federation.observe(0.75 * peak, 2, 10).split();
+    println!("{others}");
+    assert!(others.good() >= 0.99);
 }

@@ -127,3 +127,69 @@ fn an_aggregator_that_is_slow_but_never_silent_is_avoided() {
         assert!(record.good() >= 0.99);
     }
 }
+
+#[test]
+fn an_avoided_leaf_gets_its_work_back_once_it_has_recovered() {
+    let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 100.0);
+    let [leaf, standby] = [0, 1].map(|place| federation.leaves[place]);
+    let standbys_share_after = |federation: &mut Federation, settle_s: u64| {
+        federation.offer(rate, ms(1000 * settle_s));
+        let before = federation.pairs_at(standby);
+        federation.offer(rate, ms(2000));
+        // Of six labs' work, at 100 spectra a batch.
+        (federation.pairs_at(standby) - before) as f64 / (6.0 * 100.0 * 2.0 * rate)
+    };
+    federation.offer(rate, ms(2000));
+    federation.move_to(&[leaf], Machine::new(1, 0.003));
+    let while_slow = standbys_share_after(&mut federation, 9);
+    federation.move_to(&[leaf], Machine::new(1, 1.0));
+    let afterwards = standbys_share_after(&mut federation, 25);
+    assert!(while_slow > 0.8 && afterwards < 0.01, "{while_slow}, then {afterwards}");
+}
+
+#[test]
+fn a_slow_links_queue_drains_and_holds_up_no_other_lab() {
+    let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 150.0);
+    let undisturbed = federation.observe(rate, 1, 5);
+    let node = federation.labs[0];
+    // It carries a fifteenth of what the lab is wanted for.
+    federation.mesh.lab(node).link_per_spectrum = us(1000);
+    let (mut batches, mut queues) = (federation.offer(rate, ms(0)), Vec::new());
+    for _ in 0..80 {
+        batches.end = federation.offer(rate, ms(500)).end;
+        let (now, lab) = (federation.mesh.now, federation.mesh.lab(node));
+        queues.push(lab.link_free_at.unwrap().saturating_duration_since(now));
+    }
+    println!("{queues:.1?}");
+    // Nothing shows that it is slow until half a second of work has been sent, by both its leaves.
+    let at_first = queues[..2].iter().max().unwrap();
+    assert!(queues.iter().all(|queue| queue <= at_first));
+    assert!(queues[70..].iter().all(|&queue| queue < ms(1000)));
+    assert_others_are_unharmed(&federation.record(batches, rate), &undisturbed, |lab| lab == 0);
+}
+
+/// As `--require-complete` does, with what an answer lacked.
+#[test]
+fn a_retry_for_only_the_slow_labs_is_served_before_the_crowd() {
+    let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 150.0);
+    let three = federation.labs[..3].to_vec();
+    federation.move_to(&three, Machine::new(1, 0.4));
+    federation.greedy_rate = 3.0;
+    federation.greedy_selection.labs = Some(THREE.map(|lab| format!("lab-{lab:04}")).collect());
+    let (retries, crowd) = federation.observe(rate, 10, 30).split();
+    let [retries, crowd] = [retries, crowd].map(|it| it.covering(|lab| THREE.contains(&lab)));
+    assert!(crowd < 0.4 && retries >= 0.9, "{retries} against {crowd}");
+}
+
+#[test]
+fn one_slow_lab_of_a_few_causes_no_refusal() {
+    for labs in [4, 8] {
+        let (mut federation, rate) =
+            (Federation::new(Shape { labs, ..LARGE_SPREAD }, seed()), 150.0);
+        let undisturbed = federation.observe(rate, 1, 5);
+        federation.move_to(&[federation.labs[0]], Machine::new(1, 0.2));
+        let record = federation.observe(rate, 0, 30);
+        assert_others_are_unharmed(&record, &undisturbed, |lab| lab == 0);
+        assert_eq!(record.refused(), 0.0, "of {labs} labs");
+    }
+}

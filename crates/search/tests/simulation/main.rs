@@ -163,37 +163,56 @@ fn pass_time(mesh: &mut Mesh) {
     mesh.run_for(duration);
 }
 
+fn check_under_any_faults(mut mesh: Mesh) {
+    mesh.loss = *[0.0, 0.02, 0.2].choose(&mut mesh.random).unwrap();
+    let mut sent = Vec::new();
+    for _ in 0..22 {
+        let node = mesh.random.random_range(1..mesh.nodes.len());
+        match mesh.random.random_range(0..11) {
+            0..3 => strike(&mut mesh, node),
+            3 => mesh.nodes[node].is_hostile = true,
+            4 => mesh.deposit(node % mesh.labs.len()),
+            5 => mesh.connect_all(),
+            6 => mesh.retire(node % mesh.labs.len()),
+            _ => {
+                let time_limit = ms(*[30, 300, 930, 930, 3000].choose(&mut mesh.random).unwrap());
+                sent.push(send_batch_on_old_view(&mut mesh, time_limit, true));
+            }
+        }
+        pass_time(&mut mesh);
+    }
+    mesh.loss = 0.0;
+    mesh.run_for(ms(4000));
+    sent.iter().for_each(|sent| drop(check(&mesh, sent)));
+
+    mesh.nodes.iter_mut().for_each(|node| (node.is_dead, node.is_hostile) = (false, false));
+    mesh.connect_all();
+    mesh.run_for(ms(3000));
+    let last = send_batch(&mut mesh, ms(930));
+    mesh.run_for(ms(930));
+    assert_eq!(check(&mesh, &last), [], "the mesh did not heal");
+}
+
 #[test]
 fn answers_are_exact_and_on_time_under_any_faults_and_the_mesh_heals() {
-    for_each_seed(0..10_000, |mut mesh| {
-        mesh.loss = *[0.0, 0.02, 0.2].choose(&mut mesh.random).unwrap();
-        let mut sent = Vec::new();
-        for _ in 0..22 {
-            let node = mesh.random.random_range(1..mesh.nodes.len());
-            match mesh.random.random_range(0..11) {
-                0..3 => strike(&mut mesh, node),
-                3 => mesh.nodes[node].is_hostile = true,
-                4 => mesh.deposit(node % mesh.labs.len()),
-                5 => mesh.connect_all(),
-                6 => mesh.retire(node % mesh.labs.len()),
-                _ => {
-                    let time_limit =
-                        ms(*[30, 300, 930, 930, 3000].choose(&mut mesh.random).unwrap());
-                    sent.push(send_batch_on_old_view(&mut mesh, time_limit, true));
-                }
-            }
-            pass_time(&mut mesh);
-        }
-        mesh.loss = 0.0;
-        mesh.run_for(ms(4000));
-        sent.iter().for_each(|sent| drop(check(&mesh, sent)));
+    for_each_seed(0..10_000, check_under_any_faults);
+}
 
-        mesh.nodes.iter_mut().for_each(|node| (node.is_dead, node.is_hostile) = (false, false));
-        mesh.connect_all();
-        mesh.run_for(ms(3000));
-        let last = send_batch(&mut mesh, ms(930));
-        mesh.run_for(ms(930));
-        assert_eq!(check(&mesh, &last), [], "the mesh did not heal");
+#[test]
+fn answers_are_exact_when_labs_dial_regionals_too() {
+    for_each_seed(30_000..31_000, |mut mesh| {
+        let is_aggregator = |&node: &NodeId| matches!(mesh.nodes[node].role, Role::Aggregator(_));
+        let mut aggregators: Vec<NodeId> = (0..mesh.nodes.len()).filter(is_aggregator).collect();
+        // One more node of a lab that is behind leaves already, and then new labs.
+        for lab in [0].into_iter().chain(mesh.labs.len()..mesh.labs.len() + 3) {
+            if lab > 0 {
+                mesh.labs.push(Lab::new(&mut mesh.random, lab as u32));
+            }
+            aggregators.shuffle(&mut mesh.random);
+            mesh.add(Role::Lab(lab), aggregators[..2].to_vec());
+        }
+        mesh.run_for(ms(1000));
+        check_under_any_faults(mesh);
     });
 }
 

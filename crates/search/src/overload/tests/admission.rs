@@ -1,0 +1,43 @@
+use std::time::Instant;
+
+use super::priority;
+use crate::overload::admission::{Admission, AdmissionError};
+use crate::overload::backlog::Backlog;
+use crate::overload::priority::{Priority, RecentWork, Weights};
+use crate::tuning::ms;
+
+#[test]
+fn only_a_heavy_researcher_is_told_that_it_sends_too_much() {
+    let (mut admission, start) = (Admission::default(), Instant::now());
+    let mut refusals = [Vec::new(), Vec::new()];
+    for step in 0..300 {
+        let now = start + ms(10) * step;
+        admission.steer(Backlog::new(0.3, 100, Priority::default()), now);
+        refusals[0].extend(admission.admit(&step.to_string(), now).err());
+        refusals[1].extend(admission.admit("heavy", now).err());
+        admission.note_work("heavy", 200.0);
+    }
+    let [light, heavy] = refusals;
+    assert!(light.contains(&AdmissionError::Busy) && !light.contains(&AdmissionError::Greedy));
+    assert!(heavy.contains(&AdmissionError::Greedy));
+}
+
+#[test]
+fn a_heavy_researcher_does_not_pass_the_light_ones_by_naming_one_lab() {
+    let heavy = Priority::of_rank(50.0);
+    assert!(heavy.for_lab_share(1.0 / 2000.0) < Priority::of_rank(1.0));
+}
+
+/// A cut begins at the usual work, and would otherwise begin far below all of it.
+#[test]
+fn one_batch_after_an_open_search_hardly_moves_the_usual_priority() {
+    let (mut weights, mut recent, now) =
+        (Weights::default(), RecentWork::default(), Instant::now());
+    (1..=400).for_each(|number| recent.add(priority(number), 100.0, now));
+    weights.draw("open", now);
+    weights.note_work("open", 200.0 * 100_000.0);
+    weights.draw("open", now);
+    let (draw, weight) = weights.draw("open", now);
+    recent.add(Priority::of_rank(draw * weight), 100.0, now);
+    assert!(recent.lowest().rank() < 3.0);
+}

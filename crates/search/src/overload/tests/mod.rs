@@ -1,0 +1,13 @@
+//! The rules whose cases are too rare, or take too long, for the simulation in `tests/overload`.
+
+mod admission;
+mod controller;
+mod lag;
+mod shedding;
+
+use crate::overload::priority::Priority;
+
+/// Priorities as even as those of light researchers.
+fn priority(number: u32) -> Priority {
+    Priority::of_rank((f64::from(number) * 0.618_034).fract())
+}

@@ -1,0 +1,111 @@
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use super::priority;
+use crate::overload::shedding::{LabShedder, LeafShedder, Offer};
+use crate::tuning::ms;
+
+const BUDGET: Duration = ms(600);
+
+/// A leaf whose labs each reply after a time of their own, however much they are sent.
+struct Leaf {
+    shedder: LeafShedder,
+    labs: Vec<(LabShedder, VecDeque<(Instant, u64)>)>,
+    batches: u32,
+    /// What the leaf last told the tier above.
+    shared_delay: f64,
+    now: Instant,
+}
+
+impl Leaf {
+    fn new(labs: usize) -> Leaf {
+        let labs = (0..labs).map(|_| Default::default()).collect();
+        let (shedder, now) = (LeafShedder::default(), Instant::now());
+        Leaf { shedder, labs, batches: 0, shared_delay: 0.0, now }
+    }
+
+    /// Only the labs that have a time, in milliseconds, are wanted. Returns the share that each was
+    /// sent, of 100 batches a second.
+    fn run(&mut self, reply_after: &[u64], length: Duration) -> Vec<f64> {
+        let (steps, mut sent) = (length.as_millis() as u32 / 10, vec![0; reply_after.len()]);
+        for _ in 0..steps {
+            (self.now, self.batches) = (self.now + ms(10), self.batches + 1);
+            let (now, priority) = (self.now, priority(self.batches));
+            let offer = Offer { id: self.batches.into(), priority, budget: BUDGET };
+            self.shedder.note_work(priority, 1.0, now);
+            for (place, (lab, replies)) in self.labs.iter_mut().enumerate() {
+                if place < sent.len() && self.shedder.admit(lab, offer, now, now) {
+                    replies.push_back((now + ms(reply_after[place]), offer.id));
+                    sent[place] += 1;
+                }
+                while let Some((_, id)) = replies.pop_front_if(|(due, _)| *due <= now) {
+                    lab.handle_reply(id, now);
+                }
+            }
+            let labs = self.labs.iter_mut().map(|(lab, _)| lab);
+            self.shared_delay = self.shedder.steer(labs, now).delay();
+        }
+        sent.into_iter().map(|sent| f64::from(sent) / f64::from(steps)).collect()
+    }
+
+    fn patience(&self) -> Option<f64> {
+        self.shedder.patience(&self.labs[0].0)
+    }
+}
+
+#[test]
+fn labs_that_are_no_longer_wanted_do_not_hide_a_shared_delay() {
+    let mut leaf = Leaf::new(12);
+    leaf.run(&[0; 12], ms(1000));
+    leaf.run(&[0; 4], ms(3000));
+    leaf.run(&[200; 4], ms(400));
+    assert!(leaf.shared_delay > 0.25, "{}", leaf.shared_delay);
+}
+
+#[test]
+fn a_slow_lab_does_not_pass_for_a_delay_that_its_leaf_shares() {
+    let mut leaf = Leaf::new(5);
+    leaf.run(&[400, 20, 20, 20, 20], ms(1500));
+    assert!(leaf.shared_delay < 0.05, "{}", leaf.shared_delay);
+}
+
+#[test]
+fn a_leaf_that_stood_by_for_slow_labs_does_not_shed_the_others_when_it_takes_over() {
+    let mut leaf = Leaf::new(20);
+    leaf.run(&[300; 2], ms(5000));
+    assert!(leaf.run(&[0; 20], ms(1000))[19] > 0.95);
+}
+
+#[test]
+fn the_more_labs_are_slow_the_less_each_is_waited_for_but_never_not_at_all() {
+    let [one, two, many] = [1, 2, 20].map(|slow| {
+        let mut leaf = Leaf::new(60);
+        let times: Vec<u64> = (0..60).map(|lab| if lab < slow { 400 } else { 0 }).collect();
+        leaf.run(&times, ms(2000));
+        leaf.patience().unwrap()
+    });
+    assert!(one > two && two >= many && many >= 0.2, "{one}, {two}, {many}");
+}
+
+#[test]
+fn a_request_is_taken_for_lost_only_once_a_later_ping_has_come_back() {
+    let mut leaf = Leaf::new(1);
+    leaf.run(&[60_000], ms(10_000));
+    // This ping waited behind the requests.
+    leaf.labs[0].0.handle_pong(ms(9000), leaf.now);
+    assert_eq!(leaf.run(&[0], ms(20_000)), [0.0]);
+    leaf.labs[0].1.clear();
+    leaf.labs[0].0.handle_pong(ms(0), leaf.now);
+    leaf.run(&[0], ms(10_000));
+    assert_eq!(leaf.run(&[0], ms(1000)), [1.0]);
+}
+
+#[test]
+fn a_delay_is_remembered_between_requests_for_as_long_as_its_queue_would_last() {
+    let mut leaf = Leaf::new(1);
+    leaf.run(&[200], ms(10));
+    leaf.run(&[], ms(220));
+    assert!(leaf.shared_delay > 0.25, "{}", leaf.shared_delay);
+    leaf.run(&[], ms(300));
+    assert_eq!(leaf.shared_delay, 0.0);
+}

@@ -1,0 +1,319 @@
+//! The bounds on what a node does beyond its ordinary work, and on what it holds.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use spectra::{LabId, Outline, PrecursorTolerance, Query};
+use spectramesh_search::*;
+
+const LABS: u16 = 50;
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// An aggregator, whose children say only what a test has them say.
+struct Node {
+    aggregator: Aggregator,
+    parent: ParentId,
+    children: Vec<ChildId>,
+    /// What each child has been sent.
+    sent: Vec<VecDeque<Down>>,
+    replies: Vec<Reply>,
+    start: Instant,
+    now: Instant,
+}
+
+impl Node {
+    fn new(children: Vec<(ChildKind, Vec<Route>)>) -> Node {
+        let (now, mut aggregator) = (Instant::now(), Aggregator::new(Tuning::default()));
+        let (parent, sent) = (aggregator.add_parent(now), vec![VecDeque::new(); children.len()]);
+        let children = children.into_iter().map(|(kind, routes)| {
+            let child = aggregator.add_child(kind, now);
+            aggregator.handle_child_message(child, Up::Routes { version: 0, routes }, now);
+            aggregator.handle_child_message(child, Up::Pong(0), now);
+            child
+        });
+        let children = children.collect();
+        Node { aggregator, parent, children, sent, replies: Vec::new(), start: now, now }
+    }
+
+    /// With the first and the second leaf of the same labs.
+    fn regional() -> Node {
+        Node::regional_with_costs([0, 1])
+    }
+
+    fn regional_with_costs(costs: [u8; 2]) -> Node {
+        let routes = |cost| (0..LABS).map(|lab| Route::new(LabId(lab.into()), cost)).collect();
+        Node::new(costs.map(|cost| (ChildKind::Aggregator, routes(cost))).into())
+    }
+
+    /// With one lab, which holds the query.
+    fn leaf() -> Node {
+        let mut leaf = Node::new(vec![(ChildKind::Lab(LabId(0)), vec![Route::new(LabId(0), 0)])]);
+        let (Query { key, charge, .. }, mut outline) = (query(), Outline::new(true));
+        outline.add(key, charge, || [(200_000, 255)].into_iter().collect());
+        leaf.hear(
+            0,
+            Up::Outline {
+                era: Default::default(),
+                after: 0,
+                through: 1,
+                retired: 0,
+                outline: outline.into(),
+            },
+        );
+        leaf
+    }
+
+    fn ask(&mut self, request: Request) {
+        self.aggregator.handle_parent_message(self.parent, Down::Request(request), self.now);
+        self.poll();
+    }
+
+    fn hear(&mut self, child: usize, message: Up) {
+        self.aggregator.handle_child_message(self.children[child], message, self.now);
+        self.poll();
+    }
+
+    fn poll(&mut self) {
+        for command in self.aggregator.poll(self.now) {
+            match command {
+                Command::SendDown(id, frame) => {
+                    let child = self.children.iter().position(|&child| child == id).unwrap();
+                    let is_news = |down: &Down| !matches!(down, Down::Timestamp { .. });
+                    self.sent[child].extend(frame.into_iter().filter(is_news));
+                }
+                Command::SendUp(_, frame) => {
+                    for message in frame {
+                        let Up::Reply(reply) = message else { continue };
+                        self.replies.push(reply);
+                    }
+                }
+                Command::Disconnect(_) => panic!("every child is honest"),
+            }
+        }
+    }
+
+    /// Every 10 ms, each child that has a lag sends a pong that is so late.
+    fn run_for(&mut self, length: Duration, lags: &[Option<Duration>]) {
+        let end = self.now + length;
+        while self.now < end {
+            self.now += ms(10);
+            for (child, lag) in lags.iter().enumerate() {
+                let Some(lag) = *lag else { continue };
+                let timestamp = (self.now - self.start).saturating_sub(lag).as_micros() as u64;
+                self.hear(child, Up::Pong(timestamp));
+            }
+            self.poll();
+        }
+    }
+
+    /// The first child gives this outcome for so many labs of its oldest request.
+    fn answer(&mut self, labs: u16, outcome: Outcome) {
+        let Some(Down::Request(Request { id, .. })) = self.sent[0].pop_front() else { panic!() };
+        let outcomes = (0..labs).map(|lab| (lab, outcome)).collect();
+        self.hear(0, Up::Reply(Reply { id, outcomes, ..Reply::default() }));
+    }
+
+    /// The labs that a child has been asked for, and has not answered.
+    fn owed_by(&self, child: usize) -> usize {
+        let labs = |down: &Down| if let Down::Request(it) = down { it.targets.len() } else { 0 };
+        self.sent[child].iter().map(labs).sum()
+    }
+}
+
+fn query() -> Query {
+    let peaks = [(200_000, 255), (700_000, 255)].into_iter().collect();
+    Query { key: 50_000_000, charge: 2, peaks }
+}
+
+fn request(labs: u16, spectra: usize) -> Request {
+    let pin = Pin { deposits: 1, retired: 0, after: 0 };
+    Request {
+        id: 1,
+        budget_ms: 900,
+        is_first_wave: false,
+        params: Arc::default(),
+        targets: (0..labs).map(|lab| Target::new(LabId(lab.into()), lab, pin)).collect(),
+        entries: QuerySubset::all(Arc::new(PackedBatch::new(&vec![query(); spectra]))),
+    }
+}
+
+#[test]
+fn a_few_late_labs_are_hedged_and_many_are_not() {
+    for (late, hedged) in [(2, 2), (LABS, 0)] {
+        let mut regional = Node::regional();
+        regional.ask(request(LABS, 1));
+        regional.answer(late, Outcome::Late);
+        assert_eq!(regional.owed_by(1), hedged);
+    }
+}
+
+#[test]
+fn what_a_leaf_sheds_goes_to_another_only_if_that_leads_to_another_node() {
+    for (costs, asked_again) in [([0, 0], 1), ([0, 1], 0)] {
+        let mut regional = Node::regional_with_costs(costs);
+        regional.ask(request(1, 1));
+        regional.answer(1, Outcome::Missing(Reason::Overloaded));
+        assert_eq!(regional.owed_by(1), asked_again);
+    }
+}
+
+#[test]
+fn a_stalled_lab_does_not_pass_for_a_backlog() {
+    let mut leaf = Node::leaf();
+    leaf.ask(request(1, 1));
+    leaf.run_for(ms(600), &[]);
+    assert_eq!(leaf.aggregator.backlog().delay(), 0.0);
+}
+
+#[test]
+fn hedges_add_a_small_share_to_the_work_however_many_are_called_for() {
+    let mut regional = Node::regional();
+    for _ in 0..1000 {
+        regional.ask(request(LABS, 1));
+        regional.answer(LABS, Outcome::Missing(Reason::Stalled));
+    }
+    assert!((1000..5000).contains(&regional.owed_by(1)), "{}", regional.owed_by(1));
+}
+
+#[test]
+fn a_busy_regional_can_hedge_all_that_a_silent_leaf_owes() {
+    let mut regional = Node::regional();
+    for number in 0..2000 {
+        regional.ask(request(LABS, 1));
+        if number >= 40 {
+            regional.answer(LABS, Outcome::Covered);
+        }
+    }
+    regional.run_for(ms(200), &[None, Some(ms(0))]);
+    assert_eq!(regional.owed_by(1), 40 * usize::from(LABS));
+}
+
+#[test]
+fn a_regional_that_was_paused_does_not_blame_its_leaf() {
+    let mut regional = Node::regional();
+    regional.ask(request(LABS, 1));
+    regional.now += ms(250);
+    regional.poll();
+    assert_eq!(regional.owed_by(1), 0);
+}
+
+#[test]
+fn what_a_lagging_leaf_owes_is_hedged_unless_its_twin_lags_too() {
+    for (twins_lag, hedged) in [(ms(0), LABS), (ms(280), 0)] {
+        let mut regional = Node::regional();
+        regional.run_for(ms(300), &[Some(ms(0)); 2]);
+        regional.ask(request(LABS, 1));
+        regional.run_for(ms(800), &[Some(ms(280)), Some(twins_lag)]);
+        assert_eq!(regional.owed_by(1), usize::from(hedged));
+    }
+}
+
+#[test]
+fn a_leaf_works_out_the_ceilings_of_a_missing_lab_for_only_some_of_a_flood() {
+    let mut leaf = Node::leaf();
+    leaf.aggregator.remove_child(leaf.children[0], leaf.now);
+    (0..400).for_each(|_| leaf.ask(request(1, 200)));
+    let with_ceilings = leaf.replies.iter().filter(|reply| !reply.ceilings.is_empty()).count();
+    assert!((50..200).contains(&with_ceilings), "{with_ceilings}");
+}
+
+/// Its lab is alive, and has owed a reply for so long that no ordinary request is sent to it.
+fn leaf_that_sheds() -> Node {
+    let mut leaf = Node::leaf();
+    leaf.ask(request(1, 1));
+    leaf.run_for(ms(850), &[Some(ms(0))]);
+    leaf.sent[0].clear();
+    leaf
+}
+
+#[test]
+fn a_lab_that_is_sent_nothing_still_hears_what_is_shed() {
+    let mut leaf = leaf_that_sheds();
+    // By then a leaf has stopped pinging a new lab of its own accord.
+    leaf.run_for(ms(3800), &[Some(ms(0))]);
+    leaf.ask(request(1, 7));
+    leaf.run_for(ms(2500), &[Some(ms(0))]);
+    let counts = ShedCounts { batches: 1, spectra: 7 };
+    assert!(matches!(leaf.sent[0].make_contiguous(), [Down::Shed(shed)] if *shed == counts));
+}
+
+#[test]
+fn a_costly_search_is_not_shed_for_a_backlog_of_ordinary_ones() {
+    let (mut leaf, mut costly) = (leaf_that_sheds(), request(1, 1));
+    leaf.ask(request(1, 1));
+    Arc::make_mut(&mut costly.params).options.precursor = PrecursorTolerance::Da(500.0);
+    leaf.ask(costly);
+    leaf.run_for(ms(50), &[]);
+    assert_eq!(leaf.owed_by(0), 1);
+}
+
+#[test]
+fn an_aggregator_holds_only_so_many_requests() {
+    let (mut regional, request) = (Node::regional(), request(1, 1));
+    for _ in 0..60_000 {
+        let request = Down::Request(request.clone());
+        regional.aggregator.handle_parent_message(regional.parent, request, regional.now);
+    }
+    regional.poll();
+    assert!(regional.owed_by(0) < 60_000);
+    assert_eq!(regional.owed_by(0) + regional.replies.len(), 60_000);
+}
+
+/// With one near child, which leads to so many labs. Every batch concerns them all.
+fn gateway(labs: u16) -> (Coordinator, View, Instant) {
+    let (mut gateway, mut view, now) =
+        (Coordinator::new(Tuning::default()), View::default(), Instant::now());
+    let labs = (0..labs).map(|lab| LabId(lab.into()));
+    for id in labs.clone() {
+        let ((contact, retired, latest), name) =
+            (Default::default(), format!("lab-{:02}", id.0).into());
+        view.set_member(Member {
+            id,
+            name,
+            contact,
+            deposits: 1,
+            retired,
+            latest,
+            is_confirmed: false,
+        });
+    }
+    let child = gateway.add_child(ChildKind::Aggregator, now);
+    let routes = labs.map(|lab| Route::new(lab, 0)).collect();
+    gateway.handle_child_message(child, Up::Routes { version: 0, routes }, now);
+    gateway.handle_child_message(child, Up::Pong(0), now);
+    (gateway, view, now)
+}
+
+#[test]
+fn a_gateway_holds_only_so_many_batches() {
+    let (mut gateway, view, now) = gateway(1);
+    let refusal = (0..30_000).find_map(|_| {
+        let refusal = gateway.admit("r", now).err();
+        let packed = PackedBatch::new(&[query()]);
+        let batch = view.route(BatchParams::default(), packed, &Selection::default());
+        gateway.submit(batch, now + ms(900), now);
+        refusal
+    });
+    assert_eq!(refusal, Some(AdmissionError::Busy));
+}
+
+#[test]
+fn a_batch_with_little_time_asks_all_labs_at_once() {
+    for (time, asked_at_once) in [(ms(930), 7), (ms(400), 50)] {
+        let (mut gateway, view, now) = gateway(LABS);
+        let packed = PackedBatch::new(&[query()]);
+        gateway.submit(
+            view.route(BatchParams::default(), packed, &Selection::default()),
+            now + time,
+            now,
+        );
+        let commands = gateway.poll(now);
+        let [Command::SendDown(_, frame)] = &commands[..] else { panic!("{commands:?}") };
+        assert!(
+            matches!(frame.last(), Some(Down::Request(it)) if it.targets.len() == asked_at_once)
+        );
+    }
+}
