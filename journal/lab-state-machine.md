@@ -58,6 +58,7 @@ records are left, and holds the lab to all the others, and to every later one. W
 | A record committed after its sender had crashed or given up, and had read the directory. A lab that nobody searched never heard of it | A node reads once more 15 s after it starts, and after such an error |
 | A node took a record of the new era from its peer, and put a late number of the old era after it. That list had never been the directory's. One schedule in 200,000 | Records of another era end the node's own |
 | A late number of the old era came while the node was reading the new one, and passed for checked. One schedule in 600,000 | A read vouches for no record of another era that came during it |
+| A forged hint happened to match what a gateway remembered from before a restore, so its batch was answered. One schedule in 750,000 | A hint serves only batches of its own era |
 | A leaf ruled a lab out by the bins of deposits that a restore had taken away, and whose numbers had been given again | Below |
 
 A count of deposits means the same to two nodes only within one era of the directory. A checksum of the history in every pin would have cost about five

@@ -167,7 +167,9 @@ impl LeafLink {
             (target.pin, is_of_another_era || target.requires_lease(&request.params));
         // A gateway that asks the lab to vouch is told below what it has missed.
         let at_least = if requires_lease { 0 } else { state.retired_at_least };
-        let can_leave_out = at_least..=state.retired.len();
+        // A hint is of the node's era, and says nothing of another.
+        let can_leave_out =
+            at_least..=state.retired.len() - if is_of_another_era { state.hinted } else { 0 };
         if state.through < pin.deposits || !can_leave_out.contains(&(pin.retired as usize)) {
             return Err(if state.damaged { Reason::Damaged } else { Reason::Behind });
         }
