@@ -30,7 +30,8 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 | A lab's speed | |
 |---|---|
-| [compact-index.md](compact-index.md) | A full-size lab in 158 bytes a spectrum, and no slower |
+| [sheets.md](sheets.md) | A full-size lab in three quarters of the time |
+| [compact-index.md](compact-index.md) | The index before that, in 158 bytes a spectrum |
 | [kernel.md](kernel.md) | The fragment index that it replaced |
 | [sweep.md](sweep.md) | Its rival, which wins below a million spectra |
 | [segments.md](segments.md) | When to merge |

@@ -1,10 +1,12 @@
 # A full-size lab in 158 bytes a spectrum: the compact index
 
+[Sheets](sheets.md) have replaced this index. They keep its groups, columns and labels.
+
 ## The problem
 
 Version 0.1 kept every peak twice: in a row of 192 bytes, which gave exact scores, and in a [fragment index](kernel.md), which
 gave bounds. That is 362 bytes a spectrum, so 40 billion need 14 TB. The machines that we could use had 8, which allows about
-170 bytes. A query must not get slower for it. Today's figures are in [docs/design/kernel.md](../docs/design/kernel.md).
+170 bytes. A query must not get slower for it.
 
 Pairs of times are microseconds a query in a lab of 20 million, with the threshold of 16 labs / with none.
 
@@ -122,4 +124,4 @@ Of eight planted bugs the tests caught seven. The eighth skipped a second round 
   a query. The loops are flat now.
 - **"The labels' checksums cost 1 us."** Those samples were the check of the files when the lab was opened. The labels cost under 0.1.
 
-The table in [the kernel's page](../docs/design/kernel.md#figures) was measured at 1edb2e4.
+Its figures against version 0.1 were measured at 1edb2e4, and are in `docs/design/kernel.md` at 76c8faa.
