@@ -71,6 +71,11 @@ impl Controller {
         }
     }
 
+    /// Ends the cut. If the delay goes on, it is no burst, and a new cut begins at once.
+    pub fn start_over(&mut self) {
+        self.state = State::Open(self.gains.burst);
+    }
+
     pub fn lets_through(&mut self, priority: Priority, now: Instant) -> bool {
         // An idle node does not steer, so its cut has had no chance to end.
         if self.steered.is_some_and(|steered| now - steered > RELEASE_AFTER) {

@@ -141,7 +141,7 @@ impl LeafShedder {
         if self.controller.cut().is_none() {
             self.labs_behind_cut = count;
         } else if count > 2 * self.labs_behind_cut {
-            self.controller = Controller::new(LEAF_GAINS);
+            self.controller.start_over();
         }
         let lowest = self.recent.lowest();
         self.controller.steer(shared, lowest, now);
