@@ -109,3 +109,39 @@ fn a_delay_is_remembered_between_requests_for_as_long_as_its_queue_would_last() 
     leaf.run(&[], ms(300));
     assert_eq!(leaf.shared_delay, 0.0);
 }
+
+/// The share of its time for which a lab works that could search a third of what it allows.
+fn utilisation(declined_of_ten: u64) -> f64 {
+    let (mut leaf, start) = (Leaf::new(3), Instant::now());
+    let search_time = ms(60) / (10 - declined_of_ten) as u32;
+    let (mut free_at, mut worked) = (start, Duration::ZERO);
+    for id in 0..15_000 {
+        let now = start + ms(2 * id);
+        let offer = Offer { id, priority: priority(id as u32), budget: ms(900) };
+        leaf.shedder.note_work(offer.priority, 1.0, now);
+        for (place, (lab, replies)) in leaf.labs.iter_mut().enumerate() {
+            while let Some((at, id)) = replies.pop_front_if(|(at, _)| *at <= now) {
+                lab.handle_reply(id, at);
+            }
+            if !leaf.shedder.admit(lab, offer, now, now) {
+                continue;
+            }
+            if place > 0 || id % 10 < declined_of_ten {
+                lab.handle_reply(id, now);
+            } else {
+                free_at = free_at.max(now) + search_time;
+                replies.push_back((free_at, id));
+                worked += search_time * u32::from(id >= 5000);
+            }
+        }
+        leaf.shedder.steer(leaf.labs.iter_mut().map(|(lab, _)| lab), now);
+        assert!(id < 5000 || free_at < now + ms(900), "declines passed for an idle lab");
+    }
+    worked.div_duration_f64(ms(20_000))
+}
+
+#[test]
+fn requests_that_a_slow_lab_declines_take_none_of_its_capacity() {
+    let shares = [0, 8].map(utilisation);
+    assert!(shares.iter().all(|&share| share > 0.9), "{shares:?}");
+}
