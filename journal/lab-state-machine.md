@@ -68,3 +68,49 @@ its whole outline again in each, and a node in another era than the batch must v
 Three times the checker was wrong. It expected a lab that had left, and then lost all its disks, to erase a deposit of which only the directory knew. Its
 operator stopped sending lost files again too early. And it expected one good disk of two to prevail over a backup that gives the same number to another file,
 from before an earlier restore. No node can tell those apart, and the documents promise nothing unless two nodes remember.
+
+At f3a1bf1, seeds 0 to 999,999 all pass, in under six minutes on 12 threads. They hold 10.4 million receipts, 2.2 million withdrawals and 1.7 million plain restores
+of the directory, and a lab was covered and checked 37 million times. Those seeds had led to the fixes, so we also ran 300,000 new ones, which pass too. Three of the faults
+showed in only one schedule each, so a longer run may well find more. The tests keep 3,000 seeds, which take about five seconds.
+
+## Can it fail?
+
+`scripts/plant-bugs '^lab:'` puts faults back, one at a time. All 17 are found. The table has the seed at which each run stopped.
+
+| Planted fault | Seed |
+|---|---|
+| A hint retires a deposit | 4 |
+| A peer with another history retires by number | 4,996 |
+| One node of two confirms a restored directory alone | 537 |
+| A stopped node stands in for a disk in a lab of three | 527 |
+| A lab that has left still answers | 23 |
+| The other node is not told of a departure | 25 |
+| A peer's policy replaces a block | 93 |
+| A second withdrawal waits for the first | 6 |
+| A restart waits for a large index to be rewritten | 3 |
+| A pin only counts retirements | 341 |
+| A leaf uses an outline of an earlier era | 11,584 |
+| A node of an earlier era need not vouch | 22,067 |
+| A hint is passed on | 3,468 |
+| A lab is confirmed after it has left | 43,262 |
+| A receipt comes before the ledger is synced | 1 |
+| A receipt comes without a last look at the directory | 321 |
+| One node of three vouches alone | 9,663 |
+
+Six of them lie beyond the 3,000 seeds of the tests, so run more after a change. Two were not found at first, in 200,000 schedules. For one we added a check that what is
+confirmed is on enough disks, and for the other a fault that restores the directory just after it has taken a node's change.
+
+## What it costs
+
+On the `global` network, with four labs, in three alternating runs on a busy machine. The new binary was not a release build. Where the directory's leader happens
+to be matters as much as the change.
+
+| Mean time to the answer | 76c8faa | 9c97a19 |
+|---|---|---|
+| A deposit, one node | 189, 358 and 372 ms | 271, 474 and 441 ms |
+| A deposit, two nodes | 229, 355 and 183 ms | 446, 563 and 851 ms |
+| A withdrawal, one node | 405, 714 and 761 ms | 1,105, 1,992 and 1,542 ms |
+| A withdrawal, two nodes | 458, 711 and 360 ms | 1,146, 1,452 and 2,106 ms |
+
+A search asks the machine nothing unless the lab must vouch. A batch carries up to ten more bytes, for its era. `chaos` broke no promise in 19 runs with the machine. With
+seeds 1, 2 and 8 it had 98.0, 97.8 and 95.2% good batches before eras were added, and 95.2, 98.5 and 97.8% after.
