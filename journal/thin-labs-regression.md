@@ -64,7 +64,42 @@ in a run without variants. The figures are medians over 160 labs or more, from o
 | jemalloc | 5% more | |
 
 **The largest gain is the compiler's, and b58e5a5 was timed without it.** It would gain as well. The price is a release build of 373 s on 32 cores, in place of 100.
-`CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16` gives the quick one.
+
+### Is a cheaper build as good?
+
+Each of four builds of 9ed758a ran a quarter of the nodes of one mesh of 320 labs, in three runs that moved the quarters on. The first three were built
+from nothing, side by side on a busy machine, so their times compare only with each other.
+
+| Link-time optimisation | Codegen units | Labs' CPU | Leaves' | Regionals' | Gateways' | Build | ... of which the last step |
+|---|---|---|---|---|---|---|---|
+| Full | 1 | 1 | 1 | 1 | 1 | 472 s | 260 s |
+| Thin | 1 | 1.025 | 1.018 | 1.017 | 1.006 | 361 s | 139 s |
+| Thin | 16 | 1.075 | 1.056 | 1.071 | 1.046 | 283 s | 110 s |
+| None | 16 | 1.115 | 1.076 | 1.097 | 1.040 | | |
+
+Thin with one unit saves only a quarter of the wait, and every node would pay 2% for that all day. So a release keeps the full one. Those who
+wait for a build do not need it: the README's demo uses `--profile quick`, which has none, and CI builds its wheel with the same settings.
+
+### The relay
+
+These came after the relay was split by tier, and were built without link-time optimisation. Variants shared a mesh of 320 labs and changed places,
+in two or three runs.
+
+| | Leaves' CPU | Regionals' | Gateways' | Kept |
+|---|---|---|---|---|
+| A poll looks only at changed children; a reply's labs are found once; lists are sized first (b6b4dad, 4069697) | 0.97 | 0.96 | 1.00 | Yes |
+| A merger's hits in one buffer; a leaf's look-ups in short loops; hit checks prepared early | 1.00 | 1.01 | 1.01 | |
+| That, and the system's allocator | 1.00 | 1.01 | 1.02 | |
+| One poll for all the frames that wake an aggregator | 0.99 | 1.00 | 1.00 | |
+
+Two more change the whole mesh, and needed runs of their own, in which the host's speed varied by a sixth:
+
+- **A pong that leaves with the next results or heartbeat** seemed to save 7% of the relay in one run, and nothing in two more. It was dropped.
+- **`wake_interval_ms = 4`** in place of 2 took about 8% off leaves and regionals, relative to the labs of the same run, and added about 10 ms to the median wait.
+  That is from two pairs of runs, and the default is unchanged.
+
+With 280 labs on 8 cores, the mesh then took 6.86 to 7.17 cores in four runs of 20 s, and b58e5a5 5.89 to 6.97 in three between them. Leaves took 0.61 to 0.63 of what their
+labs did, against 0.53 to 0.56. So **leaves are still dearer than in 0.1**. No function of a leaf has over a twentieth of its time, and the kernel has a quarter.
 
 ## Wrong guesses
 
@@ -72,6 +107,7 @@ in a run without variants. The figures are medians over 160 labs or more, from o
 - **"It is `release_memory` after each blocking thread."** Version 0.1 did the same. All of a lab's other threads together explain about a tenth of the difference.
 - **"The waits for memory are misses of the TLB."** Huge pages gave next to nothing.
 - **"An allocator that does not read its free blocks would be quicker."** Allocation is 9% of a lab's time, but jemalloc was slower.
+- **"The function in which a profile shows the wait for memory is the one to change."** We rearranged three of the largest in a leaf, and its total stayed the same.
 - **"Link-time optimisation gains nothing."** That came from [transport.md](transport.md). That measured the transport alone, and a whole lab runs far more code.
 
 ## What is left
