@@ -246,6 +246,33 @@ def number_given_again_while_a_node_remembers_the_old_one(stage):
     stage.served(name)
 
 
+@case(idle=[LAB])
+def withdrawal_repeated_by_digest(stage):
+    """The lab and the directory both go back to before two withdrawals, and one of those numbers is given again."""
+    def withdraw(digest):
+        outcome = stage.mesh.command("withdraw", digest, "--lab", LAB, "--yes")
+        stage.step(f"withdraw {digest}: {outcome.returncode} {outcome.stderr.strip()}")
+        stage.expect("R7", f"withdraw {digest} {outcome.stderr.strip()}", outcome.returncode, 0)
+
+    disk, backup = stage.back_up(LAB), stage.back_up()
+    stage.deposit()
+    forgotten_number, digests = stage.secret_number, [each["digest"] for each in stage.load.listing(LAB, 0)]
+    stage.record.note("renumbering")
+    for digest in digests:
+        withdraw(digest)
+    stage.put_back(disk, LAB)
+    stage.restore(backup)
+    stage.start(LAB)
+    name = stage.deposit()
+    stage.expect("X1", "the new deposit's number", stage.secret_number, forgotten_number)
+    stage.served()
+    for digest in digests:
+        withdraw(digest)
+    stage.removed("R1", secret=stage.secret)
+    stage.watch()
+    stage.served(name)
+
+
 def give_numbers_again(stage, cut):
     """Leaves and gateways keep running, and know the bins and ceilings of five deposits that are then forgotten."""
     disks, backup = [stage.back_up(node) for node in stage.nodes], stage.back_up()
