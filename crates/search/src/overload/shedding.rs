@@ -16,7 +16,7 @@ use super::priority::{Priority, RecentWork};
 use crate::tuning::ms;
 
 const LEAF_GAINS: Gains = Gains {
-    aim: 0.12,
+    aim: 0.155,
     burst: 0.15,
     proportional: 2.0,
     integral: 0.8,
