@@ -172,7 +172,12 @@ impl Tier for Leaf {
     fn review_load(&mut self, children: &mut Children<LabLink>, now: Instant) -> Backlog {
         let answering = children.by_id.values_mut().filter(|child| child.health != Health::Stalled);
         let backlog = self.shedder.steer(answering.map(|child| &mut child.link.shedder), now);
+        // A full machine must get cheaper to run and not dearer, or it would not recover. So labs
+        // that are all behind get fewer frames, and are not hedged for being as late as the rest.
+        let usual_wait = self.shedder.usual_wait();
+        self.ticks.stretch(usual_wait);
         for child in children.by_id.values_mut() {
+            child.extra_patience = 2 * usual_wait;
             child.suspect_at = child.link.shedder.suspect_at(child.last_heard);
         }
         backlog

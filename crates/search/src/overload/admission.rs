@@ -11,7 +11,7 @@ use super::priority::{Priority, Weights};
 
 /// It aims lower than the leaves do. So they stop shedding once it refuses enough.
 const GAINS: Gains = Gains {
-    aim: 0.12,
+    aim: 0.1,
     burst: 0.15,
     proportional: 1.6,
     integral: 0.8,

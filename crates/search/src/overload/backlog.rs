@@ -11,8 +11,11 @@ use crate::tuning::ms;
 /// a request's own time if that is longer.
 pub(super) const USUAL_BUDGET: Duration = ms(600);
 
-/// A delay counts once over one lab in this many have it.
-const FULL_AT_ONE_IN: usize = 5;
+/// A region is full once over one of its labs in this many share a delay. Fewer are left to their leaves.
+pub(crate) const REGION_FULL_AT: usize = 5;
+/// The mesh is full once over one of its labs in this many are in full regions. A leaf's cut is no
+/// cure for a region whose aggregators share their machine with its labs.
+pub(crate) const MESH_FULL_AT: usize = 12;
 
 /// It goes up with every pong.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -44,12 +47,12 @@ impl Backlog {
         )
     }
 
-    /// The delay that over a fifth of the labs have. One of several `members` is never enough.
-    pub(crate) fn of_all(mut parts: Vec<Backlog>, members: usize) -> Backlog {
+    /// The delay that over one lab in so many has.
+    pub(crate) fn of_all(mut parts: Vec<Backlog>, one_in: usize) -> Backlog {
         parts.retain(|part| part.labs > 0);
         parts.sort_unstable_by_key(|part| std::cmp::Reverse(part.delay));
         let labs: usize = parts.iter().map(|part| usize::from(part.labs)).sum();
-        let mut ignored = labs / members.clamp(2, FULL_AT_ONE_IN);
+        let mut ignored = labs / one_in;
         let Some(deciding) = parts.iter().find(|part| {
             ignored.checked_sub(part.labs.into()).map(|rest| ignored = rest).is_none()
         }) else {

@@ -15,15 +15,15 @@ use super::controller::{Controller, Gains};
 use super::priority::{Priority, RecentWork};
 use crate::tuning::ms;
 
+/// A leaf cuts only for a delay that lasts, although gateways have had time to refuse.
 const LEAF_GAINS: Gains = Gains {
-    aim: 0.155,
-    burst: 0.15,
+    aim: 0.2,
+    burst: 0.4,
     proportional: 2.0,
     integral: 0.8,
     memory: 20.0,
     fastest_fall: 0.5,
 };
-/// A lab's cut takes longer to begin, since the delay may yet turn out to be shared.
 const LAB_GAINS: Gains = Gains {
     aim: 0.1,
     burst: 0.25,
@@ -40,6 +40,8 @@ const HOPELESS_DELAY: f64 = 0.75;
 const LEAST_PATIENCE: f64 = 0.25;
 /// A slow lab is often silent, and a hedge would only add to its load.
 const SLOW_LAB_SILENCE: Duration = ms(2000);
+/// The share of the usual wait that is kept from one look at the labs to the next.
+const USUAL_WAIT_KEPT: f64 = 0.97;
 /// A lab counts among its leaf's for this long after it was last wanted.
 const ACTIVE_FOR: Duration = ms(1000);
 /// A request is taken for lost once a ping that left this long after it has come back. Its age alone
@@ -61,6 +63,7 @@ pub(crate) struct LeafShedder {
     slow_labs: usize,
     /// How many labs were active when the cut began.
     labs_behind_cut: usize,
+    usual_wait: Duration,
     controller: Controller,
 }
 
@@ -81,6 +84,7 @@ impl Default for LeafShedder {
             recent: RecentWork::default(),
             slow_labs: 0,
             labs_behind_cut: 0,
+            usual_wait: Duration::ZERO,
             controller: Controller::new(LEAF_GAINS),
         }
     }
@@ -120,6 +124,12 @@ impl LeafShedder {
         lab.is_slow().then(|| (1.0 / (1 + self.slow_labs.max(1)) as f64).max(LEAST_PATIENCE))
     }
 
+    /// The longest that the labs' replies have lately waited for what those labs share. Silence does
+    /// not count, for it may as well mean that the labs are cut off.
+    pub fn usual_wait(&self) -> Duration {
+        self.usual_wait
+    }
+
     /// Moves every cut, and returns what the tier above should know.
     pub fn steer<'a>(
         &mut self,
@@ -143,6 +153,12 @@ impl LeafShedder {
         } else if count > 2 * self.labs_behind_cut {
             self.controller.start_over();
         }
+        let mut replies: Vec<f64> = active.map(|(_, lab)| lab.latest_delay(now).max(0.0)).collect();
+        replies.sort_unstable_by(|one, other| other.total_cmp(one));
+        let replied = shared.min(SPREAD * replies.get(count / 2).unwrap_or(&0.0));
+        self.usual_wait =
+            USUAL_BUDGET.mul_f64(replied).max(self.usual_wait.mul_f64(USUAL_WAIT_KEPT));
+
         let lowest = self.recent.lowest();
         self.controller.steer(shared, lowest, now);
         for (delay, lab) in labs {

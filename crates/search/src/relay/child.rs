@@ -47,6 +47,8 @@ pub(crate) struct Child<Link> {
     pub health: Health,
     /// It answers, but so slowly that any other path is better.
     pub is_avoided: bool,
+    /// It may be silent for this much longer than usual.
+    pub extra_patience: Duration,
     /// Replaces the usual rule for when silence makes it suspect.
     pub suspect_at: Option<Instant>,
     pub routes: Vec<Route>,
@@ -74,6 +76,7 @@ impl<Link> Child<Link> {
             link,
             health: Health::Live,
             is_avoided: false,
+            extra_patience: Duration::ZERO,
             suspect_at: None,
             routes: Vec::new(),
             routes_version: 0,
@@ -183,7 +186,7 @@ impl<Link> Child<Link> {
         }
         self.suspect_at.or_else(|| {
             let expected = self.last_heard.max(self.outstanding.front()?.since + self.round_trip());
-            Some(expected + ms(tuning.hedge_after_ms) + self.round_trip() / 4)
+            Some(expected + ms(tuning.hedge_after_ms) + self.round_trip() / 4 + self.extra_patience)
         })
     }
 

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use super::children::Children;
 use super::fanout::Fanout;
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
+use crate::overload::backlog::{MESH_FULL_AT, REGION_FULL_AT};
 use crate::overload::lag::AggregatorLoad;
 use crate::tuning::ms;
 use crate::{Backlog, ChildId, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
@@ -98,6 +99,8 @@ impl Tier for UpperTier {
         for child in children.by_id.values_mut() {
             child.is_avoided = child.link.review(usual, now);
         }
-        Backlog::of_all(parts, children.lab_count())
+        let full_at = if *self == UpperTier::Gateway { MESH_FULL_AT } else { REGION_FULL_AT };
+        // One lab of several is never enough.
+        Backlog::of_all(parts, children.lab_count().clamp(2, full_at))
     }
 }

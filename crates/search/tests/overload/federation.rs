@@ -15,7 +15,6 @@ use crate::record::{Record, Sample};
 use crate::{ms, us};
 
 const REGIONS: usize = 8;
-const LABS_PER_LEAF: usize = 64;
 const RESEARCHERS: usize = 3000;
 const CUT_OFF: Duration = ms(930);
 /// The speeds of machines that are taken as they come.
@@ -25,6 +24,7 @@ const UNEQUAL: [f64; REGIONS] = [1.0, 1.1, 0.8, 1.2, 0.95, 1.05, 1.15, 1.0];
 #[derive(Clone, Copy)]
 pub struct Shape {
     pub labs: usize,
+    pub labs_per_leaf: usize,
     /// That of the mean lab. Each lab's searches cost from 0.6 to 1.5 times this.
     pub cost: LabCost,
     /// Eight unequal machines of 8 cores, or else one of 32.
@@ -74,7 +74,7 @@ impl Federation {
             regionals.extend([(); 2].map(|()| mesh.add(aggregator(), machine(region))));
         }
         // Each region's last leaf stands by.
-        let in_use = shape.labs.div_ceil(REGIONS * LABS_PER_LEAF);
+        let in_use = shape.labs.div_ceil(REGIONS * shape.labs_per_leaf);
         for region in 0..REGIONS {
             let own = &regionals[2 * region..][..2];
             for (other, &gateway) in gateways.iter().enumerate() {

@@ -23,10 +23,13 @@ const fn us(microseconds: u64) -> Duration {
     Duration::from_micros(microseconds)
 }
 
-const LARGE_SPREAD: Shape = Shape { labs: 64, cost: Shape::LARGE, is_spread: true, peak: 184.0 };
-const THIN_SPREAD: Shape = Shape { labs: 2000, cost: Shape::THIN, is_spread: true, peak: 67.0 };
+const LARGE_SPREAD: Shape =
+    Shape { labs: 64, labs_per_leaf: 64, cost: Shape::LARGE, is_spread: true, peak: 184.0 };
+const THIN_SPREAD: Shape =
+    Shape { labs: 2000, labs_per_leaf: 64, cost: Shape::THIN, is_spread: true, peak: 67.0 };
 const ONE_MACHINE: Shape = Shape {
     labs: 200,
+    labs_per_leaf: 64,
     cost: lab::LabCost { spectrum: us(6), ..Shape::THIN },
     is_spread: false,
     peak: 170.0,

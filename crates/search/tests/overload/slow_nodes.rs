@@ -56,14 +56,17 @@ fn slow_labs_of_very_different_speeds_each_serve_what_they_can() {
 }
 
 #[test]
-fn a_slow_machine_costs_no_refusal_and_no_other_lab() {
-    let (mut federation, rate) = (Federation::new(LARGE_SPREAD, seed()), 140.0);
+fn a_slow_machine_of_many_costs_no_refusal_and_no_other_lab() {
+    let shape = Shape { labs: 448, labs_per_leaf: 8, ..THIN_SPREAD };
+    let (mut federation, rate) = (Federation::new(shape, seed()), 60.0);
     let undisturbed = federation.observe(rate, 1, 5);
-    let region: Vec<_> = federation.labs.iter().copied().step_by(8).collect();
-    federation.move_to(&region, Machine::new(2, 1.0));
+    // The labs of one of a region's seven leaves.
+    let slow: Vec<_> = federation.labs.iter().copied().step_by(56).collect();
+    slow.iter().for_each(|&node| federation.mesh.lab(node).cost.spectrum = us(30));
+    federation.move_to(&slow, Machine::new(1, 1.0));
     let record = federation.observe(rate, 5, 30);
-    assert_others_are_unharmed(&record, &undisturbed, |lab| lab % 8 == 0);
-    // Its two cores could serve about half of the batches.
+    assert_others_are_unharmed(&record, &undisturbed, |lab| lab % 56 == 0);
+    // Its core could serve a little over half of the batches.
     assert!(record.good() >= 0.4);
 }
 
