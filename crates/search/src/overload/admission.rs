@@ -5,19 +5,13 @@
 
 use std::time::Instant;
 
+use super::aim::Aim;
 use super::backlog::Backlog;
 use super::controller::{Controller, Gains};
 use super::priority::{Priority, Weights};
 
-/// It aims lower than the leaves do. So they stop shedding once it refuses enough.
-const GAINS: Gains = Gains {
-    aim: 0.1,
-    burst: 0.15,
-    proportional: 1.6,
-    integral: 0.8,
-    memory: 100.0,
-    fastest_fall: 0.25,
-};
+const GAINS: Gains =
+    Gains { burst: 0.15, proportional: 1.6, integral: 0.8, memory: 100.0, fastest_fall: 0.25 };
 
 /// Why a batch is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,18 +23,24 @@ pub enum AdmissionError {
 
 pub(crate) struct Admission {
     weights: Weights,
+    aim: Aim,
     controller: Controller,
 }
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission { weights: Weights::default(), controller: Controller::new(GAINS) }
+        Admission {
+            weights: Weights::default(),
+            aim: Aim::default(),
+            controller: Controller::new(GAINS),
+        }
     }
 }
 
 impl Admission {
     pub fn steer(&mut self, backlog: Backlog, now: Instant) {
-        self.controller.steer(backlog.delay(), backlog.lowest, now);
+        let aim = self.aim.update(backlog.delay(), self.controller.cut().is_some(), now);
+        self.controller.steer(backlog.delay(), aim, backlog.lowest, now);
     }
 
     /// The batch's size plays no part, so that it need not be read to be refused, and so that large

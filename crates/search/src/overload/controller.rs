@@ -25,8 +25,6 @@ const RELEASE_AFTER: Duration = ms(2000);
 /// What differs between the scopes.
 #[derive(Clone, Copy)]
 pub(super) struct Gains {
-    /// The delay that the controller aims at.
-    pub aim: f64,
     /// How much delay beyond the aim, times seconds, passes for a burst.
     pub burst: f64,
     pub proportional: f64,
@@ -90,8 +88,8 @@ impl Controller {
     }
 
     /// `lowest` is the lowest usual priority of the work that is being done.
-    pub fn steer(&mut self, delay: f64, lowest: Priority, now: Instant) {
-        let Gains { aim, burst, proportional, integral, memory, fastest_fall } = self.gains;
+    pub fn steer(&mut self, delay: f64, aim: f64, lowest: Priority, now: Instant) {
+        let Gains { burst, proportional, integral, memory, fastest_fall } = self.gains;
         let error = delay.min(1.0) - aim;
         let seconds = (now - self.steered.replace(now).unwrap_or(now)).as_secs_f64();
         let mut step = error * if error > 0.0 { seconds.min(LONGEST_STEP) } else { seconds };

@@ -16,6 +16,7 @@
 //! researcher who sets a long deadline may queue for longer. Work is measured by one model of [`cost`].
 
 pub(crate) mod admission;
+mod aim;
 pub(crate) mod backlog;
 mod controller;
 pub(crate) mod cost;

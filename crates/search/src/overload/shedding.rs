@@ -15,23 +15,14 @@ use super::controller::{Controller, Gains};
 use super::priority::{Priority, RecentWork};
 use crate::tuning::ms;
 
+/// A leaf aims higher than gateways do, so it stops shedding once they refuse enough.
+const LEAF_AIM: f64 = 0.25;
+const LAB_AIM: f64 = 0.1;
 /// A leaf cuts only for a delay that lasts, although gateways have had time to refuse.
-const LEAF_GAINS: Gains = Gains {
-    aim: 0.2,
-    burst: 0.4,
-    proportional: 2.0,
-    integral: 0.8,
-    memory: 20.0,
-    fastest_fall: 0.5,
-};
-const LAB_GAINS: Gains = Gains {
-    aim: 0.1,
-    burst: 0.25,
-    proportional: 1.5,
-    integral: 1.0,
-    memory: 100.0,
-    fastest_fall: 3.0,
-};
+const LEAF_GAINS: Gains =
+    Gains { burst: 0.4, proportional: 2.0, integral: 0.8, memory: 20.0, fastest_fall: 0.5 };
+const LAB_GAINS: Gains =
+    Gains { burst: 0.25, proportional: 1.5, integral: 1.0, memory: 100.0, fastest_fall: 3.0 };
 /// On a full machine, the slowest lab waits up to this many times as long as the median one.
 const SPREAD: f64 = 6.0;
 /// Nothing is sent behind a request that has this delay, since it could not be answered in time.
@@ -160,10 +151,10 @@ impl LeafShedder {
             USUAL_BUDGET.mul_f64(replied).max(self.usual_wait.mul_f64(USUAL_WAIT_KEPT));
 
         let lowest = self.recent.lowest();
-        self.controller.steer(shared, lowest, now);
+        self.controller.steer(shared, LEAF_AIM, lowest, now);
         for (delay, lab) in labs {
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
-            lab.controller.steer((delay - not_its_own).max(0.0), lowest, now);
+            lab.controller.steer((delay - not_its_own).max(0.0), LAB_AIM, lowest, now);
         }
         Backlog::new(shared, count, lowest)
     }
