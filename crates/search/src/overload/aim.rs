@@ -6,10 +6,15 @@
 
 use std::time::Instant;
 
+use super::priority::Priority;
+
 const HIGHEST: f64 = 0.2;
 const LOWEST: f64 = 0.07;
 /// At this delay, batches are being lost.
 const COLLAPSE: f64 = 0.45;
+/// Under a cut this low only heavy researchers are refused, and the aim is at most this.
+const HEAVY_ONLY: f64 = -0.5;
+const FOR_HEAVY: f64 = 0.11;
 /// The share of the aim that a collapse leaves, and what the aim regains in a second.
 const KEPT: f64 = 0.6;
 const RISE: f64 = 0.002;
@@ -29,13 +34,43 @@ impl Default for Aim {
 
 impl Aim {
     /// Returns the aim for now.
-    pub fn update(&mut self, delay: f64, is_cutting: bool, now: Instant) -> f64 {
+    pub fn update(&mut self, delay: f64, cut: Option<Priority>, now: Instant) -> f64 {
         let seconds = (now - self.updated.replace(now).unwrap_or(now)).as_secs_f64();
         self.value = (self.value + RISE * seconds).min(HIGHEST);
-        self.was_held = is_cutting && (self.was_held || delay < self.value);
+        self.was_held = cut.is_some() && (self.was_held || delay < self.value);
         if delay > COLLAPSE && std::mem::take(&mut self.was_held) {
             self.value = (self.value * KEPT).max(LOWEST);
         }
-        self.value
+        // What a heavy researcher gets must not put anybody else's batches at risk.
+        let is_heavy_only = cut.is_some_and(|cut| cut.value() < HEAVY_ONLY);
+        if is_heavy_only { self.value.min(FOR_HEAVY) } else { self.value }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tuning::ms;
+
+    /// The aim after each of these delays, which come so many seconds apart.
+    fn aims<const N: usize>(cut: f64, steps: [(u64, f64); N]) -> [f64; N] {
+        let (mut aim, mut now) = (Aim::default(), Instant::now());
+        steps.map(|(seconds, delay)| {
+            now += ms(1000 * seconds);
+            aim.update(delay, Some(Priority::of(cut)), now)
+        })
+    }
+
+    #[test]
+    fn only_a_collapse_under_a_cut_lowers_the_aim_and_calm_restores_it() {
+        let [first, _, collapsed, same_collapse, later] =
+            aims(1.0, [(0, 0.9), (0, 0.1), (0, 0.9), (0, 0.9), (100, 0.1)]);
+        assert!(first == HIGHEST && collapsed < HIGHEST);
+        assert_eq!((same_collapse, later), (collapsed, HIGHEST));
+    }
+
+    #[test]
+    fn a_cut_among_heavy_researchers_aims_low() {
+        assert_eq!(aims(-3.0, [(0, 0.1)]), [FOR_HEAVY]);
     }
 }

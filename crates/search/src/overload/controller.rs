@@ -18,7 +18,7 @@ const LONGEST_STEP: f64 = 0.1;
 const OFFERED_WITHIN: Duration = ms(200);
 /// A delay cannot fall far below its aim. So after this long under it, a cut falls twice as fast,
 /// and then faster and faster.
-const HASTE_AFTER: Duration = ms(1200);
+const HASTE_AFTER: Duration = ms(1000);
 /// A cut ends once it has stopped nothing, and the delay has been low, for this long.
 const RELEASE_AFTER: Duration = ms(2000);
 

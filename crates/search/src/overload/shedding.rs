@@ -135,7 +135,9 @@ impl LeafShedder {
         let count = active.clone().count();
         let median = active.clone().nth(count / 2).map_or(0.0, |(delay, _)| *delay);
         let slowest = active.clone().find(|(_, lab)| !lab.is_slow());
-        let shared = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
+        let reported = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
+        // A lab that is alone shares nothing here. Only a gateway can tell whether others are like it.
+        let shared = if count > 1 { reported } else { 0.0 };
 
         // A leaf that stands by is asked only for late labs. Their cut must not meet all the others
         // when it takes over.
@@ -156,7 +158,7 @@ impl LeafShedder {
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
             lab.controller.steer((delay - not_its_own).max(0.0), LAB_AIM, lowest, now);
         }
-        Backlog::new(shared, count, lowest)
+        Backlog::new(reported, count, lowest)
     }
 }
 

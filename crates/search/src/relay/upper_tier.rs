@@ -100,7 +100,7 @@ impl Tier for UpperTier {
             child.is_avoided = child.link.review(usual, now);
         }
         let full_at = if *self == UpperTier::Gateway { MESH_FULL_AT } else { REGION_FULL_AT };
-        // One lab of several is never enough.
-        Backlog::of_all(parts, children.lab_count().clamp(2, full_at))
+        // One lab of several is never enough, although each of its regionals reports it.
+        Backlog::of_all(parts, (children.lab_count() / 2).clamp(2, full_at))
     }
 }

@@ -5,14 +5,9 @@ use crate::overload::controller::{Controller, Gains};
 use crate::overload::priority::Priority;
 use crate::tuning::ms;
 
-const GAINS: Gains = Gains {
-    aim: 0.1,
-    burst: 0.15,
-    proportional: 1.0,
-    integral: 1.0,
-    memory: 100.0,
-    fastest_fall: 0.5,
-};
+const AIM: f64 = 0.1;
+const GAINS: Gains =
+    Gains { burst: 0.15, proportional: 1.0, integral: 1.0, memory: 100.0, fastest_fall: 0.5 };
 
 /// A controller whose delay does not depend on what it lets through.
 struct Steered {
@@ -34,7 +29,7 @@ impl Steered {
             self.now += ms(2);
             let priority = Priority::of_rank(priority(step).rank() * self.weight);
             passed += u32::from(self.controller.lets_through(priority, self.now));
-            self.controller.steer(delay, Priority::of_rank(self.weight), self.now);
+            self.controller.steer(delay, AIM, Priority::of_rank(self.weight), self.now);
         }
         f64::from(passed) / f64::from(steps)
     }
