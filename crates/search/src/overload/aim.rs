@@ -41,9 +41,13 @@ impl Aim {
         if delay > COLLAPSE && std::mem::take(&mut self.was_held) {
             self.value = (self.value * KEPT).max(LOWEST);
         }
-        // What a heavy researcher gets must not put anybody else's batches at risk.
-        let is_heavy_only = cut.is_some_and(|cut| cut.value() < HEAVY_ONLY);
-        if is_heavy_only { self.value.min(FOR_HEAVY) } else { self.value }
+        match cut {
+            // An earlier overload is no reason to refuse a load that the mesh can serve.
+            None => HIGHEST,
+            // What a heavy researcher gets must not put anybody else's batches at risk.
+            Some(cut) if cut.value() < HEAVY_ONLY => self.value.min(FOR_HEAVY),
+            Some(_) => self.value,
+        }
     }
 }
 
@@ -67,6 +71,12 @@ mod tests {
             aims(1.0, [(0, 0.9), (0, 0.1), (0, 0.9), (0, 0.9), (100, 0.1)]);
         assert!(first == HIGHEST && collapsed < HIGHEST);
         assert_eq!((same_collapse, later), (collapsed, HIGHEST));
+    }
+
+    #[test]
+    fn a_lowered_aim_begins_no_new_cut() {
+        let mut aim = Aim { value: LOWEST, ..Aim::default() };
+        assert_eq!(aim.update(0.1, None, Instant::now()), HIGHEST);
     }
 
     #[test]
