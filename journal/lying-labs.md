@@ -74,7 +74,7 @@ be undone. Until then a researcher has `exclude_labs`. A lab that lies to few qu
 | Close the link of a lab that sends too much | An honest lab's first outline is up to 27 MB, and a mistake would cost its coverage again at each try. |
 | **Price all that a node sends, and stop reading while it is in debt** | The flood backs up into the sender's own socket. A mistake costs only a delay. |
 
-The prices are in `search/leaf/send_limit.rs`. The debt belongs to the certificate's name, so dialling again gains nothing.
+The prices are in `search/leaf/inbound_limit.rs`. The debt belongs to the certificate's name, so dialling again gains nothing.
 The limit on long texts is part of it. It used to belong to a connection, so that each new one brought 8 MiB a second more.
 It keeps savings of its own, because one balance cannot be as strict as both. With the 16 s that restarts need, a burst of
 128 MiB would go up the shared link. With 1 s, an honest lab would wait for 6 s after its first outline.

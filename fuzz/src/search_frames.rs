@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use search::{
     Access, Aggregator, BatchParams, Budgets, ChildId, ChildKind, Command, Coordinator, Down, Hits,
-    LabState, LeafLink, Member, Outcome, PackedBatch, ParentNode, PeaksFetch, Permission, Policy,
-    Reason, Reply, Request, Route, Selection, Tuning, Up, View, wire,
+    LeafLink, Member, Outcome, PackedBatch, ParentNode, PeaksFetch, Permission, Policy, Reason,
+    Reply, Request, Route, SearchableState, Selection, Tuning, Up, View, wire,
 };
 use spectra::{Bins, HitRef, LabId, Outline, Query};
 
@@ -75,7 +75,7 @@ pub fn down(bytes: &[u8]) {
     messages.iter().for_each(|message| leaf.handle_parent_message(parent, message.clone(), now));
     later(now).for_each(|now| check_readable(leaf.poll(now)));
 
-    let state = LabState {
+    let state = SearchableState {
         through: 1,
         retired: &[],
         era: Some(Default::default()),

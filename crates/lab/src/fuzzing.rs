@@ -9,14 +9,14 @@ use crate::access::budget_file;
 use crate::machine::{Boot, Event, LabMachine, Request, RequestId};
 use crate::replication::link::Message;
 use crate::search_log::SearchLog;
+use crate::storage::encrypted_names::EncryptedNames;
 use crate::storage::ledger_file::LedgerFile;
-use crate::storage::names::Names;
 use crate::storage::policy_file;
 
 /// What the nodes of one lab say to each other.
 pub fn lab_messages(bytes: &[u8]) {
     let Ok(Message::Compare(theirs, _)) = Message::decode(bytes) else { return };
-    theirs.records.iter().for_each(|record| drop(Names::of_node("key").open(record)));
+    theirs.records.iter().for_each(|record| drop(EncryptedNames::of_node("key").open(record)));
     start_and_handle(Boot::default(), Event::Request(RequestId(0), Request::Compare(*theirs)));
 }
 

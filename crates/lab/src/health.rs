@@ -9,7 +9,7 @@ use net::{Endpoint, Metrics};
 
 use crate::chores::index::ScrubCounts;
 use crate::driver::Driver;
-use crate::machine::{Event, Health, LabMachine, Refusal, Report};
+use crate::machine::{Event, Health, LabMachine, OperatorReport, Refusal};
 use crate::serving::lab::Lab;
 
 /// How many deposits a health report names.
@@ -63,7 +63,7 @@ impl Monitored for LabMonitor {
     fn problem(&self) -> Option<String> {
         let (report, status) =
             self.lab.driver.query(|machine| (machine.report(), machine.status()));
-        let Report { has_left, cannot_erase, lost, cannot_catch_up, .. } = report;
+        let OperatorReport { has_left, cannot_erase, lost, cannot_catch_up, .. } = report;
         if has_left {
             return Some(Refusal::Left.to_string());
         }
@@ -81,7 +81,7 @@ impl Monitored for LabMonitor {
             ));
         }
         let stuck = cannot_catch_up.map(|reason| Refusal::Stuck(reason).to_string());
-        stuck.or_else(|| self.lab.leaf_links.problem()).or_else(|| {
+        stuck.or_else(|| self.lab.link_health.problem()).or_else(|| {
             match (status.is_open, status.health) {
                 (true, Health::Sound) => None,
                 (true, _) => Some("the lab is refilling or rebuilding its index".to_owned()),
@@ -95,8 +95,9 @@ impl Monitored for LabMonitor {
     }
 
     fn measure(&self, metrics: &mut Metrics) {
-        let Report { recorded, searchable_through, uncommitted, lost, cannot_catch_up, .. } =
-            self.lab.driver.query(LabMachine::report);
+        let OperatorReport {
+            recorded, searchable_through, uncommitted, lost, cannot_catch_up, ..
+        } = self.lab.driver.query(LabMachine::report);
         metrics.gauge("deposits_recorded", "The highest deposit known.", recorded);
         metrics.gauge("deposits_searchable_through", "Deposits before a gap.", searchable_through);
         metrics.gauge("deposits_to_restore", "Deposits that are lost.", lost.len());

@@ -89,7 +89,7 @@ pub async fn run(
     tokio::spawn(chores::index::merge_forever(driver.clone(), scrubs.clone()));
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
     tokio::spawn(chores::log_scrub::run(driver.clone()));
-    tokio::spawn(chores::naming::run(driver.clone(), directory.clone()));
+    tokio::spawn(chores::name_backfill::run(driver.clone(), directory.clone()));
 
     let lab = Lab::new(id, config, driver.clone(), access.clone(), searches.clone());
     let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });
@@ -145,7 +145,7 @@ async fn link_to_leaf(lab: Arc<Lab>, endpoint: Endpoint, leaf: String, place: u8
         leaf,
         1,
         move |mut stripes| uplink::serve(served.clone(), stripes.remove(0), place),
-        move |error| failed.leaf_links.note_failure(error),
+        move |error| failed.link_health.note_failure(error),
     );
     // A gateway that is cut off from the directory would go on asking a lab that has left.
     tokio::select! {

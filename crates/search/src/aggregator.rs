@@ -12,7 +12,7 @@ use spectra::LabId;
 use crate::leaf::{LabLink, Leaf};
 use crate::overload::backlog::REGION_FULL_AT;
 use crate::relay::upper_tier::UpperTier;
-use crate::relay::{Event, Relay};
+use crate::relay::{Relay, RelayOutput};
 use crate::tuning::{earlier, ms};
 use crate::{
     Backlog, ChildId, ChildKind, Command, Down, HEARTBEAT, PairCounts, ParentId, ParentNode,
@@ -170,20 +170,20 @@ impl Aggregator {
         }
     }
 
-    fn handle_event(&mut self, event: Event, now: Instant) -> Option<Command> {
-        let (parent, message) = match event {
-            Event::SendDown(child, frame) => return Some(Command::SendDown(child, frame)),
-            Event::Disconnect(child) => return Some(Command::Disconnect(child)),
-            Event::Results(fanout, reply) => (self.origins[&fanout], Up::Reply(reply)),
-            Event::Peaks(id, reply) => {
+    fn handle_output(&mut self, output: RelayOutput, now: Instant) -> Option<Command> {
+        let (parent, message) = match output {
+            RelayOutput::SendDown(child, frame) => return Some(Command::SendDown(child, frame)),
+            RelayOutput::Disconnect(child) => return Some(Command::Disconnect(child)),
+            RelayOutput::Results(fanout, reply) => (self.origins[&fanout], Up::Reply(reply)),
+            RelayOutput::Peaks(id, reply) => {
                 let (parent, number, _) = self.fetches.remove(&id)?;
                 (parent, Up::Peaks(number, reply))
             }
-            Event::Ended(fanout) => {
+            RelayOutput::Ended(fanout) => {
                 self.parents.get_mut(&self.origins.remove(&fanout)?)?.fanouts -= 1;
                 return None;
             }
-            Event::RoutesChanged => {
+            RelayOutput::RoutesChanged => {
                 self.announce_at.get_or_insert(now + ROUTES_DELAY);
                 return None;
             }
@@ -235,8 +235,8 @@ impl ParentNode for Aggregator {
     }
 
     fn poll(&mut self, now: Instant) -> Vec<Command> {
-        let events = self.labs.poll(now).into_iter().chain(self.aggregators.poll(now));
-        let mut commands: Vec<_> = events.filter_map(|it| self.handle_event(it, now)).collect();
+        let outputs = self.labs.poll(now).into_iter().chain(self.aggregators.poll(now));
+        let mut commands: Vec<_> = outputs.filter_map(|it| self.handle_output(it, now)).collect();
         if self.announce_at.take_if(|due| *due <= now).is_some() {
             let routes = self.routes_message();
             self.parents.values_mut().for_each(|parent| parent.outbox.push(routes.clone()));

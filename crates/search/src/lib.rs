@@ -29,11 +29,12 @@ pub use gateway::pending_batch::Answer;
 pub use gateway::selection::Selection;
 pub use gateway::view::{Batch, Member, Roster, View};
 pub use lab::access::{
-    Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, Usage, UsageOfOneDay,
+    Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, Usage,
+    UsageOfFormat1,
 };
-pub use lab::leaf_link::{FrameActions, LabState, LeafLink, LogEntry};
+pub use lab::leaf_link::{FrameActions, LeafLink, LogEntry, SearchableState};
+pub use leaf::inbound_limit::InboundLimit;
 pub use leaf::outlines::PairCounts;
-pub use leaf::send_limit::SendLimit;
 pub use overload::admission::AdmissionError;
 pub use overload::backlog::Backlog;
 pub use overload::cost::{LOOKUP_COST, batch_cost, is_costly, relative_cost};
@@ -44,8 +45,8 @@ pub use protocol::era::EraId;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
 pub use protocol::hits::Hits;
 pub use protocol::message::{
-    BatchParams, Decline, Down, Guard, MAX_LABS, Outcome, Pin, Reason, Reply, Request, Route,
-    ShedCounts, Target, Up, Work,
+    BatchParams, Decline, Down, GuardedSearches, MAX_LABS, Outcome, Pin, Reason, Reply, Request,
+    Route, ShedCounts, Target, Up, Work,
 };
 pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
 pub use protocol::queue_delay::QueueDelay;

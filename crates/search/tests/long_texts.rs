@@ -51,7 +51,7 @@ fn relay(labs: u16, batches: u64, behaviour: Behaviour) -> Vec<BTreeMap<u16, (Ou
     let mut limits = HashMap::new();
     for command in leaf.poll(now) {
         let Command::SendDown(child, messages) = command else { continue };
-        let limit = limits.entry(child).or_insert_with(|| SendLimit::new(now));
+        let limit = limits.entry(child).or_insert_with(|| InboundLimit::new(now));
         for message in messages {
             let Down::Request(request) = message else { continue };
             let frame = wire::encode_up(&[Up::Reply(reply(&request, behaviour))]);

@@ -27,7 +27,7 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
         targets: batch.targets.into_iter().collect(),
         entries: QuerySubset::all(batch.packed),
     };
-    let state = LabState {
+    let state = SearchableState {
         through: 10,
         retired: at_lab,
         era: Some(Default::default()),

@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::{fs, io};
 
-use search::{Usage, UsageOfOneDay};
+use search::{Usage, UsageOfFormat1};
 
 use crate::synced_file;
 
@@ -19,7 +19,7 @@ pub fn read(path: &Path) -> Usage {
         .and_then(|(checksum, body)| (blake3::hash(body) == *checksum).then_some(body));
     let usage = match body.and_then(<[u8]>::split_first) {
         Some((&VERSION, usage)) => postcard::from_bytes(usage).ok(),
-        Some((1, usage)) => postcard::from_bytes::<UsageOfOneDay>(usage).ok().map(Usage::from),
+        Some((1, usage)) => postcard::from_bytes::<UsageOfFormat1>(usage).ok().map(Usage::from),
         _ => None,
     };
     usage.unwrap_or_else(|| {

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use net::Endpoint;
 use parking_lot::Mutex;
-use search::{Access, Budgets, Decisions, Guard, Permission, Usage};
+use search::{Access, Budgets, Decisions, GuardedSearches, Permission, Usage};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
@@ -49,7 +49,7 @@ pub struct AccessStore {
     budget_path: PathBuf,
     access: Mutex<Access>,
     /// That of the policy in `access`.
-    guard: watch::Sender<Guard>,
+    guard: watch::Sender<GuardedSearches>,
     /// As [`Budgets::urgent_revision`].
     urgent_revision: watch::Sender<u64>,
     has_unsaved_usage: Notify,
@@ -112,7 +112,7 @@ impl AccessStore {
         }
     }
 
-    pub fn watch_guard(&self) -> watch::Receiver<Guard> {
+    pub fn watch_guard(&self) -> watch::Receiver<GuardedSearches> {
         self.guard.subscribe()
     }
 

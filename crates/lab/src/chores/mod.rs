@@ -2,4 +2,4 @@
 
 pub mod index;
 pub mod log_scrub;
-pub mod naming;
+pub mod name_backfill;

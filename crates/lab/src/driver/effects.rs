@@ -6,12 +6,12 @@ use std::sync::Arc;
 use directory::DirectoryClient;
 use library::{Digest, Error};
 
-use crate::machine::{Action, DirectoryChange, Event, FileDescription, Store};
+use crate::machine::{Action, DirectoryChange, Event, FileDescription, LogOrIndex};
 use crate::replication::peer::Peer;
 use crate::storage::{Storage, policy_file};
 
 /// Whom an action tells of what it has touched, before it ends.
-pub trait Witness: Sync {
+pub trait ProgressSink: Sync {
     fn file(&self, digest: Digest);
     fn index(&self) -> impl Future<Output = ()> + Send;
 }
@@ -24,7 +24,7 @@ pub struct Effects {
 
 impl Effects {
     /// Returns the event in which the action ends, if it has one.
-    pub async fn perform(&self, action: Action, witness: &impl Witness) -> Option<Event> {
+    pub async fn perform(&self, action: Action, progress: &impl ProgressSink) -> Option<Event> {
         let Effects { storage, directory, peers } = self;
         Some(match action {
             Action::Reply(..) | Action::EnforcePolicy(_) | Action::Unstage(_) => {
@@ -57,11 +57,11 @@ impl Effects {
             }
             Action::Fetch(peer, digest) => {
                 let outcome = peers[peer].fetch(digest).await;
-                witness.file(digest);
+                progress.file(digest);
                 Event::Fetched(outcome)
             }
             Action::Describe(purpose, digests) => {
-                Event::Described(purpose, self.describe(digests, witness).await)
+                Event::Described(purpose, self.describe(digests, progress).await)
             }
             Action::SaveLedger { facts, replaces } => {
                 let saving = storage.blocking(move |disk| match replaces {
@@ -76,26 +76,30 @@ impl Effects {
                 Event::PolicySaved(saving.await.map_err(|error| format!("{error:#}")))
             }
             Action::Install(deposits) => {
-                let outcome = self.install(&deposits, witness).await;
-                witness.index().await;
+                let outcome = self.install(&deposits, progress).await;
+                progress.index().await;
                 Event::Installed(deposits, outcome)
             }
             Action::ClearIndex => {
                 storage.blocking(|disk| disk.library.clear_index()).await;
-                witness.index().await;
+                progress.index().await;
                 Event::IndexCleared
             }
             Action::Erase(store, digests) => {
                 let outcome = match store {
-                    Store::Log => self.erase_files(digests, witness).await,
-                    Store::Index => self.purge_index(digests, witness).await,
+                    LogOrIndex::Log => self.erase_files(digests, progress).await,
+                    LogOrIndex::Index => self.purge_index(digests, progress).await,
                 };
                 Event::Erased(store, outcome.map_err(|error| error.to_string()))
             }
         })
     }
 
-    async fn describe(&self, digests: Vec<Digest>, witness: &impl Witness) -> Vec<FileDescription> {
+    async fn describe(
+        &self,
+        digests: Vec<Digest>,
+        progress: &impl ProgressSink,
+    ) -> Vec<FileDescription> {
         let mut files = Vec::new();
         for digest in digests {
             match self.storage.blocking(move |disk| disk.library.verify_and_sync(&digest)).await {
@@ -108,14 +112,18 @@ impl Effects {
                 }
                 Err(error) => {
                     tracing::warn!(digest = library::hex(&digest), %error, "a file failed its check");
-                    witness.file(digest);
+                    progress.file(digest);
                 }
             }
         }
         files
     }
 
-    async fn install(&self, all: &[(u32, Digest)], witness: &impl Witness) -> Result<(), String> {
+    async fn install(
+        &self,
+        all: &[(u32, Digest)],
+        progress: &impl ProgressSink,
+    ) -> Result<(), String> {
         if all.len() > 1 {
             let (all, threads) =
                 (all.to_vec(), std::thread::available_parallelism().map_or(1, usize::from));
@@ -128,7 +136,7 @@ impl Effects {
         for &(number, digest) in all {
             match self.storage.blocking(move |disk| disk.library.install(&digest, number)).await {
                 Ok(()) => {}
-                Err(Error::Damaged(_)) => witness.file(digest),
+                Err(Error::Damaged(_)) => progress.file(digest),
                 // A full disk, say, which would fail the others too.
                 Err(error) => return Err(format!("it cannot index deposit {number}: {error}")),
             }
@@ -136,17 +144,25 @@ impl Effects {
         Ok(())
     }
 
-    async fn erase_files(&self, digests: Vec<Digest>, witness: &impl Witness) -> Result<(), Error> {
+    async fn erase_files(
+        &self,
+        digests: Vec<Digest>,
+        progress: &impl ProgressSink,
+    ) -> Result<(), Error> {
         for digest in digests {
             self.storage.blocking(move |disk| disk.library.erase(&digest)).await?;
-            witness.file(digest);
+            progress.file(digest);
         }
         Ok(())
     }
 
     /// Rewrites the index without these deposits, while the others stay searchable. After that, no
     /// file of the index holds anything of them. It costs nothing if none did.
-    async fn purge_index(&self, digests: Vec<Digest>, witness: &impl Witness) -> Result<(), Error> {
+    async fn purge_index(
+        &self,
+        digests: Vec<Digest>,
+        progress: &impl ProgressSink,
+    ) -> Result<(), Error> {
         let digests = Arc::new(HashSet::from_iter(digests));
         loop {
             let digests = digests.clone();
@@ -154,7 +170,7 @@ impl Effects {
             {
                 return Ok(());
             }
-            witness.index().await;
+            progress.index().await;
         }
     }
 }

@@ -14,16 +14,16 @@ use parking_lot::Mutex;
 use search::EraId;
 use tokio::sync::{oneshot, watch};
 
-use self::effects::{Effects, Witness};
+use self::effects::{Effects, ProgressSink};
 use crate::access::AccessStore;
 use crate::machine::{
     Action, Boot, Event, Health, IndexContents, LabMachine, Refusal, Request, RequestId, Response,
-    Status,
+    SearchStatus,
 };
 use crate::replication::peer::Peer;
 use crate::storage::Storage;
 
-/// What this node can search. The fields are as in [`Status`].
+/// What this node can search. The fields are as in [`SearchStatus`].
 #[derive(Clone)]
 pub struct Searchable {
     /// It may also hold deposits beyond `through`, which are not to be searched.
@@ -40,8 +40,8 @@ pub struct Searchable {
 }
 
 impl Searchable {
-    fn new(snapshot: Arc<Snapshot>, status: Status) -> Searchable {
-        let Status { through, era, retired, hinted, retired_at_least, health, .. } = status;
+    fn new(snapshot: Arc<Snapshot>, status: SearchStatus) -> Searchable {
+        let SearchStatus { through, era, retired, hinted, retired_at_least, health, .. } = status;
         let (damaged, is_catching_up) = (health == Health::Damaged, health != Health::Sound);
         Searchable {
             snapshot,
@@ -67,7 +67,7 @@ pub struct Driver {
     effects: Effects,
     access: Arc<AccessStore>,
     wake_at: watch::Sender<Option<Instant>>,
-    status: watch::Sender<Status>,
+    status: watch::Sender<SearchStatus>,
     searchable: watch::Sender<Searchable>,
     /// Held from taking a snapshot until the machine knows of it, so that they stay in order.
     refreshing: tokio::sync::Mutex<()>,
@@ -106,7 +106,7 @@ impl Driver {
         &self.effects.peers
     }
 
-    pub fn status(&self) -> watch::Receiver<Status> {
+    pub fn status(&self) -> watch::Receiver<SearchStatus> {
         self.status.subscribe()
     }
 
@@ -115,7 +115,7 @@ impl Driver {
     }
 
     /// Returns once the status passes `test`.
-    pub async fn until(&self, test: impl FnMut(&Status) -> bool) {
+    pub async fn until(&self, test: impl FnMut(&SearchStatus) -> bool) {
         let _ = self.status().wait_for(test).await;
     }
 
@@ -206,7 +206,7 @@ impl Driver {
     }
 }
 
-impl Witness for Arc<Driver> {
+impl ProgressSink for Arc<Driver> {
     fn file(&self, digest: Digest) {
         self.note_file(digest);
     }

@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 use library::Digest;
 
 use super::inventory::Inventory;
-use super::protocol::{Action, Store};
+use super::protocol::{Action, LogOrIndex};
 use super::turn::Turn;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 /// Erases from one of the two.
 pub struct Eraser {
-    store: Store,
+    store: LogOrIndex,
     erasing: Vec<Digest>,
     /// The numbers under which the index had those.
     indexed: Vec<u32>,
@@ -25,7 +25,7 @@ pub struct Eraser {
 }
 
 impl Eraser {
-    pub fn of(store: Store) -> Eraser {
+    pub fn of(store: LogOrIndex) -> Eraser {
         Eraser { store, erasing: Vec::new(), indexed: Vec::new(), failure: None }
     }
 
@@ -57,7 +57,7 @@ impl Eraser {
         }
         let is_erased = |digest: &Digest| self.erasing.binary_search(digest).is_ok();
         inventory.unerased_mut(self.store).retain(|digest| !is_erased(digest));
-        if self.store == Store::Index {
+        if self.store == LogOrIndex::Index {
             let indexed = inventory.index().deposits.iter().filter(|(_, one)| is_erased(one));
             self.indexed = indexed.map(|(number, _)| *number).collect();
         }

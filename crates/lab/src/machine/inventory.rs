@@ -10,7 +10,7 @@ use directory::RecordedDeposit;
 use library::Digest;
 
 use super::ledger::Ledger;
-use super::protocol::{Action, IndexContents, Store};
+use super::protocol::{Action, IndexContents, LogOrIndex};
 use super::refusal::Refusal;
 use super::turn::Turn;
 
@@ -28,7 +28,7 @@ pub struct Inventory {
     lost: BTreeSet<u32>,
     /// Files that have no record and are not withdrawn, and when to go and make one.
     uncommitted: BTreeMap<Digest, Instant>,
-    /// By [`Store`]: the withdrawn deposits of which it may hold something.
+    /// By [`LogOrIndex`]: the withdrawn deposits of which it may hold something.
     unerased: [BTreeSet<Digest>; 2],
 }
 
@@ -91,11 +91,11 @@ impl Inventory {
         &self.uncommitted
     }
 
-    pub fn unerased(&self, store: Store) -> &BTreeSet<Digest> {
+    pub fn unerased(&self, store: LogOrIndex) -> &BTreeSet<Digest> {
         &self.unerased[store as usize]
     }
 
-    pub fn unerased_mut(&mut self, store: Store) -> &mut BTreeSet<Digest> {
+    pub fn unerased_mut(&mut self, store: LogOrIndex) -> &mut BTreeSet<Digest> {
         &mut self.unerased[store as usize]
     }
 
@@ -149,7 +149,7 @@ impl Inventory {
             self.files.insert(digest);
             // A copy may have been on its way when the deposit was withdrawn.
             let is_withdrawn = self.ledger.is_withdrawn(&digest);
-            self.unerased_mut(Store::Log).extend(is_withdrawn.then_some(digest));
+            self.unerased_mut(LogOrIndex::Log).extend(is_withdrawn.then_some(digest));
         }
         self.review(digest, turn);
     }
@@ -171,7 +171,7 @@ impl Inventory {
         let has_lost_some = self.unsearchable.len() > before;
         for (_, digest) in new {
             let is_withdrawn = self.ledger.is_withdrawn(&digest);
-            self.unerased_mut(Store::Index).extend(is_withdrawn.then_some(digest));
+            self.unerased_mut(LogOrIndex::Index).extend(is_withdrawn.then_some(digest));
             self.review(digest, turn);
         }
         has_lost_some

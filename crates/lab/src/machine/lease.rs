@@ -62,9 +62,9 @@ impl PeerLeases {
 
 /// The lab's counts of the last seconds, each with the latest time at which it was complete.
 #[derive(Default)]
-pub struct PastCounts(VecDeque<(Pin, DualClockInstant)>);
+pub struct RecentDepositCounts(VecDeque<(Pin, DualClockInstant)>);
 
-impl PastCounts {
+impl RecentDepositCounts {
     pub fn note(&mut self, counts: Pin, as_of: DualClockInstant) {
         while self.0.pop_front_if(|(_, then)| as_of.since(*then) >= PAST_COUNTS_LAST).is_some() {}
         self.0.pop_back_if(|(latest, _)| *latest == counts);
@@ -123,7 +123,7 @@ mod tests {
 
     #[test]
     fn an_old_pin_is_excused_for_eight_seconds_after_it_was_last_complete() {
-        let (mut past, start) = (PastCounts::default(), DualClockInstant::now());
+        let (mut past, start) = (RecentDepositCounts::default(), DualClockInstant::now());
         let pin = |deposits, retired| Pin { deposits, retired, after: 0 };
         for (second, counts) in [(0, pin(2, 0)), (1, pin(2, 0)), (2, pin(3, 0)), (3, pin(3, 1))] {
             past.note(counts, after(start, second));

@@ -6,7 +6,7 @@
 
 use super::inventory::Inventory;
 use super::ledger::absent_from;
-use super::sync_state::SyncState;
+use super::sync_message::SyncMessage;
 use super::turn::Turn;
 
 /// How the ledger stands to a peer's, after it has taken in what it could.
@@ -26,7 +26,7 @@ pub struct Merged {
     pub needs_read: bool,
 }
 
-pub fn merge(inventory: &mut Inventory, theirs: &SyncState, turn: &mut Turn) -> Merged {
+pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -> Merged {
     let fit = merge_records(inventory, theirs, turn);
     let mut needs_read = matches!(fit, Fit::Differs(_));
     if fit == Fit::Includes {
@@ -44,7 +44,7 @@ pub fn merge(inventory: &mut Inventory, theirs: &SyncState, turn: &mut Turn) -> 
     Merged { fit, needs_read }
 }
 
-fn merge_records(inventory: &mut Inventory, theirs: &SyncState, turn: &mut Turn) -> Fit {
+fn merge_records(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -> Fit {
     let (ledger, (base, base_hash)) = (inventory.ledger(), theirs.base);
     let differs = Fit::Differs(ledger.count().min(theirs.summary.count));
     match ledger.running_hash_at(base) {

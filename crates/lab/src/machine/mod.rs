@@ -13,6 +13,9 @@
 //! - Withdrawals, a departure and the curators' decisions are never forgotten. Only a curator makes
 //!   them, and only what was withdrawn is erased.
 
+mod directory_gaps;
+mod directory_read;
+mod directory_reconciler;
 mod eraser;
 mod grace;
 mod hints;
@@ -24,18 +27,15 @@ mod merging;
 mod peers;
 mod policy;
 mod protocol;
-mod reading;
-mod reconciler;
 mod refill;
 mod refusal;
 mod requests;
-mod restoration;
 mod rounds;
 mod saver;
 mod services;
 mod settler;
 mod status;
-mod sync_state;
+mod sync_message;
 mod turn;
 mod upkeep;
 
@@ -47,7 +47,7 @@ use net::DualClockInstant;
 use search::{Decisions, Pin};
 
 use self::inventory::Inventory;
-use self::lease::PastCounts;
+use self::lease::RecentDepositCounts;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
 use self::peers::Peers;
@@ -57,8 +57,8 @@ pub use self::refusal::Refusal;
 use self::requests::admission::MAX_UNCOMMITTED;
 use self::requests::{Requests, commit, comparison};
 use self::services::Services;
-pub use self::status::{Health, ListedDeposit, Report, Status};
-pub use self::sync_state::SyncState;
+pub use self::status::{Health, ListedDeposit, OperatorReport, SearchStatus};
+pub use self::sync_message::SyncMessage;
 use self::turn::Turn;
 use self::upkeep::Upkeep;
 
@@ -82,7 +82,7 @@ pub struct LabMachine {
     services: Services,
     requests: Requests,
     upkeep: Upkeep,
-    past_counts: PastCounts,
+    past_counts: RecentDepositCounts,
     wake_at: Option<Instant>,
 }
 
@@ -118,7 +118,7 @@ impl LabMachine {
         assert!(ledger.withdrawn().len() >= before.0, "no withdrawal is ever forgotten");
         assert!(ledger.has_left() >= before.1, "a lab that has left stays away");
         if ledger.truncations() != before.2 {
-            self.past_counts = PastCounts::default();
+            self.past_counts = RecentDepositCounts::default();
         }
         turn.actions
     }
@@ -156,10 +156,12 @@ impl LabMachine {
                 commits.for_each(|commit| commit.on_offered(peer, &digest, is_kept));
             }
             Event::Fetched(outcome) => upkeep.refill.on_fetched(outcome, inventory, turn),
-            Event::Described(Purpose::Restoring, files) => {
+            Event::Described(DescribeReason::Restoring, files) => {
                 reconciler.on_described(files, inventory.ledger(), turn);
             }
-            Event::Described(Purpose::Settling, files) => upkeep.settler.on_described(files, turn),
+            Event::Described(DescribeReason::Settling, files) => {
+                upkeep.settler.on_described(files, turn)
+            }
             Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),
             Event::Installed(deposits, outcome) => indexer.on_installed(&deposits, outcome, turn),
@@ -208,7 +210,7 @@ impl LabMachine {
     }
 
     /// What searches may rely on now.
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> SearchStatus {
         self.upkeep.status(&self.services)
     }
 
@@ -216,7 +218,7 @@ impl LabMachine {
     /// than 4 s ago. It needs no directory; `lease` has the argument.
     pub fn leased_through(&self, now: DualClockInstant) -> Option<u32> {
         let Services { inventory, peers, .. } = &self.services;
-        let Status { through, is_ready, .. } = self.status();
+        let SearchStatus { through, is_ready, .. } = self.status();
         (is_ready && through >= inventory.ledger().count() && peers.leases.suffice(now))
             .then_some(inventory.ledger().count())
     }
@@ -277,7 +279,7 @@ impl LabMachine {
     }
 
     /// For `/healthz` and the metrics.
-    pub fn report(&self) -> Report {
+    pub fn report(&self) -> OperatorReport {
         self.upkeep.report(&self.services)
     }
 

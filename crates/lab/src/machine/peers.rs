@@ -12,7 +12,7 @@ use super::ledger::{Ledger, absent_from};
 use super::merging::Fit;
 use super::protocol::{Action, PeerFailure, PeerId};
 use super::rounds::Ticket;
-use super::sync_state::{Standing, Summary, SyncState};
+use super::sync_message::{LedgerTrust, Summary, SyncMessage};
 use super::turn::Turn;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
@@ -128,13 +128,19 @@ impl Peers {
         lacking.map(|(id, peer)| (id, peer.failed >= ticket)).collect()
     }
 
-    pub fn step(&mut self, ledger: &Ledger, standing: Standing, own: &Decisions, turn: &mut Turn) {
+    pub fn step(
+        &mut self,
+        ledger: &Ledger,
+        standing: LedgerTrust,
+        own: &Decisions,
+        turn: &mut Turn,
+    ) {
         for (id, peer) in self.all.iter_mut().enumerate() {
             if peer.question.is_some() || peer.next_at.is_some_and(|at| !turn.has_reached(at)) {
                 continue;
             }
             let theirs = peer.summary.as_ref();
-            let state = SyncState::of(ledger, standing, theirs).with_policy(own, theirs);
+            let state = SyncMessage::of(ledger, standing, theirs).with_policy(own, theirs);
             peer.question = Some(Question {
                 round: self.round,
                 asked_at: turn.now,
@@ -151,14 +157,14 @@ impl Peers {
         &mut self,
         id: PeerId,
         name: String,
-        state: SyncState,
+        state: SyncMessage,
         fit: Fit,
         own: &Ledger,
     ) {
         let peer = &mut self.all[id];
         let Question { round, asked_at, sent, has_sent_withdrawn } =
             peer.question.take().expect("only a question is answered");
-        let SyncState { summary: theirs, standing, is_saved, .. } = state;
+        let SyncMessage { summary: theirs, standing, is_saved, .. } = state;
         if std::mem::take(&mut peer.is_down) {
             tracing::info!(peer = name, "reached a peer");
         }

@@ -6,7 +6,7 @@ use search::{CatchUpHint, Decisions, PolicyEdit};
 
 use super::ledger::Fact;
 use super::refusal::Refusal;
-use super::sync_state::SyncState;
+use super::sync_message::SyncMessage;
 
 /// The driver's name for a request. Each gets exactly one [`Action::Reply`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,7 +26,7 @@ pub enum Request {
     Leave,
     ChangePolicy(PolicyEdit),
     /// A peer says what it knows, and asks what this node does.
-    Compare(SyncState),
+    Compare(SyncMessage),
 }
 
 /// The answer to a [`Request`] that was not refused.
@@ -37,7 +37,7 @@ pub enum Response {
     Saved(u32),
     /// With the peers that do not have the new policy yet.
     PolicyChanged(Vec<PeerId>),
-    Compared(Box<SyncState>),
+    Compared(Box<SyncMessage>),
 }
 
 /// Something that has happened. From `Read` on, each ends the [`Action`] that names it.
@@ -71,7 +71,7 @@ pub enum Event {
         number: Result<u32, DirectoryError>,
     },
     /// With the name on the peer's certificate.
-    Compared(PeerId, Result<(String, SyncState), PeerFailure>),
+    Compared(PeerId, Result<(String, SyncMessage), PeerFailure>),
     Offered {
         peer: PeerId,
         digest: Digest,
@@ -80,12 +80,12 @@ pub enum Event {
     /// Whether the peer had the file, or else what the operator should be told.
     Fetched(Result<bool, String>),
     /// Files that are not whole are left out.
-    Described(Purpose, Vec<FileDescription>),
+    Described(DescribeReason, Vec<FileDescription>),
     LedgerSaved(Result<(), String>),
     PolicySaved(Result<(), String>),
     Installed(Vec<(u32, Digest)>, Result<(), String>),
     IndexCleared,
-    Erased(Store, Result<(), String>),
+    Erased(LogOrIndex, Result<(), String>),
 }
 
 /// Something that the driver must do. Actions may run side by side and end in any order.
@@ -110,13 +110,13 @@ pub enum Action {
     /// Ends in [`Event::Recorded`].
     Record(Era, NewDeposit),
     /// Ends in [`Event::Compared`].
-    Compare(PeerId, SyncState),
+    Compare(PeerId, SyncMessage),
     /// Has the peer make a file durable. Ends in [`Event::Offered`].
     Offer(PeerId, Digest),
     /// Copies a peer's file into the log. Ends in [`Event::Fetched`].
     Fetch(PeerId, Digest),
     /// Checks and syncs these files. Ends in [`Event::Described`].
-    Describe(Purpose, Vec<Digest>),
+    Describe(DescribeReason, Vec<Digest>),
     /// Adds to the ledger file, or replaces it, and syncs it. Ends in [`Event::LedgerSaved`].
     SaveLedger { facts: Vec<Fact>, replaces: bool },
     /// Ends in [`Event::PolicySaved`].
@@ -126,7 +126,7 @@ pub enum Action {
     /// Ends in [`Event::IndexCleared`].
     ClearIndex,
     /// Ends in [`Event::Erased`].
-    Erase(Store, Vec<Digest>),
+    Erase(LogOrIndex, Vec<Digest>),
 }
 
 /// What brings the directory in line with the node's ledger.
@@ -144,9 +144,9 @@ pub enum PeerFailure {
     Other(String),
 }
 
-/// Who has asked for files to be described.
+/// Why files are to be described.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
+pub enum DescribeReason {
     Restoring,
     Settling,
 }
@@ -161,7 +161,7 @@ pub struct FileDescription {
 
 /// The two places that hold a deposit's spectra.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Store {
+pub enum LogOrIndex {
     Log,
     Index,
 }

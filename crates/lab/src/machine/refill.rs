@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use library::Digest;
 
+use super::directory_reconciler::DirectoryReconciler;
 use super::inventory::Inventory;
 use super::peers::Peers;
 use super::protocol::{Action, PeerId};
-use super::reconciler::Reconciler;
 use super::turn::{RETRY, Turn};
 
 /// One try for each file that the log lacked when it began.
@@ -44,7 +44,7 @@ impl Refill {
         &mut self,
         inventory: &mut Inventory,
         peers: &Peers,
-        reconciler: &mut Reconciler,
+        reconciler: &mut DirectoryReconciler,
         turn: &mut Turn,
     ) {
         if self.pass.is_some() {

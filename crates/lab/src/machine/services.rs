@@ -1,10 +1,10 @@
 //! The parts of the machine that requests use and wait for.
 
+use super::directory_reconciler::DirectoryReconciler;
 use super::indexer::Indexer;
 use super::inventory::Inventory;
 use super::peers::Peers;
 use super::policy::PolicyKeeper;
-use super::reconciler::Reconciler;
 use super::saver::LedgerSaver;
 
 pub struct Services {
@@ -12,6 +12,6 @@ pub struct Services {
     pub saver: LedgerSaver,
     pub policy: PolicyKeeper,
     pub peers: Peers,
-    pub reconciler: Reconciler,
+    pub reconciler: DirectoryReconciler,
     pub indexer: Indexer,
 }

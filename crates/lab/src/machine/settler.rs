@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use directory::NewDeposit;
 
-use super::protocol::{Action, FileDescription, Purpose};
+use super::protocol::{Action, DescribeReason, FileDescription};
 use super::requests::commit::Commit;
 use super::services::Services;
 use super::turn::{RETRY, Turn};
@@ -41,7 +41,7 @@ impl Settler {
         (self.has_begun, self.is_open) = (true, self.is_open || due.is_empty());
         if !due.is_empty() && !self.is_pausing(turn) {
             self.is_describing = true;
-            turn.act(Action::Describe(Purpose::Settling, due));
+            turn.act(Action::Describe(DescribeReason::Settling, due));
         }
     }
 

@@ -9,7 +9,7 @@ use search::EraId;
 ///
 /// [`Event::Index`]: super::Event::Index
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Status {
+pub struct SearchStatus {
     /// The index holds every deposit from 1 to this that is not retired. It falls when damage is
     /// found.
     pub through: u32,
@@ -52,7 +52,7 @@ pub struct ListedDeposit {
 }
 
 /// What an operator is shown.
-pub struct Report {
+pub struct OperatorReport {
     pub recorded: u32,
     pub searchable_through: u32,
     pub uncommitted: usize,

@@ -9,12 +9,12 @@ use super::eraser::Eraser;
 use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
 use super::hints::Hints;
 use super::inventory::Inventory;
-use super::protocol::Store;
+use super::protocol::LogOrIndex;
 use super::refill::Refill;
 use super::requests::policy_change::PolicyCatchUp;
 use super::services::Services;
 use super::settler::Settler;
-use super::status::{Health, Report, Status};
+use super::status::{Health, OperatorReport, SearchStatus};
 use super::turn::Turn;
 
 /// An index of no more spectra than this is rewritten in a moment.
@@ -23,7 +23,7 @@ const SMALL_INDEX: u64 = 50_000;
 pub struct Upkeep {
     pub settler: Settler,
     pub refill: Refill,
-    /// By [`Store`].
+    /// By [`LogOrIndex`].
     pub erasers: [Eraser; 2],
     grace: GracePeriods,
     hints: Hints,
@@ -44,7 +44,7 @@ impl Upkeep {
         Upkeep {
             settler: Settler::default(),
             refill: Refill::default(),
-            erasers: [Store::Log, Store::Index].map(Eraser::of),
+            erasers: [LogOrIndex::Log, LogOrIndex::Index].map(Eraser::of),
             grace: GracePeriods::default(),
             hints: Hints::default(),
             policy_catch_up: Some(PolicyCatchUp::begin(services, turn)),
@@ -103,12 +103,16 @@ impl Upkeep {
             tracing::info!("every deposit is searchable");
             self.has_caught_up = true;
             if self.spare_index_until.take().is_some() {
-                self.erasers[Store::Index as usize].step(self.grace.expired(), inventory, turn);
+                self.erasers[LogOrIndex::Index as usize].step(
+                    self.grace.expired(),
+                    inventory,
+                    turn,
+                );
             }
         }
     }
 
-    pub fn status(&self, services: &Services) -> Status {
+    pub fn status(&self, services: &Services) -> SearchStatus {
         let (inventory, is_ready) = (&services.inventory, self.is_ready(services));
         let health = if !inventory.lost().is_empty() {
             Health::Damaged
@@ -119,7 +123,7 @@ impl Upkeep {
         } else {
             Health::CatchingUp
         };
-        Status {
+        SearchStatus {
             through: if is_ready { self.hints.through(inventory) } else { 0 },
             era: era_of(services),
             retired: self.hints.retired(inventory).clone(),
@@ -132,9 +136,9 @@ impl Upkeep {
         }
     }
 
-    pub fn report(&self, services: &Services) -> Report {
+    pub fn report(&self, services: &Services) -> OperatorReport {
         let inventory = &services.inventory;
-        Report {
+        OperatorReport {
             recorded: inventory.ledger().count(),
             searchable_through: self.status(services).through,
             uncommitted: inventory.uncommitted().len(),

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::access::{Cursor, UsageNews};
-use crate::machine::SyncState;
-use crate::storage::names::NameKey;
+use crate::machine::SyncMessage;
+use crate::storage::encrypted_names::NameKey;
 use crate::storage::{MAX_DEPOSIT_BYTES, Storage};
 
 const VERSION: u8 = 7;
@@ -27,7 +27,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// "This is what I know. What do you?" Answered in kind. With the key to the sender's names.
-    Compare(Box<SyncState>, NameKey),
+    Compare(Box<SyncMessage>, NameKey),
     /// "Keep this deposit." Answered by `Kept`, or by `Lacking` and after the file by `Kept`.
     Offer(Digest),
     /// "Send me this deposit." Answered by the file, or by `Lacking`.
@@ -187,7 +187,7 @@ mod tests {
         let name = directory::SealedName(vec![7]);
         let record = directory::RecordedDeposit { number: 7, digest: [7; 32], name, spectra: 9 };
         let (records, withdrawn) = (vec![record; 2], Some(vec![[7; 32]]));
-        let state = SyncState { records, withdrawn, ..SyncState::default() };
+        let state = SyncMessage { records, withdrawn, ..SyncMessage::default() };
         vec![
             Message::Compare(Box::default(), [3; 32]),
             Message::Compare(Box::new(state), [3; 32]),

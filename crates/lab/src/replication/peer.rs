@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::link::{LinkError, Message, PeerLink, TIMEOUT};
-use crate::machine::{PeerFailure, SyncState};
+use crate::machine::{PeerFailure, SyncMessage};
 use crate::storage::Storage;
 
 const MAX_IDLE_LINKS: usize = 4;
@@ -66,7 +66,7 @@ impl Peer {
     }
 
     /// Returns the name on the peer's certificate, and its answer.
-    pub async fn compare(&self, own: SyncState) -> Result<(String, SyncState), PeerFailure> {
+    pub async fn compare(&self, own: SyncMessage) -> Result<(String, SyncMessage), PeerFailure> {
         let names = &self.storage.names;
         let error = match self.request(Message::Compare(Box::new(own), names.own_key)).await {
             Ok((link, Message::Compare(theirs, name_key))) => {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use spectra::SearchOptions;
 use tokio::sync::Notify;
 
-use self::row::{Row, RowOfFormat1, UsualBatch};
+use self::row::{DefaultOptionsBatch, Row, RowOfFormat1};
 use crate::synced_file;
 
 const VERSION: u8 = 2;
@@ -55,7 +55,7 @@ struct Unsaved {
     days: Vec<(u64, Rows)>,
     /// These go into their rows many at a time. One by one, each would find its row out of the
     /// processor's cache.
-    pending: Vec<(CompactString, UsualBatch)>,
+    pending: Vec<(CompactString, DefaultOptionsBatch)>,
 }
 
 impl Unsaved {
@@ -115,7 +115,7 @@ impl SearchLog {
         let was_empty = unsaved.is_empty();
         for entry in batches {
             let researcher = &entry.params.researcher;
-            match UsualBatch::of(time, entry, &self.default_options) {
+            match DefaultOptionsBatch::of(time, entry, &self.default_options) {
                 Some(batch) => unsaved.pending.push((researcher.clone(), batch)),
                 None => {
                     unsaved.add(time, researcher, Row::of_batch(time, entry, &self.default_options))

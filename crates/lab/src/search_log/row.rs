@@ -43,21 +43,25 @@ impl From<RowOfFormat1> for Row {
 }
 
 /// A batch that was searched with the default options, as nearly all are.
-pub struct UsualBatch {
+pub struct DefaultOptionsBatch {
     pub time: u64,
     spectra: u32,
     budget_used: u64,
 }
 
-impl UsualBatch {
-    pub fn of(time: u64, entry: &LogEntry, defaults: &SearchOptions) -> Option<UsualBatch> {
+impl DefaultOptionsBatch {
+    pub fn of(
+        time: u64,
+        entry: &LogEntry,
+        defaults: &SearchOptions,
+    ) -> Option<DefaultOptionsBatch> {
         let budget_used = entry.outcome.ok().filter(|_| has_defaults(entry, defaults))?;
-        Some(UsualBatch { time, spectra: entry.spectra, budget_used })
+        Some(DefaultOptionsBatch { time, spectra: entry.spectra, budget_used })
     }
 }
 
-impl From<UsualBatch> for Row {
-    fn from(UsualBatch { time, spectra, budget_used }: UsualBatch) -> Row {
+impl From<DefaultOptionsBatch> for Row {
+    fn from(DefaultOptionsBatch { time, spectra, budget_used }: DefaultOptionsBatch) -> Row {
         Row { batches: 1, spectra: spectra.into(), budget_used, with_defaults: 1, ..Row::at(time) }
     }
 }

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use search::FrameActions;
 use spectra::LabId;
 
-use super::leaf_links::LeafLinks;
-use super::load::Load;
+use super::capacity_report::CapacityReport;
+use super::leaf_preference::LeafPreference;
+use super::link_health::LinkHealth;
 use super::peaks_service::PeaksService;
-use super::route_costs::RouteCosts;
-use super::scheduler::Scheduler;
+use super::search_threads::SearchThreads;
 use crate::access::AccessStore;
 use crate::config::LabConfig;
 use crate::driver::Driver;
@@ -21,11 +21,11 @@ pub struct Lab {
     pub driver: Arc<Driver>,
     pub access: Arc<AccessStore>,
     pub searches: Arc<SearchLog>,
-    pub scheduler: Scheduler,
+    pub search_threads: SearchThreads,
     pub peaks_service: PeaksService,
-    pub route_costs: RouteCosts,
-    pub leaf_links: LeafLinks,
-    pub load: Load,
+    pub leaf_preference: LeafPreference,
+    pub link_health: LinkHealth,
+    pub load: CapacityReport,
     pub queries_received: AtomicU64,
     pub publishes_summary: bool,
 }
@@ -44,11 +44,11 @@ impl Lab {
             driver,
             access,
             searches,
-            scheduler: Scheduler::new(config.search_threads.unwrap_or(cores.min(16))),
+            search_threads: SearchThreads::new(config.search_threads.unwrap_or(cores.min(16))),
             peaks_service: PeaksService::new(config.peaks_shown_per_hour),
-            route_costs: RouteCosts::default(),
-            leaf_links: LeafLinks::default(),
-            load: Load::default(),
+            leaf_preference: LeafPreference::default(),
+            link_health: LinkHealth::default(),
+            load: CapacityReport::default(),
             queries_received: AtomicU64::new(0),
             publishes_summary: !config.withhold_summary,
         })

@@ -2,12 +2,12 @@
 //! [`Searchable`](crate::driver::Searchable).
 
 pub mod cancellation;
+pub mod capacity_report;
 pub mod lab;
-pub mod leaf_links;
-pub mod load;
+pub mod leaf_preference;
+pub mod link_health;
 pub mod peaks_service;
-pub mod route_costs;
-pub mod scheduler;
 pub mod search_job;
+pub mod search_threads;
 pub mod uplink;
 pub mod worker_pool;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use net::{Connection, DualClockInstant, FrameReceiver, FrameSender};
-use search::{Down, HEARTBEAT, LabState, LeafLink, Route, SendLimit, Up, wire};
+use search::{Down, HEARTBEAT, InboundLimit, LeafLink, Route, SearchableState, Up, wire};
 use tokio::time::{sleep_until, timeout};
 
 use super::cancellation::Cancellations;
@@ -18,7 +18,7 @@ const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
 
 /// `place` is 0 on the lab's first choice of leaf.
 pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
-    let _open = lab.leaf_links.open();
+    let _open = lab.link_health.open();
     let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
     let outcome = tokio::select! {
         outcome = publish(&lab, &sender, place) => outcome,
@@ -31,7 +31,7 @@ pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> a
 /// Sends the lab's outline, offers the lab for searches, and then sends what each deposit adds.
 async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<()> {
     let mut searchable = lab.driver.searchable();
-    let mut choice = lab.route_costs.link(place);
+    let mut choice = lab.leaf_preference.link(place);
     let mut guards = lab.access.watch_guard();
     let (mut published, mut published_in, mut offered) = (None, None, None);
     let (mut most_published, mut next_outline) = (None, Instant::now());
@@ -60,7 +60,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
                 anyhow::Ok(wire::encode_up(&[outline]))
             });
             let frame = frame.await??;
-            next_outline = Instant::now() + SendLimit::pause_after_outline(frame.len());
+            next_outline = Instant::now() + InboundLimit::pause_after_outline(frame.len());
             sender.send(frame).await?;
             published = Some(through);
             most_published = most_published.max(published);
@@ -129,7 +129,7 @@ fn handle_frame(
     messages: Vec<Down>,
 ) {
     let searchable = lab.driver.searchable().borrow().clone();
-    let state = LabState {
+    let state = SearchableState {
         through: searchable.through,
         era: searchable.era,
         retired: &searchable.retired,
@@ -166,7 +166,7 @@ fn handle_frame(
         queue_delay: link.queue_delay(),
     };
     for requests in actions.searches {
-        lab.scheduler.search(SearchJob::new(requests, context.clone(), cancellations));
+        lab.search_threads.search(SearchJob::new(requests, context.clone(), cancellations));
     }
     actions.cancelled.into_iter().for_each(|request| cancellations.cancel(request));
 }

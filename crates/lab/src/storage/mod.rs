@@ -1,7 +1,7 @@
 //! A node's disk: the library of deposits, the ledger file and the policy file.
 
+pub mod encrypted_names;
 pub mod ledger_file;
-pub mod names;
 mod owner;
 pub mod policy_file;
 
@@ -15,8 +15,8 @@ use library::{Digest, Library, Manifest};
 use net::Endpoint;
 use tokio::task::spawn_blocking;
 
+use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
-use self::names::Names;
 use crate::config::LabConfig;
 
 /// The largest file that a deposit may have.
@@ -24,7 +24,7 @@ pub const MAX_DEPOSIT_BYTES: u64 = 64 << 30;
 
 pub struct Storage {
     pub library: Library,
-    pub names: Names,
+    pub names: EncryptedNames,
     pub ledger_file: LedgerFile,
     pub policy_path: PathBuf,
 }
@@ -53,7 +53,7 @@ impl Storage {
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
         let policy_path = (config.policy_file.clone())
             .unwrap_or_else(|| endpoint.config().certificate.with_file_name("policy.toml"));
-        let (names, ledger_file) = (Names::of_node(&key), LedgerFile::in_folder(data_dir));
+        let (names, ledger_file) = (EncryptedNames::of_node(&key), LedgerFile::in_folder(data_dir));
         Ok(Storage { library, names, ledger_file, policy_path })
     }
 

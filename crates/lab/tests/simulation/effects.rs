@@ -142,13 +142,15 @@ impl World {
                 let is_asked = digests.iter().all(|digest| asked.contains(digest));
                 assert!(is_asked, "a deposit is erased that nobody withdrew");
                 match store {
-                    Store::Log => {
+                    LogOrIndex::Log => {
                         disk.files.retain(|digest, _| !digests.contains(digest));
                         digests.into_iter().for_each(|digest| self.note_file(id, digest));
                         self.on_disk(id, move |world| world.send(id, Event::Erased(store, Ok(()))));
                     }
-                    Store::Index if is_full => self.note_index(id, Event::Erased(store, outcome)),
-                    Store::Index => self.purge_index(id, digests),
+                    LogOrIndex::Index if is_full => {
+                        self.note_index(id, Event::Erased(store, outcome))
+                    }
+                    LogOrIndex::Index => self.purge_index(id, digests),
                 }
             }
             _ => unreachable!("the other actions need no disk"),
@@ -167,7 +169,7 @@ impl World {
             let is_ready =
                 |world: &World| world.nodes[id].running.as_ref().map(|it| it.status.is_ready);
             let was_ready = is_ready(world);
-            world.send(id, Event::Erased(Store::Index, Ok(())));
+            world.send(id, Event::Erased(LogOrIndex::Index, Ok(())));
             let has_waited = (was_ready, is_ready(world)) == (Some(false), Some(true));
             assert!(!(is_slow && has_waited), "a node waits for its large index to be rewritten");
         });
@@ -204,7 +206,7 @@ impl World {
         });
     }
 
-    fn compare(&mut self, id: NodeId, peer: PeerId, own: SyncState) {
+    fn compare(&mut self, id: NodeId, peer: PeerId, own: SyncMessage) {
         let other = self.nodes[id].peers[peer];
         let serve = move |world: &mut World, caller| match &world.nodes[other] {
             node if node.running.is_some() => {

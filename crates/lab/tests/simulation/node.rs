@@ -21,7 +21,7 @@ type Waiter = Box<dyn FnOnce(&mut World, Outcome)>;
 /// What a node loses when it stops.
 pub struct Running {
     pub machine: LabMachine,
-    pub status: Status,
+    pub status: SearchStatus,
     /// The index that searches get.
     pub snapshot: IndexContents,
     pub access: Access,
@@ -121,7 +121,7 @@ impl World {
         };
         node.running = Some(Running {
             machine: LabMachine::new(boot, now),
-            status: Status::default(),
+            status: SearchStatus::default(),
             snapshot,
             access: Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) },
             waiting: BTreeMap::new(),

@@ -188,7 +188,7 @@ impl World {
         let Some(uplink) = self.tier.uplinks.get_mut(&id) else { return };
         let Running { machine, status, snapshot, access, .. } =
             self.nodes[id].running.as_mut().unwrap();
-        let state = LabState {
+        let state = SearchableState {
             through: status.through,
             era: status.era,
             retired: &status.retired,

@@ -10,7 +10,7 @@ use directory::Offence;
 use net::{Connection, FrameReceiver, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
-use search::{Aggregator, ChildId, ParentNode, SendLimit, Up};
+use search::{Aggregator, ChildId, InboundLimit, ParentNode, Up};
 use spectra::LabId;
 use tokio::sync::watch;
 
@@ -27,7 +27,7 @@ pub struct LabLinks {
     setting: Option<bool>,
     are_accepted: watch::Sender<bool>,
     /// By the name on the certificate, so only the authority can make it grow.
-    limits: Mutex<HashMap<String, Arc<Mutex<SendLimit>>>>,
+    limits: Mutex<HashMap<String, Arc<Mutex<InboundLimit>>>>,
 }
 
 impl LabLinks {
@@ -44,7 +44,7 @@ impl LabLinks {
     /// Serves the link until it fails.
     pub async fn serve(&self, lab: LabId, connection: Connection) -> anyhow::Result<()> {
         let (peer, now) = (connection.peer().clone(), Instant::now());
-        let new_limit = || Arc::new(Mutex::new(SendLimit::new(now)));
+        let new_limit = || Arc::new(Mutex::new(InboundLimit::new(now)));
         let limit = self.limits.lock().entry(peer.name.clone()).or_insert_with(new_limit).clone();
         ensure!(limit.lock().admit_connection(now), "it has sent too much lately");
         let mut are_accepted = self.are_accepted.subscribe();
@@ -70,7 +70,7 @@ impl LabLinks {
         lab: LabId,
         child: ChildId,
         mut receiver: FrameReceiver,
-        limit: &Mutex<SendLimit>,
+        limit: &Mutex<InboundLimit>,
     ) -> anyhow::Result<()> {
         while let Some(frame) = receiver.next().await? {
             let frame_bytes = frame.len();

@@ -8,9 +8,9 @@ use search::{Answer, Batch, BatchParams, PackedBatch, Selection, Work};
 use spectra::{Query, SearchOptions};
 
 use super::caller::Caller;
-use super::costly::CostlyBatch;
+use super::cancel_on_hangup::CancelOnDrop;
 use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
-use super::quotas::out_of_memory;
+use super::resource_shares::out_of_memory;
 use super::{Gateway, lease_refresh, selection};
 
 /// What a lab takes in an answer's coverage.
@@ -91,7 +91,7 @@ pub(super) async fn search(
     let answer = ask_labs(gateway, caller, batch, cut_off).await?;
     lease_refresh::follow_up(gateway, &answer);
     if is_even_contest {
-        gateway.first_hits.note(&answer);
+        gateway.top_hit_counts.note(&answer);
     }
     Ok(Searched { answer, ids, is_stale })
 }
@@ -108,13 +108,13 @@ async fn ask_labs(
     batch: Batch,
     cut_off: Instant,
 ) -> Result<Answer, Problem> {
-    let admit = || gateway.quotas.admit_costly(&caller.researcher, &batch, &caller.taken_back);
+    let admit = || gateway.shares.admit_costly(&caller.researcher, &batch, &caller.taken_back);
     let room = batch.params.is_costly().then(admit).transpose()?;
     let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now));
     let answer =
         async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
     match room {
-        Some(room) => CostlyBatch::new(gateway, id, room).wait(answer, &caller.headers).await,
+        Some(room) => CancelOnDrop::new(gateway, id, room).wait(answer, &caller.headers).await,
         None => answer.await,
     }
 }

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::deadline::{Deadline, refuse_after, too_late};
 use super::fair_share::Claim;
-use super::quotas::{self, out_of_memory};
+use super::resource_shares::{self, out_of_memory};
 use super::{Gateway, request_body};
 
 static TOO_LATE_RESPONSE: LazyLock<Response<String>> = LazyLock::new(|| too_late().to_http());
@@ -45,7 +45,7 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
     let researcher = authenticate(gateway, &head.headers)?;
     let taken_back = CancellationToken::new();
     let caller = Caller {
-        memory: gateway.quotas.memory.claim(&researcher, &taken_back),
+        memory: gateway.shares.memory.claim(&researcher, &taken_back),
         taken_back: taken_back.clone(),
         headers: head.headers,
         researcher,
@@ -53,7 +53,10 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         priority: Priority::default(),
         disconnect,
     };
-    taken_back.run_until_cancelled(answer(caller, body)).await.ok_or_else(quotas::taken_back)?
+    taken_back
+        .run_until_cancelled(answer(caller, body))
+        .await
+        .ok_or_else(resource_shares::taken_back)?
 }
 
 impl Caller {
@@ -74,7 +77,7 @@ impl Caller {
         parse: impl FnOnce(&[u8]) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         let bytes = request_body::receive(body, &mut self.memory).await?;
-        gateway.quotas.parse(&self.researcher, bytes.len(), || parse(&bytes)).await
+        gateway.shares.parse(&self.researcher, bytes.len(), || parse(&bytes)).await
     }
 
     /// A response that is written before the deadline, or else replaced by a refusal or cut short.

@@ -33,7 +33,7 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
             to_json(&identify::assess_prepared(&prepared, answer, &options))
         };
         // The hits are few, so this is like parsing a small body.
-        let json = gateway.quotas.parse(&caller.researcher, 0, assess).await;
+        let json = gateway.shares.parse(&caller.researcher, 0, assess).await;
         caller.reply_by(deadline, json)
     });
     gateway.count_batch(answering.await)

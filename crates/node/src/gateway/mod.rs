@@ -3,18 +3,18 @@
 mod answer;
 mod batch_search;
 mod caller;
-mod costly;
+mod cancel_on_hangup;
 mod deadline;
 mod directory_cache;
 mod fair_share;
-mod first_hits;
 mod identify_endpoints;
 mod lease_refresh;
 mod peaks_endpoint;
-mod quotas;
 mod request_body;
+mod resource_shares;
 mod search_endpoint;
 mod selection;
+mod top_hit_counts;
 mod waiters;
 mod web;
 
@@ -34,8 +34,8 @@ use parking_lot::RwLock;
 use search::wire::MAX_FRAME_BYTES;
 
 use self::directory_cache::DirectoryCache;
-use self::first_hits::FirstHits;
-use self::quotas::Quotas;
+use self::resource_shares::ResourceShares;
+use self::top_hit_counts::TopHitCounts;
 use self::waiters::Waiters;
 use crate::config::{GatewayConfig, NodeConfig};
 use crate::driver::Driver;
@@ -46,8 +46,8 @@ const STRIPES: usize = 8;
 struct Gateway {
     directory_cache: RwLock<DirectoryCache>,
     driver: Arc<Driver<Waiters>>,
-    quotas: Quotas,
-    first_hits: FirstHits,
+    shares: ResourceShares,
+    top_hit_counts: TopHitCounts,
     answered: AtomicU64,
     refused: AtomicU64,
     lease_refreshes: AtomicU64,
@@ -67,8 +67,8 @@ pub async fn run(
     let gateway = Arc::new(Gateway {
         directory_cache: RwLock::default(),
         driver: Driver::start(Waiters::new(&node.tuning)),
-        quotas: Quotas::new(tokio::runtime::Handle::current().metrics().num_workers()),
-        first_hits: FirstHits::default(),
+        shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        top_hit_counts: TopHitCounts::default(),
         answered: AtomicU64::new(0),
         refused: AtomicU64::new(0),
         lease_refreshes: AtomicU64::new(0),
@@ -85,7 +85,7 @@ pub async fn run(
     tokio::spawn(check_in::forever(endpoint.clone(), directory, revocations, move || NodeStatus {
         problem: own.problem(),
         labs_up: own.driver.labs_up(),
-        first_hits: own.first_hits.recent(std::time::Instant::now()),
+        first_hits: own.top_hit_counts.recent(std::time::Instant::now()),
         ..NodeStatus::default()
     }));
     for aggregator in &config.aggregators {
@@ -154,9 +154,9 @@ impl Monitored for Gateway {
         );
         self.driver.handle(|waiters, _| waiters.measure(metrics));
         let help = "Memory held for requests and for answers that have not been read.";
-        metrics.gauge("request_memory_bytes", help, self.quotas.memory.held());
+        metrics.gauge("request_memory_bytes", help, self.shares.memory.held());
         let help = "Costly searches under way, in full batches of the widest kind.";
-        metrics.gauge("costly_batches_in_flight", help, self.quotas.costly_batches_in_flight());
+        metrics.gauge("costly_batches_in_flight", help, self.shares.costly_batches_in_flight());
         metrics.counter("batches_answered", "Batches answered.", self.answered.load(Relaxed));
         metrics.counter("batches_refused", "Batches refused.", self.refused.load(Relaxed));
         let help = "Times that all labs were asked for their counts, for want of a directory.";

@@ -9,7 +9,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::fair_share::Claim;
-use super::quotas::out_of_memory;
+use super::resource_shares::out_of_memory;
 
 /// No deadline is longer, so a body that takes longer could never be answered.
 const BODY_TIMEOUT: Duration = Duration::from_millis(api::MAX_DEADLINE_MS);

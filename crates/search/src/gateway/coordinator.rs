@@ -12,7 +12,7 @@ use super::pending_batch::PendingBatch;
 use super::wave::{FirstWave, NEAR};
 use crate::overload::admission::Admission;
 use crate::relay::upper_tier::UpperTier;
-use crate::relay::{Event, Relay};
+use crate::relay::{Relay, RelayOutput};
 use crate::tuning::earlier;
 use crate::{
     AdmissionError, Answer, Backlog, Batch, CatchUpHint, ChildId, ChildKind, Command, ParentNode,
@@ -143,17 +143,19 @@ impl Coordinator {
         self.relay.start(fanout, request, now);
     }
 
-    fn handle_event(&mut self, event: Event, now: Instant) {
-        match event {
-            Event::SendDown(child, frame) => self.commands.push(Command::SendDown(child, frame)),
-            Event::Disconnect(child) => self.commands.push(Command::Disconnect(child)),
-            Event::Peaks(id, reply) => self.peaks_replies.push((id, reply)),
-            Event::Results(_, reply) => {
+    fn handle_output(&mut self, output: RelayOutput, now: Instant) {
+        match output {
+            RelayOutput::SendDown(child, frame) => {
+                self.commands.push(Command::SendDown(child, frame))
+            }
+            RelayOutput::Disconnect(child) => self.commands.push(Command::Disconnect(child)),
+            RelayOutput::Peaks(id, reply) => self.peaks_replies.push((id, reply)),
+            RelayOutput::Results(_, reply) => {
                 let id = BatchId(reply.id);
                 self.pending_batches.entry(id).and_modify(|batch| batch.merge(reply));
                 self.advance(id, now);
             }
-            Event::Ended(_) | Event::RoutesChanged => {}
+            RelayOutput::Ended(_) | RelayOutput::RoutesChanged => {}
         }
     }
 
@@ -214,9 +216,9 @@ impl ParentNode for Coordinator {
         // What is heard may release a second wave, which must leave in this poll.
         let mut has_heard = true;
         while has_heard {
-            let events = self.relay.poll(now);
-            has_heard = events.iter().any(|event| matches!(event, Event::Results(..)));
-            events.into_iter().for_each(|event| self.handle_event(event, now));
+            let outputs = self.relay.poll(now);
+            has_heard = outputs.iter().any(|output| matches!(output, RelayOutput::Results(..)));
+            outputs.into_iter().for_each(|output| self.handle_output(output, now));
         }
         self.admission.steer(self.relay.backlog(), now);
         std::mem::take(&mut self.commands)

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// What a lab's node can search at the moment when a frame is read.
-pub struct LabState<'a> {
+pub struct SearchableState<'a> {
     /// The node holds every deposit from 1 to this that is not retired.
     pub through: u32,
     /// The era in which the node's numbers are known to mean the same as the directory's.
@@ -89,7 +89,7 @@ impl LeafLink {
     pub fn handle_frame(
         &mut self,
         messages: Vec<Down>,
-        state: &LabState,
+        state: &SearchableState,
         access: &mut Access,
         now: Instant,
     ) -> FrameActions {
@@ -138,7 +138,7 @@ impl LeafLink {
     fn admit(
         &self,
         request: &Request,
-        state: &LabState,
+        state: &SearchableState,
         access: &mut Access,
     ) -> Result<u64, Reason> {
         let BatchParams { researcher, batch, spectra, work, .. } = &*request.params;
@@ -156,7 +156,7 @@ impl LeafLink {
     }
 
     /// Whether the node can answer for exactly the request's pin.
-    fn check(&self, request: &Request, state: &LabState) -> Result<(), Reason> {
+    fn check(&self, request: &Request, state: &SearchableState) -> Result<(), Reason> {
         let target = match request.targets.as_slice() {
             [target] if target.lab == self.lab => target,
             _ => return Err(Reason::Unreachable),

@@ -2,8 +2,8 @@
 //! does not trust what comes back.
 
 mod hit_checks;
+pub(crate) mod inbound_limit;
 pub(crate) mod outlines;
-pub(crate) mod send_limit;
 mod ticks;
 
 use std::time::{Duration, Instant};

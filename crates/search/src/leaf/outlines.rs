@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use spectra::{Bins, LabId, Outline, Query, Summary, score};
 
 use crate::bin_index::BinIndex;
-use crate::protocol::packed_batch::Selected;
+use crate::protocol::packed_batch::EntryMask;
 use crate::relay::extra_work::ExtraWorkBudget;
 use crate::{BatchParams, EraId, PackedBatch, QuerySubset, Target};
 
@@ -55,7 +55,7 @@ pub(crate) struct Outlines {
 /// One packed batch, routed to all of a leaf's labs at once.
 #[derive(Default)]
 pub(crate) struct Routing {
-    by_lab_bit: Vec<Selected>,
+    by_lab_bit: Vec<EntryMask>,
     /// The query entries whose ceilings are worth a look: place, threshold and query.
     demanding: Vec<(usize, u32, Query)>,
 }
@@ -106,7 +106,7 @@ impl Outlines {
 
     pub fn route(&self, packed: &PackedBatch, params: &BatchParams, ceilings_from: u32) -> Routing {
         let mut routing = Routing::default();
-        routing.by_lab_bit.resize(self.labs.len(), Selected::default());
+        routing.by_lab_bit.resize(self.labs.len(), EntryMask::default());
         for (place, entry) in packed.iter().enumerate() {
             if entry.query.peak_count() == 0 {
                 continue;
@@ -137,7 +137,7 @@ impl Outlines {
     ) -> QuerySubset {
         // A lab that might decline is asked even then, and must not charge for it.
         if target.pin.is_spent() {
-            return QuerySubset::some(packed.clone(), Selected::default());
+            return QuerySubset::some(packed.clone(), EntryMask::default());
         }
         if params.work.is_lookup() {
             return QuerySubset::all(packed.clone());

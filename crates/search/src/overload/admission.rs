@@ -8,7 +8,7 @@ use std::time::Instant;
 use super::aim::Aim;
 use super::backlog::Backlog;
 use super::controller::{Controller, Gains};
-use super::priority::{Priority, Weights};
+use super::priority::{Priority, ResearcherRates};
 
 const GAINS: Gains =
     Gains { burst: 0.25, proportional: 1.6, integral: 0.8, memory: 100.0, fastest_fall: 0.25 };
@@ -22,7 +22,7 @@ pub enum AdmissionError {
 }
 
 pub(crate) struct Admission {
-    weights: Weights,
+    weights: ResearcherRates,
     aim: Aim,
     controller: Controller,
 }
@@ -30,7 +30,7 @@ pub(crate) struct Admission {
 impl Default for Admission {
     fn default() -> Admission {
         Admission {
-            weights: Weights::default(),
+            weights: ResearcherRates::default(),
             aim: Aim::default(),
             controller: Controller::new(GAINS),
         }

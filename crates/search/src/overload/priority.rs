@@ -50,7 +50,7 @@ impl Priority {
 
 /// A gateway's record of how much each researcher has sent lately.
 #[derive(Default)]
-pub(super) struct Weights {
+pub(super) struct ResearcherRates {
     researchers: FxHashMap<CompactString, Sender>,
     pruned: Option<Instant>,
     draw: f64,
@@ -64,7 +64,7 @@ struct Sender {
     latest_work: f64,
 }
 
-impl Weights {
+impl ResearcherRates {
     /// A draw for a new batch, and its researcher's weight. A refused batch counts too.
     pub fn draw(&mut self, researcher: &str, now: Instant) -> (f64, f64) {
         if self.pruned.is_none_or(|pruned| now - pruned > 10 * MEMORY) {
@@ -86,13 +86,13 @@ impl Weights {
 
 /// The priorities of the work that has come to a leaf lately.
 #[derive(Default)]
-pub(super) struct RecentWork {
+pub(super) struct RecentPriorities {
     work: f64,
     work_times_rank: f64,
     updated: Option<Instant>,
 }
 
-impl RecentWork {
+impl RecentPriorities {
     pub fn add(&mut self, priority: Priority, work: f64, now: Instant) {
         let kept = decay(now - self.updated.replace(now).unwrap_or(now));
         self.work = self.work * kept + work;
@@ -116,7 +116,7 @@ mod tests {
 
     #[test]
     fn idle_researchers_take_no_memory() {
-        let (mut weights, start) = (Weights::default(), Instant::now());
+        let (mut weights, start) = (ResearcherRates::default(), Instant::now());
         for number in 0..1000 {
             weights.draw(&number.to_string(), start + number * MEMORY);
         }

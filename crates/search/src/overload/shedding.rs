@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use super::backlog::{Backlog, USUAL_BUDGET};
 use super::controller::{Controller, Gains};
-use super::priority::{Priority, RecentWork};
+use super::priority::{Priority, RecentPriorities};
 use crate::tuning::ms;
 
 /// A leaf aims higher than gateways do, so it stops shedding once they refuse enough.
@@ -50,7 +50,7 @@ pub(crate) struct Offer {
 
 /// The cut that all labs of a leaf share.
 pub(crate) struct LeafShedder {
-    recent: RecentWork,
+    recent: RecentPriorities,
     slow_labs: usize,
     /// How many labs were active when the cut began.
     labs_behind_cut: usize,
@@ -72,7 +72,7 @@ pub(crate) struct LabShedder {
 impl Default for LeafShedder {
     fn default() -> LeafShedder {
         LeafShedder {
-            recent: RecentWork::default(),
+            recent: RecentPriorities::default(),
             slow_labs: 0,
             labs_behind_cut: 0,
             usual_wait: Duration::ZERO,

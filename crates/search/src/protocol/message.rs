@@ -77,7 +77,7 @@ pub struct Route {
     pub lab: LabId,
     /// 0 on the lab's first choice of path, 1 on its second, and so on up to [`Route::DOWN`].
     pub cost: u8,
-    pub guard: Guard,
+    pub guard: GuardedSearches,
 }
 
 impl Route {
@@ -92,7 +92,7 @@ impl Route {
 
     /// To a lab that declines nothing.
     pub fn new(lab: LabId, cost: u8) -> Route {
-        Route { lab, cost, guard: Guard::None }
+        Route { lab, cost, guard: GuardedSearches::None }
     }
 }
 
@@ -101,7 +101,7 @@ impl Route {
 /// They never rule a lab out of such a search by its bins or ceilings, but ask it. Otherwise being
 /// covered or not would tell a researcher about a lab that wants to tell them nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Guard {
+pub enum GuardedSearches {
     #[default]
     None,
     NonStandard,

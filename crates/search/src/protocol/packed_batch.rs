@@ -107,11 +107,11 @@ impl PackedBatch {
 #[derive(Clone, Debug)]
 pub struct QuerySubset {
     packed: Arc<PackedBatch>,
-    chosen: Selected,
+    chosen: EntryMask,
 }
 
 /// A bit for each place in a packed batch.
-pub(crate) type Selected = [u64; MAX_QUERY_ENTRIES / 64];
+pub(crate) type EntryMask = [u64; MAX_QUERY_ENTRIES / 64];
 
 impl QuerySubset {
     pub fn all(packed: Arc<PackedBatch>) -> QuerySubset {
@@ -120,7 +120,7 @@ impl QuerySubset {
         QuerySubset { packed, chosen }
     }
 
-    pub(crate) fn some(packed: Arc<PackedBatch>, chosen: Selected) -> QuerySubset {
+    pub(crate) fn some(packed: Arc<PackedBatch>, chosen: EntryMask) -> QuerySubset {
         QuerySubset { packed, chosen }
     }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use spectra::LabId;
 
 use super::child::{Child, Health};
-use crate::{BatchParams, CatchUpHint, ChildId, Down, Guard, Route};
+use crate::{BatchParams, CatchUpHint, ChildId, Down, GuardedSearches, Route};
 
 /// A suspect child is worse than any path that is up, and better than none.
 const SUSPECT_COST: u8 = Route::DOWN - 1;
@@ -22,7 +22,7 @@ pub(crate) struct Children<Link> {
     /// A lab stays listed after its last link is gone, since its ceilings are still known.
     paths: FxHashMap<LabId, SmallVec<[(ChildId, u8); 4]>>,
     /// The latest word on each lab. Its paths differ only while a change is on its way up.
-    guards: FxHashMap<LabId, Guard>,
+    guards: FxHashMap<LabId, GuardedSearches>,
 }
 
 impl<Link> Default for Children<Link> {
@@ -119,9 +119,9 @@ impl<Link> Children<Link> {
     /// Whether only the lab itself can say if it allows the search.
     pub fn might_decline(&self, lab: LabId, params: &BatchParams) -> bool {
         match self.guards.get(&lab) {
-            None | Some(Guard::None) => false,
-            Some(Guard::NonStandard) => !params.options.is_standard(),
-            Some(Guard::Any) => true,
+            None | Some(GuardedSearches::None) => false,
+            Some(GuardedSearches::NonStandard) => !params.options.is_standard(),
+            Some(GuardedSearches::Any) => true,
         }
     }
 

@@ -9,14 +9,14 @@ use super::tier::{Plan, SecondTry, Tier};
 use crate::Reason;
 
 /// What dispatching needs of a relay, borrowed apart from its fan-outs.
-pub(super) struct Dispatch<'a, T: Tier> {
+pub(super) struct Dispatcher<'a, T: Tier> {
     pub tier: &'a mut T,
     pub children: &'a mut Children<T::Link>,
     pub hedges: &'a mut ExtraWorkBudget,
     pub now: Instant,
 }
 
-impl<T: Tier> Dispatch<'_, T> {
+impl<T: Tier> Dispatcher<'_, T> {
     /// Asks for every lab of a new fan-out, or says at once why that cannot be done.
     pub fn start(&mut self, fanout: &mut Fanout) {
         let best = |lab| self.children.best(lab, |_| true).map(|(child, _)| child);

@@ -25,7 +25,7 @@ pub(crate) enum LabProgress {
 }
 
 /// For each of a reply's outcomes, the place of its lab in the fan-out.
-pub(crate) type Places = SmallVec<[usize; 32]>;
+pub(crate) type OutcomeSlots = SmallVec<[usize; 32]>;
 
 pub(crate) struct Slot {
     pub target: Target,
@@ -194,8 +194,8 @@ impl Fanout {
     }
 
     /// Finds the labs that `reply` speaks of, unless no honest `child` could have sent it.
-    pub fn places_in(&self, child: ChildId, reply: &Reply) -> Option<Places> {
-        let mut places = Places::with_capacity(reply.outcomes.len());
+    pub fn places_in(&self, child: ChildId, reply: &Reply) -> Option<OutcomeSlots> {
+        let mut places = OutcomeSlots::with_capacity(reply.outcomes.len());
         for &(ordinal, outcome) in &reply.outcomes {
             // Only a gateway gives these reasons.
             if matches!(outcome, Outcome::Missing(Reason::Excluded | Reason::Suspended)) {

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use spectra::MAX_PEAKS;
 
 use super::tier::Tier;
-use super::{Event, Relay};
+use super::{Relay, RelayOutput};
 use crate::{ChildId, Down, PeaksFetch, PeaksReply};
 
 const MAX_FETCHES: usize = 1024;
@@ -22,7 +22,7 @@ impl<T: Tier> Relay<T> {
                 self.fetches.insert(id, (child, now));
                 self.children.post(child, Down::PeaksFetch(id, fetch), now);
             }
-            _ => self.events.push(Event::Peaks(id, PeaksReply::Unavailable)),
+            _ => self.outputs.push(RelayOutput::Peaks(id, PeaksReply::Unavailable)),
         }
     }
 
@@ -33,7 +33,7 @@ impl<T: Tier> Relay<T> {
             let is_oversized =
                 matches!(&reply, PeaksReply::Peaks(peaks) if peaks.len() > MAX_PEAKS);
             let reply = if is_oversized { PeaksReply::Unavailable } else { reply };
-            self.events.push(Event::Peaks(id, reply));
+            self.outputs.push(RelayOutput::Peaks(id, reply));
         }
     }
 }

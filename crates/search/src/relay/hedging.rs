@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::child::Health;
 use super::fanout::LabProgress;
 use super::tier::{SecondTry, Tier};
-use super::{Event, HEARTBEAT, Relay};
+use super::{HEARTBEAT, Relay, RelayOutput};
 use crate::{ChildId, Outcome, Reason};
 
 /// When more labs than this are late at once, load is the likely cause, and hedges would add to it.
@@ -67,7 +67,7 @@ impl<T: Tier> Relay<T> {
             }
         }
         for (id, is_stalled) in worsened {
-            self.events.extend(is_stalled.then_some(Event::RoutesChanged));
+            self.outputs.extend(is_stalled.then_some(RelayOutput::RoutesChanged));
             self.hedge_all(id, now);
             self.stop_waiting(id, is_stalled.then_some(T::SILENCE), now);
         }
@@ -76,7 +76,7 @@ impl<T: Tier> Relay<T> {
     pub(super) fn forget_child(&mut self, id: ChildId, reason: Reason, now: Instant) {
         self.children.set_routes(id, Vec::new());
         if self.children.by_id.remove(&id).is_some() {
-            self.events.push(Event::RoutesChanged);
+            self.outputs.push(RelayOutput::RoutesChanged);
             self.hedge_all(id, now);
             self.stop_waiting(id, Some(reason), now);
         }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use super::fanout::Fanout;
 use super::tier::{Tier, Violation};
-use super::{Event, Relay};
+use super::{Relay, RelayOutput};
 use crate::{ChildId, Outcome, Reply, Request};
 
 impl<T: Tier> Relay<T> {
@@ -33,7 +33,8 @@ impl<T: Tier> Relay<T> {
         let places = fanout.places_in(child_id, &reply).ok_or(Violation)?;
         self.tier.vet(&mut child.link, Some(fanout), &reply, now)?;
         if !fanout.has_room_for(&reply.hits) {
-            self.events.extend(fanout.take_unsent().map(|unsent| Event::Results(reply.id, unsent)));
+            self.outputs
+                .extend(fanout.take_unsent().map(|unsent| RelayOutput::Results(reply.id, unsent)));
         }
         fanout.merge(&mut reply, &places);
         let mut failures = Vec::new();
@@ -66,7 +67,8 @@ impl<T: Tier> Relay<T> {
         fanout.time_out_slow_labs(now);
         if fanout.awaited == 0 || fanout.flush_at.is_some_and(|due| due <= now) {
             self.tier.before_results(&self.children, fanout);
-            self.events.extend(fanout.take_unsent().map(|unsent| Event::Results(id, unsent)));
+            self.outputs
+                .extend(fanout.take_unsent().map(|unsent| RelayOutput::Results(id, unsent)));
         }
         if now < fanout.expires && fanout.open > 0 {
             let alarm = fanout.alarm();
@@ -79,6 +81,6 @@ impl<T: Tier> Relay<T> {
         }
         self.cancel_below(&ended, now);
         self.tier.forget(id);
-        self.events.push(Event::Ended(id));
+        self.outputs.push(RelayOutput::Ended(id));
     }
 }

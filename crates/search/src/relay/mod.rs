@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use self::child::{Child, Health};
 use self::children::Children;
-use self::dispatch::Dispatch;
+use self::dispatch::Dispatcher;
 use self::extra_work::ExtraWorkBudget;
 use self::fanout::Fanout;
 use self::fetches::PendingFetches;
@@ -34,7 +34,7 @@ const TIMER_GRAIN: Duration = ms(5);
 const REVIEW_LOAD_EVERY: Duration = ms(20);
 
 /// What a relay asks of the node that holds it, or tells it. That node chose the numbers.
-pub(crate) enum Event {
+pub(crate) enum RelayOutput {
     SendDown(ChildId, Vec<Down>),
     /// The child broke the protocol, and the relay has forgotten it.
     Disconnect(ChildId),
@@ -58,7 +58,7 @@ pub(crate) struct Relay<T: Tier> {
     /// When fan-outs and children next need looking over.
     wake_at: Option<Instant>,
     next_frame: Option<Instant>,
-    events: Vec<Event>,
+    outputs: Vec<RelayOutput>,
 }
 
 impl<T: Tier> Relay<T> {
@@ -74,7 +74,7 @@ impl<T: Tier> Relay<T> {
             load_reviewed: None,
             wake_at: None,
             next_frame: None,
-            events: Vec::new(),
+            outputs: Vec::new(),
         }
     }
 
@@ -93,7 +93,7 @@ impl<T: Tier> Relay<T> {
 
     pub fn handle_child_message(&mut self, id: ChildId, message: Up, now: Instant) {
         if self.hear(id, message, now).is_err() {
-            self.events.push(Event::Disconnect(id));
+            self.outputs.push(RelayOutput::Disconnect(id));
             self.forget_child(id, Reason::Invalid, now);
         }
     }
@@ -103,7 +103,7 @@ impl<T: Tier> Relay<T> {
         // A child that hears nothing from here still sends these, so they lift no suspicion.
         let is_unasked = matches!(message, Up::Routes { .. } | Up::Outline { .. });
         if !is_unasked && child.health == Health::Stalled {
-            self.events.push(Event::RoutesChanged);
+            self.outputs.push(RelayOutput::RoutesChanged);
         }
         if !is_unasked || child.health == Health::Live {
             child.hear(now);
@@ -123,7 +123,7 @@ impl<T: Tier> Relay<T> {
             Up::Routes { version, routes } => {
                 child.routes_version = version;
                 self.children.set_routes(id, routes);
-                self.events.push(Event::RoutesChanged);
+                self.outputs.push(RelayOutput::RoutesChanged);
             }
             Up::Outline { .. } | Up::Backlog(_) => {
                 self.tier.handle_other(&mut child.link, message)?
@@ -133,7 +133,7 @@ impl<T: Tier> Relay<T> {
     }
 
     /// Does what is due. Call it after events, and at `wake_at`.
-    pub fn poll(&mut self, now: Instant) -> Vec<Event> {
+    pub fn poll(&mut self, now: Instant) -> Vec<RelayOutput> {
         let is_load_due = self.load_reviewed.is_none_or(|then| then + REVIEW_LOAD_EVERY <= now);
         if is_load_due {
             self.load_reviewed = Some(now);
@@ -163,7 +163,7 @@ impl<T: Tier> Relay<T> {
                 .all(|due| self.next_frame.is_some_and(|next| next <= due)),
             "a child was changed unnoticed"
         );
-        std::mem::take(&mut self.events)
+        std::mem::take(&mut self.outputs)
     }
 
     /// Sends the frames that are due, and sets the timers from all children.
@@ -172,7 +172,7 @@ impl<T: Tier> Relay<T> {
         for (&id, child) in &mut self.children.by_id {
             if child.send_at.is_some_and(|due| due <= now) {
                 T::before_frame(child, now);
-                self.events.push(Event::SendDown(id, child.take_outbox(now)));
+                self.outputs.push(RelayOutput::SendDown(id, child.take_outbox(now)));
             }
             next_frame = earlier(next_frame, child.send_at);
             next = earlier(next, child.due(&self.tuning));
@@ -190,9 +190,9 @@ impl<T: Tier> Relay<T> {
         self.backlog
     }
 
-    fn dispatch(&mut self, now: Instant) -> (Dispatch<'_, T>, &mut FxHashMap<u64, Fanout>) {
+    fn dispatch(&mut self, now: Instant) -> (Dispatcher<'_, T>, &mut FxHashMap<u64, Fanout>) {
         let Relay { tier, children, hedges, fanouts, .. } = self;
-        (Dispatch { tier, children, hedges, now }, fanouts)
+        (Dispatcher { tier, children, hedges, now }, fanouts)
     }
 
     fn wake_by(&mut self, due: Option<Instant>, now: Instant) {

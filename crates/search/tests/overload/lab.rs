@@ -75,7 +75,7 @@ impl Lab {
         frame: Vec<Down>,
         now: Instant,
     ) -> (Vec<Up>, Option<(Search, Duration)>) {
-        let state = LabState {
+        let state = SearchableState {
             through: 1,
             retired: &[],
             retired_at_least: 0,

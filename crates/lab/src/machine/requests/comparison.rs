@@ -3,11 +3,11 @@
 use crate::machine::merging::{Fit, merge};
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
-use crate::machine::sync_state::{Summary, SyncState};
+use crate::machine::sync_message::{Summary, SyncMessage};
 use crate::machine::turn::Turn;
 
 /// Takes in a peer's question or its answer.
-pub fn take_in(theirs: &SyncState, services: &mut Services, turn: &mut Turn) -> Fit {
+pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -> Fit {
     let count = services.inventory.ledger().count();
     let merged = merge(&mut services.inventory, theirs, turn);
     if services.inventory.ledger().count() > count {
@@ -25,22 +25,22 @@ pub fn take_in(theirs: &SyncState, services: &mut Services, turn: &mut Turn) -> 
 pub struct Comparison {
     theirs: Summary,
     /// Made at once, for the ledger may later have more than the awaited write saves.
-    answer: SyncState,
+    answer: SyncMessage,
     saved: Ticket,
 }
 
 impl Comparison {
-    pub fn begin(theirs: SyncState, services: &mut Services, turn: &mut Turn) -> Comparison {
+    pub fn begin(theirs: SyncMessage, services: &mut Services, turn: &mut Turn) -> Comparison {
         take_in(&theirs, services, turn);
         let (ledger, theirs) = (services.inventory.ledger(), theirs.summary);
-        let answer = SyncState::of(ledger, services.reconciler.standing(), Some(&theirs));
+        let answer = SyncMessage::of(ledger, services.reconciler.standing(), Some(&theirs));
         Comparison { theirs, answer, saved: services.saver.ticket(ledger) }
     }
 
-    pub fn step(&mut self, services: &Services) -> Option<SyncState> {
+    pub fn step(&mut self, services: &Services) -> Option<SyncMessage> {
         let is_saved =
             services.saver.outcome(self.saved).filter(|_| !services.policy.is_saving())?;
-        let answer = SyncState { is_saved, ..std::mem::take(&mut self.answer) };
+        let answer = SyncMessage { is_saved, ..std::mem::take(&mut self.answer) };
         Some(answer.with_policy(services.policy.saved(), Some(&self.theirs)))
     }
 }

@@ -6,7 +6,7 @@ use search::{BatchParams, PackedBatch, Pin, QuerySubset, Target};
 use spectra::{Hit, LabId, PrecursorTolerance, Query};
 
 use super::*;
-use crate::serving::scheduler::Scheduler;
+use crate::serving::search_threads::SearchThreads;
 use crate::serving::worker_pool::{Kind, WorkerPool};
 
 const LONG_ENOUGH_MS: u32 = 600_000;
@@ -81,7 +81,7 @@ fn each_request_of_a_sorted_job_gets_its_own_hits_and_its_own_deadline() {
     let job = job(&context, [request(1), request(2), expired, request(4)]);
     assert!(job.entries.is_sorted_by_key(Entry::precursor));
     assert!(job.part_from(0).len() < 100, "each request is spread over many parts");
-    Scheduler::new(3).search(job);
+    SearchThreads::new(3).search(job);
 
     let mut replies = replies.recv().unwrap();
     assert_eq!(replies.remove(2), Reply::refusing(&request(3), Reason::Deadline));

@@ -91,7 +91,7 @@ pub struct Usage {
 
 /// A [`Usage`] as the first format of its file has it.
 #[derive(Deserialize)]
-pub struct UsageOfOneDay {
+pub struct UsageOfFormat1 {
     revision: u64,
     is_partial: bool,
     node: u64,
@@ -100,9 +100,9 @@ pub struct UsageOfOneDay {
     batches: Vec<u64>,
 }
 
-impl From<UsageOfOneDay> for Usage {
-    fn from(usage: UsageOfOneDay) -> Usage {
-        let UsageOfOneDay { revision, is_partial, node, day, accounts, batches } = usage;
+impl From<UsageOfFormat1> for Usage {
+    fn from(usage: UsageOfFormat1) -> Usage {
+        let UsageOfFormat1 { revision, is_partial, node, day, accounts, batches } = usage;
         let accounts = accounts.into_iter().map(|(name, counts)| (day, name, counts)).collect();
         Usage { revision, is_partial, node, days: vec![day], accounts, batches }
     }

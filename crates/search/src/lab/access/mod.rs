@@ -5,7 +5,7 @@ mod decisions;
 mod policy;
 mod recent_batches;
 
-pub use budget::{Budgets, Usage, UsageOfOneDay};
+pub use budget::{Budgets, Usage, UsageOfFormat1};
 pub use decisions::{Decisions, PolicyEdit, PolicyVersion};
 pub use policy::{Permission, Policy};
 

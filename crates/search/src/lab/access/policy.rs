@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-use crate::Guard;
+use crate::GuardedSearches;
 
 /// What a lab allows a researcher.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,17 +52,17 @@ impl Policy {
     }
 
     /// What the lab tells the tiers above it.
-    pub fn guard(&self) -> Guard {
+    pub fn guard(&self) -> GuardedSearches {
         let is_given = |permission| {
             let mut listed = self.groups.values().chain(self.researchers.values());
             self.everyone == permission || listed.any(|given| *given == permission)
         };
         if is_given(Permission::Blocked) {
-            Guard::Any
+            GuardedSearches::Any
         } else if is_given(Permission::Standard) {
-            Guard::NonStandard
+            GuardedSearches::NonStandard
         } else {
-            Guard::None
+            GuardedSearches::None
         }
     }
 }

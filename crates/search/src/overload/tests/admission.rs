@@ -3,7 +3,7 @@ use std::time::Instant;
 use super::priority;
 use crate::overload::admission::{Admission, AdmissionError};
 use crate::overload::backlog::Backlog;
-use crate::overload::priority::{Priority, RecentWork, Weights};
+use crate::overload::priority::{Priority, RecentPriorities, ResearcherRates};
 use crate::tuning::ms;
 
 #[test]
@@ -32,7 +32,7 @@ fn a_heavy_researcher_does_not_pass_the_light_ones_by_naming_one_lab() {
 #[test]
 fn one_batch_after_an_open_search_hardly_moves_the_usual_priority() {
     let (mut weights, mut recent, now) =
-        (Weights::default(), RecentWork::default(), Instant::now());
+        (ResearcherRates::default(), RecentPriorities::default(), Instant::now());
     (1..=400).for_each(|number| recent.add(priority(number), 100.0, now));
     weights.draw("open", now);
     weights.note_work("open", 200.0 * 100_000.0);

@@ -293,7 +293,7 @@ impl Mesh {
             unreachable!()
         };
         let recorded = self.labs[lab].deposits;
-        let state = LabState {
+        let state = SearchableState {
             through: held.deposits,
             retired: &self.labs[lab].retired[..held.retired as usize],
             era: Some(Default::default()),

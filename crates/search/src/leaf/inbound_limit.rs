@@ -29,15 +29,15 @@ const MAX_SAVINGS_FOR_LONG_TEXTS: Duration = Duration::from_secs(1);
 
 /// What one node may still send. It outlives the node's connections, so that dialling again gains
 /// nothing.
-pub struct SendLimit {
+pub struct InboundLimit {
     /// When the savings will be full again.
     full_at: Instant,
     long_texts_full_at: Instant,
 }
 
-impl SendLimit {
-    pub fn new(now: Instant) -> SendLimit {
-        SendLimit { full_at: now, long_texts_full_at: now }
+impl InboundLimit {
+    pub fn new(now: Instant) -> InboundLimit {
+        InboundLimit { full_at: now, long_texts_full_at: now }
     }
 
     /// How long nothing may be read from the node, if it is in debt.
@@ -126,9 +126,9 @@ mod tests {
     #[test]
     fn a_flood_is_held_to_its_rate_and_dialling_again_does_not_help() {
         let start = Instant::now();
-        let (mut limit, mut now, mut sent) = (SendLimit::new(start), start, 0);
+        let (mut limit, mut now, mut sent) = (InboundLimit::new(start), start, 0);
         while now < start + Duration::from_secs(100) {
-            limit.charge(SendLimit::price(1_000_000, &[]), now);
+            limit.charge(InboundLimit::price(1_000_000, &[]), now);
             sent += 1;
             if let Some(wait) = limit.wait(now) {
                 assert!(!limit.admit_connection(now));
@@ -154,14 +154,14 @@ mod tests {
         let mut reply = Reply::default();
         (0..400).for_each(|_| reply.hits.push(0, (&hit).into()));
         let frame = [Up::Reply(reply)];
-        let price = SendLimit::price(wire::encode_up(&frame).len(), &frame);
+        let price = InboundLimit::price(wire::encode_up(&frame).len(), &frame);
         // 2,500 replies a second, each in a frame of its own, beside outlines without a break.
         let (mut now, gap, outline_bytes) = (Instant::now(), Duration::from_micros(400), 27 << 20);
-        let (mut limit, mut next_outline) = (SendLimit::new(now), now);
+        let (mut limit, mut next_outline) = (InboundLimit::new(now), now);
         for _ in 0..250_000 {
             if next_outline <= now {
-                limit.charge(OUTLINE + SendLimit::price(outline_bytes, &[]), now);
-                next_outline = now + SendLimit::pause_after_outline(outline_bytes);
+                limit.charge(OUTLINE + InboundLimit::price(outline_bytes, &[]), now);
+                next_outline = now + InboundLimit::pause_after_outline(outline_bytes);
             }
             limit.charge(price, now);
             assert_eq!(limit.wait(now), None);

@@ -17,17 +17,18 @@ const MAX_KEYS: usize = 64;
 
 pub type NameKey = [u8; 32];
 
-pub struct Names {
+/// The keys with which this node encrypts and decrypts the names of deposits.
+pub struct EncryptedNames {
     pub own_key: NameKey,
     peers_keys: Mutex<Vec<NameKey>>,
 }
 
-impl Names {
-    pub fn of_node(private_key_pem: &str) -> Names {
+impl EncryptedNames {
+    pub fn of_node(private_key_pem: &str) -> EncryptedNames {
         // Without white space, which an editor or a backup may change.
         let secret: String = private_key_pem.split_whitespace().collect();
         let own_key = blake3::derive_key("spectramesh deposit names 1", secret.as_bytes());
-        Names { own_key, peers_keys: Mutex::default() }
+        EncryptedNames { own_key, peers_keys: Mutex::default() }
     }
 
     pub fn add_peers_key(&self, key: NameKey) {
@@ -77,12 +78,13 @@ mod tests {
 
     #[test]
     fn only_the_node_and_its_peers_read_a_name_and_only_for_its_own_deposit() {
-        let (node, peer, digest) = (Names::of_node("one\nkey\n"), Names::of_node("other"), [1; 32]);
+        let (node, peer, digest) =
+            (EncryptedNames::of_node("one\nkey\n"), EncryptedNames::of_node("other"), [1; 32]);
         let longest = "é".repeat(MAX_DEPOSIT_NAME / 2) + "x";
         let name = node.seal(&digest, &longest);
         assert!(name.0.len() <= MAX_SEALED_NAME);
         let record = RecordedDeposit { number: 1, digest, name, spectra: 1 };
-        assert_eq!(Names::of_node("one\r\nkey").open(&record), Some(longest.clone()));
+        assert_eq!(EncryptedNames::of_node("one\r\nkey").open(&record), Some(longest.clone()));
         assert_eq!(peer.open(&record), None);
         peer.add_peers_key(node.own_key);
         assert_eq!(peer.open(&record), Some(longest));

@@ -15,7 +15,8 @@ const PERIOD: Duration = Duration::from_secs(5);
 /// A smaller share of shed batches is left out of the health report.
 const WORTH_A_WARNING: f64 = 0.005;
 
-pub struct Load(Mutex<History>);
+/// The recent counts from which the report is made.
+pub struct CapacityReport(Mutex<History>);
 
 struct History {
     total: Counts,
@@ -45,14 +46,14 @@ struct Figures {
     cores_needed: f64,
 }
 
-impl Default for Load {
-    fn default() -> Load {
+impl Default for CapacityReport {
+    fn default() -> CapacityReport {
         let total = Counts::default();
-        Load(Mutex::new(History { total, marks: [Mark::now(total); 2] }))
+        CapacityReport(Mutex::new(History { total, marks: [Mark::now(total); 2] }))
     }
 }
 
-impl Load {
+impl CapacityReport {
     /// Counts the searches that one frame brings, and what its leaf has shed meanwhile.
     pub fn note_frame(&self, searches: &[Vec<Request>], shed: ShedCounts) {
         let mut history = self.0.lock();

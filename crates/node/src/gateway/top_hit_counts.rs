@@ -13,7 +13,7 @@ use spectra::LabId;
 const PERIOD: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
-pub struct FirstHits(Mutex<Periods>);
+pub struct TopHitCounts(Mutex<Periods>);
 
 #[derive(Default)]
 struct Periods {
@@ -22,7 +22,7 @@ struct Periods {
     previous: HashMap<LabId, u64>,
 }
 
-impl FirstHits {
+impl TopHitCounts {
     /// An answer that lacks half the members is left out: the others won too easily.
     pub fn note(&self, answer: &Answer) {
         if 2 * answer.missing.len() >= answer.roster.len() {

@@ -18,16 +18,16 @@ const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(500);
 const CANCELLATION_TIME: Duration = Duration::from_secs(1);
 
 /// Dropping this cancels the batch. The server drops a request whose client has hung up.
-pub(super) struct CostlyBatch {
+pub(super) struct CancelOnDrop {
     gateway: Arc<Gateway>,
     id: BatchId,
     /// `None` once the batch has been answered.
     room: Option<Claim>,
 }
 
-impl CostlyBatch {
-    pub fn new(gateway: &Arc<Gateway>, id: BatchId, room: Claim) -> CostlyBatch {
-        CostlyBatch { gateway: gateway.clone(), id, room: Some(room) }
+impl CancelOnDrop {
+    pub fn new(gateway: &Arc<Gateway>, id: BatchId, room: Claim) -> CancelOnDrop {
+        CancelOnDrop { gateway: gateway.clone(), id, room: Some(room) }
     }
 
     /// Waits for `answer`, unless the token in `headers` is revoked first.
@@ -53,7 +53,7 @@ impl CostlyBatch {
     }
 }
 
-impl Drop for CostlyBatch {
+impl Drop for CancelOnDrop {
     fn drop(&mut self) {
         let Some(room) = self.room.take() else { return };
         self.gateway.driver.handle(|waiters, now| waiters.cancel(self.id, now));

@@ -11,14 +11,15 @@ use super::turn::Turn;
 
 /// A read that is under way, with what the ledger had when it began. The read is linearizable, so
 /// whatever of that its reply lacks has been lost.
-pub struct Read {
+pub struct DirectoryRead {
     after: u32,
     count: u32,
     running_hash: [u8; 32],
     retired: Arc<[u32]>,
 }
 
-pub enum Finding {
+/// How the ledger compares with what a read of the directory gave.
+pub enum DirectoryVerdict {
     /// The ledger now has all that the page has.
     Agrees { has_lost: bool },
     /// The two differ in records that were not read. All must be, to find out where.
@@ -27,13 +28,13 @@ pub enum Finding {
     Overtaken,
 }
 
-impl Read {
+impl DirectoryRead {
     /// A ledger that has not been checked is read against everything. Its file has no names, either.
-    pub fn begin(ledger: &Ledger, is_reconciled: bool, turn: &mut Turn) -> Read {
+    pub fn begin(ledger: &Ledger, is_reconciled: bool, turn: &mut Turn) -> DirectoryRead {
         let (count, running_hash) = (ledger.count(), ledger.running_hash());
         let after = if is_reconciled { count } else { 0 };
         turn.act(Action::Read { after });
-        Read { after, count, running_hash, retired: ledger.retired().clone() }
+        DirectoryRead { after, count, running_hash, retired: ledger.retired().clone() }
     }
 
     pub fn take_in(
@@ -41,17 +42,17 @@ impl Read {
         page: &mut DepositPage,
         inventory: &mut Inventory,
         turn: &mut Turn,
-    ) -> Finding {
+    ) -> DirectoryVerdict {
         let (ledger, records) = (inventory.ledger(), std::mem::take(&mut page.deposits));
         let extend = |hash, record: &RecordedDeposit| extend_running_hash(&hash, &record.digest);
         let base = ledger.running_hash_at(self.after.min(page.count));
         if base.map(|base| records.iter().fold(base, extend)) != Some(page.running_hash) {
-            return Finding::OtherHistory;
+            return DirectoryVerdict::OtherHistory;
         }
         let difference = ledger.first_difference(&records);
         if let Some(number) = difference {
             if ledger.running_hash() != self.running_hash {
-                return Finding::Overtaken;
+                return DirectoryVerdict::Overtaken;
             }
             tracing::error!(deposit = number, "the directory has given a number to another file");
             inventory.truncate(number - 1, turn);
@@ -69,7 +70,7 @@ impl Read {
         if has_lost || difference.is_some() {
             report_loss(turn);
         }
-        Finding::Agrees { has_lost }
+        DirectoryVerdict::Agrees { has_lost }
     }
 }
 

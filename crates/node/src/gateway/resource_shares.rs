@@ -27,7 +27,7 @@ const LARGE_BODY_BYTES: usize = 2 << 20;
 /// A body can take several times its size once it is parsed, so larger ones take turns.
 const HUGE_BODY_BYTES: usize = 8 << 20;
 
-pub struct Quotas {
+pub struct ResourceShares {
     pub memory: FairShare,
     costly: FairShare,
     /// An entry for each researcher who has ever searched here.
@@ -36,10 +36,10 @@ pub struct Quotas {
     parsing_huge: Semaphore,
 }
 
-impl Quotas {
-    pub fn new(threads: usize) -> Quotas {
+impl ResourceShares {
+    pub fn new(threads: usize) -> ResourceShares {
         let parts = |batches| batches * PARTS_OF_A_BATCH;
-        Quotas {
+        ResourceShares {
             memory: FairShare::new(MEMORY_BYTES, MEMORY_BYTES_FOR_ONE),
             costly: FairShare::new(parts(COSTLY_BATCHES), parts(COSTLY_BATCHES_FOR_ONE)),
             parsing: Mutex::default(),
@@ -143,8 +143,8 @@ mod tests {
             BatchParams { work: Work::Lookup("PEPTIDEK".into()), ..BatchParams::default() };
         let batch = View::default().route(params, PackedBatch::for_lookup(), &Selection::default());
         assert!(batch.params.is_costly());
-        let (quotas, taken_back) = (Quotas::new(1), CancellationToken::new());
-        let admit = |researcher: &str| quotas.admit_costly(&researcher.into(), &batch, &taken_back);
+        let (shares, taken_back) = (ResourceShares::new(1), CancellationToken::new());
+        let admit = |researcher: &str| shares.admit_costly(&researcher.into(), &batch, &taken_back);
         let under_way = Vec::from_iter((0..100).map_while(|_| admit("greedy").ok()));
         assert_eq!(under_way.len(), 16);
         assert!(admit("other").is_ok());

@@ -25,7 +25,7 @@ pub struct Summary {
 
 /// How far a node's ledger can be relied on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct LedgerTrust {
     /// It has all that was acknowledged before the node started. Until then it may be old.
     pub is_reconciled: bool,
     /// The era of the directory in which every number in it has the same meaning, if that is known.
@@ -34,9 +34,9 @@ pub struct Standing {
 
 /// A node's summary, and what the receiver lacked when it last gave its own.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct SyncState {
+pub struct SyncMessage {
     pub summary: Summary,
-    pub standing: Standing,
+    pub standing: LedgerTrust,
     /// In an answer: all that the summary says is on the sender's disk.
     pub is_saved: bool,
     /// The count and the running hash of the records that come before `records`.
@@ -48,9 +48,13 @@ pub struct SyncState {
     pub decisions: Option<Box<Decisions>>,
 }
 
-impl SyncState {
+impl SyncMessage {
     /// The ledger's part. A receiver that has not been heard yet gets only the summary.
-    pub(super) fn of(ledger: &Ledger, standing: Standing, theirs: Option<&Summary>) -> SyncState {
+    pub(super) fn of(
+        ledger: &Ledger,
+        standing: LedgerTrust,
+        theirs: Option<&Summary>,
+    ) -> SyncMessage {
         let summary = Summary {
             count: ledger.count(),
             running_hash: ledger.running_hash(),
@@ -61,7 +65,7 @@ impl SyncState {
         };
         let theirs = theirs.unwrap_or(&summary);
         let base = theirs.count.min(ledger.count());
-        SyncState {
+        SyncMessage {
             standing,
             is_saved: false,
             base: (base, ledger.running_hash_at(base).expect("it is within the count")),
@@ -74,7 +78,7 @@ impl SyncState {
     }
 
     /// Adds the policy's part.
-    pub(super) fn with_policy(mut self, own: &Decisions, theirs: Option<&Summary>) -> SyncState {
+    pub(super) fn with_policy(mut self, own: &Decisions, theirs: Option<&Summary>) -> SyncMessage {
         self.summary.policy = own.version().clone();
         let is_lacking = theirs.is_some_and(|theirs| !theirs.policy.includes(own.version()));
         self.decisions = is_lacking.then(|| Box::new(own.clone()));

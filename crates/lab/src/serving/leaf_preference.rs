@@ -9,23 +9,23 @@ use tokio::sync::watch;
 
 /// The places, in the configuration's list, of the leaves that are linked now.
 #[derive(Default)]
-pub struct RouteCosts(watch::Sender<BTreeSet<u8>>);
+pub struct LeafPreference(watch::Sender<BTreeSet<u8>>);
 
 /// One leaf's link counts for as long as this lives.
-pub struct RouteGuard<'a> {
-    route_costs: &'a RouteCosts,
+pub struct LinkedLeaf<'a> {
+    leaf_preference: &'a LeafPreference,
     linked: watch::Receiver<BTreeSet<u8>>,
     place: u8,
 }
 
-impl RouteCosts {
-    pub fn link(&self, place: u8) -> RouteGuard<'_> {
+impl LeafPreference {
+    pub fn link(&self, place: u8) -> LinkedLeaf<'_> {
         self.0.send_if_modified(|linked| linked.insert(place));
-        RouteGuard { route_costs: self, linked: self.0.subscribe(), place }
+        LinkedLeaf { leaf_preference: self, linked: self.0.subscribe(), place }
     }
 }
 
-impl RouteGuard<'_> {
+impl LinkedLeaf<'_> {
     pub fn cost(&mut self) -> u8 {
         self.linked.borrow_and_update().range(..self.place).count() as u8
     }
@@ -35,9 +35,9 @@ impl RouteGuard<'_> {
     }
 }
 
-impl Drop for RouteGuard<'_> {
+impl Drop for LinkedLeaf<'_> {
     fn drop(&mut self) {
-        self.route_costs.0.send_if_modified(|linked| linked.remove(&self.place));
+        self.leaf_preference.0.send_if_modified(|linked| linked.remove(&self.place));
     }
 }
 
@@ -49,13 +49,13 @@ mod tests {
 
     #[test]
     fn the_second_leaf_is_first_while_the_first_is_gone() {
-        let route_costs = RouteCosts::default();
-        let (mut first, mut second) = (route_costs.link(0), route_costs.link(1));
+        let leaf_preference = LeafPreference::default();
+        let (mut first, mut second) = (leaf_preference.link(0), leaf_preference.link(1));
         assert_eq!([first.cost(), second.cost()], [0, 1]);
         drop(first);
         assert!(second.changed().now_or_never().is_some());
         assert_eq!(second.cost(), 0);
-        let _first = route_costs.link(0);
+        let _first = leaf_preference.link(0);
         assert_eq!(second.cost(), 1);
     }
 }

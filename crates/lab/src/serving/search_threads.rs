@@ -24,15 +24,15 @@ const LONGEST_INLINE_PART: Duration = Duration::from_millis(40);
 /// A costly job is not worth a thread if it cannot have more candidates than this.
 const TRIVIAL_CANDIDATES: u64 = 16_000;
 
-pub struct Scheduler {
+pub struct SearchThreads {
     searcher: Mutex<Searcher>,
     ordinary: Arc<WorkerPool>,
     costly: Arc<WorkerPool>,
 }
 
-impl Scheduler {
-    pub fn new(threads: usize) -> Scheduler {
-        Scheduler {
+impl SearchThreads {
+    pub fn new(threads: usize) -> SearchThreads {
+        SearchThreads {
             searcher: Mutex::default(),
             ordinary: WorkerPool::new(Kind::Ordinary, threads.max(1)),
             costly: WorkerPool::new(Kind::Costly, threads.div_ceil(4).max(1)),

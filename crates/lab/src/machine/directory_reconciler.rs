@@ -10,14 +10,14 @@ use std::time::{Duration, Instant};
 
 use directory::{DepositPage, DirectoryError, Era, RecordedDeposit};
 
+use super::directory_gaps;
+use super::directory_read::{DirectoryRead, DirectoryVerdict, report_loss};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::peers::Peers;
-use super::protocol::{Action, DirectoryChange, FileDescription, Purpose};
-use super::reading::{Finding, Read, report_loss};
-use super::restoration;
+use super::protocol::{Action, DescribeReason, DirectoryChange, FileDescription};
 use super::rounds::{Rounds, Ticket};
-use super::sync_state::Standing;
+use super::sync_message::LedgerTrust;
 use super::turn::{RETRY, Turn};
 
 /// Bounds what a lab costs the directory if every batch asks for a read.
@@ -33,7 +33,7 @@ const SILENT_AFTER: Duration = Duration::from_millis(500);
 enum Stage {
     #[default]
     Idle,
-    Reading(Read),
+    Reading(DirectoryRead),
     Hearing {
         page: DepositPage,
         ticket: Ticket,
@@ -62,7 +62,7 @@ enum AfterRestoring {
 }
 
 #[derive(Default)]
-pub struct Reconciler {
+pub struct DirectoryReconciler {
     stage: Stage,
     passes: Rounds,
     /// Since when a pass has been wanted, without one succeeding.
@@ -72,7 +72,7 @@ pub struct Reconciler {
     read_again_at: Option<Instant>,
     /// Why the latest pass failed, if it did.
     failure: Option<DirectoryError>,
-    standing: Standing,
+    standing: LedgerTrust,
     /// The eras of the records that have entered the ledger since the pass began. It checks none.
     eras_of_news: BTreeSet<Option<Era>>,
     era: Option<Era>,
@@ -80,12 +80,12 @@ pub struct Reconciler {
     recorded: (u32, usize),
 }
 
-impl Reconciler {
+impl DirectoryReconciler {
     pub fn is_reconciled(&self) -> bool {
         self.standing.is_reconciled
     }
 
-    pub fn standing(&self) -> Standing {
+    pub fn standing(&self) -> LedgerTrust {
         self.standing
     }
 
@@ -171,7 +171,8 @@ impl Reconciler {
             self.stage = Stage::Leaving;
             return turn.act(Action::Change(DirectoryChange::Leave));
         }
-        self.stage = Stage::Reading(Read::begin(ledger, self.standing.is_reconciled, turn));
+        self.stage =
+            Stage::Reading(DirectoryRead::begin(ledger, self.standing.is_reconciled, turn));
     }
 
     pub fn on_read(
@@ -192,17 +193,17 @@ impl Reconciler {
             (self.standing.numbered_in, self.era) = (None, None);
         }
         let has_lost = match read.take_in(&mut page, inventory, turn) {
-            Finding::Agrees { has_lost } => has_lost,
-            Finding::Overtaken => return self.request(),
-            Finding::OtherHistory => {
-                (self.standing, self.era) = (Standing::default(), None);
+            DirectoryVerdict::Agrees { has_lost } => has_lost,
+            DirectoryVerdict::Overtaken => return self.request(),
+            DirectoryVerdict::OtherHistory => {
+                (self.standing, self.era) = (LedgerTrust::default(), None);
                 return self.request();
             }
         };
         let ledger = inventory.ledger();
         if !page.is_confirmed {
             self.stage = Stage::Hearing { page, ticket: peers.ask_all(), rest_until: None };
-        } else if has_lost || !restoration::unrecorded_withdrawals(ledger, &page).is_empty() {
+        } else if has_lost || !directory_gaps::unrecorded_withdrawals(ledger, &page).is_empty() {
             self.describe(page, false, inventory, turn);
         } else {
             self.succeed(&page, inventory, turn);
@@ -245,12 +246,12 @@ impl Reconciler {
         inventory: &Inventory,
         turn: &mut Turn,
     ) {
-        let files = restoration::to_describe(inventory, &page, is_all);
+        let files = directory_gaps::to_describe(inventory, &page, is_all);
         if files.is_empty() {
             return self.restore(page, Vec::new(), inventory.ledger(), turn);
         }
         self.stage = Stage::Describing(page);
-        turn.act(Action::Describe(Purpose::Restoring, files));
+        turn.act(Action::Describe(DescribeReason::Restoring, files));
     }
 
     pub fn on_described(&mut self, files: Vec<FileDescription>, ledger: &Ledger, turn: &mut Turn) {
@@ -272,7 +273,7 @@ impl Reconciler {
             self.stage = Stage::Idle;
             return self.request();
         }
-        let lost = restoration::build(ledger, &page, files);
+        let lost = directory_gaps::build(ledger, &page, files);
         let retires_more = lost.withdrawn.iter().any(|&number| !ledger.is_retired(number))
             || !ledger.retired().starts_with(&page.retired);
         let then = match (lost.has_records(), retires_more) {
@@ -337,7 +338,8 @@ impl Reconciler {
 
     fn reconcile(&mut self, era: Era) {
         let is_of_one_era = self.eras_of_news.iter().all(|news| *news == Some(era));
-        self.standing = Standing { is_reconciled: true, numbered_in: is_of_one_era.then_some(era) };
+        self.standing =
+            LedgerTrust { is_reconciled: true, numbered_in: is_of_one_era.then_some(era) };
         self.is_wanted |= !is_of_one_era;
     }
 

@@ -6,16 +6,16 @@ use net::NetError;
 use parking_lot::Mutex;
 
 #[derive(Default)]
-pub struct LeafLinks {
+pub struct LinkHealth {
     open: AtomicUsize,
     /// Why the latest try failed. A leaf's own words come before any other, for they say more.
     failure: Mutex<Option<(bool, String)>>,
 }
 
 /// A link counts for as long as this lives.
-pub struct OpenLink<'a>(&'a LeafLinks);
+pub struct OpenLink<'a>(&'a LinkHealth);
 
-impl LeafLinks {
+impl LinkHealth {
     pub fn open(&self) -> OpenLink<'_> {
         self.open.fetch_add(1, Relaxed);
         *self.failure.lock() = None;
