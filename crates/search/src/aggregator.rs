@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use spectra::LabId;
 
 use crate::leaf::{LabLink, Leaf};
-use crate::overload::backlog::REGION_FULL_AT;
+use crate::overload::backlog::FULL_AT;
 use crate::relay::upper_tier::UpperTier;
 use crate::relay::{Relay, RelayOutput};
 use crate::tuning::{earlier, ms};
@@ -63,7 +63,7 @@ impl Aggregator {
 
     /// How far behind the labs below are.
     pub fn backlog(&self) -> Backlog {
-        Backlog::of_all(vec![self.labs.backlog(), self.aggregators.backlog()], REGION_FULL_AT)
+        Backlog::of_all(vec![self.labs.backlog(), self.aggregators.backlog()], FULL_AT)
     }
 
     pub fn add_parent(&mut self, now: Instant) -> ParentId {

@@ -8,13 +8,13 @@ use std::time::Instant;
 
 use super::priority::Priority;
 
-const HIGHEST: f64 = 0.2;
+const HIGHEST: f64 = 0.14;
 const LOWEST: f64 = 0.07;
 /// At this delay, batches are being lost.
 const COLLAPSE: f64 = 0.45;
 /// Under a cut this low only heavy researchers are refused, and the aim is at most this.
 const HEAVY_ONLY: f64 = -0.5;
-const FOR_HEAVY: f64 = 0.11;
+const FOR_HEAVY: f64 = 0.08;
 /// The share of the aim that a collapse leaves, and what the aim regains in a second.
 const KEPT: f64 = 0.6;
 const RISE: f64 = 0.002;

@@ -11,11 +11,13 @@ use crate::tuning::ms;
 /// a request's own time if that is longer.
 pub(super) const USUAL_BUDGET: Duration = ms(600);
 
-/// A region is full once over one of its labs in this many share a delay. Fewer are left to their leaves.
-pub(crate) const REGION_FULL_AT: usize = 5;
-/// The mesh is full once over one of its labs in this many are in full regions. A leaf's cut is no
-/// cure for a region whose aggregators share their machine with its labs.
-pub(crate) const MESH_FULL_AT: usize = 12;
+/// A delay counts once over one lab in this many share it. Fewer are left to their leaves.
+pub(crate) const FULL_AT: usize = 5;
+/// A leaf's cut is no cure where the aggregators are short of CPU too, as when they share a machine
+/// with their labs. Such a delay counts once over one lab in this many have it,
+pub(crate) const LAGGING_FULL_AT: usize = 12;
+/// and only up to this multiple of the aggregator's own lag.
+const DELAY_PER_LAG: f64 = 30.0;
 
 /// It goes up with every pong.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,6 +47,12 @@ impl Backlog {
             self.labs.into(),
             self.lowest,
         )
+    }
+
+    /// The part of its delay that goes with a lag of its aggregator.
+    pub(super) fn explained_by(self, lag: Duration) -> Backlog {
+        let most = DELAY_PER_LAG * lag.div_duration_f64(USUAL_BUDGET);
+        Backlog::new(self.delay().min(most), self.labs.into(), self.lowest)
     }
 
     /// The delay that over one lab in so many has.

@@ -49,10 +49,20 @@ impl AggregatorLoad {
         self.lag(now).map(|lag| self.backlog.behind(lag))
     }
 
+    /// The same, as far as the aggregator shares in the delay.
+    pub fn lagging_backlog(&self, now: Instant) -> Option<Backlog> {
+        let lag = if self.is_avoided(now) { TOLERATED_LAG } else { self.lag };
+        self.backlog(now).map(|backlog| backlog.explained_by(lag))
+    }
+
+    fn is_avoided(&self, now: Instant) -> bool {
+        self.avoidance.is_some_and(|(until, _)| now < until)
+    }
+
     /// Whether to prefer any other path. `usual` is the lag of the relay's other children: if they
     /// are late too, the fault is not this one's.
     pub fn review(&mut self, usual: Duration, now: Instant) -> bool {
-        if self.avoidance.is_some_and(|(until, _)| now < until) {
+        if self.is_avoided(now) {
             self.lag = Duration::ZERO;
             return true;
         }

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | A lab ([`shedding`]) | The delay that is the lab's own | Not sent to that lab |
 //! | A leaf ([`shedding`]) | The delay that its labs share | Not sent to any of them |
-//! | A gateway ([`admission`]) | The delay in the fullest regions ([`backlog`]) | Refused |
+//! | A gateway ([`admission`]) | The delay that a fifth of the labs share ([`backlog`]) | Refused |
 //!
 //! Since all cuts are on one scale, the batches above the highest cut stay complete. An aggregator
 //! that is slow has a twin, so its work is moved and not cut ([`lag`]).

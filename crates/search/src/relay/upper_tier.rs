@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::children::Children;
 use super::fanout::Fanout;
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
-use crate::overload::backlog::{MESH_FULL_AT, REGION_FULL_AT};
+use crate::overload::backlog::{FULL_AT, LAGGING_FULL_AT};
 use crate::overload::lag::AggregatorLoad;
 use crate::tuning::ms;
 use crate::{Backlog, ChildId, MAX_LABS, Outcome, QuerySubset, Reason, Route, Target, Up};
@@ -93,14 +93,19 @@ impl Tier for UpperTier {
     fn review_load(&mut self, children: &mut Children<AggregatorLoad>, now: Instant) -> Backlog {
         let loads = children.by_id.values().map(|child| &child.link);
         let parts = loads.clone().filter_map(|load| load.backlog(now)).collect();
+        let lagging = loads.clone().filter_map(|load| load.lagging_backlog(now)).collect();
         let mut lags: Vec<Duration> = loads.filter_map(|load| load.lag(now)).collect();
         lags.sort_unstable();
         let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
         for child in children.by_id.values_mut() {
             child.is_avoided = child.link.review(usual, now);
         }
-        let full_at = if *self == UpperTier::Gateway { MESH_FULL_AT } else { REGION_FULL_AT };
         // One lab of several is never enough, although each of its regionals reports it.
-        Backlog::of_all(parts, (children.lab_count() / 2).clamp(2, full_at))
+        let one_in = |full_at| (children.lab_count() / 2).clamp(2, full_at);
+        let of_labs = Backlog::of_all(parts, one_in(FULL_AT));
+        let with_lag = Backlog::of_all(lagging, one_in(LAGGING_FULL_AT));
+        // A regional works around a lagging leaf, so only a gateway minds the lag of a few.
+        let is_worse = *self == UpperTier::Gateway && with_lag.delay() > of_labs.delay();
+        if is_worse { with_lag } else { of_labs }
     }
 }

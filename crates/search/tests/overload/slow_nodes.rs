@@ -11,7 +11,11 @@ const FORTY_EIGHT: Shape = Shape { labs: 48, ..LARGE_SPREAD };
 /// In three regions.
 const THREE: Range<u16> = 0..3;
 
-fn assert_others_are_unharmed(record: &Record, undisturbed: &Record, is_slow: fn(u16) -> bool) {
+fn assert_others_are_unharmed(
+    record: &Record,
+    undisturbed: &Record,
+    is_slow: impl Fn(u16) -> bool,
+) {
     let others = record.covering(|lab| !is_slow(lab));
     println!("others {others:.3}, usual wait {:?}; {record}", undisturbed.median_wait());
     assert!(record.refused() <= 0.01 && others >= 0.99);
@@ -56,18 +60,33 @@ fn slow_labs_of_very_different_speeds_each_serve_what_they_can() {
 }
 
 #[test]
-fn a_slow_machine_of_many_costs_no_refusal_and_no_other_lab() {
-    let shape = Shape { labs: 448, labs_per_leaf: 8, ..THIN_SPREAD };
-    let (mut federation, rate) = (Federation::new(shape, seed()), 60.0);
+fn a_slow_machine_costs_no_refusal_and_no_other_lab() {
+    let (mut federation, rate) = (Federation::new(LARGE_SPREAD, seed()), 140.0);
     let undisturbed = federation.observe(rate, 1, 5);
-    // The labs of one of a region's seven leaves.
-    let slow: Vec<_> = federation.labs.iter().copied().step_by(56).collect();
-    slow.iter().for_each(|&node| federation.mesh.lab(node).cost.spectrum = us(30));
-    federation.move_to(&slow, Machine::new(1, 1.0));
+    let region: Vec<_> = federation.labs.iter().copied().step_by(8).collect();
+    federation.move_to(&region, Machine::new(2, 1.0));
     let record = federation.observe(rate, 5, 30);
-    assert_others_are_unharmed(&record, &undisturbed, |lab| lab % 56 == 0);
-    // Its core could serve a little over half of the batches.
+    assert_others_are_unharmed(&record, &undisturbed, |lab| lab % 8 == 0);
+    // Its two cores could serve about half of the batches.
     assert!(record.good() >= 0.4);
+}
+
+#[test]
+fn a_slow_machine_of_many_costs_no_refusal_and_no_other_lab() {
+    // It has the labs of one leaf, in one of eight regions.
+    for leaves_in_region in [7, 4] {
+        let leaves: u16 = 8 * leaves_in_region;
+        let shape = Shape { labs: (8 * leaves).into(), labs_per_leaf: 8, ..THIN_SPREAD };
+        let (mut federation, rate) = (Federation::new(shape, seed()), 60.0);
+        let undisturbed = federation.observe(rate, 1, 5);
+        let slow: Vec<_> = federation.labs.iter().copied().step_by(leaves.into()).collect();
+        slow.iter().for_each(|&node| federation.mesh.lab(node).cost.spectrum = us(30));
+        federation.move_to(&slow, Machine::new(1, 1.0));
+        let record = federation.observe(rate, 5, 30);
+        assert_others_are_unharmed(&record, &undisturbed, |lab| lab % leaves == 0);
+        // Its core could serve a little over half of the batches.
+        assert!(record.good() >= 0.4);
+    }
 }
 
 fn assert_a_slow_tenth_does_no_harm(slow_down: fn(&mut Federation, usize)) {
