@@ -46,6 +46,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [thresholds.md](thresholds.md) | What better thresholds and fewer hits could still save |
 | [ticks.md](ticks.md) | The cost of waking 2,000 labs |
 | [stalls-and-loss.md](stalls-and-loss.md) | Telling stalled from slow, and lost packets between regions |
+| [one-controller.md](one-controller.md) | One controller for overload. It replaces the rules in admission.md, slow-labs.md and hiccups.md |
 | [admission.md](admission.md) | Refusing early and fairly |
 | [one-client.md](one-client.md) | Keeping one client from stopping the others |
 | [slow-labs.md](slow-labs.md) | Shedding by priority, and when a gateway still refuses |
@@ -76,10 +77,10 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 In the order in which we would take them on.
 
-1. **A query at a full-size lab.** It takes 13 µs in the mesh, and full batches on 2,048 cores need about 9. Half of it goes to summing bounds and
-   waiting for their memory, which no threshold shrinks ([compact-index.md](compact-index.md), [thresholds.md](thresholds.md)).
-2. **Just beyond the limit, few batches are good.** Labs shed what they cannot serve, so coverage stays high, but nearly every batch lacks some lab.
-   Gateways also refuse a fifth while the machines still have a tenth of their time idle ([full-size-run.md](full-size-run.md)).
+1. **A query at a full-size lab.** It took 13 µs in the mesh at 76c8faa, and full batches on 2,048 cores need about 9. Sheets take 0.76 of that time in one lab,
+   but 0.86 with eight labs at once, since the kernel mostly waits for memory ([sheets.md](sheets.md), [frames.md](frames.md)).
+2. **Near the limit, gateways refuse too early or too late.** The delay at which a mesh collapses differs between thin and large labs, and one slow machine
+   looks like a full mesh. A greedy researcher also costs the others batches ([one-controller.md](one-controller.md#what-is-not-done)).
 3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and a real network is slower than
    the simulated one. The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).

@@ -172,7 +172,7 @@ since chance alone seldom brings the two together. All runs were on `lan`, sever
 | System | Seeds | Outcome |
 |---|---|---|
 | 76c8faa | 1-6 for 60 s; 11, 12 for 30 s | Seven failed, and seed 1 was stopped before its verdict. Blocks were lost (4-6, 11), new deposits were left out or retired for good (2-4, 11, 12), and a revoked token, member and lab came back (11) |
-| With this round's fixes | 1-8, 60 s | Three passed. Seeds 3, 4 and 8 found a new fault, and seeds 1 and 2 a gap in the test |
+| With the fixes for restores | 1-8, 60 s | Three passed. Seeds 3, 4 and 8 found a new fault, and seeds 1 and 2 a gap in the test |
 | With both mended | 1-10, 60 s | No violation in 982 faults, with 24 restores and 26 lost ledgers. At least 96.5% of the batches were good |
 
 One more round of the second kind is not counted, because the machine's disk filled.
