@@ -36,8 +36,8 @@ pub struct CpuReading {
     /// By process id: its duty, its clock ticks and its resident pages.
     processes: BTreeMap<u32, (&'static str, u64, u64)>,
     machine: MachineTicks,
-    /// Received and sent, on the busiest interface other than loopback.
-    network_bytes: [u64; 2],
+    /// Received and sent, on each interface other than loopback.
+    network_bytes: BTreeMap<String, [u64; 2]>,
 }
 
 #[derive(Default)]
@@ -116,24 +116,33 @@ impl CpuReading {
         let machine = MachineUsage {
             busy: ticks(|machine| machine.busy) / all,
             stolen: ticks(|machine| machine.stolen) / all,
-            mbit_per_s: [0, 1].map(|way| {
-                self.network_bytes[way].saturating_sub(earlier.network_bytes[way]) as f64 * 8e-6
-                    / seconds
-            }),
+            mbit_per_s: busiest_interface(&earlier.network_bytes, &self.network_bytes)
+                .map(|bytes| bytes as f64 * 8e-6 / seconds),
         };
         (by_duty, machine)
     }
 }
 
-/// A tunnel's traffic passes two interfaces, so their sum would count it twice.
-fn network_bytes() -> [u64; 2] {
+/// What it received and sent between two readings. A tunnel's traffic passes two interfaces, so
+/// their sum would count it twice.
+fn busiest_interface(
+    before: &BTreeMap<String, [u64; 2]>,
+    after: &BTreeMap<String, [u64; 2]>,
+) -> [u64; 2] {
+    let gains = after.iter().filter_map(|(name, after)| {
+        before.get(name).map(|before| [0, 1].map(|way| after[way].saturating_sub(before[way])))
+    });
+    gains.max_by_key(|[received, sent]| received + sent).unwrap_or_default()
+}
+
+fn network_bytes() -> BTreeMap<String, [u64; 2]> {
     let table = std::fs::read_to_string("/proc/net/dev").unwrap_or_default();
     let rows = table.lines().filter_map(|row| row.split_once(':'));
-    let interfaces = rows.filter(|(name, _)| name.trim() != "lo").filter_map(|(_, counts)| {
+    let interfaces = rows.filter(|(name, _)| name.trim() != "lo").filter_map(|(name, counts)| {
         let counts: Vec<u64> = counts.split_whitespace().flat_map(str::parse).collect();
-        Some([*counts.first()?, *counts.get(8)?])
+        Some((name.trim().to_owned(), [*counts.first()?, *counts.get(8)?]))
     });
-    interfaces.max_by_key(|[received, sent]| received + sent).unwrap_or_default()
+    interfaces.collect()
 }
 
 pub fn available_memory() -> usize {
@@ -219,4 +228,16 @@ async fn read_metrics(mesh: &LocalMesh, timeout: Duration, is_wanted: fn(&str) -
 fn only_rises(series: &str) -> bool {
     let name = series.split_once('{').map_or(series, |(name, _)| name);
     ["_total", "_sum", "_count", "_bucket"].iter().any(|ending| name.ends_with(ending))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interface_that_overtakes_another_is_held_against_its_own_earlier_count() {
+        let reading = |old, new| BTreeMap::from([("old".into(), old), ("new".into(), new)]);
+        let (before, after) = (reading([50, 50], [0, 0]), reading([51, 51], [60, 70]));
+        assert_eq!(busiest_interface(&before, &after), [60, 70]);
+    }
 }
