@@ -175,16 +175,17 @@ class Control(Upkeep):
     def traces(self, name, digest):
         """The files of any node, logs included, that have a deposit's name or its secret peptide, or are named for it."""
         needles = [name.encode(), spectra.secret_peptide(name).encode()]
-        paths = [Path(folder, file) for folder, _, files in os.walk(self.mesh.folder / "mesh") for file in files]
-        found = []
-        for path in paths + list(self.mesh.folder.glob("*.log")):
-            try:
-                data = path.read_bytes()
-            except FileNotFoundError:
-                continue
-            if digest in path.name or any(needle in data for needle in needles):
-                found.append(str(path.relative_to(self.mesh.folder)))
-        return found
+
+        def search(folder):
+            while True:
+                try:
+                    return [str(path.relative_to(self.mesh.folder)) for path in Path(folder).glob("*") if not path.is_dir()
+                            and (digest in path.name or any(map(path.read_bytes().__contains__, needles)))]
+                except FileNotFoundError:  # A merge has moved its contents to a file that was not listed.
+                    self.record.note("vanished", folder=str(folder))
+
+        folders = [self.mesh.folder, *(folder for folder, _, _ in os.walk(self.mesh.folder / "mesh"))]
+        return [file for folder in folders for file in search(folder) if "/" in file or file.endswith(".log")]
 
     def look_for(self, names, seconds):
         until = self.record.now() + seconds
