@@ -318,3 +318,54 @@ until 10 s after that. The random cases pass on 76c8faa too, so they have yet to
 | `chaos` spoils labs' disks during restores again | Stricter. Its floors, limits and seeds are the same. Its one new excuse is for a lone node that loses its ledger during a restore, which the old one never met. It did not find 13 |
 | The checker lets a departed lab be in neither list | As strict for every other lab, and for that one before it departs. `complete` with a missing lab still fails |
 | Tests of budgets wait until midnight is past, and tests with several launchers reserve their ports | As strict. Budgets do start again at midnight |
+
+## After the rewrites
+
+The lab, the relay, the control of overload and the index were then all rewritten. Someone who wrote none of that code, nor the audit above,
+repeated the audit at c566a19, on five machines of 8 cores. The binary was a release build without link-time optimisation. No limit, timing,
+workload or seed was changed. One case is new, `withdrawal_repeated_by_digest`, because the cure for finding 12 had none.
+
+| What ran | Outcome |
+|---|---|
+| The 55 cases of removals | No violation. Findings 11 to 13 are gone |
+| Seeds 1 to 4: 393 faults and 143,595 spectra | No violation. Two answers of seed 4 were cut short, and none was late. The checker caught all 35 planted breaches |
+| `audit/directed`: 183 faults and 205,752 spectra | **Seeds 13 and 14: finding 16.** One answer of seed 11 was cut short, and none was late |
+| `audit/chosen`: 201 faults and 248,497 spectra | No promise was broken, but **seeds 44 and 46 failed as X1,** [by the audit's own fault](#a-race-in-the-audit) |
+| The 15 floods | No violation |
+| `chaos`, seeds 7101 to 7110 for 60 s, half of them on the `global` network: 923 faults | **Seed 7107: finding 17.** Each had at least 93.1% good batches |
+| 13 staged scripts that had failed at 76c8faa | All pass. Those that need real spectra were not run |
+
+15. **A few slow labs had half of all batches refused** (seen at a18ffd4, in simulation). A region counted with all its labs once a fifth of them were slow, and one
+    region was enough to refuse for. So the slow labs of one leaf in four, 63 of 2,000, cost everybody 50% of their batches. The rewritten test had seven leaves, and passed.
+    Since c566a19 one region counts only while its aggregators lag too. A little remains, against a limit of 1%: with seeds 1, 2 and 3 those 63 labs
+    cost 0, 5.0 and 2.8%, and the restored test 0, 1.9 and 0%. The tests run only seed 1.
+16. **Paused labs make gateways refuse** (open at c566a19). With 121 of 128 labs paused, seeds 13 and 14 had 7 of 62 and 9 of 52 batches refused because the mesh was
+    "at its limit", where L5 allows a tenth. That lasts until about 4 s into the pause, and returns for 3 s when the labs wake. With 76 paused, both scenes passed.
+    To rule out the busy machine we ran seed 13 alone, and it still had 3 of 56 refused. From the code, a leaf seems to count a silent lab's oldest request in the delay that its labs share.
+17. **A restore of the directory alone swapped two numbers that answers had shown** (open at c566a19). A lab was cut off from the directory just after two deposits had been
+    recorded, so neither got a receipt. It served them as 2 and 3 on a gateway's hint. The directory was restored, and the lab, whose ledger takes nothing from a hint,
+    recorded them as 3 and 2. So earlier answers name the wrong deposit, which gave 34 violations, and `as_of` at a count of 2 would mean another file. Scores and peptides were right, and nothing
+    acknowledged was lost. The documents allowed this only if the lab's disk goes back too. The lab's simulation cannot see it, since it accepts any file for a number that no
+    receipt names. The run is `chaos --seed 7107 --seconds 60 --wan global`.
+
+### A race in the audit
+
+The scene `withdrawal` must first find its secret in a file of the index. It listed all files and then read them, and passed over one that a merge had removed
+meanwhile. That seems to be why two seeds found nothing, and it could as well have hidden what a withdrawal left behind. It now reads a folder again if a file vanishes.
+With that change, and each alone on a machine, seed 44 passed, and seed 46 found its secrets and saw them erased. The rest of the record of seed 46 was not judged. Nobody else has checked this change yet.
+
+### Tests that changed with the rewrites
+
+| Test | Verdict |
+|---|---|
+| `a_slow_machine_costs_no_refusal_and_no_other_lab` had one lab in 56 slow, where it was one in 8 (5e7a26c) | **Loosened, and restored** in c566a19. The old one was right: see finding 15 |
+| `chaos` shares its load with `bench mesh` (354d824), and logs long waits (d1daaa4) | As strict, with the same limits, pauses and random draws. A withdrawal must now get 200, where 204 also passed |
+| The operator in `chaos` may know a lost file by its digest (2b16a97) | The old one was wrong, since a name can be lost with the file and the directory's record. As strict: it applies only to a nameless record after a restore, and the last check still wants every name. That check found the fault of 0afe489, which changed the system and added an assertion |
+| `test_late_answers.py` (ab7e27b) and the test of expiring responses (b92bc70) | The old one required a gateway to finish late. Stricter: a whole late answer must still be dropped, a cut one too, and the next try must allow less time |
+| A filled lab's index is synced before the mesh starts (59912d5) | No check changed. Benchmarks no longer bear that writing, so compare only runs that were filled alike |
+| `long_texts` passes frames through the node's limit (4a09b81) | As strict: the same load and assertions, and the call that the node makes. That the node makes it is left to the audit's scene of that name |
+| The tests of the benchmark on two and on five machines (e2ebb09) | They were wrong to need a mesh ready by a fixed time. The assertions are the same. One starts again only if it was told that the start is too soon, and the other can no longer pass by waiting for its last start |
+| Other tests of the command line since f8f6440 | New cases and one new assertion. Nothing was taken out |
+| The lab's simulation lets a departed lab keep a deposit that only the directory knew to be withdrawn (668edbe) | The old one was wrong: such a lab cannot read the directory. What its own disks record must still be erased, and it must answer nobody |
+| Its operator sends lost files until the end (668edbe) | The old one was wrong. A file that no disk has lost must still not be asked for |
+| Its checker drops a receipt whose number a backup disputes (5fda3ea) | The old one was wrong for one disk against one. **The new one is looser than the documents,** since it also drops a receipt that two nodes remember. It hides nothing that we could find: a copy that keeps those receipts passes seeds 0 to 399,999 |
