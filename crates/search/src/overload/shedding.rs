@@ -66,6 +66,8 @@ pub(crate) struct LabShedder {
     /// The longest delay among the latest replies, and when that reply came.
     latest: Option<(f64, Instant)>,
     wanted: Option<Instant>,
+    /// Until then its delay comes of a silence, and says nothing of the load.
+    silent_until: Option<Instant>,
     controller: Controller,
 }
 
@@ -129,8 +131,7 @@ impl LeafShedder {
     ) -> Backlog {
         let mut labs: Vec<(f64, &mut LabShedder)> = labs.map(|lab| (lab.delay(now), lab)).collect();
         labs.sort_unstable_by(|(one, _), (other, _)| other.total_cmp(one));
-        let is_active = |lab: &LabShedder| lab.wanted.is_some_and(|at| now - at < ACTIVE_FOR);
-        let active = labs.iter().filter(|(_, lab)| is_active(lab));
+        let active = labs.iter().filter(|(_, lab)| lab.is_active(now));
         self.slow_labs = labs.iter().filter(|(_, lab)| lab.is_slow()).count();
         let count = active.clone().count();
         let median = active.clone().nth(count / 2).map_or(0.0, |(delay, _)| *delay);
@@ -165,7 +166,13 @@ impl LeafShedder {
 impl Default for LabShedder {
     fn default() -> LabShedder {
         let controller = Controller::new(LAB_GAINS);
-        LabShedder { pending: VecDeque::new(), latest: None, wanted: None, controller }
+        LabShedder {
+            pending: VecDeque::new(),
+            latest: None,
+            wanted: None,
+            silent_until: None,
+            controller,
+        }
     }
 }
 
@@ -173,6 +180,18 @@ impl LabShedder {
     /// Whether it has a cut of its own.
     fn is_slow(&self) -> bool {
         self.controller.cut().is_some()
+    }
+
+    /// Whether it has a say in the delay that its leaf's labs share.
+    fn is_active(&self, now: Instant) -> bool {
+        self.wanted.is_some_and(|at| now - at < ACTIVE_FOR)
+            && self.silent_until.is_none_or(|until| until < now)
+    }
+
+    /// It is overdue. A lab that is stalled answers its old requests when it wakes, which takes a while.
+    pub fn note_silence(&mut self, is_stalled: bool, now: Instant) {
+        let until = if is_stalled { now + ACTIVE_FOR } else { now };
+        self.silent_until = self.silent_until.max(Some(until));
     }
 
     /// When silence makes it suspect, if it is slow and owes a reply.

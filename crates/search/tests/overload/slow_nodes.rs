@@ -215,3 +215,16 @@ fn one_slow_lab_of_a_few_causes_no_refusal() {
         assert_eq!(record.refused(), 0.0, "of {labs} labs");
     }
 }
+
+#[test]
+fn a_long_stop_of_nearly_all_labs_causes_no_refusal() {
+    for rate in [10.0, 60.0] {
+        let shape = Shape { labs: 128, ..ONE_MACHINE };
+        let mut federation = Federation::new(shape, seed());
+        federation.offer(rate, ms(3000));
+        federation.stop(&federation.labs.clone()[7..], ms(6000));
+        let record = federation.observe(rate, 0, 12);
+        println!("{record}");
+        assert_eq!(record.refused(), 0.0);
+    }
+}
