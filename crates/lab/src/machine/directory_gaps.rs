@@ -28,7 +28,12 @@ pub fn to_describe(
 
 /// All that the ledger has and `page` lacks, and after it the `files` that have no record. The two
 /// agree as far as the page goes.
-pub fn build(ledger: &Ledger, page: &DepositPage, mut files: Vec<FileDescription>) -> Restoration {
+pub fn build(
+    inventory: &Inventory,
+    page: &DepositPage,
+    mut files: Vec<FileDescription>,
+) -> Restoration {
+    let ledger = inventory.ledger();
     let mut lost = Restoration {
         first: page.count + 1,
         // In their old order, so that gateways which remember it still mean the same by a count.
@@ -37,9 +42,8 @@ pub fn build(ledger: &Ledger, page: &DepositPage, mut files: Vec<FileDescription
         confirms: !page.is_confirmed,
         ..Restoration::default()
     };
-    let place = |file: &FileDescription| ledger.number_of(&file.deposit.digest).ok_or(file.order);
     files.retain(|file| !ledger.is_withdrawn(&file.deposit.digest));
-    files.sort_by_key(place);
+    inventory.sort_for_recording(&mut files);
     let mut files = files.into_iter().map(|file| file.deposit).peekable();
     for RecordedDeposit { number, digest, name, spectra } in ledger.records_after(page.count) {
         let file = files.next_if(|file| file.digest == *digest);

@@ -248,32 +248,38 @@ impl DirectoryReconciler {
     ) {
         let files = directory_gaps::to_describe(inventory, &page, is_all);
         if files.is_empty() {
-            return self.restore(page, Vec::new(), inventory.ledger(), turn);
+            return self.restore(page, Vec::new(), inventory, turn);
         }
         self.stage = Stage::Describing(page);
         turn.act(Action::Describe(DescribeReason::Restoring, files));
     }
 
-    pub fn on_described(&mut self, files: Vec<FileDescription>, ledger: &Ledger, turn: &mut Turn) {
+    pub fn on_described(
+        &mut self,
+        files: Vec<FileDescription>,
+        inventory: &Inventory,
+        turn: &mut Turn,
+    ) {
         let Stage::Describing(page) = std::mem::take(&mut self.stage) else {
             unreachable!("only what was asked for is described")
         };
-        self.restore(page, files, ledger, turn);
+        self.restore(page, files, inventory, turn);
     }
 
     fn restore(
         &mut self,
         page: DepositPage,
         files: Vec<FileDescription>,
-        ledger: &Ledger,
+        inventory: &Inventory,
         turn: &mut Turn,
     ) {
+        let ledger = inventory.ledger();
         if ledger.has_left() {
             // A peer has just said so. Gateways would cover a lab that was confirmed now.
             self.stage = Stage::Idle;
             return self.request();
         }
-        let lost = directory_gaps::build(ledger, &page, files);
+        let lost = directory_gaps::build(inventory, &page, files);
         let retires_more = lost.withdrawn.iter().any(|&number| !ledger.is_retired(number))
             || !ledger.retired().starts_with(&page.retired);
         let then = match (lost.has_records(), retires_more) {

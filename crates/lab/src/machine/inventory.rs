@@ -3,14 +3,14 @@
 //! Every change goes through here, so that the lists of gaps are always true. The other parts of
 //! the machine each close one kind of gap.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use directory::RecordedDeposit;
 use library::Digest;
 
 use super::ledger::Ledger;
-use super::protocol::{Action, IndexContents, LogOrIndex};
+use super::protocol::{Action, FileDescription, IndexContents, LogOrIndex};
 use super::refusal::Refusal;
 use super::turn::Turn;
 
@@ -89,6 +89,18 @@ impl Inventory {
 
     pub fn uncommitted(&self) -> &BTreeMap<Digest, Instant> {
         &self.uncommitted
+    }
+
+    /// Puts files in the order in which the directory should number them: as the ledger has them,
+    /// then as the index has them beyond the ledger, and the rest as they came. Answers may have
+    /// shown the index's numbers on a hint, and a restored directory no longer knows them.
+    pub fn sort_for_recording(&self, files: &mut [FileDescription]) {
+        let beyond = self.index.deposits.iter().filter(|(number, _)| *number > self.ledger.count());
+        let indexed = HashMap::<_, _>::from_iter(beyond.map(|(number, digest)| (digest, *number)));
+        files.sort_by_key(|file| {
+            let digest = &file.deposit.digest;
+            self.ledger.number_of(digest).or(indexed.get(digest).copied()).ok_or(file.order)
+        });
     }
 
     pub fn unerased(&self, store: LogOrIndex) -> &BTreeSet<Digest> {

@@ -157,10 +157,10 @@ impl LabMachine {
             }
             Event::Fetched(outcome) => upkeep.refill.on_fetched(outcome, inventory, turn),
             Event::Described(DescribeReason::Restoring, files) => {
-                reconciler.on_described(files, inventory.ledger(), turn);
+                reconciler.on_described(files, inventory, turn);
             }
             Event::Described(DescribeReason::Settling, files) => {
-                upkeep.settler.on_described(files, turn)
+                upkeep.settler.on_described(files, inventory, turn)
             }
             Event::LedgerSaved(outcome) => saver.on_saved(outcome, inventory.ledger_mut(), turn),
             Event::PolicySaved(outcome) => policy.on_saved(outcome, turn),

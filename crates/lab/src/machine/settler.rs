@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use directory::NewDeposit;
 
+use super::inventory::Inventory;
 use super::protocol::{Action, DescribeReason, FileDescription};
 use super::requests::commit::Commit;
 use super::services::Services;
@@ -14,7 +15,7 @@ use super::turn::{RETRY, Turn};
 #[derive(Default)]
 pub struct Settler {
     is_describing: bool,
-    /// In the order in which the files came. What stops one would stop the next.
+    /// In the order in which they should be numbered. What stops one would stop the next.
     queue: VecDeque<NewDeposit>,
     /// Of the first in the queue.
     pub commit: Option<Commit>,
@@ -45,9 +46,14 @@ impl Settler {
         }
     }
 
-    pub fn on_described(&mut self, mut files: Vec<FileDescription>, turn: &Turn) {
+    pub fn on_described(
+        &mut self,
+        mut files: Vec<FileDescription>,
+        inventory: &Inventory,
+        turn: &Turn,
+    ) {
         assert!(std::mem::take(&mut self.is_describing), "only what was asked for is described");
-        files.sort_by_key(|file| file.order);
+        inventory.sort_for_recording(&mut files);
         // A file that cannot be read is still due, and must not be tried without a pause.
         self.pause_until = files.is_empty().then(|| turn.after(RETRY));
         self.queue = files.into_iter().map(|file| file.deposit).collect();
