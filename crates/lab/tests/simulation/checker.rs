@@ -197,7 +197,8 @@ impl World {
             // Nobody can tell a disk from before an earlier restore from one that is right.
             let disputes =
                 |disk: &Disk| (disk.is_from_backup || *losses > 0) && disk.disputes(deposits);
-            let is_disputed = self.disks_with(lab, disputes) > 0;
+            let is_disputed = self.disks_with(lab, disputes) > 0
+                && self.disks_with(lab, |disk| disk.remembers(deposits)) < 2;
             recorded(&number) == Some(digest)
                 || !is_disputed && self.disks_with(lab, |disk| disk.remembers(deposits)) >= needed
         });
