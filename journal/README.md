@@ -81,7 +81,7 @@ In the order in which we would take them on.
 1. **A query at a full-size lab.** It took 13 µs in the mesh at 76c8faa, and full batches on 2,048 cores need about 9. Sheets take 0.76 of that time in one lab,
    but 0.86 with eight labs at once, since the kernel mostly waits for memory ([sheets.md](sheets.md), [frames.md](frames.md)).
 2. **Near the limit, gateways refuse too early or too late.** The delay at which a mesh collapses differs between thin and large labs, and one slow machine
-   looks like a full mesh. A greedy researcher also costs the others batches ([one-controller.md](one-controller.md#what-is-not-done)).
+   looks like a full mesh. On one machine, the highest passing rate has fallen by a tenth ([one-controller.md](one-controller.md#what-is-not-done)).
 3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and on a real network half the batches lack a lab,
    because of BBR's pacing ([real-network.md](real-network.md)). The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).
