@@ -339,14 +339,16 @@ workload or seed was changed. One case is new, `withdrawal_repeated_by_digest`, 
     region was enough to refuse for. So the slow labs of one leaf in four, 63 of 2,000, cost everybody 50% of their batches. The rewritten test had seven leaves, and passed.
     Since c566a19 one region counts only while its aggregators lag too. A little remains, against a limit of 1%: with seeds 1, 2 and 3 those 63 labs
     cost 0, 5.0 and 2.8%, and the restored test 0, 1.9 and 0%. The tests run only seed 1.
-16. **Paused labs make gateways refuse** (found at c566a19, fixed in 55c789b). With 121 of 128 labs paused, seeds 13 and 14 had 7 of 62 and 9 of 52 batches refused because the mesh was
+16. **Paused labs make gateways refuse** (**still open**; 55c789b mends only a part). With 121 of 128 labs paused, seeds 13 and 14 had 7 of 62 and 9 of 52 batches refused because the mesh was
     "at its limit", where L5 allows a tenth. That lasts until about 4 s into the pause, and returns for 3 s when the labs wake. With 76 paused, both scenes passed.
     To rule out the busy machine we ran seed 13 alone, and it still had 3 of 56 refused. From the code, a leaf seems to count a silent lab's oldest request in the delay that its labs share.
+    On 06dbf78, seed 13 passes with no refusal. Seed 14, which has the global network, still fails: 12 of 55 were refused, from 1.6 to 6.2 s into the pause, and none after it. Its cause is not known.
 17. **A restore of the directory alone swapped two numbers that answers had shown** (found at c566a19; fixed in 06dbf78 for a lab of one node, and [open for several](../docs/design/directory.md)). A lab was cut off from the directory just after two deposits had been
     recorded, so neither got a receipt. It served them as 2 and 3 on a gateway's hint. The directory was restored, and the lab, whose ledger takes nothing from a hint,
     recorded them as 3 and 2. So earlier answers name the wrong deposit, which gave 34 violations, and `as_of` at a count of 2 would mean another file. Scores and peptides were right, and nothing
     acknowledged was lost. The documents allowed this only if the lab's disk goes back too. The lab's simulation cannot see it, since it accepts any file for a number that no
     receipt names. The run is `chaos --seed 7107 --seconds 60 --wan global`.
+    On 06dbf78 it passes, as do seeds 8211 and 8212. The fault depends on timing, so `crates/lab/tests/numbering.rs` is the better evidence.
 
 ### A race in the audit
 

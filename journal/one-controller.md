@@ -131,6 +131,7 @@ We have not shown on real processes that an idle aggregator's lag is small enoug
 
 The audit paused 121 labs of 128, and gateways refused up to 17% of a light load. The simulation repeated it at once. A stopped lab's requests age until it is called
 stalled, and when it wakes its old replies look like a long queue. Now a stalled lab has no say until a second after it wakes. Nor has an overdue one, if most of its leaf's labs are overdue.
+**That is only part of the cure:** the audit's seed 13 now passes, but seed 14, on the global network, still has 22% refused.
 
 Leaving out every overdue lab failed a test of something else, and its trace showed a fault that is still there. **Lost packets make a healthy aggregator be avoided for 5 s,**
 about every 7 s somewhere in a simulated mesh of 48 labs. Its twin does the work meanwhile. Asking that the lag last for 300 ms removed all of those, but then two other tests
