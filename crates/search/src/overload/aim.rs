@@ -1,8 +1,8 @@
 //! The delay that a gateway aims at.
 //!
 //! Large labs slow down gradually, and serve every batch in time at a delay that thin labs reach only
-//! as they collapse. So the aim starts high, where it refuses nothing that the mesh could serve, and
-//! is lowered each time that the mesh collapses although it was being held to that aim.
+//! as they collapse. So the aim starts high, to refuse less of what the mesh could serve, and is
+//! lowered each time that the mesh collapses although it was being held to that aim.
 
 use std::time::Instant;
 

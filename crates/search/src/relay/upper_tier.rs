@@ -93,7 +93,11 @@ impl Tier for UpperTier {
     fn review_load(&mut self, children: &mut Children<AggregatorLoad>, now: Instant) -> Backlog {
         let loads = children.by_id.values().map(|child| &child.link);
         let parts = loads.clone().filter_map(|load| load.backlog(now)).collect();
-        let lagging = loads.clone().filter_map(|load| load.lagging_backlog(now)).collect();
+        // A regional works around a lagging leaf, so only a gateway minds the lag of a few.
+        let lagging = match self {
+            UpperTier::Gateway => loads.clone().filter_map(|it| it.lagging_backlog(now)).collect(),
+            _ => Vec::new(),
+        };
         let mut lags: Vec<Duration> = loads.filter_map(|load| load.lag(now)).collect();
         lags.sort_unstable();
         let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
@@ -104,8 +108,6 @@ impl Tier for UpperTier {
         let one_in = |full_at| (children.lab_count() / 2).clamp(2, full_at);
         let of_labs = Backlog::of_all(parts, one_in(FULL_AT));
         let with_lag = Backlog::of_all(lagging, one_in(LAGGING_FULL_AT));
-        // A regional works around a lagging leaf, so only a gateway minds the lag of a few.
-        let is_worse = *self == UpperTier::Gateway && with_lag.delay() > of_labs.delay();
-        if is_worse { with_lag } else { of_labs }
+        if with_lag.delay() > of_labs.delay() { with_lag } else { of_labs }
     }
 }
