@@ -343,7 +343,7 @@ workload or seed was changed. One case is new, `withdrawal_repeated_by_digest`, 
     "at its limit", where L5 allows a tenth. That lasts until about 4 s into the pause, and returns for 3 s when the labs wake. With 76 paused, both scenes passed.
     To rule out the busy machine we ran seed 13 alone, and it still had 3 of 56 refused. From the code, a leaf seems to count a silent lab's oldest request in the delay that its labs share.
     On 06dbf78, seed 13 passes with no refusal. Seed 14, which has the global network, still fails: 12 of 55 were refused, from 1.6 to 6.2 s into the pause, and none after it. Its cause is not known.
-17. **A restore of the directory alone swapped two numbers that answers had shown** (found at c566a19; fixed in 06dbf78 for a lab of one node, and [open for several](../docs/design/directory.md)). A lab was cut off from the directory just after two deposits had been
+17. **A restore of the directory alone swapped two numbers that answers had shown** (found at c566a19; fixed in 06dbf78 for a lab of one node, and later [for all](lab-state-machine.md#numbers-that-no-receipt-names)). A lab was cut off from the directory just after two deposits had been
     recorded, so neither got a receipt. It served them as 2 and 3 on a gateway's hint. The directory was restored, and the lab, whose ledger takes nothing from a hint,
     recorded them as 3 and 2. So earlier answers name the wrong deposit, which gave 34 violations, and `as_of` at a count of 2 would mean another file. Scores and peptides were right, and nothing
     acknowledged was lost. The documents allowed this only if the lab's disk goes back too. The lab's simulation cannot see it, since it accepts any file for a number that no

@@ -73,6 +73,33 @@ At f3a1bf1, seeds 0 to 999,999 all pass, in under six minutes on 12 threads. The
 of the directory, and a lab was covered and checked 37 million times. Those seeds had led to the fixes, so we also ran 300,000 new ones, which pass too. Three of the faults
 showed in only one schedule each, so a longer run may well find more. The tests keep 3,000 seeds, which take about five seconds.
 
+## Numbers that no receipt names
+
+An independent audit saw a restore swap two numbers that answers had shown. The simulation could not see that, for it accepted any file for a number without a receipt.
+It now judges every answer again at the end, by the numbers that the deposits have then, unless the lab has lost a disk. The old code failed that at seed 1,379.
+
+We had blamed hints, but a hint is only one way. A node of three can serve a number that is in its ledger alone, and a gateway can cover a lab by its bins, at a count of which
+no node has heard. In each case a gateway counts a number before the lab could give it back.
+
+| Option | Trouble |
+|---|---|
+| Record unsettled files in the order of the index (06dbf78) | Helps only a lone node, and only if it served them |
+| After a restart of the directory, wait for all nodes if two or more files are unsettled | That is the usual state after an outage, so one dead node of three would stop the lab. It does not help where bins covered the lab |
+| The lab proposes the number, and saves it first | Two nodes may propose the same one, so they would need a consensus of their own |
+| **The directory shows a number to gateways only when the lab publishes it** | One more write to the directory for each deposit and node |
+
+Only the last was built. A snapshot needed no new field, since a lab's last step already had the count that gateways get. Hints lost their deposits, for a published number
+is in a ledger. A node vouches for the count that it knows to be published, and a second node hears of that before the receipt. The simulation found two faults in our first draft.
+
+| Fault | Cure |
+|---|---|
+| A node of an earlier era answered for a number that it had not published, and that the new era had given to another file (seed 7,655) | It answers another era only up to what it knows to be published |
+| Two nodes had each lost another retirement. Each waited for the other to have all of its ledger before it confirmed the lab, and only a confirmed directory could order the two (seed 13,854) | Publishing waits only for the records |
+
+The same change has a lone node read the directory before a receipt, as other nodes did. It used to give one for a file that was sent again, without knowing that the file had been
+retired (seed 98). What remains of that [cannot be avoided](../docs/design/removals.md#where-each-is-recorded). A receipt thus takes three round trips to the directory, where it took
+one for a lone node and two for others.
+
 ## Can it fail?
 
 `scripts/plant-bugs '^lab:'` puts faults back, one at a time. All 17 are found. The table has the seed at which each run stopped.

@@ -20,14 +20,13 @@ fn view() -> View {
     let (mut view, mut bins, query) = (View::default(), Bins::default(), index_files::query());
     bins.insert(query.key, query.charge);
     view.add_bins(LAB, &bins);
-    let (contact, retired, latest) = Default::default();
+    let (contact, retired) = Default::default();
     view.set_member(Member {
         id: LAB,
         name: "lab".into(),
         contact,
         deposits: 1,
         retired,
-        latest,
         is_confirmed: true,
     });
     view

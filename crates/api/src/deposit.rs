@@ -9,6 +9,9 @@ pub struct DepositReceipt {
     pub lab: String,
     /// The deposit's number at this lab, from 1.
     pub deposit: u32,
+    /// The BLAKE3 hash of the file, in hexadecimal. It names the deposit even if backups are restored.
+    #[serde(default)]
+    pub digest: String,
     /// How many spectra it holds.
     pub spectra: u64,
     /// How many entries were left out for being marked as decoys.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use api::{Departure, DepositList, DepositReceipt, LabPolicy, PolicyChange, SearchLog, Withdrawal};
 use futures::{Stream, TryStreamExt};
 use reqwest::Method;
-use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, IF_MATCH};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
@@ -76,8 +76,16 @@ impl Lab {
     }
 
     /// Takes a deposit back, for good. After an error it may still take effect; repeat it.
-    pub async fn withdraw(&self, deposit: u32) -> Result<Withdrawal, Error> {
-        self.ask(&Method::DELETE, &format!("/v1/deposits/{deposit}")).await
+    ///
+    /// With the `digest` from its receipt or the list, the lab refuses if a restore has given the
+    /// number to another file.
+    pub async fn withdraw(&self, deposit: u32, digest: Option<&str>) -> Result<Withdrawal, Error> {
+        let condition = &digest.map_or("*".to_owned(), |digest| format!("\"{digest}\""));
+        let attempt = self.failover.call(|Attempt { url, .. }| async move {
+            let delete = self.failover.http.delete(format!("{url}/v1/deposits/{deposit}"));
+            exchange(&url, delete.header(IF_MATCH, condition).timeout(SILENCE)).await
+        });
+        attempt.await
     }
 
     /// Takes the lab out of the mesh, for good.

@@ -61,18 +61,29 @@ impl DirectoryClient {
     }
 
     /// Records a deposit of the certificate's lab, and returns its number once a majority has it.
-    /// A digest that is already recorded gets its old number.
+    /// A digest that is already recorded gets its old number. Gateways do not count it yet.
     pub async fn record_deposit(&self, deposit: NewDeposit) -> Result<u32, DirectoryError> {
         self.change_lab(LabChange::Record(deposit)).await
     }
 
-    /// Puts back what the directory lacks. It fails if a deposit would get another number.
-    pub async fn restore(&self, mut lost: Restoration) -> Result<(), DirectoryError> {
+    /// Lets gateways count the deposits up to this one, whose numbers the lab has saved.
+    pub async fn publish(&self, count: u32) -> Result<(), DirectoryError> {
+        self.change_lab(LabChange::Publish(count)).await.map(drop)
+    }
+
+    /// Puts back what the directory lacks, and publishes up to `published`. It fails if a deposit
+    /// would get another number.
+    pub async fn restore(
+        &self,
+        mut lost: Restoration,
+        published: u32,
+    ) -> Result<(), DirectoryError> {
         loop {
-            self.change_lab(LabChange::Restore(lost.take_part())).await?;
+            let part = lost.take_part();
             if !lost.has_records() {
-                return Ok(());
+                return self.change_lab(LabChange::Restore(part, published)).await.map(drop);
             }
+            self.change_lab(LabChange::Restore(part, 0)).await?;
         }
     }
 

@@ -60,6 +60,8 @@ pub struct RecordedDeposit {
 pub struct DepositPage {
     /// How many deposits the lab has recorded in all.
     pub count: u32,
+    /// How many of those the lab has published. Gateways count no others.
+    pub published: u32,
     /// Chains the digests of deposits 1 to `count`; see [`extend_running_hash`].
     pub running_hash: [u8; 32],
     /// Those after the number asked for, in order.
@@ -102,12 +104,10 @@ pub struct LabUpdate {
     pub contact: String,
     /// The administrator has taken it out of all searches for now.
     pub suspended: bool,
+    /// How many it has published.
     pub deposits: u32,
-    /// The whole list, in order of retirement.
+    /// The whole list, in order of retirement. It may name deposits that are not published yet.
     pub retired: Vec<u32>,
-    /// The numbers of the latest deposits, each with the first half of its digest. With these a
-    /// gateway can remind a lab of records whose replies it missed.
-    pub latest: Vec<(u32, [u8; 16])>,
     /// To be added to the bins already known, which it may repeat.
     pub new_bins: Bins,
     /// Without the lab's word since the directory last restarted, all of this may be out of date.

@@ -1,4 +1,4 @@
-//! Deposits that were served on a hint keep their numbers when the directory has forgotten them.
+//! The index gives deposits their old numbers when the directory and the ledger have both lost them.
 
 use directory::{DepositPage, Era, NewDeposit};
 use library::Digest;
@@ -9,7 +9,7 @@ use spectramesh_lab::machine::{
 
 /// In the order in which they came.
 const FILES: [Digest; 3] = [[1; 32], [2; 32], [3; 32]];
-/// A hint gave the last file number 1 and the second number 2. The first has never had a number.
+/// The last file had number 1 and the second number 2. The first has never had a number.
 const AS_SERVED: [Digest; 3] = [FILES[2], FILES[1], FILES[0]];
 
 fn describe(digest: Digest) -> FileDescription {
@@ -38,7 +38,7 @@ fn order_of_recording(is_confirmed: bool) -> Vec<Digest> {
                     events
                         .push(Event::Described(reason, files.into_iter().map(describe).collect()));
                 }
-                Action::Change(DirectoryChange::Restore(_, lost)) => {
+                Action::Change(DirectoryChange::Restore(_, lost, _)) => {
                     recorded.extend(lost.deposits.iter().map(|deposit| deposit.digest));
                 }
                 Action::Record(era, NewDeposit { digest, .. }) => {

@@ -14,7 +14,6 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
         contact: "".into(),
         deposits: 10,
         retired: at_gateway.into(),
-        latest: [].into(),
         is_confirmed: false,
     });
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };

@@ -2,10 +2,12 @@
 
 use std::process::ExitCode;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use api::{DepositList, DepositRecord};
 use client::report::printable;
+use tokio::time::timeout;
 
 use crate::confirmation::Confirmation;
 use crate::depositor::LabChoice;
@@ -30,6 +32,8 @@ pub struct Arguments {
 
 /// As many digits of a digest as `lab deposits` shows. No number has so many.
 const SHORT_DIGEST: usize = 12;
+/// When the list is wanted only for the digests.
+const WAIT_FOR_LIST: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 enum Deposit {
@@ -83,25 +87,36 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Deposit::Number(number) => Some(*number),
         Deposit::Digest(_) => None,
     });
-    let (mut lab_name, numbers) = match only_numbers.collect::<Option<Vec<_>>>() {
+    let unasked =
+        only_numbers.collect::<Option<Vec<_>>>().filter(|_| !arguments.confirmation.is_needed());
+    let patience = if unasked.is_some() { WAIT_FOR_LIST } else { Duration::MAX };
+    let list = runtime.block_on(async { anyhow::Ok(timeout(patience, lab.deposits()).await??) });
+    let (mut lab_name, chosen) = match (list, unasked) {
+        (Ok(list), _) => (list.lab.clone(), confirm(&arguments, &list)?),
         // A node that is looking for deposits gives no list, and can withdraw all the same.
-        Some(numbers) if !arguments.confirmation.is_needed() => (String::new(), numbers),
-        _ => {
-            let list = runtime.block_on(lab.deposits()).context(
+        (Err(_), Some(numbers)) => {
+            (String::new(), numbers.into_iter().map(|n| (n, None)).collect())
+        }
+        (Err(error), None) => {
+            return Err(error).context(
                 "cannot show what would be withdrawn; give numbers and --yes to withdraw without \
                  this check",
-            )?;
-            let numbers = confirm(&arguments, &list)?;
-            (list.lab, numbers)
+            );
         }
     };
-    for &number in &numbers {
-        let withdrawal = runtime.block_on(lab.withdraw(number));
+    for (number, digest) in &chosen {
+        let withdrawal = runtime.block_on(lab.withdraw(*number, digest.as_deref()));
         lab_name = withdrawal
             .with_context(|| format!("deposit {number} is not confirmed as withdrawn"))?
             .lab;
         println!("Withdrew deposit {number} of {}.", printable(&lab_name));
+        if let Some(digest) = digest {
+            println!(
+                "To repeat this after a restore, name it {digest:.SHORT_DIGEST$}, and not {number}."
+            );
+        }
     }
+    let numbers = Vec::from_iter(chosen.iter().map(|(number, _)| number));
     if !numbers.is_empty() {
         println!(
             "Hits stop within 10 s. Your own copies and backups of the lab are yours to delete."
@@ -113,15 +128,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Shows what would be withdrawn, asks, and returns the numbers.
-fn confirm(arguments: &Arguments, list: &DepositList) -> anyhow::Result<Vec<u32>> {
+/// Shows what would be withdrawn, asks, and returns the numbers with their digests.
+fn confirm(
+    arguments: &Arguments,
+    list: &DepositList,
+) -> anyhow::Result<Vec<(u32, Option<String>)>> {
     let mut numbers = Vec::new();
     for deposit in &arguments.deposits {
         let Some(record) = deposit.find_in(list)? else { continue };
         let DepositRecord { deposit, name, spectra, digest, withdrawn, .. } = record;
         let name = printable(if *withdrawn { "withdrawn already" } else { name });
         eprintln!("Deposit {deposit}: {name}, {spectra} spectra, digest {digest:.SHORT_DIGEST$}");
-        numbers.push(*deposit);
+        numbers.push((*deposit, Some(digest.clone())));
     }
     if !numbers.is_empty() {
         let question = format!("Withdraw from {} and erase, for good?", printable(&list.lab));

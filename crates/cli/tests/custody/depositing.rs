@@ -119,10 +119,16 @@ async fn a_lab_that_missed_the_directorys_last_words_hears_them_from_a_gateway()
     tokio::join!(curator.is_refused(2), second);
     assert_eq!(directory.roster().await.unwrap().labs[0].deposits, 3);
 
-    lab.await_vouching(&[1, 2, 3]).await;
-    let coverage = lab.await_covered(&[1, 2, 3]).await.coverage;
+    // The lab does not know the two numbers, so no answer may count them yet.
+    lab.await_vouching(&[1]).await;
+    let coverage = lab.await_covered(&[1]).await.coverage;
     assert_eq!(coverage.retired.get(LAB), Some(&vec![1]));
     assert!(!curator.list().await.deposits[0].retired, "a gateway has retired a deposit");
+
+    Faults::default().save(&lab.mesh.folder.faults()).unwrap();
+    DIRECTORY.iter().for_each(|replica| lab.mesh.restart(replica).unwrap());
+    let coverage = lab.await_covered(&[1, 2, 3]).await.coverage;
+    assert_eq!(coverage.retired.get(LAB), Some(&vec![1]));
 }
 
 #[tokio::test]

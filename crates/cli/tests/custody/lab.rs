@@ -65,6 +65,10 @@ pub struct Curator {
 }
 
 impl Curator {
+    pub fn client(&self) -> client::Lab {
+        client::Lab::new(client::Credentials::new(vec![self.url.clone()], &self.token)).unwrap()
+    }
+
     pub async fn post(&self, query: &str, bytes: Vec<u8>) -> Result<Reply, NoReply> {
         let url = format!("{}/v1/deposits?{query}", self.url);
         Http::default().post(&url, &self.token, bytes.into(), TIMEOUT).await

@@ -250,8 +250,8 @@ async fn a_large_lab_that_restarts_answers_before_it_has_rewritten_its_index() {
 async fn a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got_its_number() {
     let mut lab = Lab::of_nodes(1).await;
     let (curator, backup) = (lab.curator(LAB), lab.back_up_directory());
-    curator.deposit(1).await;
-    let digest = curator.list().await.deposits.remove(0).digest;
+    let digest = curator.save("name=1.mgf", file(1)).await.digest;
+    assert_eq!(digest, curator.list().await.deposits[0].digest);
     let withdraw = ["withdraw", &digest[..12], "--yes"];
     assert!(succeeds(&lab, &withdraw));
 
@@ -260,6 +260,11 @@ async fn a_withdrawal_that_is_repeated_by_digest_spares_the_deposit_that_has_got
     lab.reboot(LAB, wipe);
     assert_eq!(curator.deposit(2).await, 1);
     assert!(succeeds(&lab, &withdraw));
+    let refusal = curator.client().withdraw(1, Some(&digest)).await;
+    assert!(
+        matches!(&refusal, Err(client::Error::Rejected(it)) if it.status == 412),
+        "{refusal:?}"
+    );
     assert_eq!(curator.deposit(1).await, 2);
     assert!(succeeds(&lab, &withdraw));
     let list = curator.list().await.deposits;

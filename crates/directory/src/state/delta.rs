@@ -29,11 +29,9 @@ impl State {
                     let step = lab.steps.iter().find(|step| step.revision == changed_at);
                     let mut update = lab.update_at(*id, step.expect("a change names its step"));
                     spent += update.new_bins.serialized_size() + 4 * update.retired.len();
-                    spent += size_of_val(&update.latest[..]);
                     if let Some(mut earlier) = labs.remove(id) {
                         earlier.new_bins.union_with(&update.new_bins);
                         update.new_bins = earlier.new_bins;
-                        spent -= size_of_val(&earlier.latest[..]);
                     }
                     labs.insert(*id, update);
                 }

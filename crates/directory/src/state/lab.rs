@@ -12,8 +12,6 @@ use crate::{
 
 /// A follower that misses more changes of a lab than this gets all of the lab's bins again.
 const RECENT_STEPS: usize = 8;
-/// As many as a lab lets go unanswered before it refuses further deposits.
-const LATEST_DEPOSITS: usize = 64;
 const DEPOSITS_PER_PAGE: usize = 1024;
 
 /// One change to a lab, or for the oldest step, all changes up to it.
@@ -23,6 +21,7 @@ const DEPOSITS_PER_PAGE: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Step {
     pub revision: u64,
+    /// How many were published.
     deposits: u32,
     retired: u32,
     pub bins: Bins,
@@ -44,6 +43,9 @@ pub struct Lab {
     pub deposits: Vec<RecordedDeposit>,
     pub running_hash: [u8; 32],
     pub spectra: u64,
+    /// Gateways count only the deposits up to this one. A snapshot has it in the last step.
+    #[serde(skip)]
+    pub published: u32,
     #[serde(skip)]
     pub numbers: HashMap<[u8; 32], u32>,
 }
@@ -55,6 +57,7 @@ impl Lab {
 
     pub fn rebuild_lookup(&mut self) {
         self.numbers = self.deposits.iter().map(|each| (each.digest, each.number)).collect();
+        self.published = self.steps.back().map_or(0, |step| step.deposits);
     }
 
     pub fn count(&self) -> u32 {
@@ -111,7 +114,7 @@ impl Lab {
     /// there, and whoever has was given them before.
     pub fn add_step(&mut self, revision: u64, bins: Bins) -> Option<u64> {
         let retired = self.retired.len() as u32;
-        self.steps.push_back(Step { revision, deposits: self.count(), retired, bins });
+        self.steps.push_back(Step { revision, deposits: self.published, retired, bins });
         if self.steps.len() <= RECENT_STEPS + 1 {
             return None;
         }
@@ -123,8 +126,6 @@ impl Lab {
 
     /// The counts are the step's and not the latest, whose bins may belong to a later page.
     pub fn update_at(&self, id: LabId, step: &Step) -> LabUpdate {
-        let latest = self.deposits[..step.deposits as usize].iter().rev().take(LATEST_DEPOSITS);
-        let latest = latest.filter_map(|each| Some((each.number, *each.digest.first_chunk()?)));
         LabUpdate {
             id,
             name: self.name.clone(),
@@ -132,7 +133,6 @@ impl Lab {
             suspended: self.suspended,
             deposits: step.deposits,
             retired: self.retired[..step.retired as usize].to_vec(),
-            latest: latest.collect(),
             new_bins: step.bins.clone(),
             is_confirmed: self.confirmed_at.is_some_and(|revision| revision <= step.revision),
             revoked: self.revoked,
@@ -143,6 +143,7 @@ impl Lab {
         let later = self.deposits.get(after as usize..).unwrap_or_default();
         DepositPage {
             count: self.count(),
+            published: self.published,
             running_hash: self.running_hash,
             deposits: later.iter().take(DEPOSITS_PER_PAGE).cloned().collect(),
             retired: self.retired.clone(),

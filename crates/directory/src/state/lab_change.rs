@@ -13,14 +13,24 @@ use crate::{
 /// With room to spare in a member's largest request.
 pub const MAX_NAMES_AT_ONCE: usize = 128;
 
+/// Logs of every release decode as this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LabChange {
-    Record(NewDeposit),
-    Restore(Restoration),
+    /// Only in logs before format 5.
+    RecordAndPublish(NewDeposit),
+    /// Likewise.
+    RestoreAndPublish(Restoration),
     /// Names for deposits that have none, by digest.
     Name(Vec<([u8; 32], SealedName)>),
     Withdraw(u32),
     Leave,
+    /// Gives a deposit its number, of which gateways do not hear yet.
+    Record(NewDeposit),
+    /// The lab's disks have the numbers up to this one, and could give them back after a restore.
+    /// So gateways may count those deposits.
+    Publish(u32),
+    /// With the number up to which it publishes, before it confirms the lab.
+    Restore(Restoration, u32),
 }
 
 impl LabChange {
@@ -33,8 +43,11 @@ impl LabChange {
             check_name(&deposit.name)
         };
         match self {
+            LabChange::RecordAndPublish(_) | LabChange::RestoreAndPublish(_) => {
+                Err(DirectoryError::Forbidden("publish a number that the lab has not saved".into()))
+            }
             LabChange::Record(deposit) => check(deposit),
-            LabChange::Restore(Restoration { deposits, retired, withdrawn, .. }) => {
+            LabChange::Restore(Restoration { deposits, retired, withdrawn, .. }, _) => {
                 let fits = deposits.len() <= MAX_DEPOSITS_AT_ONCE
                     && retired.len() + withdrawn.len() <= MAX_RETIREMENTS_AT_ONCE;
                 require(fits, "too many records in one call")?;
@@ -51,7 +64,7 @@ impl LabChange {
     pub(super) fn weight(&self) -> usize {
         match self {
             LabChange::Record(deposit) => deposit.bins.serialized_size(),
-            LabChange::Restore(Restoration { deposits, bins, .. }) => {
+            LabChange::Restore(Restoration { deposits, bins, .. }, _) => {
                 let each =
                     |deposit: &NewDeposit| 64 + MAX_SEALED_NAME + deposit.bins.serialized_size();
                 bins.serialized_size() + deposits.iter().map(each).sum::<usize>()
@@ -64,8 +77,11 @@ impl LabChange {
     /// The names that it carries, each with its deposit's digest.
     pub(super) fn names_mut(&mut self) -> Vec<(&[u8; 32], &mut SealedName)> {
         match self {
-            LabChange::Record(deposit) => vec![(&deposit.digest, &mut deposit.name)],
-            LabChange::Restore(Restoration { deposits, .. }) => {
+            LabChange::Record(deposit) | LabChange::RecordAndPublish(deposit) => {
+                vec![(&deposit.digest, &mut deposit.name)]
+            }
+            LabChange::Restore(Restoration { deposits, .. }, _)
+            | LabChange::RestoreAndPublish(Restoration { deposits, .. }) => {
                 deposits.iter_mut().map(|deposit| (&deposit.digest, &mut deposit.name)).collect()
             }
             LabChange::Name(names) => names.iter_mut().map(|(key, name)| (&*key, name)).collect(),
@@ -93,8 +109,11 @@ impl State {
             return Err(DirectoryError::NewEra);
         }
         match change {
-            LabChange::Record(deposit) => return self.record_deposit(id, deposit),
-            LabChange::Restore(restoration) => self.restore(id, restoration)?,
+            LabChange::Record(deposit) => return self.record_deposit(id, deposit, false),
+            LabChange::Publish(count) => self.publish(id, count)?,
+            LabChange::Restore(restoration, count) => self.restore(id, restoration, Some(count))?,
+            LabChange::RecordAndPublish(deposit) => return self.record_deposit(id, deposit, true),
+            LabChange::RestoreAndPublish(restoration) => self.restore(id, restoration, None)?,
             LabChange::Name(names) => {
                 let lab = self.lab_mut(id);
                 names.into_iter().for_each(|(digest, name)| lab.name_deposit(&digest, name));
@@ -115,8 +134,26 @@ impl State {
         Ok(())
     }
 
-    /// Several of a lab's nodes may each send the same records.
-    fn restore(&mut self, id: LabId, restoration: Restoration) -> Result<(), DirectoryError> {
+    fn publish(&mut self, id: LabId, count: u32) -> Result<(), DirectoryError> {
+        let lab = &self.labs[&id];
+        require(count <= lab.count(), format_args!("deposit {count} has not been recorded"))?;
+        if count > lab.published {
+            self.change_lab(id, |lab| {
+                lab.published = count;
+                Bins::default()
+            });
+        }
+        Ok(())
+    }
+
+    /// Several of a lab's nodes may each send the same records. An entry of an old log names no
+    /// count to publish, and publishes each deposit as it records it.
+    fn restore(
+        &mut self,
+        id: LabId,
+        restoration: Restoration,
+        published: Option<u32>,
+    ) -> Result<(), DirectoryError> {
         let Restoration { first, deposits, bins, retired, withdrawn, confirms } = restoration;
         let new_bins = self.labs[&id].unknown_bins(bins);
         if !new_bins.is_empty() {
@@ -132,10 +169,11 @@ impl State {
                      {due}"
                 ),
             )?;
-            self.record_deposit(id, deposit)?;
+            self.record_deposit(id, deposit, published.is_none())?;
         }
         retired.into_iter().try_for_each(|number| self.retire_deposit(id, number))?;
         withdrawn.into_iter().try_for_each(|number| self.withdraw(id, number))?;
+        self.publish(id, published.unwrap_or(0))?;
         if confirms {
             self.confirm(id);
         }

@@ -70,7 +70,9 @@ impl State {
     /// Every command may be applied twice, for a caller that got no answer asks again.
     pub fn apply(&mut self, command: Command) -> Outcome {
         match command {
-            Command::RecordDeposit { lab, deposit } => return self.record_deposit(lab, deposit),
+            Command::RecordDeposit { lab, deposit } => {
+                return self.apply_for_lab(lab, None, LabChange::RecordAndPublish(deposit));
+            }
             Command::AddLabs(labs) => labs.into_iter().try_for_each(|lab| self.add_lab(lab))?,
             Command::AddResearchers(all) => {
                 all.into_iter().for_each(|one| self.add_researcher(one))
@@ -183,7 +185,8 @@ impl State {
         }
     }
 
-    fn record_deposit(&mut self, id: LabId, deposit: NewDeposit) -> Outcome {
+    /// Only entries of old logs publish as they record. They must lead to the revisions that they had.
+    fn record_deposit(&mut self, id: LabId, deposit: NewDeposit, publishes: bool) -> Outcome {
         let lab = self.member(id)?;
         if let Some(number) = lab.number_of(&deposit.digest) {
             return Ok(number);
@@ -198,6 +201,9 @@ impl State {
             let new_bins = lab.record(deposit);
             if is_retired {
                 lab.retire(number);
+            }
+            if publishes {
+                lab.published = number;
             }
             new_bins
         });

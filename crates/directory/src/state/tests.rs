@@ -55,14 +55,18 @@ fn requests() -> Vec<Vec<u8>> {
     let deposit = NewDeposit { digest: [1; 32], name: SealedName(vec![7; 3]), spectra: 5, bins };
     let changes = [
         LabChange::Name(vec![(deposit.digest, deposit.name.clone())]),
-        LabChange::Restore(Restoration {
-            first: 1,
-            deposits: vec![deposit.clone()],
-            bins: deposit.bins.clone(),
-            retired: vec![1],
-            withdrawn: vec![1],
-            confirms: true,
-        }),
+        LabChange::Restore(
+            Restoration {
+                first: 1,
+                deposits: vec![deposit.clone()],
+                bins: deposit.bins.clone(),
+                retired: vec![1],
+                withdrawn: vec![1],
+                confirms: true,
+            },
+            1,
+        ),
+        LabChange::Publish(1),
         LabChange::Record(deposit),
         LabChange::Withdraw(1),
         LabChange::Leave,
@@ -108,7 +112,10 @@ proptest! {
         }
         for lab in state.changes_since(0, usize::MAX).labs {
             prop_assert!(lab.new_bins.iter().all(|bin| bin < spectra::bins::COUNT));
-            prop_assert!(lab.retired.iter().all(|number| (1..=lab.deposits).contains(number)));
+            // A deposit may be retired before it is published.
+            let recorded = state.labs[&lab.id].count();
+            prop_assert!(lab.deposits <= recorded);
+            prop_assert!(lab.retired.iter().all(|number| (1..=recorded).contains(number)));
         }
         let mut copy: State = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
         copy.rebuild_lookups();

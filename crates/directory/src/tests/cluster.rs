@@ -260,8 +260,11 @@ pub fn deposit(seed: u32) -> NewDeposit {
     NewDeposit { digest, name: SealedName(format!("run-{seed}.mgf").into()), spectra: 10, bins }
 }
 
+/// Publishes it too.
 pub async fn record(lab: &DirectoryClient, seed: u32) -> u32 {
-    persist(|| lab.record_deposit(deposit(seed))).await
+    let number = persist(|| lab.record_deposit(deposit(seed))).await;
+    persist(|| lab.publish(number)).await;
+    number
 }
 
 /// Asserts that the lab's ledger is exactly these deposits, in this order.

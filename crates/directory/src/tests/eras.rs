@@ -68,24 +68,46 @@ async fn a_lab_is_in_doubt_after_a_restart_and_takes_no_number_before_it_has_loo
     let is_confirmed =
         async || persist(|| gateway.changes_since(Cursor::default())).await.labs[0].is_confirmed;
     let before = lab.in_era(persist(|| lab.ledger(0)).await.era);
-    persist(|| before.restore(restoration(1, []))).await;
+    persist(|| before.restore(restoration(1, []), 0)).await;
     assert!(is_confirmed().await);
 
     restart(&mut cluster, None).await;
     assert_eq!(settled(|| before.record_deposit(deposit(1))).await, Err(DirectoryError::NewEra));
-    assert_eq!(settled(|| before.restore(restoration(1, []))).await, Err(DirectoryError::NewEra));
+    assert_eq!(
+        settled(|| before.restore(restoration(1, []), 0)).await,
+        Err(DirectoryError::NewEra)
+    );
     assert!(!is_confirmed().await);
 
     let now = lab.in_era(persist(|| lab.ledger(0)).await.era);
-    assert!(settled(|| now.restore(restoration(2, [2]))).await.is_err());
+    assert!(settled(|| now.restore(restoration(2, [2]), 0)).await.is_err());
     assert!(!is_confirmed().await);
     // Another of the lab's nodes has made a start. The rest takes several calls.
-    persist(|| now.restore(Restoration { confirms: false, ..restoration(1, [1]) })).await;
+    persist(|| now.restore(Restoration { confirms: false, ..restoration(1, [1]) }, 0)).await;
     let all = Restoration { retired: vec![300, 2], ..restoration(1, 1..=300) };
-    persist(|| now.restore(all.clone())).await;
+    persist(|| now.restore(all.clone(), 299)).await;
     let view = persist(|| gateway.changes_since(Cursor::default())).await.labs.remove(0);
     assert_eq!((view.is_confirmed, view.new_bins.len(), view.retired), (true, 300, vec![300, 2]));
+    assert_eq!(view.deposits, 299);
     assert_ledger(&lab, 1..=300).await;
+}
+
+#[tokio::test]
+async fn gateways_count_only_published_deposits_even_after_a_restart_from_a_snapshot() {
+    let mut cluster = Cluster::start(1, 10).await;
+    let (lab, gateway) = (cluster.lab(0), cluster.client(&Identity::node(Role::Gateway, "g")));
+    record(&lab, 1).await;
+    for seed in 2..=30 {
+        persist(|| lab.record_deposit(deposit(seed))).await;
+    }
+    assert!(settled(|| lab.publish(31)).await.is_err());
+    eventually("a snapshot", || cluster.copy_disk(0).0.contains_key("snapshot").then_some(()))
+        .await;
+    restart(&mut cluster, None).await;
+    assert_eq!(persist(|| gateway.changes_since(Cursor::default())).await.labs[0].deposits, 1);
+    persist(|| lab.publish(30)).await;
+    persist(|| lab.publish(2)).await;
+    assert_eq!(persist(|| gateway.changes_since(Cursor::default())).await.labs[0].deposits, 30);
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ async fn a_folder_of_the_first_release_opens_and_goes_on() {
     let (admin, lab) = (cluster.admin(), cluster.lab(0));
     for _first_and_converted in 0..2 {
         cluster.boot(0).await;
+        assert!(persist(|| lab.ledger(0)).await.published >= 6);
         assert_eq!(record(&lab, 7).await, 7);
         let ledger = persist(|| lab.ledger(0)).await;
         let digests: Vec<_> = ledger.deposits.iter().map(|each| each.digest).collect();

@@ -7,15 +7,16 @@ use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, header};
 use directory::MAX_DEPOSIT_NAME;
+use library::Digest;
 use serde::Deserialize;
 
 use super::context::{CuratorApi, parameters};
 use super::error::DepositError;
 use super::parse::{self, DepositRequest, ParseReport};
 use super::upload;
-use crate::machine::{Event, ListedDeposit, Request, Response};
+use crate::machine::{DepositName, Event, ListedDeposit, Request, Response};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,8 +78,11 @@ async fn save(
         unreachable!("a deposit is answered with its number")
     };
     tracing::info!(deposit, spectra, is_new, "saved a deposit");
-    let lab = api.lab.clone();
-    Ok((DepositReceipt { lab, deposit, spectra, decoys, skipped, problems, warnings }, is_new))
+    let (lab, digest) = (api.lab.clone(), library::hex(&digest));
+    Ok((
+        DepositReceipt { lab, deposit, digest, spectra, decoys, skipped, problems, warnings },
+        is_new,
+    ))
 }
 
 pub async fn withdraw(
@@ -89,8 +93,20 @@ pub async fn withdraw(
     api.authorize(&headers)?;
     let wrong = |_| Problem::bad_request("name the deposit by its number, as in /v1/deposits/3");
     let deposit = number.parse().map_err(wrong)?;
-    api.driver.request(Request::Withdraw(deposit)).await?;
+    let name = DepositName { number: deposit, digest: expected_digest(&headers)? };
+    api.driver.request(Request::Withdraw(name)).await?;
     Ok(Json(Withdrawal { lab: api.lab.clone(), deposit }))
+}
+
+/// The digest that `If-Match` names, with or without its quotes.
+fn expected_digest(headers: &HeaderMap) -> Result<Option<Digest>, Problem> {
+    let Some(value) = headers.get(header::IF_MATCH).filter(|value| *value != "*") else {
+        return Ok(None);
+    };
+    let digits = value.to_str().unwrap_or_default().trim_matches('"');
+    let wrong =
+        |_| Problem::bad_request("If-Match takes one digest of 64 digits, as a receipt has it");
+    Ok(Some(blake3::Hash::from_hex(digits).map_err(wrong)?.into()))
 }
 
 pub async fn leave(

@@ -65,6 +65,7 @@ impl From<Refusal> for Problem {
             Refusal::PolicyTooLarge => StatusCode::BAD_REQUEST,
             Refusal::Retired(_) | Refusal::Withdrawn => StatusCode::CONFLICT,
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
+            Refusal::OtherDeposit(_) => StatusCode::PRECONDITION_FAILED,
             Refusal::Left => StatusCode::FORBIDDEN,
             Refusal::Directory(error) | Refusal::NotRecorded(error) if !error.is_transient() => {
                 StatusCode::FORBIDDEN

@@ -36,7 +36,9 @@ impl Effects {
             }
             Action::Read { after } => Event::Read(directory.ledger(after).await),
             Action::Change(change) => Event::Changed(match change {
-                DirectoryChange::Restore(era, lost) => directory.in_era(era).restore(lost).await,
+                DirectoryChange::Restore(era, lost, published) => {
+                    directory.in_era(era).restore(lost, published).await
+                }
                 DirectoryChange::Rejoin => directory.rejoin().await,
                 DirectoryChange::Leave => directory.leave().await,
             }),
@@ -47,6 +49,9 @@ impl Effects {
                     era,
                     number: directory.in_era(era).record_deposit(deposit).await,
                 }
+            }
+            Action::Publish(era, count) => {
+                Event::Published(directory.in_era(era).publish(count).await)
             }
             Action::Compare(peer, own) => Event::Compared(peer, peers[peer].compare(own).await),
             Action::Offer(peer, digest) => {

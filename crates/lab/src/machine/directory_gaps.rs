@@ -39,7 +39,6 @@ pub fn build(
         // In their old order, so that gateways which remember it still mean the same by a count.
         retired: absent_from(&page.retired, ledger.retired()),
         withdrawn: unrecorded_withdrawals(ledger, page),
-        confirms: !page.is_confirmed,
         ..Restoration::default()
     };
     files.retain(|file| !ledger.is_withdrawn(&file.deposit.digest));

@@ -60,6 +60,7 @@ impl DirectoryRead {
         for record in records {
             assert!(inventory.append(record, turn), "the two have the same history");
         }
+        inventory.ledger_mut().note_published(page.published);
         inventory.set_retired(&page.retired, turn);
         for &number in &page.withdrawn {
             let digest = inventory.ledger().record(number).map(|record| record.digest);

@@ -2,8 +2,9 @@
 //!
 //! A *pass* reads the lab's records, and gives the directory whatever it lacks: a new withdrawal, or
 //! all that it has lost in a restore. A directory that has restarted may be a backup, so the pass
-//! then also hears from enough peers, and *confirms* the lab. A pass succeeds once a confirmed
-//! directory has all that the ledger had when the pass began.
+//! then also hears from enough peers, publishes all that may have been published before, and
+//! *confirms* the lab. A pass succeeds once a confirmed directory has all that the ledger had when
+//! the pass began.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -14,9 +15,11 @@ use super::directory_gaps;
 use super::directory_read::{DirectoryRead, DirectoryVerdict, report_loss};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
+use super::ledger_copies::{LedgerCopies, Needed};
 use super::peers::Peers;
 use super::protocol::{Action, DescribeReason, DirectoryChange, FileDescription};
 use super::rounds::{Rounds, Ticket};
+use super::saver::LedgerSaver;
 use super::sync_message::LedgerTrust;
 use super::turn::{RETRY, Turn};
 
@@ -39,6 +42,7 @@ enum Stage {
         ticket: Ticket,
         rest_until: Option<Instant>,
     },
+    Copying(DepositPage, LedgerCopies),
     Describing(DepositPage),
     /// The `records` are new to the ledger, if the directory takes them.
     Restoring {
@@ -57,7 +61,8 @@ enum AfterRestoring {
     /// The numbers were granted as asked. So searches need not wait for one more read, by which time
     /// the directory may be gone again.
     SearchAndRead,
-    /// Only the directory knows the place of a new retirement among the others.
+    /// Only the directory knows the place of a new retirement among the others. Or the lab is not
+    /// confirmed yet.
     Read,
 }
 
@@ -76,7 +81,9 @@ pub struct DirectoryReconciler {
     /// The eras of the records that have entered the ledger since the pass began. It checks none.
     eras_of_news: BTreeSet<Option<Era>>,
     era: Option<Era>,
-    /// The directory's counts of deposits and withdrawals at the latest pass that succeeded.
+    /// The number up to which this pass publishes.
+    to_publish: u32,
+    /// The directory's counts of published deposits and of withdrawals at the latest pass that succeeded.
     recorded: (u32, usize),
 }
 
@@ -201,17 +208,39 @@ impl DirectoryReconciler {
             }
         };
         let ledger = inventory.ledger();
+        self.to_publish = ledger.published();
         if !page.is_confirmed {
             self.stage = Stage::Hearing { page, ticket: peers.ask_all(), rest_until: None };
-        } else if has_lost || !directory_gaps::unrecorded_withdrawals(ledger, &page).is_empty() {
+        } else if has_lost
+            || page.published < ledger.published()
+            || !directory_gaps::unrecorded_withdrawals(ledger, &page).is_empty()
+        {
             self.describe(page, false, inventory, turn);
         } else {
             self.succeed(&page, inventory, turn);
         }
     }
 
-    /// All that was acknowledged is in two ledgers, so all nodes but one have it between them.
-    pub fn hear_peers(&mut self, inventory: &mut Inventory, peers: &Peers, turn: &mut Turn) {
+    /// The steps of a confirmation that wait for peers and for the disk.
+    pub fn await_peers(
+        &mut self,
+        inventory: &mut Inventory,
+        saver: &mut LedgerSaver,
+        peers: &mut Peers,
+        turn: &mut Turn,
+    ) {
+        self.hear_peers(inventory, saver, peers, turn);
+        self.await_copies(inventory, saver, peers, turn);
+    }
+
+    /// All that was published is in two ledgers, so all nodes but one have it between them.
+    fn hear_peers(
+        &mut self,
+        inventory: &mut Inventory,
+        saver: &mut LedgerSaver,
+        peers: &mut Peers,
+        turn: &mut Turn,
+    ) {
         let Stage::Hearing { page, ticket, rest_until } = &mut self.stage else { return };
         let needed = match peers.count() {
             // But one node of two may have confirmed a removal alone, while this one was stopped.
@@ -222,10 +251,15 @@ impl DirectoryReconciler {
         if peers.heard(ticket) >= needed {
             let rest_until = *rest_until.get_or_insert(turn.after(WAIT_FOR_THE_REST));
             if are_all_heard_out || turn.has_reached(rest_until) {
-                let page = std::mem::take(page);
-                // A lone node cannot ask a peer what its ledger file may have lost. So it takes
-                // every file without a record for one that was acknowledged.
-                self.describe(page, peers.count() == 0, inventory, turn);
+                let (page, ledger) = (std::mem::take(page), inventory.ledger());
+                self.to_publish = ledger.published();
+                if ledger.published() == ledger.count() {
+                    return self.describe_to_confirm(page, inventory, peers, turn);
+                }
+                self.stage = Stage::Copying(
+                    page,
+                    LedgerCopies::begin(Needed::Records, ledger, saver, peers, turn),
+                );
             }
         } else if are_all_heard_out {
             // What no other node has was never acknowledged, and must not stand in their way.
@@ -237,6 +271,40 @@ impl DirectoryReconciler {
             let reason = "too few of the lab's nodes answer to check it";
             self.fail(DirectoryError::Unavailable(reason.into()), turn);
         }
+    }
+
+    /// A node that has restarted does not know which of its records were acknowledged, so it must
+    /// publish them all. One that has run all along knows, unless the lab has more than two nodes.
+    fn await_copies(
+        &mut self,
+        inventory: &Inventory,
+        saver: &LedgerSaver,
+        peers: &Peers,
+        turn: &mut Turn,
+    ) {
+        let Stage::Copying(page, copies) = &mut self.stage else { return };
+        match copies.outcome(inventory.ledger(), saver, peers, turn) {
+            None => return,
+            Some(Ok(())) => self.to_publish = copies.count,
+            Some(Err(_)) if self.standing.is_reconciled && peers.count() < 2 => {}
+            Some(Err(refusal)) => {
+                return self.fail(DirectoryError::Unavailable(refusal.to_string()), turn);
+            }
+        }
+        let page = std::mem::take(page);
+        self.describe_to_confirm(page, inventory, peers, turn);
+    }
+
+    /// A lone node that has just started cannot ask a peer what its ledger file may have lost. So it
+    /// takes every file without a record for one that was acknowledged.
+    fn describe_to_confirm(
+        &mut self,
+        page: DepositPage,
+        inventory: &Inventory,
+        peers: &Peers,
+        turn: &mut Turn,
+    ) {
+        self.describe(page, peers.count() == 0 && !self.standing.is_reconciled, inventory, turn);
     }
 
     fn describe(
@@ -279,17 +347,20 @@ impl DirectoryReconciler {
             self.stage = Stage::Idle;
             return self.request();
         }
-        let lost = directory_gaps::build(inventory, &page, files);
+        let mut lost = directory_gaps::build(inventory, &page, files);
+        // The next pass confirms the lab, when the ledger's file has the new numbers.
+        let has_new_numbers = page.count + lost.deposits.len() as u32 > ledger.count();
+        lost.confirms = !page.is_confirmed && !has_new_numbers;
         let retires_more = lost.withdrawn.iter().any(|&number| !ledger.is_retired(number))
             || !ledger.retired().starts_with(&page.retired);
-        let then = match (lost.has_records(), retires_more) {
+        let then = match (lost.has_records(), retires_more || has_new_numbers) {
             (_, true) => AfterRestoring::Read,
             (true, false) => AfterRestoring::SearchAndRead,
             (false, false) => AfterRestoring::Succeed,
         };
         let (era, records) = (page.era, lost.records());
         self.stage = Stage::Restoring { page, records, then };
-        turn.act(Action::Change(DirectoryChange::Restore(era, lost)));
+        turn.act(Action::Change(DirectoryChange::Restore(era, lost, self.to_publish)));
     }
 
     pub fn on_changed(
@@ -298,6 +369,9 @@ impl DirectoryReconciler {
         inventory: &mut Inventory,
         turn: &mut Turn,
     ) {
+        if outcome.is_ok() && matches!(self.stage, Stage::Restoring { .. }) {
+            inventory.ledger_mut().note_published(self.to_publish);
+        }
         match (std::mem::take(&mut self.stage), outcome) {
             (_, Err(error)) => self.on_error(error, inventory, turn),
             (Stage::Restoring { page, then: AfterRestoring::Succeed, .. }, _) => {
@@ -338,7 +412,7 @@ impl DirectoryReconciler {
         inventory.ledger_mut().join();
         self.reconcile(page.era);
         self.era = self.standing.numbered_in;
-        self.recorded = (page.count, page.withdrawn.len());
+        self.recorded = (self.to_publish, page.withdrawn.len());
         self.end_pass(turn);
     }
 

@@ -35,11 +35,11 @@ impl Indexer {
     }
 
     /// Installs together all that is left. One by one, a whole lab would take many times as long.
-    pub fn step(&mut self, hinted: &[(u32, Digest)], inventory: &Inventory, turn: &mut Turn) {
+    pub fn step(&mut self, inventory: &Inventory, turn: &mut Turn) {
         if self.catching_up.is_some() {
             return;
         }
-        let wanted = self.wanted(inventory.unsearchable().chain(hinted.iter().copied()), inventory);
+        let wanted = self.wanted(inventory.unsearchable(), inventory);
         if wanted.is_empty() {
             self.failure = None;
         } else if self.failure.as_ref().is_none_or(|(_, retry_at)| turn.has_reached(*retry_at)) {

@@ -92,8 +92,8 @@ impl Inventory {
     }
 
     /// Puts files in the order in which the directory should number them: as the ledger has them,
-    /// then as the index has them beyond the ledger, and the rest as they came. Answers may have
-    /// shown the index's numbers on a hint, and a restored directory no longer knows them.
+    /// then as the index has them beyond the ledger, and the rest as they came. If the ledger's
+    /// file and the directory have both lost numbers, the index may still have them.
     pub fn sort_for_recording(&self, files: &mut [FileDescription]) {
         let beyond = self.index.deposits.iter().filter(|(number, _)| *number > self.ledger.count());
         let indexed = HashMap::<_, _>::from_iter(beyond.map(|(number, digest)| (digest, *number)));

@@ -1,17 +1,17 @@
 //! When a node may speak for its lab's deposit count with no directory to ask.
 //!
-//! The claim, for `n`: deposits 1 to `n` are recorded, and none beyond `n` was acknowledged more
-//! than a [`LEASE`] ago. The first half holds because a ledger has only the directory's records.
+//! The claim, for `n`: deposits 1 to `n` are published, and none beyond `n` was acknowledged more
+//! than a [`LEASE`] ago. The first half holds because a node takes that only from the directory, or from a peer that did.
 //! For the second, take a lab of R nodes and a deposit `d` acknowledged before the lease began.
 //!
-//! 1. Before `d` was acknowledged, its record was in the ledgers of min(R, 2) nodes.
-//! 2. Each of those has it still, or has restarted since. One that restarted counts only after a
-//!    linearizable read of a confirmed directory, begun after `d` was recorded, so it has `d` again.
+//! 1. Before `d` was acknowledged, min(R, 2) nodes knew that it was published.
+//! 2. Each of those knows it still, or has restarted since. One that restarted counts only after a
+//!    linearizable read of a confirmed directory, begun after `d` was published, so it knows again.
 //!    What became of its disk does not matter.
 //! 3. The vouching node has taken in all the records of R - 2 reconciled peers, and asked each
 //!    within the lease, so after `d` was acknowledged. With itself that makes R - 1 nodes, or one
 //!    for R = 1, and any R - 1 nodes include one of any two. So it knows of `d`.
-//! 4. It vouches only for the highest deposit that it knows of. So `n >= d`.
+//! 4. It vouches only for the highest deposit that it knows to be published. So `n >= d`.
 //!
 //! Hence a lone node, and either node of two, needs nobody; of three, a node needs one peer.
 //!

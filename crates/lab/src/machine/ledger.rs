@@ -25,6 +25,8 @@ pub struct Ledger {
     /// Deposit `n` is at `n - 1`, with the running hash up to it.
     records: Vec<(RecordedDeposit, [u8; 32])>,
     numbers: HashMap<Digest, u32>,
+    /// The directory is known to have published so many of the records. The file does not say.
+    published: u32,
     /// In the order in which the directory retired them.
     retired: Arc<[u32]>,
     retired_set: BTreeSet<u32>,
@@ -113,8 +115,17 @@ impl Ledger {
         dropped.iter().for_each(|digest| _ = self.numbers.remove(digest));
         self.retired = self.retired.iter().copied().filter(|&number| number <= count).collect();
         self.retired_set.retain(|&number| number <= count);
+        self.published = self.published.min(count);
         (self.truncations, self.needs_rewrite) = (self.truncations + 1, true);
         dropped
+    }
+
+    /// Says whether that was news.
+    pub fn note_published(&mut self, count: u32) -> bool {
+        assert!(count <= self.count(), "only what is recorded is published");
+        let before = self.published;
+        self.published = before.max(count);
+        count > before
     }
 
     /// Takes over a list that has all of this one's, and returns the numbers that are new.
@@ -163,6 +174,10 @@ impl Ledger {
 
     pub fn count(&self) -> u32 {
         self.records.len() as u32
+    }
+
+    pub fn published(&self) -> u32 {
+        self.published
     }
 
     pub fn record(&self, number: u32) -> Option<&RecordedDeposit> {

@@ -1,8 +1,7 @@
 //! Taking what a peer says into the ledger.
 //!
-//! Withdrawals and a departure are always taken, for they name what they remove by identity. Records
-//! and retirements are taken only from a peer with the same history. A peer never makes a node drop
-//! anything.
+//! Withdrawals and a departure are always taken, for they name what they remove by identity. All else
+//! is taken only from a peer with the same history. A peer never makes a node drop anything.
 
 use super::inventory::Inventory;
 use super::ledger::absent_from;
@@ -30,6 +29,7 @@ pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -
     let fit = merge_records(inventory, theirs, turn);
     let mut needs_read = matches!(fit, Fit::Differs(_));
     if fit == Fit::Includes {
+        inventory.ledger_mut().note_published(theirs.summary.published.min(theirs.summary.count));
         let (own, retired) = (inventory.ledger().retired().clone(), &theirs.summary.retired);
         // Which of two orders is right, only the directory can say.
         if retired.len() > own.len() {

@@ -8,6 +8,7 @@
 //! # Invariants
 //!
 //! - Nothing is searched before the ledger has been checked against a confirmed directory.
+//! - Gateways count a deposit only when its number is on the disks of two nodes, or of a lone one.
 //! - A curator is told that something is safe only when it is on the disks of the directory and of
 //!   two nodes, or of as many as `requests/confirmation.rs` allows.
 //! - Withdrawals, a departure and the curators' decisions are never forgotten. Only a curator makes
@@ -23,10 +24,12 @@ mod indexer;
 mod inventory;
 mod lease;
 mod ledger;
+mod ledger_copies;
 mod merging;
 mod peers;
 mod policy;
 mod protocol;
+mod publisher;
 mod refill;
 mod refusal;
 mod requests;
@@ -96,6 +99,7 @@ impl LabMachine {
             policy: PolicyKeeper::new(boot.decisions, boot.author),
             peers: Peers::new(boot.peers),
             reconciler: Default::default(),
+            publisher: Default::default(),
             indexer: Default::default(),
         };
         // The node's last run may have sent one.
@@ -125,7 +129,7 @@ impl LabMachine {
 
     fn apply(&mut self, event: Event, turn: &mut Turn) {
         let LabMachine { services, requests, upkeep, .. } = self;
-        let Services { inventory, saver, policy, peers, reconciler, indexer } = services;
+        let Services { inventory, saver, policy, peers, reconciler, publisher, indexer } = services;
         match event {
             Event::Timer => {}
             Event::Request(id, request) => requests.begin(id, request, services, turn),
@@ -145,6 +149,9 @@ impl LabMachine {
                 }
                 let commits = requests.commits().chain(&mut upkeep.settler.commit);
                 commits.for_each(|commit| commit.on_recorded(&digest, era, &number));
+            }
+            Event::Published(outcome) => {
+                publisher.on_published(outcome, inventory.ledger_mut(), reconciler, turn);
             }
             Event::Compared(peer, Ok((name, theirs))) => {
                 let fit = comparison::take_in(&theirs, services, turn);
@@ -175,7 +182,8 @@ impl LabMachine {
     /// Each part comes after those that ask things of it.
     fn step(&mut self, turn: &mut Turn) {
         let LabMachine { services, requests, upkeep, .. } = self;
-        services.reconciler.hear_peers(&mut services.inventory, &services.peers, turn);
+        let Services { inventory, saver, peers, reconciler, .. } = services;
+        reconciler.await_peers(inventory, saver, peers, turn);
         upkeep.erase_and_settle(services, turn);
         // One request may fill the gap in the ledger for which another waits.
         loop {
@@ -186,7 +194,8 @@ impl LabMachine {
             }
         }
         upkeep.catch_up(services, turn);
-        let Services { inventory, saver, policy, peers, reconciler, .. } = services;
+        let Services { inventory, saver, policy, peers, reconciler, publisher, .. } = services;
+        publisher.step(reconciler.era(), inventory.ledger(), saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         peers.step(inventory.ledger(), reconciler.standing(), policy.saved(), turn);
         saver.step(inventory.ledger_mut(), turn);
@@ -199,7 +208,7 @@ impl LabMachine {
         if let Some(as_of) = peers.leases.complete_as_of(now).filter(|_| reconciler.is_reconciled())
         {
             let ledger = inventory.ledger();
-            let (deposits, retired) = (ledger.count(), ledger.retired().len() as u32);
+            let (deposits, retired) = (ledger.published(), ledger.retired().len() as u32);
             self.past_counts.note(Pin { deposits, retired, after: 0 }, as_of);
         }
     }
@@ -214,18 +223,19 @@ impl LabMachine {
         self.upkeep.status(&self.services)
     }
 
-    /// `Some(n)`: deposits 1 to `n` are recorded and searchable, and no other was acknowledged more
+    /// `Some(n)`: deposits 1 to `n` are published and searchable, and no other was acknowledged more
     /// than 4 s ago. It needs no directory; `lease` has the argument.
     pub fn leased_through(&self, now: DualClockInstant) -> Option<u32> {
         let Services { inventory, peers, .. } = &self.services;
         let SearchStatus { through, is_ready, .. } = self.status();
-        (is_ready && through >= inventory.ledger().count() && peers.leases.suffice(now))
-            .then_some(inventory.ledger().count())
+        let published = inventory.ledger().published();
+        (is_ready && through >= published && peers.leases.suffice(now)).then_some(published)
     }
 
-    /// Whether `pin` lacks nothing that was acknowledged 8 s ago.
+    /// Whether `pin` lacks nothing that was acknowledged 8 s ago, and counts only what is published.
     pub fn was_complete_lately(&self, pin: Pin, now: DualClockInstant) -> bool {
-        self.past_counts.excuse(pin, now)
+        pin.deposits <= self.services.inventory.ledger().published()
+            && self.past_counts.excuse(pin, now)
     }
 
     /// The record that a file has already, unless such a deposit would be refused.
@@ -255,8 +265,8 @@ impl LabMachine {
         self.services.inventory.ledger().records_after(0)
     }
 
-    /// Whoever restores what one list calls lost has restored everything. So there is no list while
-    /// the node is still looking for a file.
+    /// The published deposits. Whoever restores what one list calls lost has restored everything. So
+    /// there is no list while the node is still looking for a file.
     pub fn list(&self) -> Result<Vec<ListedDeposit>, Refusal> {
         let inventory = &self.services.inventory;
         let (ledger, lost) = (inventory.ledger(), inventory.lost());
@@ -275,7 +285,7 @@ impl LabMachine {
             is_withdrawn: ledger.is_withdrawn(&record.digest),
             is_lost: lost.contains(&record.number),
         };
-        Ok(self.records().map(listed).collect())
+        Ok(self.records().take(ledger.published() as usize).map(listed).collect())
     }
 
     /// For `/healthz` and the metrics.

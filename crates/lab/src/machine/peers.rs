@@ -37,7 +37,9 @@ struct Peer {
     answered: Ticket,
     /// This node then had all the peer's records and withdrawals.
     heard: Ticket,
-    /// The peer's disk then had all that this node's ledger had when it asked.
+    /// The peer's disk then had all the records that this node's ledger had when it asked.
+    copied: Ticket,
+    /// It had all else of that ledger too.
     told: Ticket,
     /// The two gave some number up to this one to different files.
     differed: (Ticket, u32),
@@ -81,6 +83,10 @@ impl Peers {
 
     pub fn has_any_answered(&self, ticket: Ticket) -> bool {
         self.all.iter().any(|peer| peer.answered >= ticket)
+    }
+
+    pub fn has_any_copied(&self, ticket: Ticket) -> bool {
+        self.all.iter().any(|peer| peer.copied >= ticket)
     }
 
     pub fn is_any_told(&self, ticket: Ticket) -> bool {
@@ -168,10 +174,12 @@ impl Peers {
         if std::mem::take(&mut peer.is_down) {
             tracing::info!(peer = name, "reached a peer");
         }
-        let is_told = fit == Fit::Includes
+        let has_copied = fit == Fit::Includes
             && is_saved
             && theirs.count >= sent.count
-            && own.running_hash_at(sent.count) == Some(sent.running_hash)
+            && own.running_hash_at(sent.count) == Some(sent.running_hash);
+        let is_told = has_copied
+            && theirs.published >= sent.published
             && absent_from(&theirs.retired, &sent.retired).is_empty()
             && (has_sent_withdrawn || theirs.withdrawn_sum == sent.withdrawn_sum);
         if standing.is_reconciled
@@ -184,6 +192,9 @@ impl Peers {
             Fit::Includes => peer.heard = round,
             Fit::Lacks => {}
             Fit::Differs(number) => peer.differed = (round, number),
+        }
+        if has_copied {
+            peer.copied = round;
         }
         if is_told {
             peer.told = round;

@@ -22,11 +22,19 @@ pub enum Request {
     Admit,
     /// Saves a deposit whose file is durable in this node's log.
     Deposit(NewDeposit),
-    Withdraw(u32),
+    Withdraw(DepositName),
     Leave,
     ChangePolicy(PolicyEdit),
     /// A peer says what it knows, and asks what this node does.
     Compare(SyncMessage),
+}
+
+/// How a curator names a deposit.
+#[derive(Clone, Copy, Debug)]
+pub struct DepositName {
+    pub number: u32,
+    /// If this is given, the number counts only if it is this file's.
+    pub digest: Option<Digest>,
 }
 
 /// The answer to a [`Request`] that was not refused.
@@ -70,6 +78,7 @@ pub enum Event {
         era: Era,
         number: Result<u32, DirectoryError>,
     },
+    Published(Result<(), DirectoryError>),
     /// With the name on the peer's certificate.
     Compared(PeerId, Result<(String, SyncMessage), PeerFailure>),
     Offered {
@@ -109,6 +118,8 @@ pub enum Action {
     Change(DirectoryChange),
     /// Ends in [`Event::Recorded`].
     Record(Era, NewDeposit),
+    /// Lets gateways count the deposits up to this one. Ends in [`Event::Published`].
+    Publish(Era, u32),
     /// Ends in [`Event::Compared`].
     Compare(PeerId, SyncMessage),
     /// Has the peer make a file durable. Ends in [`Event::Offered`].
@@ -132,7 +143,8 @@ pub enum Action {
 /// What brings the directory in line with the node's ledger.
 #[derive(Clone, Debug)]
 pub enum DirectoryChange {
-    Restore(Era, Restoration),
+    /// With the number up to which it publishes.
+    Restore(Era, Restoration, u32),
     Rejoin,
     Leave,
 }

@@ -22,6 +22,11 @@ pub enum Refusal {
     #[error("the lab has no deposit {0}; `spectramesh lab deposits` lists their numbers")]
     NoSuchDeposit(u32),
     #[error(
+        "deposit {0} is another file than the digest names, so nothing was withdrawn; a restore may \
+         have changed the numbers, which `spectramesh lab deposits` lists"
+    )]
+    OtherDeposit(u32),
+    #[error(
         "the removal is recorded, but no other node of the lab has saved it, and one that is cut \
          off could still give its hits; reconnect a node and try again, or in a lab of two nodes, \
          stop the other"
@@ -51,6 +56,8 @@ pub enum Refusal {
         "a deposit needs two of the lab's nodes, and no other answers; try again, or start one"
     )]
     NoPeer,
+    #[error("the deposit is recorded but not confirmed, and may still appear; try again")]
+    Unpublished,
     #[error("the deposit is not confirmed, but may still appear: {0}")]
     Directory(DirectoryError),
     #[error(

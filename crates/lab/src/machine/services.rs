@@ -5,6 +5,7 @@ use super::indexer::Indexer;
 use super::inventory::Inventory;
 use super::peers::Peers;
 use super::policy::PolicyKeeper;
+use super::publisher::Publisher;
 use super::saver::LedgerSaver;
 
 pub struct Services {
@@ -13,5 +14,6 @@ pub struct Services {
     pub policy: PolicyKeeper,
     pub peers: Peers,
     pub reconciler: DirectoryReconciler,
+    pub publisher: Publisher,
     pub indexer: Indexer,
 }

@@ -16,7 +16,8 @@ const RECORDS_PER_MESSAGE: usize = 512;
 pub struct Summary {
     pub count: u32,
     pub running_hash: [u8; 32],
-    /// These numbers mean something only to a node that has the same running hash.
+    /// This and the retired numbers mean something only to a node that has the same running hash.
+    pub published: u32,
     pub retired: Arc<[u32]>,
     pub withdrawn_sum: Digest,
     pub has_left: bool,
@@ -58,6 +59,7 @@ impl SyncMessage {
         let summary = Summary {
             count: ledger.count(),
             running_hash: ledger.running_hash(),
+            published: ledger.published(),
             retired: ledger.retired().clone(),
             withdrawn_sum: ledger.withdrawn_sum(),
             has_left: ledger.has_left(),

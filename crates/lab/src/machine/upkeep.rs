@@ -7,7 +7,7 @@ use search::{CatchUpHint, EraId};
 
 use super::eraser::Eraser;
 use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
-use super::hints::Hints;
+use super::hints::HintedRetirements;
 use super::inventory::Inventory;
 use super::protocol::LogOrIndex;
 use super::refill::Refill;
@@ -26,7 +26,7 @@ pub struct Upkeep {
     /// By [`LogOrIndex`].
     pub erasers: [Eraser; 2],
     grace: GracePeriods,
-    hints: Hints,
+    hints: HintedRetirements,
     /// Until it is over, the node may have missed a change of policy.
     policy_catch_up: Option<PolicyCatchUp>,
     /// Rewriting a large index would hold up a node that is starting. So that waits until the node
@@ -46,7 +46,7 @@ impl Upkeep {
             refill: Refill::default(),
             erasers: [LogOrIndex::Log, LogOrIndex::Index].map(Eraser::of),
             grace: GracePeriods::default(),
-            hints: Hints::default(),
+            hints: HintedRetirements::default(),
             policy_catch_up: Some(PolicyCatchUp::begin(services, turn)),
             spare_index_until: is_large.then(|| turn.after(TIME_FOR_GATEWAYS)),
             has_started: false,
@@ -61,7 +61,7 @@ impl Upkeep {
     pub fn on_hint(&mut self, hint: CatchUpHint, services: &mut Services, turn: &Turn) {
         services.reconciler.request();
         if services.reconciler.is_silent(turn) && era_of(services) == Some(hint.era) {
-            self.hints = Hints::of(hint, &services.inventory);
+            self.hints = HintedRetirements(hint.retired);
         }
     }
 
@@ -87,9 +87,8 @@ impl Upkeep {
     /// Makes every recorded deposit searchable: from the index, else the log, else a peer.
     pub fn catch_up(&mut self, services: &mut Services, turn: &mut Turn) {
         if !services.reconciler.is_silent(turn) || era_of(services).is_none() {
-            self.hints = Hints::default();
+            self.hints = HintedRetirements::default();
         }
-        self.hints.step(&services.inventory);
         if !self.is_ready(services) || services.inventory.ledger().has_left() {
             return;
         }
@@ -97,7 +96,7 @@ impl Upkeep {
         // The log first: the operator should hear of what is lost before a long rebuild.
         self.refill.step(inventory, peers, reconciler, turn);
         if !self.refill.is_fetching() {
-            indexer.step(self.hints.deposits(), inventory, turn);
+            indexer.step(inventory, turn);
         }
         if !self.has_caught_up && inventory.through() == inventory.ledger().count() {
             tracing::info!("every deposit is searchable");
@@ -123,11 +122,12 @@ impl Upkeep {
         } else {
             Health::CatchingUp
         };
+        let retired = self.hints.after(inventory.ledger());
         SearchStatus {
-            through: if is_ready { self.hints.through(inventory) } else { 0 },
+            through: if is_ready { inventory.through() } else { 0 },
             era: era_of(services),
-            retired: self.hints.retired(inventory).clone(),
-            hinted: self.hints.retired(inventory).len() - inventory.ledger().retired().len(),
+            retired: retired.clone(),
+            hinted: retired.len() - inventory.ledger().retired().len(),
             retired_at_least: self.retired_at_least(inventory),
             health,
             may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),

@@ -52,13 +52,12 @@ pub struct Promises {
 
 impl Promises {
     /// After a loss, the number may by now be another file's.
-    pub fn begin_withdrawal(&mut self, number: u32, digest: Digest, history: &[Digest]) {
-        self.asked_to_withdraw.insert(digest);
+    pub fn begin_withdrawal_by_number(&mut self, number: u32, history: &[Digest]) {
         self.asked_to_withdraw.extend(history.get(number as usize - 1));
         self.numbers_being_withdrawn.push(number);
     }
 
-    pub fn end_withdrawal(&mut self, number: u32) {
+    pub fn end_withdrawal_by_number(&mut self, number: u32) {
         let place = self.numbers_being_withdrawn.iter().position(|&one| one == number);
         self.numbers_being_withdrawn.swap_remove(place.unwrap());
     }
@@ -217,18 +216,13 @@ impl World {
 
     pub fn check_answer(&mut self, sent: &Sent, answer: &Answer) {
         assert!(self.now <= sent.cut_off, "an answer is late");
-        let members = (0..).zip(answer.roster.iter());
-        let covered =
-            Vec::from_iter(members.filter(|(ordinal, _)| !answer.missing.contains_key(ordinal)));
+        let (covered, hits) = (Vec::from_iter(covered_in(answer)), hits_in(answer));
         trace!(
             self,
             "researcher: covered {:?}, missing {:?}",
             Vec::from_iter(covered.iter().map(|(_, it)| (it.id, it.deposits, &it.retired))),
             answer.missing
         );
-        let hits = Vec::from_iter(answer.hits.iter().map(|(entry, hit)| {
-            (entry, hit.lab, hit.deposit, String::from_utf8_lossy(hit.peptide).into_owned())
-        }));
         for (ordinal, member) in &covered {
             let blocked_at = self.promises[member.id.0 as usize].blocked_everywhere_at;
             let is_blocked =
@@ -240,18 +234,43 @@ impl World {
                 "labs covered"
             });
         }
-        // A number that no receipt names may have meant several files. Any of them will do.
+        let is_exact = self.is_exact(sent, answer, |member| self.fresh_histories(member, sent.at));
+        assert!(is_exact, "an answer is not exact: {hits:?}");
+    }
+
+    /// Every answer must still be right, with the numbers that the deposits have in the end. Only
+    /// a lab that has lost a disk, or is gone, may have had others.
+    pub fn check_answers_again(&self) {
+        for (sent, answer) in &self.answers {
+            let is_exact = self.is_exact(sent, answer, |member| {
+                let lab = member.id.0 as usize;
+                let all = &self.directory.histories[lab];
+                let may_differ =
+                    self.promises[lab].has_lost_a_disk || self.directory.page(lab).is_err();
+                let histories = if may_differ { all } else { &all[all.len() - 1..] };
+                histories.iter().filter_map(|it| it.get(..member.deposits as usize)).collect()
+            });
+            assert!(is_exact, "a number that an answer had counted has changed its content");
+        }
+    }
+
+    /// `histories` gives the lists of deposits that a lab's count may stand for. Any will do.
+    fn is_exact<'a>(
+        &self,
+        sent: &Sent,
+        answer: &Answer,
+        histories: impl Fn(&Member) -> BTreeSet<&'a [Digest]>,
+    ) -> bool {
         let mut readings = vec![Vec::new()];
-        for (ordinal, member) in covered {
-            let histories = self.fresh_histories(member, sent.at);
+        for (ordinal, member) in covered_in(answer) {
+            let histories = histories(member);
             let extend = |reading: &Vec<_>| {
                 let with = |history: &_| [&reading[..], &[(ordinal, member, *history)]].concat();
                 Vec::from_iter(histories.iter().map(with))
             };
             readings = readings.iter().flat_map(extend).collect();
         }
-        let is_exact = readings.iter().any(|reading| exact_hits(sent, reading) == hits);
-        assert!(is_exact, "an answer is not exact: {hits:?}");
+        readings.iter().any(|reading| exact_hits(sent, reading) == hits_in(answer))
     }
 
     /// The lists of deposits that the lab's count may stand for, without a promise being broken.
@@ -273,8 +292,25 @@ impl World {
     }
 }
 
-/// As (query, lab, deposit, peptide), over these labs with these deposits.
-fn exact_hits(sent: &Sent, labs: &[(u16, &Member, &[Digest])]) -> Vec<(u8, u16, u32, String)> {
+/// Each with its ordinal.
+pub fn covered_in(answer: &Answer) -> impl Iterator<Item = (u16, &Member)> {
+    (0..).zip(answer.roster.iter()).filter(|(ordinal, _)| !answer.missing.contains_key(ordinal))
+}
+
+/// A query, a lab, a deposit and a peptide.
+type ShownHit = (u8, u16, u32, String);
+
+fn hits_in(answer: &Answer) -> Vec<ShownHit> {
+    let peptide = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    answer
+        .hits
+        .iter()
+        .map(|(entry, hit)| (entry, hit.lab, hit.deposit, peptide(hit.peptide)))
+        .collect()
+}
+
+/// Over these labs with these deposits.
+fn exact_hits(sent: &Sent, labs: &[(u16, &Member, &[Digest])]) -> Vec<ShownHit> {
     let of_query = |(entry, query)| {
         let all = labs.iter().flat_map(|(ordinal, member, deposits)| {
             let live = (1..).zip(*deposits).filter(|(number, _)| !member.retired.contains(number));

@@ -7,7 +7,7 @@ use library::Digest;
 use rand::prelude::*;
 use search::{Permission, PolicyEdit};
 use spectra::LabId;
-use spectramesh_lab::machine::{Request, Response};
+use spectramesh_lab::machine::{DepositName, Request, Response};
 
 use crate::directory_host::member;
 use crate::files;
@@ -50,11 +50,16 @@ impl World {
         trace!(self, "curator: deposits {} at node {node}", files::name(&digest));
         let save = move |world: &mut World, is_stored: bool| {
             if is_stored {
+                let was_retired = world.directory.has_retired(world.nodes[node].lab, &digest);
                 world.request(
                     node,
                     Request::Deposit(files::describe(digest)),
                     move |world, outcome| {
                         if let Ok(Response::Saved(number)) = outcome {
+                            let is_retired =
+                                world.directory.has_retired(world.nodes[node].lab, &digest);
+                            let is_futile = was_retired.is_some() && is_retired == was_retired;
+                            assert!(!is_futile, "a retired deposit gets a receipt");
                             world.note_receipt(node, number, digest);
                         }
                     },
@@ -69,16 +74,23 @@ impl World {
         });
     }
 
-    /// A curator names a deposit by the number on its receipt.
+    /// A curator names a deposit by the number on its receipt, and half the files by digest too.
+    /// Those never stand for another deposit, whatever has been lost.
     pub fn withdraw(&mut self, node: NodeId) {
         let lab = self.nodes[node].lab;
         let promises = &mut self.promises[lab];
         let Some(&(number, digest, _)) = promises.receipts.choose(&mut self.random) else { return };
-        promises.begin_withdrawal(number, digest, self.directory.present_history(lab));
+        let name = DepositName { number, digest: (digest[2] % 2 == 0).then_some(digest) };
+        promises.asked_to_withdraw.insert(digest);
+        if name.digest.is_none() {
+            promises.begin_withdrawal_by_number(number, self.directory.present_history(lab));
+        }
         let losses = promises.losses;
         trace!(self, "curator: withdraws {number} at node {node}");
-        self.request(node, Request::Withdraw(number), move |world, outcome| {
-            world.promises[lab].end_withdrawal(number);
+        self.request(node, Request::Withdraw(name), move |world, outcome| {
+            if name.digest.is_none() {
+                world.promises[lab].end_withdrawal_by_number(number);
+            }
             if outcome.is_ok() && world.promises[lab].losses == losses {
                 world.note_withdrawal(lab, digest);
             }

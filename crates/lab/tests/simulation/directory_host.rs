@@ -32,6 +32,13 @@ impl DirectoryHost {
         self.state.ledger(LabId(lab as u32), 0)
     }
 
+    /// The present era, if the file is retired in it.
+    pub fn has_retired(&self, lab: usize, digest: &Digest) -> Option<Era> {
+        let page = self.page(lab).ok()?;
+        let is_it = |number: &u32| page.deposits[*number as usize - 1].digest == *digest;
+        page.retired.iter().any(is_it).then_some(page.era)
+    }
+
     pub fn present_history(&self, lab: usize) -> &[Digest] {
         self.histories[lab].last().unwrap()
     }
@@ -92,8 +99,9 @@ impl World {
             let history = Vec::from_iter(page.deposits.iter().map(|record| record.digest));
             trace!(
                 self,
-                "directory: lab {lab} has {:?} less {:?}, {:?} confirmed: {}",
+                "directory: lab {lab} has {:?}, {} published, less {:?}, {:?} confirmed: {}",
                 Vec::from_iter(history.iter().map(crate::files::name)),
+                page.published,
                 page.retired,
                 page.era,
                 page.is_confirmed

@@ -50,6 +50,15 @@ impl World {
                     move |world, number| world.send(id, Event::Recorded { digest, era, number }),
                 );
             }
+            Action::Publish(era, count) => self.call_directory(
+                host,
+                move |world| {
+                    world
+                        .change_lab(lab, Some(era), LabChange::Publish(count))
+                        .inspect(|_| world.after_change(id))
+                },
+                move |world, outcome| world.send(id, Event::Published(outcome.map(drop))),
+            ),
             Action::Compare(peer, own) => self.compare(id, peer, own),
             Action::Offer(peer, digest) => self.offer(id, peer, digest),
             Action::Fetch(peer, digest) => self.fetch(id, peer, digest),
@@ -59,8 +68,8 @@ impl World {
 
     fn serve_change(&mut self, lab: usize, change: DirectoryChange) -> Result<u32, DirectoryError> {
         match change {
-            DirectoryChange::Restore(era, lost) => {
-                self.change_lab(lab, Some(era), LabChange::Restore(lost))
+            DirectoryChange::Restore(era, lost, published) => {
+                self.change_lab(lab, Some(era), LabChange::Restore(lost, published))
             }
             DirectoryChange::Leave => {
                 assert!(

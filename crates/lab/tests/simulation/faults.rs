@@ -1,7 +1,6 @@
 //! The faults. Each schedule has only some kinds, and they come in bursts, so that rare
 //! combinations are common in some schedules.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use directory::Command;
@@ -295,7 +294,6 @@ impl World {
             let hint = CatchUpHint {
                 lab: LabId(lab as u32),
                 era: EraId(world.directory.state.cursor().era.number()),
-                latest: Arc::default(),
                 retired,
             };
             world.send(node, Event::Hint(hint));

@@ -22,8 +22,8 @@ pub struct Gateway {
     pub run: u64,
     pub coordinator: Coordinator,
     pub alarm: Option<Instant>,
-    /// The answer to the latest batch with spectra.
-    pub last_answer: Option<Answer>,
+    /// The place in [`World::answers`] of the answer to its latest batch with spectra.
+    pub last_answer: Option<usize>,
     view: View,
     /// When the directory was asked for what the view has.
     as_of: Option<Instant>,
@@ -107,7 +107,6 @@ impl World {
                     contact: lab.contact.into(),
                     deposits: lab.deposits,
                     retired: lab.retired.into(),
-                    latest: lab.latest.into(),
                     is_confirmed: lab.is_confirmed,
                 };
                 if lab.revoked { view.remove_member(member) } else { view.set_member(member) }
@@ -184,7 +183,8 @@ impl World {
         }
         if let Some(sent) = batches.remove(&batch).expect("a batch is answered once") {
             self.check_answer(&sent, &answer);
-            self.gateways[id].last_answer = Some(answer);
+            self.gateways[id].last_answer = Some(self.answers.len());
+            self.answers.push((sent, answer));
         }
     }
 }

@@ -42,6 +42,7 @@ fn run(seed: u64) -> Tally {
     world.run_for(length);
     world.heal();
     world.await_recovery();
+    world.check_answers_again();
     world.tally
 }
 

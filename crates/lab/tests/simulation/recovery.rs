@@ -6,7 +6,7 @@ use directory::DirectoryError;
 use search::Permission;
 use spectramesh_lab::machine::{Fact, Health};
 
-use crate::checker::Promises;
+use crate::checker::{Promises, covered_in};
 use crate::curators::ADA;
 use crate::files::{self, PRECURSORS};
 use crate::node::Running;
@@ -132,9 +132,8 @@ impl World {
         let page = self.directory.page(lab).ok();
         let wanted = page.as_ref().map(|page| (page.count, &page.retired[..]));
         let is_covered = self.gateways.iter().all(|gateway| {
-            let Some(answer) = &gateway.last_answer else { return false };
-            let members = (0..).zip(answer.roster.iter());
-            let mut covered = members.filter(|(ordinal, _)| !answer.missing.contains_key(ordinal));
+            let Some(place) = gateway.last_answer else { return false };
+            let mut covered = covered_in(&self.answers[place].1);
             let member = covered.find(|(_, member)| member.id.0 as usize == lab);
             member.map(|(_, member)| (member.deposits, &member.retired[..])) == wanted
         });

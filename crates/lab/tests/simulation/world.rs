@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
+use search::Answer;
 
 use crate::Tally;
-use crate::checker::Promises;
+use crate::checker::{Promises, Sent};
 use crate::directory_host::DirectoryHost;
 use crate::gateway::Gateway;
 use crate::node::Node;
@@ -57,6 +58,7 @@ pub struct World {
     pub tier: Tier,
     /// By lab.
     pub promises: Vec<Promises>,
+    pub answers: Vec<(Sent, Answer)>,
     /// Until when what one host sends another is lost.
     pub cuts: BTreeMap<(Host, Host), Instant>,
     /// The share of messages and of disk operations that take seconds.
@@ -96,6 +98,7 @@ impl World {
             gateways: vec![Gateway::new(now), Gateway::new(now)],
             tier: Tier::default(),
             promises: labs.iter().map(|_| Promises::default()).collect(),
+            answers: Vec::new(),
             nodes,
             labs,
             cuts: BTreeMap::new(),

@@ -97,10 +97,9 @@ impl DirectoryCache {
             self.view.note_recorded(lab.id, lab.deposits);
             let (name, contact, retired) =
                 (lab.name.into(), lab.contact.into(), lab.retired.into());
-            let (deposits, latest) = (lab.deposits, lab.latest.into());
-            let (id, is_confirmed) = (lab.id, lab.is_confirmed);
+            let (id, deposits, is_confirmed) = (lab.id, lab.deposits, lab.is_confirmed);
             let is_revoked = lab.revoked || held.has_lab(id);
-            (Member { id, name, contact, deposits, retired, latest, is_confirmed }, is_revoked)
+            (Member { id, name, contact, deposits, retired, is_confirmed }, is_revoked)
         });
         labs.chain(former).collect()
     }

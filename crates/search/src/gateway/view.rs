@@ -19,8 +19,6 @@ pub struct Member {
     pub deposits: u32,
     /// In order of retirement.
     pub retired: Arc<[u32]>,
-    /// As in a [`CatchUpHint`].
-    pub latest: Arc<[(u32, [u8; 16])]>,
     /// The lab has agreed to these counts since the directory last restarted, perhaps from a backup.
     /// Until it has, it is asked for every batch, and must vouch for its pin.
     pub is_confirmed: bool,
@@ -150,8 +148,7 @@ impl View {
     /// For a lab that was `behind`. What is kept of an unconfirmed one may be of an earlier era.
     pub fn catch_up_hint(&self, lab: LabId) -> Option<CatchUpHint> {
         let member = self.roster.iter().find(|one| one.id == lab && one.is_confirmed)?;
-        let (latest, retired) = (member.latest.clone(), member.retired.clone());
-        Some(CatchUpHint { lab, era: self.era, latest, retired })
+        Some(CatchUpHint { lab, era: self.era, retired: member.retired.clone() })
     }
 
     /// The directory has gone back, and may no longer know that some of these labs exist.

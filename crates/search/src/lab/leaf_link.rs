@@ -188,6 +188,8 @@ impl LeafLink {
         }
         match (state.leased_count)() {
             None => Err(Reason::Unproven),
+            // Another era may have given the numbers that were not published to other files.
+            Some(deposits) if deposits < pin.deposits && is_of_another_era => Err(Reason::Behind),
             Some(deposits) if deposits > pin.deposits && !request.params.as_of => {
                 Err(Reason::Ahead(deposits))
             }

@@ -1,9 +1,8 @@
-//! A catch-up hint tells a lab that is behind what the directory last recorded for it.
+//! A catch-up hint tells a lab that is behind which of its deposits the directory has retired.
 //!
-//! A lab normally asks the directory. But if the reply to a record is lost and the directory then
-//! falls silent, gateways expect a deposit whose bytes the lab has and whose number it does not
-//! know. A hint may be older than a restore of the directory, and it passes through aggregators. So a
-//! lab never retires a deposit on its word.
+//! A lab normally asks the directory. But if that falls silent just after a retirement, gateways pin
+//! their batches to one that the lab does not know. A hint may be older than a restore of the
+//! directory, and it passes through aggregators. So a lab never retires a deposit on its word.
 
 use std::sync::Arc;
 
@@ -16,8 +15,6 @@ use crate::EraId;
 pub struct CatchUpHint {
     pub lab: LabId,
     pub era: EraId,
-    /// The number of each of the lab's latest deposits, and the first half of its digest.
-    pub latest: Arc<[(u32, [u8; 16])]>,
     /// In order of retirement.
     pub retired: Arc<[u32]>,
 }
@@ -39,12 +36,7 @@ mod tests {
             coordinator.handle_child_message(child, Up::Routes { version: 0, routes }, now);
             child
         });
-        let catch_up_hint = CatchUpHint {
-            lab: LabId(1),
-            era: EraId(4),
-            latest: [(3, [7; 16])].into(),
-            retired: [2].into(),
-        };
+        let catch_up_hint = CatchUpHint { lab: LabId(1), era: EraId(4), retired: [2].into() };
         let mut hinted_at = |now| {
             coordinator.hint_catch_up(catch_up_hint.clone(), now);
             let mut hinted = Vec::new();

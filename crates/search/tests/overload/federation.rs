@@ -205,7 +205,7 @@ impl Federation {
 }
 
 fn member(id: LabId) -> Member {
-    let (contact, retired, latest) = Default::default();
+    let (contact, retired) = Default::default();
     let name = format!("lab-{:04}", id.0).into();
-    Member { id, name, contact, deposits: 1, retired, latest, is_confirmed: true }
+    Member { id, name, contact, deposits: 1, retired, is_confirmed: true }
 }

@@ -3,7 +3,8 @@
 //! 1. It is durable on this disk. That is so before it gets here.
 //! 2. In a lab of several nodes, it is durable on a second.
 //! 3. The directory records it, and gives it its number.
-//! 4. It is searchable here, and its record is [confirmed](super::confirmation).
+//! 4. It is searchable here, and its number is [published](crate::machine::publisher).
+//! 5. That is [confirmed](super::confirmation).
 //!
 //! Every step may be repeated. A deposit that stops before step 3 is *uncommitted*: its record may
 //! exist or still be on its way, so the file is never deleted, and the node settles it later.
@@ -14,8 +15,9 @@ use std::time::{Duration, Instant};
 use directory::{DirectoryError, Era, NewDeposit, RecordedDeposit};
 use library::Digest;
 
-use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT, Unconfirmed};
+use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger::Ledger;
+use crate::machine::ledger_copies::Needed;
 use crate::machine::protocol::{Action, PeerId};
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
@@ -40,6 +42,7 @@ enum Stage {
         ticket: Ticket,
         deadline: Instant,
     },
+    Publishing(Ticket, Instant),
     Confirming(u32, Confirmation),
 }
 
@@ -99,7 +102,7 @@ impl Commit {
         let digest = self.deposit.digest;
         refuse_removed(&digest, services.inventory.ledger())?;
         loop {
-            let Services { inventory, peers, reconciler, indexer, .. } = services;
+            let Services { inventory, peers, reconciler, publisher, indexer, .. } = services;
             let known =
                 inventory.ledger().number_of(&digest).filter(|_| reconciler.is_reconciled());
             self.stage = match (&mut self.stage, known) {
@@ -115,7 +118,7 @@ impl Commit {
                     return Ok(None);
                 }
                 (Stage::Confirming(number, confirmation), _) => {
-                    let outcome = confirmation.step(services, turn).transpose().map_err(refusal)?;
+                    let outcome = confirmation.step(services, turn).transpose()?;
                     return Ok(outcome.map(|()| *number));
                 }
                 (_, Some(number)) if !self.wants_receipt => {
@@ -124,8 +127,21 @@ impl Commit {
                 }
                 (Stage::Copied | Stage::AwaitingEra(_) | Stage::Recording(_), Some(number)) => {
                     indexer.install_now((number, digest), inventory, turn);
-                    Stage::Confirming(number, Confirmation::begin(false, services, turn))
+                    Stage::Publishing(publisher.ticket(), turn.after(DIRECTORY_TIMEOUT))
                 }
+                (Stage::Publishing(..), Some(number))
+                    if number <= inventory.ledger().published() =>
+                {
+                    Stage::Confirming(
+                        number,
+                        Confirmation::begin(Needed::Everything, services, turn),
+                    )
+                }
+                (Stage::Publishing(ticket, deadline), Some(_)) => {
+                    let is_late = turn.has_reached(*deadline).then_some(Refusal::Unpublished);
+                    return publisher.failure(*ticket).or(is_late).map_or(Ok(None), Err);
+                }
+                (Stage::Publishing(..), None) => Stage::Copied,
                 (Stage::Recorded(..) | Stage::Reading { .. }, Some(_)) => Stage::Copied,
                 (Stage::Copied, None) => Stage::AwaitingEra(turn.after(ERA_TIMEOUT)),
                 (Stage::AwaitingEra(deadline), None) => match reconciler.era() {
@@ -182,13 +198,4 @@ impl Commit {
 fn record(deposit: &NewDeposit, number: u32) -> RecordedDeposit {
     let NewDeposit { digest, name, spectra, .. } = deposit;
     RecordedDeposit { number, digest: *digest, name: name.clone(), spectra: *spectra }
-}
-
-fn refusal(reason: Unconfirmed) -> Refusal {
-    match reason {
-        Unconfirmed::Unsaved => Refusal::Unsaved,
-        Unconfirmed::Untold => Refusal::NoPeer,
-        Unconfirmed::Directory(error) => Refusal::Directory(error),
-        Unconfirmed::Overtaken => Refusal::NotReconciled,
-    }
 }

@@ -1,5 +1,6 @@
 //! Answering a peer that compares. The answer waits until what the peer brought has been saved.
 
+use crate::machine::ledger::Ledger;
 use crate::machine::merging::{Fit, merge};
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
@@ -8,9 +9,10 @@ use crate::machine::turn::Turn;
 
 /// Takes in a peer's question or its answer.
 pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -> Fit {
-    let count = services.inventory.ledger().count();
+    let counts = |ledger: &Ledger| (ledger.count(), ledger.published());
+    let before = counts(services.inventory.ledger());
     let merged = merge(&mut services.inventory, theirs, turn);
-    if services.inventory.ledger().count() > count {
+    if counts(services.inventory.ledger()) != before {
         services.reconciler.on_records(theirs.standing.numbered_in);
     }
     if merged.needs_read {

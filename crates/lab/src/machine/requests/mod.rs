@@ -39,8 +39,8 @@ impl Requests {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
             Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
-            Request::Withdraw(number) => {
-                Progress::Removal(Removal::begin(Some(number), services, turn))
+            Request::Withdraw(deposit) => {
+                Progress::Removal(Removal::begin(Some(deposit), services, turn))
             }
             Request::Leave => Progress::Removal(Removal::begin(None, services, turn)),
             Request::ChangePolicy(edit) => {

@@ -10,7 +10,9 @@
 
 use std::time::Instant;
 
-use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT, Unconfirmed};
+use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
+use crate::machine::ledger_copies::Needed;
+use crate::machine::protocol::DepositName;
 use crate::machine::refusal::Refusal;
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
@@ -24,12 +26,12 @@ enum Stage {
 
 pub struct Removal {
     /// With none, the lab leaves.
-    deposit: Option<u32>,
+    deposit: Option<DepositName>,
     stage: Stage,
 }
 
 impl Removal {
-    pub fn begin(deposit: Option<u32>, services: &mut Services, turn: &Turn) -> Removal {
+    pub fn begin(deposit: Option<DepositName>, services: &mut Services, turn: &Turn) -> Removal {
         let stage = Stage::Reading(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT));
         Removal { deposit, stage }
     }
@@ -57,10 +59,14 @@ impl Removal {
                     if let Err(error) = services.reconciler.outcome(*ticket, *deadline, turn)? {
                         return Some(Err(Refusal::NotRecorded(error)));
                     }
-                    Stage::Confirming(Confirmation::begin(true, services, turn))
+                    Stage::Confirming(Confirmation::begin(
+                        Needed::EverythingUnlessStopped,
+                        services,
+                        turn,
+                    ))
                 }
                 Stage::Confirming(confirmation) => {
-                    return Some(confirmation.step(services, turn)?.map_err(refusal));
+                    return Some(confirmation.step(services, turn)?.map_err(reworded));
                 }
             };
         }
@@ -68,23 +74,26 @@ impl Removal {
 
     fn enter(&self, services: &mut Services) -> Result<(), Refusal> {
         let Services { inventory, reconciler, .. } = services;
-        let Some(number) = self.deposit else {
+        let Some(DepositName { number, digest }) = self.deposit else {
             inventory.leave();
             return Ok(());
         };
         let record = inventory.ledger().record(number);
         let record = record.filter(|_| number <= reconciler.recorded_count());
-        inventory.withdraw(record.ok_or(Refusal::NoSuchDeposit(number))?.digest);
+        let recorded = record.ok_or(Refusal::NoSuchDeposit(number))?.digest;
+        if digest.is_some_and(|digest| digest != recorded) {
+            return Err(Refusal::OtherDeposit(number));
+        }
+        inventory.withdraw(recorded);
         tracing::info!(deposit = number, "withdrawing a deposit");
         Ok(())
     }
 }
 
-fn refusal(reason: Unconfirmed) -> Refusal {
-    match reason {
-        Unconfirmed::Unsaved => Refusal::Unsaved,
-        Unconfirmed::Untold => Refusal::PeersUntold,
-        Unconfirmed::Directory(error) => Refusal::NotRecorded(error),
-        Unconfirmed::Overtaken => Refusal::NotReconciled,
+fn reworded(refusal: Refusal) -> Refusal {
+    match refusal {
+        Refusal::NoPeer => Refusal::PeersUntold,
+        Refusal::Directory(error) => Refusal::NotRecorded(error),
+        other => other,
     }
 }

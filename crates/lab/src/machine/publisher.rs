@@ -1,0 +1,119 @@
+//! Lets gateways count the deposits whose numbers the lab could give back to a restored directory.
+//!
+//! The directory gives a deposit its number, and shows it to no gateway until a node *publishes*
+//! it. The node first waits for the [copies](super::ledger_copies) of its ledger. So a number that
+//! an answer has counted keeps its content through a restore, with or without a receipt.
+
+use std::time::Instant;
+
+use directory::{DirectoryError, Era};
+
+use super::directory_reconciler::DirectoryReconciler;
+use super::ledger::Ledger;
+use super::ledger_copies::{LedgerCopies, Needed};
+use super::peers::Peers;
+use super::protocol::Action;
+use super::refusal::Refusal;
+use super::rounds::{Rounds, Ticket};
+use super::saver::LedgerSaver;
+use super::turn::{RETRY, Turn};
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Copying(LedgerCopies),
+    Publishing {
+        era: Era,
+        count: u32,
+        truncations: u64,
+    },
+}
+
+#[derive(Default)]
+pub struct Publisher {
+    stage: Stage,
+    attempts: Rounds,
+    /// Why the latest attempt failed, and when to make another.
+    failure: Option<(Refusal, Instant)>,
+}
+
+impl Publisher {
+    /// There will be an attempt without a pause, if anything is unpublished.
+    pub fn ticket(&mut self) -> Ticket {
+        self.attempts.ask()
+    }
+
+    /// Why an attempt for the ticket has failed, if one has.
+    pub fn failure(&self, ticket: Ticket) -> Option<Refusal> {
+        let has_failed = self.attempts.outcome(ticket) == Some(false);
+        self.failure.clone().filter(|_| has_failed).map(|(refusal, _)| refusal)
+    }
+
+    /// `era` is the one in which the directory has all of the ledger's records, if that is known.
+    pub fn step(
+        &mut self,
+        era: Option<Era>,
+        ledger: &Ledger,
+        saver: &mut LedgerSaver,
+        peers: &mut Peers,
+        turn: &mut Turn,
+    ) {
+        if matches!(self.stage, Stage::Idle) && era.is_some() && self.is_due(ledger, turn) {
+            self.attempts.begin();
+            self.stage =
+                Stage::Copying(LedgerCopies::begin(Needed::Records, ledger, saver, peers, turn));
+        }
+        let Stage::Copying(copies) = &self.stage else { return };
+        match (copies.outcome(ledger, saver, peers, turn), era) {
+            (Some(Ok(())), Some(era)) => {
+                let (count, truncations) = (copies.count, ledger.truncations());
+                self.stage = Stage::Publishing { era, count, truncations };
+                turn.act(Action::Publish(era, count));
+            }
+            (Some(Err(refusal)), _) => self.fail(refusal, turn),
+            _ => {}
+        }
+    }
+
+    fn is_due(&self, ledger: &Ledger, turn: &mut Turn) -> bool {
+        ledger.published() < ledger.count()
+            && !ledger.has_left()
+            && (self.attempts.is_awaited()
+                || self.failure.as_ref().is_none_or(|(_, retry_at)| turn.has_reached(*retry_at)))
+    }
+
+    pub fn on_published(
+        &mut self,
+        outcome: Result<(), DirectoryError>,
+        ledger: &mut Ledger,
+        reconciler: &mut DirectoryReconciler,
+        turn: &mut Turn,
+    ) {
+        let Stage::Publishing { era, count, truncations } = std::mem::take(&mut self.stage) else {
+            unreachable!("only a publication that began can end")
+        };
+        match outcome {
+            // The reply may be older than a backup that has been restored since.
+            Ok(()) if reconciler.era() != Some(era) || ledger.truncations() != truncations => {}
+            Ok(()) => {
+                ledger.note_published(count);
+                self.attempts.end(true);
+                self.failure = None;
+            }
+            Err(DirectoryError::NewEra | DirectoryError::NotAMember) => reconciler.end_era(era),
+            Err(error) => {
+                reconciler.request();
+                self.fail(Refusal::Directory(error), turn);
+            }
+        }
+    }
+
+    fn fail(&mut self, refusal: Refusal, turn: &mut Turn) {
+        tracing::warn!(%refusal, "cannot publish a deposit");
+        let retry_at = turn.after(RETRY);
+        turn.has_reached(retry_at);
+        self.attempts.end(false);
+        (self.stage, self.failure) = (Stage::Idle, Some((refusal, retry_at)));
+    }
+}
