@@ -132,7 +132,8 @@ impl SearchRequest {
                 Some(Distinct::Peptide) | None => spectra::Distinct::Peptide,
             },
             precursor: precursor.unwrap_or(defaults.precursor),
-            isotope_errors: self.distinct_isotope_errors()?.unwrap_or(defaults.isotope_errors),
+            isotope_errors: (self.distinct_isotope_errors()?)
+                .map_or(defaults.isotope_errors, Into::into),
             fragment: fragment.unwrap_or(defaults.fragment),
             floor: min_score.map_or(defaults.floor, SearchOptions::floor_of),
         })

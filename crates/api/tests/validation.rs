@@ -36,7 +36,10 @@ fn the_widest_options_are_accepted() {
     .unwrap();
     assert_eq!(options.precursor, PrecursorTolerance::Da(500.0));
     assert_eq!(options.fragment, FragmentTolerance::Da(1.0));
-    assert_eq!((options.k, options.floor, options.isotope_errors), (100, 1_000_000, vec![-1, 1]));
+    assert_eq!(
+        (options.k, options.floor, options.isotope_errors.to_vec()),
+        (100, 1_000_000, vec![-1, 1])
+    );
     assert_eq!((queries.len(), queries[0].charge), (200, 0));
 }
 

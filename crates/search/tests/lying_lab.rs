@@ -18,7 +18,8 @@ fn is_taken(query_charge: u8, hits: &[Hit]) -> bool {
     );
     let peaks = [(200_000, 100), (300_000, 200), (400_000, 100)].into_iter().collect();
     let query = Query { key: 50_000_000, charge: query_charge, peaks };
-    let options = SearchOptions { k: 2, isotope_errors: vec![0, 1], ..SearchOptions::default() };
+    let options =
+        SearchOptions { k: 2, isotope_errors: [0, 1][..].into(), ..SearchOptions::default() };
     let request = Request {
         id: 1,
         budget_ms: 900,

@@ -23,5 +23,8 @@ pub use spectrum::{Entry, InvalidSpectrum, Spectrum, precursor_key};
 /// Rounds halves up, also below zero, where `f64::round` would round them down.
 #[inline]
 pub fn round(x: f64) -> f64 {
-    (x + 0.5).floor()
+    // On x86-64, `floor` is a call into the C library. From 2^52 on, every double is whole.
+    let x = x + 0.5;
+    let whole = if x.abs() < (1u64 << 52) as f64 { x as i64 as f64 } else { x };
+    if whole > x { whole - 1.0 } else { whole }
 }

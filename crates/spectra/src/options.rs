@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use crate::round;
 
@@ -44,7 +45,7 @@ pub struct SearchOptions {
     pub k: u16,
     pub distinct: Distinct,
     pub precursor: PrecursorTolerance,
-    pub isotope_errors: Vec<i8>,
+    pub isotope_errors: SmallVec<[i8; 16]>,
     pub fragment: FragmentTolerance,
     /// The lowest score of a hit, in millionths; at least 1.
     pub floor: u32,
@@ -57,7 +58,7 @@ impl Default for SearchOptions {
             k: 10,
             distinct: Distinct::Peptide,
             precursor: PrecursorTolerance::Ppm(20.0),
-            isotope_errors: vec![0],
+            isotope_errors: smallvec![0],
             fragment: FragmentTolerance::Da(0.02),
             floor: 1,
         }

@@ -82,7 +82,7 @@ proptest! {
         da in 0.0..0.1,
     ) {
         let precursor = PrecursorTolerance::Da(da);
-        let options = SearchOptions { precursor, isotope_errors, ..SearchOptions::default() };
+        let options = SearchOptions { precursor, isotope_errors: isotope_errors.into(), ..SearchOptions::default() };
         let mut runs = Vec::new();
         bins::visit_window(&options, key, charge * u8::from(charge_is_known), |run| runs.push(run));
         for window in options.windows(key, charge) {

@@ -25,7 +25,7 @@ pub fn random_options(random: &mut StdRng) -> SearchOptions {
             true => *precursors.choose(random).unwrap(),
             false => Precursor::Da(*[0.3, 500.0].choose(random).unwrap()),
         },
-        isotope_errors: isotope_errors.choose(random).unwrap().to_vec(),
+        isotope_errors: isotope_errors.choose(random).unwrap()[..].into(),
         fragment: match random.random_bool(0.8) {
             true => *fragments.choose(random).unwrap(),
             false => Fragment::Ppm(*[20.0, 1000.0, 50_000.0].choose(random).unwrap()),

@@ -18,7 +18,7 @@ fn wild_options(random: &mut StdRng) -> SearchOptions {
         k: *[1, 10, 1000].choose(random).unwrap(),
         precursor: *precursors.choose(random).unwrap(),
         fragment: *fragments.choose(random).unwrap(),
-        isotope_errors: [0, 1, i8::MIN, i8::MAX][..random.random_range(0..5)].to_vec(),
+        isotope_errors: [0, 1, i8::MIN, i8::MAX][..random.random_range(0..5)].into(),
         floor: *[0, 1, 1, u32::MAX].choose(random).unwrap(),
         ..SearchOptions::default()
     }

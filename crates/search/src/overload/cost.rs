@@ -55,7 +55,7 @@ mod tests {
     #[test]
     fn no_standard_search_is_costly_and_wide_windows_or_many_hits_are() {
         let default = SearchOptions::default;
-        let (isotope_errors, fragment) = (vec![0, 1, 2], FragmentTolerance::Da(0.5));
+        let (isotope_errors, fragment) = ([0, 1, 2][..].into(), FragmentTolerance::Da(0.5));
         assert!(!is_costly(&SearchOptions { isotope_errors, fragment, ..default() }));
         let open = SearchOptions { precursor: PrecursorTolerance::Da(500.0), ..default() };
         for options in [open, SearchOptions { k: 100, ..default() }] {

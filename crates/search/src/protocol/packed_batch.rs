@@ -37,8 +37,8 @@ impl<'a> QueryEntry<'a> {
 #[derive(Debug)]
 pub struct PackedBatch {
     bytes: Bytes,
-    /// Where each query entry starts, and where the last one ends.
-    bounds: SmallVec<[u32; 16]>,
+    /// Where each query entry starts, and where the last one ends. The fullest batch takes 45 KB.
+    bounds: SmallVec<[u16; 32]>,
 }
 
 impl PackedBatch {
@@ -50,7 +50,7 @@ impl PackedBatch {
         for (number, query) in queries.iter().enumerate() {
             bytes.extend([number as u8, 0, 0, 0]);
             query.pack(&mut bytes);
-            bounds.push(bytes.len() as u32);
+            bounds.push(bytes.len() as u16);
         }
         PackedBatch { bytes: bytes.into(), bounds }
     }
@@ -69,7 +69,7 @@ impl PackedBatch {
                 return Err(MalformedQuery);
             }
             rest = QueryEntry::split(rest)?.1;
-            bounds.push((bytes.len() - rest.len()) as u32);
+            bounds.push((bytes.len() - rest.len()) as u16);
         }
         Ok(PackedBatch { bytes, bounds })
     }

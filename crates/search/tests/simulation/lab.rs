@@ -44,7 +44,7 @@ pub fn options(random: &mut StdRng) -> SearchOptions {
         k: *[1, 2, 3, 10].choose(random).unwrap(),
         distinct: *[Distinct::Peptide, Distinct::Spectrum].choose(random).unwrap(),
         precursor: *precursors.choose(random).unwrap(),
-        isotope_errors: [&[0][..], &[0, 1], &[-1, 2]].choose(random).unwrap().to_vec(),
+        isotope_errors: [&[0][..], &[0, 1], &[-1, 2]].choose(random).unwrap().to_vec().into(),
         fragment: *fragments.choose(random).unwrap(),
         floor: *[1, 1, 500_000, 707_107].choose(random).unwrap(),
     }

@@ -70,7 +70,8 @@ impl Federation {
                 true => GREEDY.to_owned(),
                 false => random.random_range(0..3000).to_string(),
             };
-            let options = SearchOptions { isotope_errors: vec![-1, 0, 1], ..Default::default() };
+            let options =
+                SearchOptions { isotope_errors: [-1, 0, 1][..].into(), ..Default::default() };
             let params = BatchParams {
                 options: options.clone(),
                 researcher: name.as_str().into(),
