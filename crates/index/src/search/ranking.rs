@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use smallvec::SmallVec;
 use spectra::{Distinct, HitRef, SearchOptions};
 
 use crate::prefetch;
@@ -9,7 +10,7 @@ use crate::prefetch;
 #[derive(Default)]
 pub(crate) struct Ranking<'a> {
     /// Best first, each with its peptide's first bytes, which nearly always tell peptides apart.
-    hits: Vec<(u32, HitRef<'a>)>,
+    hits: SmallVec<[(u32, HitRef<'a>); 4]>,
 }
 
 impl<'a> Ranking<'a> {

@@ -45,8 +45,7 @@ impl SearchThreads {
             (&self.costly, job.most_candidates() <= TRIVIAL_CANDIDATES)
         } else {
             // A short job, such as a first wave's, does not wait behind long ones.
-            let is_short = job.part_from(0).end == job.entry_count();
-            (&self.ordinary, is_short || !self.ordinary.is_busy())
+            (&self.ordinary, job.is_short() || !self.ordinary.is_busy())
         };
         let rest = if starts_here { self.start(&job) } else { Some(0) };
         if let Some(first) = rest {
@@ -56,7 +55,9 @@ impl SearchThreads {
 
     /// Searches on this thread for a while, and returns the first entry that is left, if any.
     fn start(&self, job: &SearchJob) -> Option<usize> {
-        let (mut searcher, started, mut next) = (self.searcher.lock(), thread_cpu_time(), 0);
+        // Reading that clock is a system call, and most jobs of a thin lab have one part.
+        let started = if job.is_short() { Duration::ZERO } else { thread_cpu_time() };
+        let (mut searcher, mut next) = (self.searcher.lock(), 0);
         loop {
             let part = job.part_from(next);
             if job.search(&mut searcher, part.clone(), Some(LONGEST_INLINE_PART)).is_err() {

@@ -40,7 +40,9 @@ impl Stand<'_> {
                 let started = Instant::now();
                 hits.clear();
                 let mut order: Vec<usize> = (0..frame.len()).collect();
-                order.sort_by_cached_key(|&n| (frame[n].query.charge(), frame[n].query.key()));
+                if lab.has_sheets() {
+                    order.sort_by_cached_key(|&n| (frame[n].query.charge(), frame[n].query.key()));
+                }
                 let sorted: Vec<_> = order.iter().map(|&n| frame[n]).collect();
                 // A lab reads its clock whenever the search asks whether to go on.
                 let mut keep_going = || started.elapsed() < Duration::MAX;

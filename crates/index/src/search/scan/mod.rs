@@ -14,6 +14,7 @@ mod spans;
 
 use std::cmp::Reverse;
 
+use smallvec::SmallVec;
 use spectra::score::Match;
 use spectra::{HitRef, SearchOptions};
 
@@ -57,7 +58,7 @@ struct ScanState<'a> {
     place: usize,
     threshold: u32,
     best: Ranking<'a>,
-    candidates: Vec<Candidate<'a>>,
+    candidates: SmallVec<[Candidate<'a>; 8]>,
 }
 
 #[derive(Clone, Copy)]
@@ -134,6 +135,9 @@ impl<'a> ScanState<'a> {
         ahead: &mut ReadAhead<'_>,
     ) -> Result<(), Stopped> {
         self.place = spans[0].index_query;
+        job.index_queries
+            .get(self.place + LAG)
+            .inspect(|later| prefetch::whole(later.query.bytes()));
         ahead.gain();
         self.threshold = job.index_queries[self.place].threshold.max(job.options.floor);
         for span in spans {
@@ -173,13 +177,21 @@ impl<'a> ScanState<'a> {
             self.candidates.sort_unstable_by_key(|candidate| Reverse(candidate.found.millionths));
         }
         job.cancel_check.spend(self.candidates.len().min(scored) as u32)?;
-        let (prefetched, scorer) = (prefetched(job.options), job.scorer_for(self.place));
-        for (nth, candidate) in self.candidates.iter_mut().take(prefetched).enumerate() {
-            prefetch::whole(candidate.record.label);
-            if nth < scored {
-                ahead.gain();
-                candidate.found = scorer.score(candidate.record.row);
-            }
+        let scorer = job.scorer_for(self.place);
+        for candidate in self.candidates.iter_mut().take(scored) {
+            ahead.gain();
+            candidate.found = scorer.score(candidate.record.row);
+        }
+        // Many have fallen below the threshold, and their labels are never read.
+        let (candidates, mut kept) = (&mut self.candidates[..], 0);
+        for next in 0..candidates.len() {
+            let is_kept = candidates[next].found.millionths >= self.threshold;
+            candidates[kept] = candidates[next];
+            kept += usize::from(is_kept);
+        }
+        self.candidates.truncate(kept);
+        for Candidate { record, .. } in self.candidates.iter().take(prefetched(job.options)) {
+            prefetch::whole(record.label);
         }
         Ok(())
     }
@@ -192,7 +204,7 @@ impl<'a> ScanState<'a> {
     }
 
     fn settle(&mut self, job: &mut Job<'_, '_>) -> Result<(), Stopped> {
-        for Candidate { mut found, segment, record } in self.candidates.drain(..) {
+        for &Candidate { mut found, segment, record } in &self.candidates {
             if found.matched_peaks == 0 && found.millionths >= self.threshold {
                 job.cancel_check.spend(1)?;
                 found = job.scorer_for(self.place).score(record.row);
@@ -210,6 +222,7 @@ impl<'a> ScanState<'a> {
                 self.threshold = self.threshold.max(kth_score);
             }
         }
+        self.candidates.clear();
         Ok(())
     }
 

@@ -29,13 +29,17 @@ pub struct JobContext {
 /// The query entries of a part, with the default options. Fewer would starve the index's kernel,
 /// which keeps many in flight.
 const PART_ENTRIES: f64 = 512.0;
+/// Room is made for so many hits of each query entry, without thresholds and with them.
+const FIRST_WAVE_HITS: usize = 8;
+const USUAL_HITS: usize = 2;
 
 /// Invariant: all requests have one target, the same pin and the same options.
 pub struct SearchJob {
     requests: Vec<Request>,
     /// For each request, when the leaf has no more use for a reply.
     expiries: Vec<Instant>,
-    /// In order of charge and precursor, so that neighbours read the same memory of the index.
+    /// For sheets, in order of charge and precursor, so that neighbours read the same memory. A scan
+    /// gains nothing by that, and reads a frame more quickly from end to end.
     entries: Vec<Entry>,
     context: JobContext,
     pub arrival: Instant,
@@ -46,8 +50,6 @@ pub struct SearchJob {
 
 #[derive(Clone, Copy)]
 struct Entry {
-    charge: u8,
-    key: u32,
     /// The place of its request in the job, and its own place in that request.
     owner: u32,
     place: u8,
@@ -70,12 +72,12 @@ impl SearchJob {
             requests[0].params.is_costly().then(|| cancellations.register(requests[0].id));
         let mut entries = Vec::with_capacity(requests.iter().map(|one| one.entries.len()).sum());
         for (request, owner) in requests.iter().zip(0..) {
-            entries.extend((0..request.entries.len()).map(|place| {
-                let query = request.entries.pack().entry(place).query;
-                Entry { charge: query.charge(), key: query.key(), owner, place: place as u8 }
-            }));
+            let places = 0..request.entries.len();
+            entries.extend(places.map(|place| Entry { owner, place: place as u8 }));
         }
-        entries.sort_unstable_by_key(Entry::precursor);
+        if context.snapshot.has_sheets() {
+            entries.sort_by_cached_key(|entry| entry.precursor(&requests));
+        }
         let expiry = |request: &Request| arrival + Duration::from_millis(request.budget_ms.into());
         let results = vec![Ok(Hits::default()); requests.len()];
         SearchJob {
@@ -112,6 +114,11 @@ impl SearchJob {
         first..self.entries.len().min(first + length)
     }
 
+    /// Whether it has only one part.
+    pub fn is_short(&self) -> bool {
+        self.part_from(0).end == self.entries.len()
+    }
+
     /// The pairs of an entry and a spectrum that the widest search would score.
     pub fn most_candidates(&self) -> u64 {
         self.entries.len() as u64 * self.context.snapshot.spectra()
@@ -139,7 +146,7 @@ impl SearchJob {
         let (mut owners, mut entries) =
             (Vec::with_capacity(part.len()), Vec::with_capacity(part.len()));
         let mut last_expiry = started;
-        for &Entry { owner, place, .. } in &self.entries[part.clone()] {
+        for &Entry { owner, place } in &self.entries[part.clone()] {
             let expiry = self.expiries[owner as usize];
             if started < expiry {
                 let entry = self.requests[owner as usize].entries.pack().entry(place.into());
@@ -172,7 +179,8 @@ impl SearchJob {
                 let (owner, number) = owners[entry];
                 let (request, hits) = (&self.requests[owner], &mut found[owner]);
                 if hits.is_empty() {
-                    *hits = Hits::with_capacity(2 * request.entries.len().min(part.len()));
+                    let each = if request.is_first_wave { FIRST_WAVE_HITS } else { USUAL_HITS };
+                    *hits = Hits::with_capacity(each * request.entries.len().min(part.len()));
                 }
                 hits.push(number, HitRef { lab: request.targets[0].ordinal, ..hit });
             },
@@ -224,8 +232,9 @@ impl SearchJob {
 }
 
 impl Entry {
-    fn precursor(&self) -> u64 {
-        u64::from(self.charge) << 32 | u64::from(self.key)
+    fn precursor(&self, requests: &[Request]) -> u64 {
+        let query = requests[self.owner as usize].entries.pack().entry(self.place.into()).query;
+        u64::from(query.charge()) << 32 | u64::from(query.key())
     }
 }
 

@@ -1,7 +1,7 @@
 use std::sync::mpsc::{Receiver, channel};
 
 use generator::{LabProfile, QueryMix, World};
-use index::Index;
+use index::{Index, Tuning};
 use search::{BatchParams, PackedBatch, Pin, QuerySubset, Target};
 use spectra::{Hit, LabId, PrecursorTolerance, Query};
 
@@ -12,8 +12,8 @@ use crate::serving::worker_pool::{Kind, WorkerPool};
 const LONG_ENOUGH_MS: u32 = 600_000;
 
 /// A lab of two deposits, and where its replies arrive.
-fn lab() -> (JobContext, Receiver<Vec<Reply>>) {
-    let (index, source) = (Index::in_memory(), World::new(1).lab(0, LabProfile::default()));
+fn lab(index: Index) -> (JobContext, Receiver<Vec<Reply>>) {
+    let source = World::new(1).lab(0, LabProfile::default());
     for number in 1..=2 {
         let mut builder = index.builder();
         (0..2_000).for_each(|n| builder.push(&source.entry(number, n)));
@@ -76,10 +76,21 @@ fn assert_exact(context: &JobContext, reply: &Reply) {
 
 #[test]
 fn each_request_of_a_sorted_job_gets_its_own_hits_and_its_own_deadline() {
-    let (context, replies) = lab();
+    let folder = tempfile::tempdir().unwrap();
+    let all_in_sheets = Tuning { fragment_index_rows: 1, ..Tuning::default() };
+    check_a_job_of_four(Index::open_tuned(folder.path(), all_in_sheets).unwrap(), true);
+}
+
+#[test]
+fn each_request_of_an_unsorted_job_gets_its_own_hits_and_its_own_deadline() {
+    check_a_job_of_four(Index::in_memory(), false);
+}
+
+fn check_a_job_of_four(index: Index, is_sorted: bool) {
+    let (context, replies) = lab(index);
     let expired = Request { budget_ms: 0, ..request(3) };
     let job = job(&context, [request(1), request(2), expired, request(4)]);
-    assert!(job.entries.is_sorted_by_key(Entry::precursor));
+    assert_eq!(job.entries.is_sorted_by_key(|entry| entry.precursor(&job.requests)), is_sorted);
     assert!(job.part_from(0).len() < 100, "each request is spread over many parts");
     SearchThreads::new(3).search(job);
 
@@ -91,7 +102,7 @@ fn each_request_of_a_sorted_job_gets_its_own_hits_and_its_own_deadline() {
 
 #[test]
 fn jobs_that_queue_for_threads_are_each_answered_once() {
-    let (context, replies) = lab();
+    let (context, replies) = lab(Index::in_memory());
     let jobs: Vec<_> = (0..12).map(|id| job(&context, [request(id)])).collect();
     let pool = WorkerPool::new(Kind::Ordinary, 2);
     // They count as new, however slowly this test runs.
