@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use net::{Connection, DualClockInstant, FrameReceiver, FrameSender};
 use search::{Down, HEARTBEAT, InboundLimit, LeafLink, Route, SearchableState, Up, wire};
+use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
 use super::cancellation::Cancellations;
@@ -20,9 +21,12 @@ const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
 pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
     let _open = lab.link_health.open();
     let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
+    // In a task of its own, so that a frame wakes nothing else. It ends when the set is dropped.
+    let mut answering = JoinSet::new();
+    answering.spawn(answer(lab.clone(), sender.clone(), receiver));
     let outcome = tokio::select! {
         outcome = publish(&lab, &sender, place) => outcome,
-        outcome = answer(&lab, &sender, receiver) => outcome,
+        Some(outcome) = answering.join_next() => outcome?,
     };
     sender.close();
     outcome
@@ -85,8 +89,8 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
 }
 
 async fn answer(
-    lab: &Lab,
-    sender: &FrameSender,
+    lab: Arc<Lab>,
+    sender: FrameSender,
     mut receiver: FrameReceiver,
 ) -> anyhow::Result<()> {
     let (mut last_heartbeat, mut link) = (Instant::now(), LeafLink::new(lab.id));
@@ -106,7 +110,7 @@ async fn answer(
         };
         let Some(frame) = frame? else { return Ok(()) };
         let messages = wire::decode_down(&frame)?;
-        handle_frame(lab, sender, &replies, &mut link, &mut cancellations, messages);
+        handle_frame(&lab, &sender, &replies, &mut link, &mut cancellations, messages);
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }

@@ -155,9 +155,10 @@ impl Budgets {
     /// for memory overlap, where each charge would otherwise wait by itself.
     pub(crate) fn prefetch<'a>(&self, researchers: impl Iterator<Item = &'a CompactString>) {
         let accounts = &self.days[0].accounts;
-        let revisions =
-            researchers.filter_map(|researcher| Some(accounts.get(researcher)?.revision));
-        std::hint::black_box(revisions.max());
+        // An account lies across two cache lines, so all of it is read.
+        let all_of = |account: &Account| account.used() ^ account.revision ^ account.since_urgent;
+        let known = researchers.filter_map(|researcher| accounts.get(researcher));
+        std::hint::black_box(known.map(all_of).fold(0, |all, one| all ^ one));
     }
 
     /// Rises with every change.
