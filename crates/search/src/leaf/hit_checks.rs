@@ -3,27 +3,35 @@
 //! Every hit of every lab passes through here, so the usual case takes a few comparisons. No check
 //! may fail an honest lab: `journal/lying-labs.md` says which were left out for that reason.
 
-use std::ops::RangeInclusive;
-
 use spectra::{HitRef, PackedQuery, SearchOptions, score};
 
 use crate::{Hits, MAX_QUERY_ENTRIES, PackedBatch};
 
 /// What has been worked out about one request's query entries, once for all the leaf's labs.
-#[derive(Default)]
-pub(super) struct HitChecks(Vec<Option<Limits>>);
-
-struct Limits {
-    /// The query's, or 0 if unknown.
-    charge: u8,
-    /// The keys of the first isotope error at that charge, where nearly all hits lie.
-    window: Option<RangeInclusive<u32>>,
-    peaks: usize,
-    /// The sum of the squares of the one, two, three... highest weights. Empty until it is needed.
+pub(super) struct HitChecks {
+    limits: Vec<Limits>,
+    /// For each entry that has needed them: the sums of the squares of its one, two, three...
+    /// highest weights.
     strongest: Vec<u32>,
 }
 
+/// Small, since it has left the processor's cache by the time a reply comes.
+struct Limits {
+    /// The first and last key of the first isotope error, where nearly all hits lie.
+    window: [u32; 2],
+    /// The query's, or 0 if unknown.
+    charge: u8,
+    peaks: u8,
+    /// Where its sums start in `strongest`.
+    sums: Option<u16>,
+}
+
 impl HitChecks {
+    pub fn of(packed: &PackedBatch, options: &SearchOptions) -> HitChecks {
+        let limits = packed.iter().map(|entry| Limits::of(entry.query, options)).collect();
+        HitChecks { limits, strongest: Vec::new() }
+    }
+
     /// Whether a search of `packed` could have found `hits`. Their query entries must be in the
     /// packed batch.
     pub fn could_be_found(
@@ -32,16 +40,14 @@ impl HitChecks {
         packed: &PackedBatch,
         options: &SearchOptions,
     ) -> bool {
-        self.0.resize_with(packed.len(), || None);
         let mut counts = [0u16; MAX_QUERY_ENTRIES];
         hits.iter().all(|(number, hit)| {
             let place = usize::from(number);
-            let query = || packed.entry(place).query;
-            let limits = self.0[place].get_or_insert_with(|| Limits::of(query(), options));
+            let (limits, query) = (&mut self.limits[place], || packed.entry(place).query);
             counts[place] += 1;
             counts[place] <= options.k
                 && limits.is_candidate(hit, query, options)
-                && limits.has_peaks_for_its_score(hit, query)
+                && limits.has_peaks_for_its_score(hit, query, &mut self.strongest)
                 && looks_like_a_peptide(hit.peptide)
         })
     }
@@ -51,7 +57,8 @@ impl Limits {
     fn of(query: PackedQuery, options: &SearchOptions) -> Limits {
         let charge = query.charge();
         let window = (charge > 0).then(|| options.windows(query.key(), charge).next()).flatten();
-        Limits { charge, window, peaks: query.peak_count(), strongest: Vec::new() }
+        let window = window.map_or([1, 0], |keys| [*keys.start(), *keys.end()]);
+        Limits { window, charge, peaks: query.peak_count() as u8, sums: None }
     }
 
     fn is_candidate<'a>(
@@ -62,12 +69,11 @@ impl Limits {
     ) -> bool {
         // For a positive m/z this is `precursor_key`, without its call to `floor`.
         let key = (hit.precursor_mz * 100_000.0 + 0.5) as u32;
-        let holds_it = |window: &RangeInclusive<u32>| window.contains(&key);
-        let is_in_any = || options.windows(query().key(), hit.charge).any(|it| holds_it(&it));
+        let is_in_any = || options.windows(query().key(), hit.charge).any(|it| it.contains(&key));
         hit.precursor_mz > 0.0
             && hit.charge > 0
             && (self.charge == hit.charge || self.charge == 0)
-            && (self.window.as_ref().is_some_and(holds_it) || is_in_any())
+            && ((self.window[0]..=self.window[1]).contains(&key) || is_in_any())
     }
 
     /// By Cauchy-Schwarz, m matched peaks score at most the share of the query's norm that its m
@@ -76,24 +82,29 @@ impl Limits {
         &mut self,
         hit: HitRef,
         query: impl Fn() -> PackedQuery<'a>,
+        strongest: &mut Vec<u32>,
     ) -> bool {
-        let matched = usize::from(hit.matched_peaks);
-        if !(1..=self.peaks).contains(&matched) {
+        let (matched, peaks) = (usize::from(hit.matched_peaks), usize::from(self.peaks));
+        if !(1..=peaks).contains(&matched) {
             return false;
         }
         // The score was rounded, perhaps upward.
         let square = u64::from(hit.score.saturating_sub(1)).pow(2);
         let is_within = |part, whole| square * whole <= part * u64::from(score::PERFECT).pow(2);
         // The strongest peaks have at least their even share, which settles most hits.
-        if is_within(matched as u64, self.peaks as u64) {
+        if is_within(matched as u64, peaks as u64) {
             return true;
         }
-        if self.strongest.is_empty() {
-            self.strongest.extend(query().weights().iter().map(|&weight| u32::from(weight).pow(2)));
-            self.strongest.sort_unstable_by(|one, other| other.cmp(one));
-            (1..self.peaks).for_each(|peak| self.strongest[peak] += self.strongest[peak - 1]);
-        }
-        is_within(self.strongest[matched - 1].into(), self.strongest[self.peaks - 1].into())
+        let start = *self.sums.get_or_insert_with(|| {
+            let start = strongest.len();
+            strongest.extend(query().weights().iter().map(|&weight| u32::from(weight).pow(2)));
+            let sums = &mut strongest[start..];
+            sums.sort_unstable_by(|one, other| other.cmp(one));
+            (1..peaks).for_each(|peak| sums[peak] += sums[peak - 1]);
+            start as u16
+        });
+        let sums = &strongest[start.into()..];
+        is_within(sums[matched - 1].into(), sums[peaks - 1].into())
     }
 }
 

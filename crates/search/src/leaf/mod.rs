@@ -79,6 +79,7 @@ impl Tier for Leaf {
         // A retry has lost time already.
         let is_retry = fanout.slots.iter().any(|slot| !slot.tries.is_empty());
         let is_urgent = fanout.is_first_wave || budget < SHORT_BUDGET || is_retry;
+        self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
         let offer = (!params.is_costly() && !packed.is_empty()).then(|| {
             let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
@@ -150,7 +151,7 @@ impl Tier for Leaf {
         if reply.hits.is_empty() {
             return Ok(());
         }
-        let checks = self.hit_checks.entry(reply.id).or_default();
+        let checks = self.hit_checks.get_mut(&reply.id).ok_or(Violation)?;
         if !checks.could_be_found(&reply.hits, packed, &params.options) {
             return Err(Violation);
         }

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use spectra::{Distinct, HitRef, SearchOptions, score};
+use spectra::{Distinct, HitRef, SearchOptions};
 
 use crate::MAX_QUERY_ENTRIES;
 
@@ -17,6 +17,10 @@ use crate::MAX_QUERY_ENTRIES;
 /// 24 charge | 25 peptide's length | 27 USI's length
 /// ```
 const HEAD_BYTES: usize = 29;
+const CACHE_LINE: usize = 64;
+
+/// A spectrum's lab, deposit and index, which order the hits of one score.
+type Identity = u128;
 
 /// The hits of one request, each with its query entry's number, in any order.
 ///
@@ -53,6 +57,18 @@ impl<'a> Record<'a> {
     }
 
     #[inline]
+    fn score(self) -> u32 {
+        u32::from_le_bytes(self.field(4))
+    }
+
+    #[inline]
+    fn identity(self) -> Identity {
+        let [deposit, index] = [8, 12].map(|at| u32::from_le_bytes(self.field(at)));
+        let lab = u16::from_le_bytes(self.field(2));
+        u128::from(lab) << 64 | u128::from(deposit) << 32 | u128::from(index)
+    }
+
+    #[inline]
     fn peptide_length(self) -> usize {
         u16::from_le_bytes(self.field(25)).into()
     }
@@ -63,7 +79,7 @@ impl<'a> Record<'a> {
         HitRef {
             matched_peaks: self.head[1],
             lab: u16::from_le_bytes(self.field(2)),
-            score: u32::from_le_bytes(self.field(4)),
+            score: self.score(),
             deposit: u32::from_le_bytes(self.field(8)),
             index: u32::from_le_bytes(self.field(12)),
             precursor_mz: f64::from_le_bytes(self.field(16)),
@@ -142,11 +158,7 @@ pub(crate) struct TopKMerger {
     byte_count: usize,
 }
 
-/// Below a hit's rank, a sort key has this many bits for the hit's place in its merger.
-const PLACE_BITS: u32 = 28;
-
 impl TopKMerger {
-    /// Scores must not be above [`score::PERFECT`].
     pub fn add(&mut self, hits: Hits, options: &SearchOptions) {
         const MAX_UNMERGED: usize = 1 << 17;
         if self.count > MAX_UNMERGED {
@@ -175,6 +187,11 @@ impl TopKMerger {
     /// depends neither on the order of the lists nor on repeats, so a hedged reply may be among
     /// them twice.
     pub fn merge(&mut self, options: &SearchOptions) -> &Hits {
+        // The lists have left the processor's cache. Here the waits for them overlap, where a walk
+        // from record to record would take one after the other.
+        let lines = self.lists.iter().flat_map(|list| list.bytes.iter().step_by(CACHE_LINE));
+        std::hint::black_box(lines.fold(0, |all, byte| all | byte));
+
         let mut records = Vec::with_capacity(self.count);
         let mut ends = [0; MAX_QUERY_ENTRIES];
         for record in self.lists.iter().flat_map(Hits::records) {
@@ -186,24 +203,29 @@ impl TopKMerger {
             kept_at_most += k.min(*end);
             total += std::mem::replace(end, total);
         }
-        let mut keys = vec![0u128; total];
-        for (place, record) in records.iter().enumerate() {
+        // Best score first, and then the place in `records`.
+        let mut keys = vec![0u64; total];
+        for (record, place) in records.iter().zip(0..) {
             let end = &mut ends[usize::from(record.entry())];
-            keys[*end] = rank(record.hit()) << PLACE_BITS | place as u128;
+            keys[*end] = u64::from(!record.score()) << 32 | place;
             *end += 1;
         }
+        let record_of = |key: &u64| records[*key as u32 as usize];
 
         let (mut merged, mut start) = (Hits::with_capacity(kept_at_most), 0);
-        let mut kept: Vec<(u128, &[u8])> = Vec::with_capacity(k);
+        let mut kept: Vec<(Identity, &[u8])> = Vec::with_capacity(k);
         for end in ends {
             let keys = &mut keys[std::mem::replace(&mut start, end)..end];
             keys.sort_unstable();
+            let ranked = keys.chunk_by_mut(|one, next| one >> 32 == next >> 32).flat_map(|ties| {
+                ties.sort_by_key(|key| record_of(key).identity());
+                ties.iter().map(record_of)
+            });
             kept.clear();
-            for key in keys {
-                let record = records[(*key % (1 << PLACE_BITS)) as usize];
+            for record in ranked {
                 // Without the score: a lying lab could give one spectrum two of them.
-                let (identity, peptide) = ((*key >> PLACE_BITS) % (1 << 80), record.hit().peptide);
-                let is_twin = |&(kept_identity, kept_peptide): &(u128, &[u8])| {
+                let (identity, peptide) = (record.identity(), record.hit().peptide);
+                let is_twin = |&(kept_identity, kept_peptide): &(Identity, &[u8])| {
                     kept_identity == identity
                         || options.distinct == Distinct::Peptide && is_same(kept_peptide, peptide)
                 };
@@ -234,13 +256,6 @@ impl TopKMerger {
         }
         thresholds
     }
-}
-
-/// 100 bits that order hits as `Hit::rank` does.
-#[inline]
-fn rank(hit: HitRef) -> u128 {
-    let high = u64::from(score::PERFECT - hit.score) << 16 | u64::from(hit.lab);
-    u128::from(high) << 64 | u128::from(hit.deposit) << 32 | u128::from(hit.index)
 }
 
 /// Peptides of one mass are often of one length, and seldom start alike.
