@@ -13,6 +13,7 @@ mod driver;
 pub mod fuzzing;
 mod health;
 pub mod machine;
+mod niceness;
 mod peer_service;
 mod replication;
 mod search_log;

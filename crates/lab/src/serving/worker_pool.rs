@@ -10,6 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use search::Reason;
 
 use super::search_job::SearchJob;
+use crate::niceness::Niceness;
 
 /// An ordinary job has one thread, which is cheapest, and twice as many each time that it has
 /// waited this long.
@@ -17,8 +18,6 @@ const DOUBLE_THREADS_AFTER: Duration = Duration::from_millis(30);
 /// A job that would wait longer could not be answered in time.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const MAX_QUEUED_JOBS: usize = 1024;
-/// This leaves costly threads a tenth of a core that an ordinary thread wants too.
-const COSTLY_NICENESS: i32 = 10;
 const COUNT_CORES_EVERY: Duration = Duration::from_secs(2);
 /// An idle thread ends after this long, and gives its memory back.
 const IDLE_THREAD: Duration = Duration::from_secs(10);
@@ -114,9 +113,8 @@ impl WorkerPool {
     }
 
     fn work(self: Arc<Self>) {
-        // Linux gives each thread a priority of its own. Elsewhere this would slow the whole lab.
-        if cfg!(target_os = "linux") && self.kind == Kind::Costly {
-            let _ = rustix::process::nice(COSTLY_NICENESS);
+        if self.kind == Kind::Costly {
+            Niceness::Moderate.adopt();
         }
         let mut searcher = Searcher::default();
         while let Some((search_job, part)) = self.next_part() {
