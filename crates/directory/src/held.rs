@@ -19,11 +19,11 @@ use crate::{
 pub struct HeldRevocations {
     endpoint: Endpoint,
     path: PathBuf,
-    contents: Mutex<Contents>,
+    contents: Mutex<KnownSeals>,
 }
 
 #[derive(Default)]
-struct Contents {
+struct KnownSeals {
     seals: BTreeMap<Revocation, Seal>,
     is_unsaved: bool,
 }
@@ -37,7 +37,7 @@ impl HeldRevocations {
         if seals.is_none() && !bytes.is_empty() {
             tracing::warn!("ignoring the node's damaged copy of the revocations");
         }
-        let contents = Contents { seals: seals.unwrap_or_default(), is_unsaved: false };
+        let contents = KnownSeals { seals: seals.unwrap_or_default(), is_unsaved: false };
         endpoint.set_revoked(contents.shut_out());
         let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
         Ok(Arc::new(HeldRevocations { endpoint, path, contents }))
@@ -119,12 +119,12 @@ impl HeldRevocations {
         let _ = saving.await;
     }
 
-    fn contents(&self) -> MutexGuard<'_, Contents> {
+    fn contents(&self) -> MutexGuard<'_, KnownSeals> {
         self.contents.lock().expect("merging does not panic")
     }
 }
 
-impl Contents {
+impl KnownSeals {
     /// Says whether anything changed.
     fn insert(&mut self, SealedRevocation { revocation, seal }: &SealedRevocation) -> bool {
         let is_new = self.seals.insert(revocation.clone(), *seal) != Some(*seal);

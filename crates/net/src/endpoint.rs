@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 use crate::handshake::{Hello, Secured, Welcome};
-use crate::link::{End, Link};
+use crate::link::{Link, LinkEnd};
 use crate::session::Session;
 use crate::tls::Tls;
 use crate::traffic::Counters;
@@ -101,7 +101,7 @@ impl Endpoint {
     pub fn set_revoked(&self, revoked: Revoked) {
         let mut peers = self.0.peers.lock();
         let links = peers.dialled.iter().chain(&peers.accepted).filter_map(Weak::upgrade);
-        links.filter(|link| revoked.covers(&link.peer)).for_each(|link| link.end(End::Broken));
+        links.filter(|link| revoked.covers(&link.peer)).for_each(|link| link.end(LinkEnd::Broken));
         peers.revoked = revoked;
     }
 

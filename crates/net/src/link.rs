@@ -18,15 +18,15 @@ pub(crate) struct Link {
     pub session: Mutex<Session>,
     pub counters: Arc<Counters>,
     pub route: Route,
-    /// The latest [`End`], or 0 while the link is open.
+    /// The latest [`LinkEnd`], or 0 while the link is open.
     end: AtomicU8,
-    /// One for each [`Half`]. Both look for the end at every frame, so that takes no lock.
-    halves: [AtomicWaker; 2],
+    /// One for each [`Direction`]. Both look for the end at every frame, so that takes no lock.
+    wakers: [AtomicWaker; 2],
     has_ended: Notify,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum End {
+pub(crate) enum LinkEnd {
     /// Nothing more is received or queued. What is queued may still be written.
     Closed = 1,
     /// Nothing more is written either. A broken link is closed too.
@@ -34,36 +34,41 @@ pub(crate) enum End {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Half {
+pub(crate) enum Direction {
     Reading,
     Writing,
 }
 
 impl Link {
     pub fn new(peer: Identity, session: Session, counters: Arc<Counters>, route: Route) -> Self {
-        let (end, halves, has_ended) = Default::default();
-        Self { peer, session: Mutex::new(session), counters, route, end, halves, has_ended }
+        let (end, wakers, has_ended) = Default::default();
+        Self { peer, session: Mutex::new(session), counters, route, end, wakers, has_ended }
     }
 
-    pub fn end(&self, end: End) {
+    pub fn end(&self, end: LinkEnd) {
         self.end.fetch_max(end as u8, SeqCst);
-        self.halves.iter().for_each(AtomicWaker::wake);
+        self.wakers.iter().for_each(AtomicWaker::wake);
         self.has_ended.notify_waiters();
     }
 
-    pub fn is(&self, end: End) -> bool {
+    pub fn is(&self, end: LinkEnd) -> bool {
         self.end.load(SeqCst) >= end as u8
     }
 
-    /// Only the one task that runs this `half` may call it.
-    pub fn poll_end(&self, end: End, half: Half, context: &mut Context<'_>) -> Poll<()> {
-        self.halves[half as usize].register(context.waker());
+    /// Only the one task that works in this `direction` may call it.
+    pub fn poll_end(
+        &self,
+        end: LinkEnd,
+        direction: Direction,
+        context: &mut Context<'_>,
+    ) -> Poll<()> {
+        self.wakers[direction as usize].register(context.waker());
         if self.is(end) { Poll::Ready(()) } else { Poll::Pending }
     }
 
     pub async fn closed(&self) {
         let has_ended = self.has_ended.notified();
-        if !self.is(End::Closed) {
+        if !self.is(LinkEnd::Closed) {
             has_ended.await;
         }
     }

@@ -14,7 +14,7 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::Sleep;
 
 use crate::frame::Decoder;
-use crate::link::{End, Half, Link};
+use crate::link::{Direction, Link, LinkEnd};
 use crate::session::HEADROOM;
 use crate::wan::Line;
 use crate::{NetError, Result};
@@ -59,8 +59,8 @@ impl FrameReceiver {
         tokio::task::consume_budget().await;
         loop {
             let arrival = poll_fn(|context| {
-                if self.link.poll_end(End::Closed, Half::Reading, context).is_ready() {
-                    let broken = self.link.is(End::Broken);
+                if self.link.poll_end(LinkEnd::Closed, Direction::Reading, context).is_ready() {
+                    let broken = self.link.is(LinkEnd::Broken);
                     return Poll::Ready(Some(if broken {
                         Err(NetError::Closed)
                     } else {
@@ -76,7 +76,7 @@ impl FrameReceiver {
                 match &arrival {
                     Ok(Some(_)) => drop(self.link.counters.frames_received.fetch_add(1, Relaxed)),
                     Ok(None) => {}
-                    Err(_) => self.link.end(End::Broken),
+                    Err(_) => self.link.end(LinkEnd::Broken),
                 }
                 return arrival;
             }

@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout_at};
 
 use crate::Result;
-use crate::link::{End, Half, Link};
+use crate::link::{Direction, Link, LinkEnd};
 use crate::session::{RECORD, Session};
 use crate::wan::Line;
 
@@ -138,11 +138,11 @@ impl FrameSender {
     /// Ends the connection in both directions. Frames already queued are still delivered.
     pub fn close(&self) {
         self.outbox().finish();
-        self.outbox().link.end(End::Closed);
+        self.outbox().link.end(LinkEnd::Closed);
     }
 
     pub fn is_closed(&self) -> bool {
-        self.outbox().link.is(End::Closed)
+        self.outbox().link.is(LinkEnd::Closed)
     }
 
     /// Returns once the connection has been closed here, or has failed.
@@ -181,17 +181,17 @@ struct Writer {
 impl Writer {
     async fn run(mut self) {
         let link = &self.outbox.link.clone();
-        let reaches = |end| poll_fn(move |context| link.poll_end(end, Half::Writing, context));
+        let reaches = |end| poll_fn(move |context| link.poll_end(end, Direction::Writing, context));
         let given_up = async {
-            reaches(End::Closed).await;
+            reaches(LinkEnd::Closed).await;
             sleep(LINGER).await;
         };
         tokio::select! {
             biased;
-            () = reaches(End::Broken) => {}
+            () = reaches(LinkEnd::Broken) => {}
             outcome = self.write_until_finished() => if let Err(error) = outcome {
                 tracing::debug!(peer = %link.peer, %error, "cannot write");
-                link.end(End::Broken);
+                link.end(LinkEnd::Broken);
             },
             () = given_up => {}
         }

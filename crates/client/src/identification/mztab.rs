@@ -8,7 +8,7 @@ use formats::Composition;
 use identify::{Occurrence, ProteinGroup};
 use reqwest::Url;
 
-use super::tsv::{Column, best_peptide_q_value, groups, table};
+use super::tsv::{TableColumn, best_peptide_q_value, groups, table};
 use super::{Identification, Psm};
 use crate::report::mztab::{SOFTWARE, labs_text, or_null, take_apart};
 use crate::text::printable;
@@ -78,7 +78,7 @@ fn metadata(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
 
 fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let first = |group: &ProteinGroup| &run.proteins.proteins[group.proteins[0]];
-    let columns: &[Column<(&ProteinGroup, Vec<Psm>)>] = &[
+    let columns: &[TableColumn<(&ProteinGroup, Vec<Psm>)>] = &[
         ("accession", &|(group, _)| labs_text(&first(group).accession)),
         ("description", &|(group, _)| labs_text(&first(group).description)),
         ("taxid", &null),
@@ -110,7 +110,7 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         |row: &Row, fill: &dyn Fn(&Occurrence) -> String| row.place.map_or(null(row), fill);
     let length = |row: &Row| take_apart(&row.psm.target.peptide).0.len();
     let is_unique = |row: &Row| run.occurrences(&row.psm.target.peptide).len() == 1;
-    let columns: &[Column<Row>] = &[
+    let columns: &[TableColumn<Row>] = &[
         ("sequence", &|row| take_apart(&row.psm.target.peptide).0),
         ("PSM_ID", &|row| row.number.to_string()),
         ("accession", &|row| {

@@ -10,7 +10,7 @@ use api::PeptideMatch;
 use formats::{Composition, PinId, run_stem};
 use identify::neutral_mass;
 
-use super::tsv::{Column, table};
+use super::tsv::{TableColumn, table};
 use super::{Identification, Scan};
 use crate::text::inert;
 
@@ -64,7 +64,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         decoy: row.is_decoy,
         title: row.id.to_owned(),
     };
-    let columns: &[Column<Row>] = &[
+    let columns: &[TableColumn<Row>] = &[
         ("SpecId", &|row| id(row).to_string()),
         ("Label", &|row| if row.is_decoy { "-1" } else { "1" }.to_owned()),
         ("ScanNr", &|row| row.scan.number.unwrap_or(row.scan.position + 1).to_string()),

@@ -9,13 +9,13 @@ use super::{Identification, Peptide, Psm, sequence_of};
 use crate::report::tsv::{cell, labs_cell};
 
 /// A column's name, and how to fill its cell.
-pub(super) type Column<'a, Row> = (&'a str, &'a dyn Fn(&Row) -> String);
+pub(super) type TableColumn<'a, Row> = (&'a str, &'a dyn Fn(&Row) -> String);
 
 /// Each line starts with its prefix, as mzTab's do.
 pub(super) fn table<Row>(
     out: &mut dyn Write,
     [head_prefix, row_prefix]: [&str; 2],
-    columns: &[Column<Row>],
+    columns: &[TableColumn<Row>],
     rows: impl IntoIterator<Item = Row>,
 ) -> io::Result<()> {
     writeln!(out, "{head_prefix}{}", Vec::from_iter(columns.iter().map(|each| each.0)).join("\t"))?;
@@ -37,7 +37,7 @@ fn unproven_order(psm: &Psm) -> String {
 
 pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let contact = |lab| run.summary.contacts.get(lab).map_or("", String::as_str);
-    let columns: &[Column<Psm>] = &[
+    let columns: &[TableColumn<Psm>] = &[
         ("file", &|psm| cell(&run.settings.files[psm.spectrum.scan.file].to_string_lossy()).into()),
         ("id", &|psm| cell(&psm.spectrum.id).into()),
         ("peptide", &|psm| labs_cell(&psm.target.peptide)),
@@ -70,7 +70,7 @@ pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> 
 
 pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     let identified = |psm: &&Psm| psm.spectrum.q_values.identified;
-    let columns: &[Column<Peptide>] = &[
+    let columns: &[TableColumn<Peptide>] = &[
         ("peptide", &|it| labs_cell(&it.best().target.peptide)),
         ("q_value", &|it| it.best().spectrum.q_values.peptide_q_value.to_string()),
         ("identified", &|it| it.best().spectrum.q_values.peptide_identified.to_string()),
@@ -112,7 +112,7 @@ pub(super) fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<
     let names = |proteins: &[usize]| labs_cell(&run.accessions(proteins.iter().copied()).join(";"));
     let first = |group: &ProteinGroup| &run.proteins.proteins[group.proteins[0]];
     let is_identified = |psm: &Psm| psm.spectrum.q_values.peptide_identified;
-    let columns: &[Column<(&ProteinGroup, Vec<Psm>)>] = &[
+    let columns: &[TableColumn<(&ProteinGroup, Vec<Psm>)>] = &[
         ("proteins", &|(group, _)| names(&group.proteins)),
         ("description", &|(group, _)| labs_cell(&first(group).description)),
         ("has_identified_peptide", &|(_, psms)| psms.iter().any(is_identified).to_string()),

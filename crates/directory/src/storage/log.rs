@@ -34,13 +34,13 @@ enum Record {
 }
 
 #[derive(Default)]
-struct Contents {
+struct RaftLogState {
     vote: Option<Vote>,
     purged: Option<LogId>,
     entries: BTreeMap<u64, Arc<Entry>>,
 }
 
-impl Contents {
+impl RaftLogState {
     fn apply(&mut self, record: &Record) {
         match record {
             Record::Vote(vote) => self.vote = Some(*vote),
@@ -79,7 +79,7 @@ struct Job {
 
 #[derive(Clone)]
 pub struct Log {
-    contents: Arc<Mutex<Contents>>,
+    contents: Arc<Mutex<RaftLogState>>,
     jobs: mpsc::Sender<Job>,
 }
 
@@ -88,7 +88,7 @@ impl Log {
     pub fn open(path: &Path, snapshot: Option<LogId>, lock: Arc<File>) -> io::Result<Log> {
         let bytes = file::read_if_present(path)?;
         let (version, mut unread) = file::body(&bytes)?;
-        let mut contents = Contents::default();
+        let mut contents = RaftLogState::default();
         while let Some(record) = file::take_record(&mut unread) {
             contents.apply(&record);
         }
@@ -101,14 +101,15 @@ impl Log {
         }
         if contents.purged > snapshot {
             tracing::warn!("the directory's snapshot is lost, and its log is of no use without it");
-            contents = Contents { vote: contents.vote, ..Contents::default() };
+            contents = RaftLogState { vote: contents.vote, ..RaftLogState::default() };
         }
         if let Some(end) = snapshot
             && contents.entries.get(&end.index).is_none_or(|entry| entry.log_id != end)
             && contents.purged != snapshot
         {
             // The snapshot came from a leader, and a crash kept what it overrules in the log.
-            contents = Contents { vote: contents.vote, purged: snapshot, ..Contents::default() };
+            contents =
+                RaftLogState { vote: contents.vote, purged: snapshot, ..RaftLogState::default() };
         }
         // A lost vote must not leave the term below the log's.
         let last = contents.entries.values().last().map(|entry| entry.log_id).or(contents.purged);
@@ -162,7 +163,7 @@ impl Log {
         written.await.map_err(|_| writer_stopped())?
     }
 
-    fn contents(&self) -> MutexGuard<'_, Contents> {
+    fn contents(&self) -> MutexGuard<'_, RaftLogState> {
         self.contents.lock().expect("nothing panics while it holds the log")
     }
 

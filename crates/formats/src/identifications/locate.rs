@@ -27,7 +27,7 @@ pub(super) enum Location {
 
 /// How well a spectrum fits a row. The greater is the better, and an earlier field weighs more.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Fit {
+struct SpectrumAgreement {
     title: bool,
     /// Their precursors and charges allow it. A title that fails this leaves its row no spectrum.
     plausible: bool,
@@ -40,7 +40,7 @@ struct Fit {
     precursor: bool,
 }
 
-impl Fit {
+impl SpectrumAgreement {
     /// Of the surest reference that holds.
     fn sureness(self) -> u8 {
         if self.title { 2 } else { u8::from(self.scan || self.ordinal) }
@@ -59,7 +59,7 @@ pub(super) fn locate(
     }
     let named_runs: HashSet<&str> = rows.iter().filter_map(titled_run).collect();
     let mut present_runs = HashSet::new();
-    let mut best: Vec<Option<(Fit, Location)>> = vec![None; rows.len()];
+    let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
     for record in records {
         let (names, here) = (names_of(&record), Location::Entry(record.index));
         let run = record.title.as_deref().and_then(run_in);
@@ -83,7 +83,7 @@ pub(super) fn locate(
 }
 
 /// A spectrum goes to the rows that name it most surely. The others spoke of another one.
-fn keep_surest(found: &[Option<(Fit, Location)>]) -> Vec<Location> {
+fn keep_surest(found: &[Option<(SpectrumAgreement, Location)>]) -> Vec<Location> {
     let mut surest: HashMap<u32, u8> = HashMap::new();
     for (fit, location) in found.iter().flatten() {
         if let Location::Entry(index) = location {
@@ -91,7 +91,7 @@ fn keep_surest(found: &[Option<(Fit, Location)>]) -> Vec<Location> {
             *sureness = fit.sureness().max(*sureness);
         }
     }
-    let location = |found: &Option<(Fit, Location)>| match *found {
+    let location = |found: &Option<(SpectrumAgreement, Location)>| match *found {
         Some((fit, Location::Entry(index))) if fit.sureness() < surest[&index] => Location::Absent,
         Some((_, location)) => location,
         None => Location::Absent,
@@ -114,7 +114,12 @@ fn names_of(record: &Record) -> Vec<Reference> {
 }
 
 /// Every run has a scan 17. A table from another run must not put its peptides on this one's spectra.
-fn fit(row: &Match, record: &Record, names: &[Reference], exact_precursors: bool) -> Option<Fit> {
+fn fit(
+    row: &Match,
+    record: &Record,
+    names: &[Reference],
+    exact_precursors: bool,
+) -> Option<SpectrumAgreement> {
     let charges_differ = row.charge.known().is_some()
         && record.charge.known().is_some()
         && row.charge.and(record.charge) == Charge::Several;
@@ -138,7 +143,7 @@ fn fit(row: &Match, record: &Record, names: &[Reference], exact_precursors: bool
         }
     }
     let run = record.title.as_deref().and_then(run_in);
-    (title || scan || ordinal || position).then(|| Fit {
+    (title || scan || ordinal || position).then(|| SpectrumAgreement {
         title,
         plausible: is_near,
         run: run.is_some() && run == titled_run(row),

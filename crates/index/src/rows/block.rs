@@ -9,7 +9,7 @@ use std::collections::HashMap;
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 
-use super::record::{Annotation, Label, Record};
+use super::record::{Annotation, Record, RowLabel};
 use crate::row::{BLOCK_ROWS, Row};
 use crate::stored::Stored;
 
@@ -33,7 +33,7 @@ impl BlockEntry {
         (1..=BLOCK_ROWS).contains(&rows)
             && self.offset.is_multiple_of(ALIGNMENT as u64)
             && self.offset.saturating_add(self.bytes.into()) <= body_bytes as u64
-            && rows * (size_of::<Row>() + size_of::<Label>()) <= self.bytes as usize
+            && rows * (size_of::<Row>() + size_of::<RowLabel>()) <= self.bytes as usize
     }
 }
 
@@ -60,7 +60,7 @@ impl<'a> Block<'a> {
     }
 
     #[inline]
-    pub fn labels(self) -> &'a [Label] {
+    pub fn labels(self) -> &'a [RowLabel] {
         cast_slice(&self.bytes[self.labels_start()..self.annotations_start()])
     }
 
@@ -81,7 +81,7 @@ impl<'a> Block<'a> {
 
     #[inline]
     fn annotations_start(self) -> usize {
-        self.labels_start() + usize::from(self.entry.rows) * size_of::<Label>()
+        self.labels_start() + usize::from(self.entry.rows) * size_of::<RowLabel>()
     }
 }
 
@@ -97,8 +97,8 @@ pub(super) fn write(spectra: &[Stored<'_>], body: &mut Vec<u8>) -> BlockEntry {
             [] => *shared.entry(peptide).or_insert_with(|| texts.write(&mut annotations)),
             _ => texts.write(&mut annotations),
         };
-        let label = Label { precursor_mz, deposit, index, annotation, checksum: 0 };
-        body.extend(bytes_of(&Label { checksum: label.checksum_with(texts), ..label }));
+        let label = RowLabel { precursor_mz, deposit, index, annotation, checksum: 0 };
+        body.extend(bytes_of(&RowLabel { checksum: label.checksum_with(texts), ..label }));
     }
     body.extend(annotations);
     body.resize(body.len().next_multiple_of(ALIGNMENT), 0);

@@ -1,7 +1,7 @@
 //! From a precursor key to its place in a segment, in two trips to memory and no search.
 
 use super::Block;
-use super::record::Label;
+use super::record::RowLabel;
 use crate::prefetch;
 use crate::sheet::Damaged;
 
@@ -33,7 +33,9 @@ impl KeyTable {
         for (number, block) in blocks.enumerate() {
             let first_of_its_charge = || Keys { first_block: number, ..Keys::default() };
             charges.resize_with(usize::from(block.charge()) + 1, first_of_its_charge);
-            charges[usize::from(block.charge())].keys.extend(block.labels().iter().map(Label::key));
+            charges[usize::from(block.charge())]
+                .keys
+                .extend(block.labels().iter().map(RowLabel::key));
         }
         if !charges.iter().all(|one| one.keys.is_sorted() && one.keys.last() != Some(&u32::MAX)) {
             return Err(Damaged);

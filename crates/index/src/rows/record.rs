@@ -11,7 +11,7 @@ use crate::stored::Stored;
 /// Which spectrum a row is.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed(4))]
-pub(crate) struct Label {
+pub(crate) struct RowLabel {
     pub precursor_mz: f64,
     /// 0 until the row is merged out of its deposit's own segment.
     pub deposit: u32,
@@ -22,7 +22,7 @@ pub(crate) struct Label {
     pub checksum: u32,
 }
 
-impl Label {
+impl RowLabel {
     pub fn key(&self) -> u32 {
         precursor_key(self.precursor_mz)
     }
@@ -80,7 +80,7 @@ impl<'a> Annotation<'a> {
 pub(crate) struct Record<'a> {
     pub charge: u8,
     pub row: &'a Row,
-    pub label: &'a Label,
+    pub label: &'a RowLabel,
     pub annotations: &'a [u8],
 }
 
@@ -100,7 +100,7 @@ impl<'a> Record<'a> {
 
     pub fn stored(self, peaks: Peaks) -> Result<Stored<'a>, Damaged> {
         let Annotation { peptide, usi } = self.annotation()?;
-        let Label { precursor_mz, deposit, index, .. } = *self.label;
+        let RowLabel { precursor_mz, deposit, index, .. } = *self.label;
         let (charge, key) = (self.charge, self.label.key());
         Ok(Stored { charge, key, precursor_mz, deposit, index, peptide, usi, peaks })
     }

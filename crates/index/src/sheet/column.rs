@@ -9,9 +9,9 @@ use super::{LANES, ones};
 
 /// It is read as a fixed number of bytes, which run on into whatever follows it.
 #[derive(Clone, Copy)]
-pub(crate) struct Column<'a>(pub &'a [u8; Column::READ_BYTES]);
+pub(crate) struct PeakColumn<'a>(pub &'a [u8; PeakColumn::READ_BYTES]);
 
-impl<'a> Column<'a> {
+impl<'a> PeakColumn<'a> {
     pub const READ_BYTES: usize = 26;
     pub const MAX_BYTES: u32 = (2 + LANES + LANES * OFFSET_BITS / 8) as u32;
 
@@ -19,7 +19,7 @@ impl<'a> Column<'a> {
     /// of bytes.
     pub(super) fn write(lanes: u16, peaks: impl Iterator<Item = (u32, u8)>, out: &mut Vec<u8>) {
         let (start, mut offsets, mut count) = (out.len(), 0, 0);
-        out.extend_from_slice(&[0; Column::READ_BYTES]);
+        out.extend_from_slice(&[0; PeakColumn::READ_BYTES]);
         let bytes = &mut out[start..];
         for (offset, weight) in peaks {
             bytes[2 + count] = weight;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use spectra::{MAX_PEAKS, Peaks};
 
 use super::bins::{BIN_STEP, LAST_POSITION, first_bin_of};
-use super::column::Column;
+use super::column::PeakColumn;
 use super::label::VerifiedLabel;
 use super::layout::COARSE_ROW;
 use super::posting::{GROUP_MODULUS, Length, Line, Posting};
@@ -25,13 +25,13 @@ pub(crate) struct Block<'a> {
 
 /// One spectrum's peaks so far, each as `position << 8 | weight`.
 #[derive(Clone)]
-struct Gathered {
+struct DecodedPeaks {
     length: Length,
     count: usize,
     peaks: [u32; MAX_PEAKS],
 }
 
-impl Gathered {
+impl DecodedPeaks {
     #[inline]
     fn add(&mut self, bin: u32, (offset, weight): (u32, u8)) -> Result<(), Damaged> {
         let position = bin.wrapping_mul(BIN_STEP).wrapping_add(offset) & LAST_POSITION;
@@ -50,7 +50,7 @@ impl<'a> Block<'a> {
         for label in &labels {
             first_lanes.push(gathered.len());
             let lengths = (0..label.lanes()).map(|lane| Length::of(label.squared_norm(lane)));
-            gathered.extend(lengths.map(|length| Gathered { length, count: 0, peaks: [0; _] }));
+            gathered.extend(lengths.map(|length| DecodedPeaks { length, count: 0, peaks: [0; _] }));
         }
         self.gather_dense(&first_lanes, &mut gathered)?;
         self.gather_lists(&first_lanes, &mut gathered)?;
@@ -91,7 +91,7 @@ impl<'a> Block<'a> {
     fn gather_dense(
         &self,
         first_lanes: &[usize],
-        gathered: &mut [Gathered],
+        gathered: &mut [DecodedPeaks],
     ) -> Result<(), Damaged> {
         for (head, &first) in self.sheet.heads()[self.groups.clone()].iter().zip(first_lanes) {
             let lanes = gathered.get_mut(first..first + head.lanes()).ok_or(Damaged)?;
@@ -109,7 +109,7 @@ impl<'a> Block<'a> {
     fn gather_lists(
         &self,
         first_lanes: &[usize],
-        gathered: &mut [Gathered],
+        gathered: &mut [DecodedPeaks],
     ) -> Result<(), Damaged> {
         let (sheet, lists) = (self.sheet, u32::from(self.sheet.entry().lists));
         let (directory, all_lines) = (sheet.directory(), sheet.lines());
@@ -133,7 +133,7 @@ impl<'a> Block<'a> {
                     let (bin, lanes) = (posting.bin_from(first_bin), &mut gathered[first_lane..]);
                     if posting.is_column() {
                         let start = line.first_column().wrapping_add(posting.place());
-                        for (lane, peak) in Column(sheet.read(start as usize)).peaks() {
+                        for (lane, peak) in PeakColumn(sheet.read(start as usize)).peaks() {
                             lanes.get_mut(lane).ok_or(Damaged)?.add(bin, peak)?;
                         }
                     } else if posting != Posting::blank(first_bin) {

@@ -52,7 +52,7 @@ pub(crate) struct LabelFront<'a> {
 
 /// A label whose checksum is not yet verified. That is good enough to pass a spectrum over.
 #[derive(Clone, Copy)]
-pub(crate) struct Label<'a> {
+pub(crate) struct GroupLabel<'a> {
     group: usize,
     pub front: LabelFront<'a>,
     pub peptide: &'a [u8],
@@ -63,7 +63,7 @@ pub(crate) struct Label<'a> {
 
 /// A label that is fit to be handed on.
 #[derive(Clone, Copy)]
-pub(crate) struct VerifiedLabel<'a>(Label<'a>);
+pub(crate) struct VerifiedLabel<'a>(GroupLabel<'a>);
 
 impl<'a> LabelFront<'a> {
     pub const BYTES: usize = size_of::<Header>() + 4 * LANES;
@@ -108,15 +108,15 @@ impl<'a> LabelFront<'a> {
     }
 }
 
-impl<'a> Label<'a> {
+impl<'a> GroupLabel<'a> {
     /// `bytes` run from the label's start to the end of the sheet.
     #[inline(always)]
-    pub(super) fn parse(group: usize, bytes: &'a [u8]) -> Result<Label<'a>, Damaged> {
+    pub(super) fn parse(group: usize, bytes: &'a [u8]) -> Result<GroupLabel<'a>, Damaged> {
         let front = LabelFront::new(bytes.first_chunk().ok_or(Damaged)?);
         let rest = &bytes[size_of::<Header>() + 4 * front.lanes()..];
         let (peptide, rest) =
             rest.split_at_checked(front.header.peptide_bytes.into()).ok_or(Damaged)?;
-        Ok(Label { group, front, peptide, bytes, rest })
+        Ok(GroupLabel { group, front, peptide, bytes, rest })
     }
 
     /// A lane's deposit and index.

@@ -17,7 +17,7 @@ use bytemuck::{Pod, Zeroable, cast_slice};
 use super::bins::LISTS;
 use super::dense::DENSE_BINS;
 use super::posting::Line;
-use super::{Damaged, Head, Label, LabelFront};
+use super::{Damaged, GroupHeader, GroupLabel, LabelFront};
 
 pub(super) const ALIGNMENT: usize = 64;
 /// Every sheet ends in this many spare bytes, so that any read of a fixed size fits.
@@ -88,7 +88,7 @@ impl SheetEntry {
         Sections {
             first_groups: after(groups.div_ceil(CHUNK) * size_of::<KeyLimits>()),
             heads: after(tiles * size_of::<u64>()),
-            dense_rows: after(groups * size_of::<Head>()),
+            dense_rows: after(groups * size_of::<GroupHeader>()),
             directory: after(usize::from(self.dense_bin_count) * tiles * TILE),
             lines: after(self.directory_entries() * size_of::<u16>()),
             columns: after(usize::from(self.lines) * size_of::<Line>()),
@@ -193,7 +193,7 @@ impl<'a> Sheet<'a> {
     }
 
     #[inline(always)]
-    pub fn heads(self) -> &'a [Head] {
+    pub fn heads(self) -> &'a [GroupHeader] {
         self.section(self.shape.sections.heads, self.entry().groups.into())
     }
 
@@ -233,14 +233,14 @@ impl<'a> Sheet<'a> {
     }
 
     #[inline(always)]
-    pub fn label_front(self, head: &Head) -> LabelFront<'a> {
+    pub fn label_front(self, head: &GroupHeader) -> LabelFront<'a> {
         LabelFront::new(self.read(head.label()))
     }
 
     #[inline(always)]
-    pub fn label(self, group: usize) -> Result<Label<'a>, Damaged> {
+    pub fn label(self, group: usize) -> Result<GroupLabel<'a>, Damaged> {
         let start = self.heads().get(group).ok_or(Damaged)?.label();
-        Label::parse(group, self.bytes.get(start..).ok_or(Damaged)?)
+        GroupLabel::parse(group, self.bytes.get(start..).ok_or(Damaged)?)
     }
 
     #[inline(always)]

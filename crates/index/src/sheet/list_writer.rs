@@ -4,7 +4,7 @@ use bytemuck::cast_slice;
 
 use super::FINE_LISTS;
 use super::bins::{BIN_STEP, first_bin_of, list_of};
-use super::column::Column;
+use super::column::PeakColumn;
 use super::layout::{COARSE_ROW, FINE_ROW, SheetEntry};
 use super::posting::{Line, MIN_SINGLE_OFFSET, Posting};
 
@@ -68,7 +68,7 @@ impl ListWriter {
         let place = list.columns.len() - list.first_column;
         list.lines.last_mut().expect("it has a slot")[slot] =
             Posting::column(bin, group, share, place).0;
-        Column::write(lanes, peaks, &mut list.columns);
+        PeakColumn::write(lanes, peaks, &mut list.columns);
     }
 
     #[inline(always)]

@@ -12,7 +12,7 @@
 //! scores of the whole group.
 //!
 //! Nothing here trusts a sheet's bytes. Damaged peaks can give a wrong score but no panic, and
-//! what a hit says about its spectrum has a checksum of its own: see [`Label`].
+//! what a hit says about its spectrum has a checksum of its own: see [`GroupLabel`].
 
 pub(crate) mod bins;
 pub(crate) mod column;
@@ -34,9 +34,9 @@ use spectra::Peaks;
 
 pub(crate) use decode::{BLOCK, Block};
 pub(crate) use encoder::Encoder;
-pub(crate) use label::{Label, LabelFront};
+pub(crate) use label::{GroupLabel, LabelFront};
 pub(crate) use layout::{CHUNK, FINE_LISTS, KeyLimits, Sheet, TILE};
-pub(crate) use record::Head;
+pub(crate) use record::GroupHeader;
 pub(crate) use table::Table;
 
 /// The most spectra in a group.

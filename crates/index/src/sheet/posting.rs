@@ -6,7 +6,7 @@
 //! a column:  bin  | level | place.. | group | 1  | ..place
 //! ```
 //! A peak that only one lane has is a *single*. Its value is its share, from which its weight can
-//! be worked out. Peaks that several lanes have form a [`Column`](super::column::Column), to which
+//! be worked out. Peaks that several lanes have form a [`PeakColumn`](super::column::PeakColumn), to which
 //! the place points. The level then bounds all their shares.
 //!
 //! Bin and group keep only their low bits. Each lies at the top of one half of the word, where a

@@ -5,16 +5,17 @@
 //! ```
 //! Each dense bin that the group has gets a weight and an offset for every lane, and a lane without
 //! a peak has weight 0. The commonest bin comes last, so that it often shares a cache line with the
-//! front of the label. A [`Head`] says where the record is.
+//! front of the label. A [`GroupHeader`] says where the record is.
 
 use bytemuck::{Pod, Zeroable};
 
 use super::bins::{MAX_OFFSET, OFFSET_BITS};
 use super::{LANES, Sheet};
 
+/// What a search must know of a group before it reads the group's record.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(16))]
-pub(crate) struct Head {
+pub(crate) struct GroupHeader {
     /// The set of the dense bins that the group has.
     pub dense_bins: u64,
     /// Where in the sheet the label starts, and below that the number of the last lane.
@@ -24,14 +25,14 @@ pub(crate) struct Head {
     pub highest_key: u16,
 }
 
-impl Head {
+impl GroupHeader {
     /// No label may start further into its sheet.
     pub(super) const MAX_LABEL: usize = u32::MAX as usize / LANES;
 
-    pub(super) fn new(dense_bins: u64, label: usize, lanes: usize, keys: [u16; 2]) -> Head {
-        assert!(label <= Head::MAX_LABEL && (1..=LANES).contains(&lanes));
+    pub(super) fn new(dense_bins: u64, label: usize, lanes: usize, keys: [u16; 2]) -> GroupHeader {
+        assert!(label <= GroupHeader::MAX_LABEL && (1..=LANES).contains(&lanes));
         let label_and_lane = (label * LANES + lanes - 1) as u32;
-        Head { dense_bins, label_and_lane, lowest_key: keys[0], highest_key: keys[1] }
+        GroupHeader { dense_bins, label_and_lane, lowest_key: keys[0], highest_key: keys[1] }
     }
 
     #[inline(always)]
@@ -63,7 +64,7 @@ impl Head {
 impl Sheet<'_> {
     /// The offset and the weight of a lane's peak in one of its group's dense bins.
     #[inline(always)]
-    pub fn dense_peak(self, head: &Head, dense_bin: usize, lane: usize) -> (u32, u8) {
+    pub fn dense_peak(self, head: &GroupHeader, dense_bin: usize, lane: usize) -> (u32, u8) {
         let (offsets, weights) = head.offsets_and_weights();
         let weight = head.weights_of(dense_bin).wrapping_add(lane);
         let bit = OFFSET_BITS * weight.wrapping_sub(weights);

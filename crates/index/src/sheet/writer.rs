@@ -9,7 +9,7 @@ use super::label::{self, Member};
 use super::layout::{ALIGNMENT, MAX_GROUPS, MAX_LINES, PADDING, SheetEntry};
 use super::list_writer::ListWriter;
 use super::posting::{Length, MIN_SINGLE_OFFSET};
-use super::{CHUNK, Head, KeyLimits, LANES, TILE, WHOLE_SHARE, ones, record};
+use super::{CHUNK, GroupHeader, KeyLimits, LANES, TILE, WHOLE_SHARE, ones, record};
 
 /// In a group of this many lanes, a peak that only one has stays out of the dense bins. As a single
 /// it is smaller, and bounds more tightly.
@@ -178,7 +178,7 @@ impl SheetWriter {
         let first_record = sections.columns as usize + self.lists.column_bytes();
         let head = |group: &Group| {
             let keys = [group.lowest_key, group.highest_key].map(|key| entry.coarse(key));
-            Head::new(group.dense_bins, first_record + group.label, group.lanes, keys)
+            GroupHeader::new(group.dense_bins, first_record + group.label, group.lanes, keys)
         };
         let first_groups = |tile: &[Group]| {
             tile.iter().rev().fold(0, |set, group| set << 1 | u64::from(group.is_first))

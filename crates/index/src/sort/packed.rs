@@ -19,7 +19,7 @@ const PEPTIDE_BITS: u32 = 12;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-struct Head {
+struct PackedHeader {
     key: u32,
     charge: u8,
     /// With [`HAS_PRECURSOR`].
@@ -33,8 +33,8 @@ struct Head {
 }
 
 #[inline]
-fn head_of(bytes: &[u8]) -> Head {
-    pod_read_unaligned(&bytes[..size_of::<Head>()])
+fn head_of(bytes: &[u8]) -> PackedHeader {
+    pod_read_unaligned(&bytes[..size_of::<PackedHeader>()])
 }
 
 /// The place and the length of the record with which `bytes` start.
@@ -65,11 +65,12 @@ pub(super) fn pack(spectrum: &Stored<'_>, out: &mut Vec<u8>) {
         peptide,
         usi,
     ];
-    let head = Head {
+    let head = PackedHeader {
         key,
         charge,
         peaks: peaks.len() as u8 | if has_precursor { HAS_PRECURSOR } else { 0 },
-        bytes: (size_of::<Head>() + parts.iter().map(|part| part.len()).sum::<usize>()) as u16,
+        bytes: (size_of::<PackedHeader>() + parts.iter().map(|part| part.len()).sum::<usize>())
+            as u16,
         deposit,
         index,
         lengths: (high_bytes << PEPTIDE_BITS | peptide.len()) as u16,
@@ -80,8 +81,9 @@ pub(super) fn pack(spectrum: &Stored<'_>, out: &mut Vec<u8>) {
 
 /// Reads the record with which `bytes` start.
 pub(super) fn unpack(bytes: &[u8]) -> Stored<'_> {
-    let Head { key, charge, peaks, bytes: length, deposit, index, lengths } = head_of(bytes);
-    let mut rest = &bytes[size_of::<Head>()..length.into()];
+    let PackedHeader { key, charge, peaks, bytes: length, deposit, index, lengths } =
+        head_of(bytes);
+    let mut rest = &bytes[size_of::<PackedHeader>()..length.into()];
     let mut take = |bytes: usize| rest.split_off(..bytes).expect("packed by this process");
     let precursor_mz = match peaks & HAS_PRECURSOR {
         0 => f64::from(key) / KEYS_PER_MZ,

@@ -10,7 +10,7 @@ use super::turn::Turn;
 
 /// How the ledger stands to a peer's, after it has taken in what it could.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Fit {
+pub enum LedgerAgreement {
     /// It has all of the peer's records.
     Includes,
     /// The peer has more than its message could bring.
@@ -19,16 +19,16 @@ pub enum Fit {
     Differs(u32),
 }
 
-pub struct Merged {
-    pub fit: Fit,
+pub struct MergeOutcome {
+    pub agreement: LedgerAgreement,
     /// The peer told of a removal, or the two disagree. Either way the directory should be read.
     pub needs_read: bool,
 }
 
-pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -> Merged {
-    let fit = merge_records(inventory, theirs, turn);
-    let mut needs_read = matches!(fit, Fit::Differs(_));
-    if fit == Fit::Includes {
+pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -> MergeOutcome {
+    let agreement = merge_records(inventory, theirs, turn);
+    let mut needs_read = matches!(agreement, LedgerAgreement::Differs(_));
+    if agreement == LedgerAgreement::Includes {
         inventory.ledger_mut().note_published(theirs.summary.published.min(theirs.summary.count));
         let (own, retired) = (inventory.ledger().retired().clone(), &theirs.summary.retired);
         // Which of two orders is right, only the directory can say.
@@ -41,14 +41,18 @@ pub fn merge(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -
         needs_read |= inventory.withdraw(digest);
     }
     needs_read |= theirs.summary.has_left && inventory.leave();
-    Merged { fit, needs_read }
+    MergeOutcome { agreement, needs_read }
 }
 
-fn merge_records(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Turn) -> Fit {
+fn merge_records(
+    inventory: &mut Inventory,
+    theirs: &SyncMessage,
+    turn: &mut Turn,
+) -> LedgerAgreement {
     let (ledger, (base, base_hash)) = (inventory.ledger(), theirs.base);
-    let differs = Fit::Differs(ledger.count().min(theirs.summary.count));
+    let differs = LedgerAgreement::Differs(ledger.count().min(theirs.summary.count));
     match ledger.running_hash_at(base) {
-        None => return Fit::Lacks,
+        None => return LedgerAgreement::Lacks,
         Some(own) if own != base_hash => return differs,
         Some(_) => {}
     }
@@ -56,8 +60,8 @@ fn merge_records(inventory: &mut Inventory, theirs: &SyncMessage, turn: &mut Tur
         return differs;
     }
     match inventory.ledger().running_hash_at(theirs.summary.count) {
-        None => Fit::Lacks,
+        None => LedgerAgreement::Lacks,
         Some(own) if own != theirs.summary.running_hash => differs,
-        Some(_) => Fit::Includes,
+        Some(_) => LedgerAgreement::Includes,
     }
 }

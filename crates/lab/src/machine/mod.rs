@@ -154,8 +154,14 @@ impl LabMachine {
                 publisher.on_published(outcome, inventory.ledger_mut(), reconciler, turn);
             }
             Event::Compared(peer, Ok((name, theirs))) => {
-                let fit = comparison::take_in(&theirs, services, turn);
-                services.peers.on_answer(peer, name, theirs, fit, services.inventory.ledger());
+                let agreement = comparison::take_in(&theirs, services, turn);
+                services.peers.on_answer(
+                    peer,
+                    name,
+                    theirs,
+                    agreement,
+                    services.inventory.ledger(),
+                );
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, failure),
             Event::Offered { peer, digest, is_kept } => {

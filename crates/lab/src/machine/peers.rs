@@ -9,7 +9,7 @@ use search::{Decisions, PolicyVersion};
 
 use super::lease::PeerLeases;
 use super::ledger::{Ledger, absent_from};
-use super::merging::Fit;
+use super::merging::LedgerAgreement;
 use super::protocol::{Action, PeerFailure, PeerId};
 use super::rounds::Ticket;
 use super::sync_message::{LedgerTrust, Summary, SyncMessage};
@@ -164,7 +164,7 @@ impl Peers {
         id: PeerId,
         name: String,
         state: SyncMessage,
-        fit: Fit,
+        agreement: LedgerAgreement,
         own: &Ledger,
     ) {
         let peer = &mut self.all[id];
@@ -174,7 +174,7 @@ impl Peers {
         if std::mem::take(&mut peer.is_down) {
             tracing::info!(peer = name, "reached a peer");
         }
-        let has_copied = fit == Fit::Includes
+        let has_copied = agreement == LedgerAgreement::Includes
             && is_saved
             && theirs.count >= sent.count
             && own.running_hash_at(sent.count) == Some(sent.running_hash);
@@ -183,15 +183,15 @@ impl Peers {
             && absent_from(&theirs.retired, &sent.retired).is_empty()
             && (has_sent_withdrawn || theirs.withdrawn_sum == sent.withdrawn_sum);
         if standing.is_reconciled
-            && fit == Fit::Includes
+            && agreement == LedgerAgreement::Includes
             && absent_from(own.retired(), &theirs.retired).is_empty()
         {
             self.leases.note(name.clone(), asked_at);
         }
-        match fit {
-            Fit::Includes => peer.heard = round,
-            Fit::Lacks => {}
-            Fit::Differs(number) => peer.differed = (round, number),
+        match agreement {
+            LedgerAgreement::Includes => peer.heard = round,
+            LedgerAgreement::Lacks => {}
+            LedgerAgreement::Differs(number) => peer.differed = (round, number),
         }
         if has_copied {
             peer.copied = round;
@@ -203,7 +203,9 @@ impl Peers {
         }
         // The question was made for a peer that knew more or less than this one does.
         let is_unfinished = !is_told || !theirs.policy.includes(&sent.policy);
-        if fit == Fit::Lacks || is_unfinished && peer.summary.as_ref() != Some(&theirs) {
+        if agreement == LedgerAgreement::Lacks
+            || is_unfinished && peer.summary.as_ref() != Some(&theirs)
+        {
             peer.next_at = None;
         }
         (peer.name, peer.summary, peer.answered) = (name, Some(theirs), round);

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::search_job::SearchJob;
-use super::worker_pool::{Kind, WorkerPool};
+use super::worker_pool::{SearchCost, WorkerPool};
 
 /// The arriving thread begins no further part of a job after this much CPU time,
 const INLINE_CPU: Duration = Duration::from_millis(5);
@@ -34,8 +34,8 @@ impl SearchThreads {
     pub fn new(threads: usize) -> SearchThreads {
         SearchThreads {
             searcher: Mutex::default(),
-            ordinary: WorkerPool::new(Kind::Ordinary, threads.max(1)),
-            costly: WorkerPool::new(Kind::Costly, threads.div_ceil(4).max(1)),
+            ordinary: WorkerPool::new(SearchCost::Ordinary, threads.max(1)),
+            costly: WorkerPool::new(SearchCost::Costly, threads.div_ceil(4).max(1)),
         }
     }
 

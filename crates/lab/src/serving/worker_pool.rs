@@ -22,8 +22,9 @@ const COUNT_CORES_EVERY: Duration = Duration::from_secs(2);
 /// An idle thread ends after this long, and gives its memory back.
 const IDLE_THREAD: Duration = Duration::from_secs(10);
 
+/// Which searches a pool takes.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Kind {
+pub enum SearchCost {
     /// The oldest job goes first.
     Ordinary,
     /// A part of each job goes in turn, so that one long search does not hold up a shorter one.
@@ -32,7 +33,7 @@ pub enum Kind {
 
 pub struct WorkerPool {
     max_threads: usize,
-    kind: Kind,
+    cost: SearchCost,
     queue: Mutex<Queue>,
     has_work: Condvar,
 }
@@ -66,10 +67,10 @@ struct QueuedJob {
 }
 
 impl WorkerPool {
-    pub fn new(kind: Kind, max_threads: usize) -> Arc<WorkerPool> {
+    pub fn new(cost: SearchCost, max_threads: usize) -> Arc<WorkerPool> {
         Arc::new(WorkerPool {
             max_threads,
-            kind,
+            cost,
             queue: Mutex::default(),
             has_work: Condvar::new(),
         })
@@ -83,7 +84,8 @@ impl WorkerPool {
     pub fn add(self: &Arc<Self>, search_job: SearchJob, first: usize) {
         let mut queue = self.queue.lock();
         let is_late = |job: &QueuedJob| job.search_job.arrival.elapsed() > LONGEST_WAIT;
-        let is_behind = self.kind == Kind::Ordinary && queue.jobs.front().is_some_and(is_late);
+        let is_behind =
+            self.cost == SearchCost::Ordinary && queue.jobs.front().is_some_and(is_late);
         if is_behind || queue.jobs.len() >= MAX_QUEUED_JOBS {
             return search_job.refuse(Reason::Overloaded);
         }
@@ -95,7 +97,7 @@ impl WorkerPool {
     fn call_one_more(self: &Arc<Self>, queue: &mut Queue) {
         let Some(oldest) = queue.jobs.front() else { return };
         let doublings = oldest.search_job.age().div_duration_f64(DOUBLE_THREADS_AFTER).floor();
-        let is_needed = self.kind == Kind::Costly || (queue.awake as f64) < doublings.exp2();
+        let is_needed = self.cost == SearchCost::Costly || (queue.awake as f64) < doublings.exp2();
         if !is_needed || queue.awake >= queue.cores() {
             return;
         }
@@ -113,7 +115,7 @@ impl WorkerPool {
     }
 
     fn work(self: Arc<Self>) {
-        if self.kind == Kind::Costly {
+        if self.cost == SearchCost::Costly {
             Niceness::Moderate.adopt();
         }
         let mut searcher = Searcher::default();
@@ -125,7 +127,7 @@ impl WorkerPool {
     fn next_part(self: &Arc<Self>) -> Option<(Arc<SearchJob>, Range<usize>)> {
         let mut queue = self.queue.lock();
         let mut job = loop {
-            if self.kind == Kind::Costly {
+            if self.cost == SearchCost::Costly {
                 queue.jobs.retain(|job| !job.search_job.is_cancelled());
             }
             if queue.awake <= queue.cores()
@@ -146,10 +148,10 @@ impl WorkerPool {
         let search_job = job.search_job.clone();
         let part = search_job.part_from(job.next);
         job.next = part.end;
-        match self.kind {
+        match self.cost {
             _ if part.end == search_job.entry_count() => {}
-            Kind::Ordinary => queue.jobs.push_front(job),
-            Kind::Costly => queue.jobs.push_back(job),
+            SearchCost::Ordinary => queue.jobs.push_front(job),
+            SearchCost::Costly => queue.jobs.push_back(job),
         }
         self.call_one_more(&mut queue);
         Some((search_job, part))

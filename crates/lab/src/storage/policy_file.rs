@@ -13,7 +13,7 @@ const FORMAT: i64 = 2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Contents {
+struct StoredPolicy {
     format: i64,
     decisions: Decisions,
 }
@@ -44,7 +44,7 @@ impl From<Format1> for Decisions {
 fn parse(text: &str) -> anyhow::Result<Decisions> {
     match text.parse::<toml::Table>()?.get("format") {
         None => Ok(toml::from_str::<Format1>(text)?.into()),
-        Some(toml::Value::Integer(FORMAT)) => Ok(toml::from_str::<Contents>(text)?.decisions),
+        Some(toml::Value::Integer(FORMAT)) => Ok(toml::from_str::<StoredPolicy>(text)?.decisions),
         Some(format) => anyhow::bail!("it has format {format}, and this release reads {FORMAT}"),
     }
 }
@@ -66,7 +66,7 @@ pub fn read(path: &Path) -> anyhow::Result<Decisions> {
 
 /// Durable when it returns.
 pub fn write(path: &Path, decisions: Decisions) -> anyhow::Result<()> {
-    let text = toml::to_string(&Contents { format: FORMAT, decisions })?;
+    let text = toml::to_string(&StoredPolicy { format: FORMAT, decisions })?;
     Ok(net::replace_file(path, &format!("{HEADING}{text}"), 0o600)?)
 }
 

@@ -40,7 +40,7 @@ impl From<postcard::Error> for WireError {
 
 /// A [`Down`] as it is written.
 #[derive(Serialize, Deserialize)]
-enum Head<BatchParams, Targets, PeaksFetch> {
+enum WireDown<BatchParams, Targets, PeaksFetch> {
     /// Followed by `entry_bytes` of query entries.
     Request {
         id: u64,
@@ -76,7 +76,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
         let head = match message {
             Down::Request(Request { id, budget_ms, is_first_wave, params, targets, entries }) => {
                 parts.extend(entries.runs());
-                Head::Request {
+                WireDown::Request {
                     id: *id,
                     budget_ms: *budget_ms,
                     is_first_wave: *is_first_wave,
@@ -85,11 +85,11 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
                     entry_bytes: parts[place..].iter().map(Bytes::len).sum(),
                 }
             }
-            Down::Timestamp { micros, is_ping } => Head::Timestamp(*micros, *is_ping),
-            Down::PeaksFetch(id, fetch) => Head::PeaksFetch(*id, fetch),
-            Down::CatchUpHint(catch_up_hint) => Head::CatchUpHint(catch_up_hint.clone()),
-            Down::Cancel(id) => Head::Cancel(*id),
-            Down::Shed(counts) => Head::Shed(*counts),
+            Down::Timestamp { micros, is_ping } => WireDown::Timestamp(*micros, *is_ping),
+            Down::PeaksFetch(id, fetch) => WireDown::PeaksFetch(*id, fetch),
+            Down::CatchUpHint(catch_up_hint) => WireDown::CatchUpHint(catch_up_hint.clone()),
+            Down::Cancel(id) => WireDown::Cancel(*id),
+            Down::Shed(counts) => WireDown::Shed(*counts),
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -105,10 +105,10 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
     let (mut rest, mut previous_params) = (body(frame)?, None);
     let mut messages = Vec::with_capacity((1 + frame.len() / SMALL_REQUEST_BYTES).min(64));
     while !rest.is_empty() {
-        let head: Head<Arc<BatchParams>, SmallVec<[Target; 1]>, PeaksFetch>;
+        let head: WireDown<Arc<BatchParams>, SmallVec<[Target; 1]>, PeaksFetch>;
         (head, rest) = postcard::take_from_bytes(rest)?;
         messages.push(match head {
-            Head::Request { id, budget_ms, is_first_wave, params, targets, entry_bytes } => {
+            WireDown::Request { id, budget_ms, is_first_wave, params, targets, entry_bytes } => {
                 let params = params.or(previous_params).ok_or(WireError::Malformed)?;
                 previous_params = Some(params.clone());
                 let entries = rest.split_off(..entry_bytes).ok_or(WireError::Malformed)?;
@@ -124,11 +124,11 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
                 let entries = QuerySubset::all(Arc::new(packed));
                 Down::Request(Request { id, budget_ms, is_first_wave, params, targets, entries })
             }
-            Head::Timestamp(micros, is_ping) => Down::Timestamp { micros, is_ping },
-            Head::PeaksFetch(id, fetch) => Down::PeaksFetch(id, fetch),
-            Head::CatchUpHint(catch_up_hint) => Down::CatchUpHint(catch_up_hint),
-            Head::Cancel(id) => Down::Cancel(id),
-            Head::Shed(counts) => Down::Shed(counts),
+            WireDown::Timestamp(micros, is_ping) => Down::Timestamp { micros, is_ping },
+            WireDown::PeaksFetch(id, fetch) => Down::PeaksFetch(id, fetch),
+            WireDown::CatchUpHint(catch_up_hint) => Down::CatchUpHint(catch_up_hint),
+            WireDown::Cancel(id) => Down::Cancel(id),
+            WireDown::Shed(counts) => Down::Shed(counts),
         });
     }
     Ok(messages)

@@ -19,7 +19,7 @@ use index::{Scope, Searcher, Snapshot};
 use library::Library;
 use spectra::SearchOptions;
 
-pub use report::{Arrivals, AtOnce, Growth, Report, Scaling};
+pub use report::{Arrivals, ConcurrentLabs, Growth, Report, Scaling};
 use timing::{Pass, Stand};
 use workload::{Stream, Workload};
 

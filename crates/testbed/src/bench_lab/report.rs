@@ -36,7 +36,7 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scaling: Option<Scaling>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub at_once: Option<AtOnce>,
+    pub at_once: Option<ConcurrentLabs>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deposited_spectra_per_s_per_core: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -66,7 +66,7 @@ pub struct Scaling {
 
 /// Copies of the lab that are searched at the same time, each by one thread.
 #[derive(Clone, Debug, Serialize)]
-pub struct AtOnce {
+pub struct ConcurrentLabs {
     pub labs: usize,
     pub us_per_query_with_threshold: f64,
 }
@@ -109,7 +109,7 @@ impl fmt::Display for Report {
         if let Some(Scaling { threads, speedup, .. }) = self.scaling {
             line(&format!("{threads} threads"), format!("{speedup:.1} times one"))?;
         }
-        if let Some(AtOnce { labs, us_per_query_with_threshold: us }) = self.at_once {
+        if let Some(ConcurrentLabs { labs, us_per_query_with_threshold: us }) = self.at_once {
             line(&format!("{labs} labs at once"), format!("{us:.2} us with a threshold"))?;
         }
         if let Some(rate) = self.deposited_spectra_per_s_per_core {

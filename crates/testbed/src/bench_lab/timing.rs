@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use spectra::{Hit, HitRef, SearchOptions};
 
 use super::workload::{Stream, Workload};
-use super::{AtOnce, Options, Report, Scaling};
+use super::{ConcurrentLabs, Options, Report, Scaling};
 
 /// The labs under test, and how they are asked.
 #[derive(Clone, Copy)]
@@ -156,7 +156,7 @@ pub(super) fn at_once(
     let stands = copies.chunks(1).map(|labs| Stand { labs, ..*stand });
     let passes = side_by_side(stands.map(|stand| (stand, probes)).collect());
     let us_per_query_with_threshold = Pass::mean(&passes, Pass::us_per_query);
-    report.at_once = Some(AtOnce { labs: copies.len(), us_per_query_with_threshold });
+    report.at_once = Some(ConcurrentLabs { labs: copies.len(), us_per_query_with_threshold });
     report.checked += probes.len() * copies.len();
     report.wrong += Stand { labs: &copies[..1], ..*stand }.wrong_answers(&passes[0]);
     for pass in &passes[1..] {

@@ -9,7 +9,7 @@ use super::query_bins::{PADDED_PEAKS, QueryBins};
 use super::shortlist::Shortlist;
 use super::vectors::{PLACES, VECTOR, Vectors, parts_of};
 use crate::sheet::bins::{BIN_STEP, LAST_POSITION};
-use crate::sheet::column::Column;
+use crate::sheet::column::PeakColumn;
 use crate::sheet::posting::{Length, Posting};
 use crate::sheet::{Sheet, ones};
 
@@ -86,7 +86,8 @@ impl GroupScorer {
         let (postings, tags) = (shortlist.columns.postings(), shortlist.columns.tags());
         let starts = shortlist.column_starts();
         for place in self.columns.iter() {
-            let (column, tag) = (Column(sheet.read(starts[place] as usize)), Tag::of(&tags[place]));
+            let (column, tag) =
+                (PeakColumn(sheet.read(starts[place] as usize)), Tag::of(&tags[place]));
             let bin = Posting(postings[place]).bin_from(query.first_bins[tag.run()]);
             add(column.lanes() >> lane & 1 == 1, bin, column.peak(lane), tag);
         }

@@ -9,9 +9,9 @@ use super::sheet_range::{SLOTS, SheetRange};
 use super::shortlist::Shortlist;
 use super::vectors::{PLACES, Vector, Vectors, Words};
 use crate::prefetch::LINE;
-use crate::sheet::column::Column;
+use crate::sheet::column::PeakColumn;
 use crate::sheet::posting::Posting;
-use crate::sheet::{Head, LANES, LabelFront, TILE, WHOLE_SHARE, ones};
+use crate::sheet::{GroupHeader, LANES, LabelFront, TILE, WHOLE_SHARE, ones};
 
 /// Of a peptide's many groups only the best are scored. So of the candidates after this many, only
 /// a peptide's first group is asked for.
@@ -82,7 +82,7 @@ impl LaneSums {
         for ((postings, tags), starts) in pairs.zip(shortlist.column_starts().chunks(AT_ONCE)) {
             prefetch_queue.ask::<8>();
             for ((&posting, &tag), &start) in postings.iter().zip(tags).zip(starts) {
-                let column = Column(sheet.read(start as usize));
+                let column = PeakColumn(sheet.read(start as usize));
                 let weights = vectors.expand(column.lanes(), column.weights());
                 let sums = &mut self.0[Posting(posting).group() as usize % SLOTS][0];
                 *sums =
@@ -104,7 +104,7 @@ impl LaneSums {
         vectors: V,
         (range, plan): (&SheetRange<'_>, &Plan),
         group: usize,
-        head: &Head,
+        head: &GroupHeader,
     ) -> Vector<V> {
         let [columns, singles] = &self.0[group % SLOTS];
         let mut products = vectors.load(columns);

@@ -1,6 +1,6 @@
 //! One query's way through the kernel. Each step reads what the step before asked for.
 
-use super::rank::Best;
+use super::rank::TopHits;
 use super::sheet_range::SheetRange;
 use super::vectors::Vectors;
 use super::workspace::{Buffers, Scratch, Search, Walked};
@@ -33,13 +33,13 @@ pub(super) struct QueryState<'a, 'buffers> {
     /// The ranges that are still to search, the next one last.
     pub remaining: Vec<SheetRange<'a>>,
     current: Option<(SheetRange<'a>, Step)>,
-    best: Best<'a>,
+    best: TopHits<'a>,
     buffers: &'buffers mut Buffers,
 }
 
 impl<'a, 'buffers> QueryState<'a, 'buffers> {
     pub fn new(buffers: &'buffers mut Buffers) -> Self {
-        QueryState { remaining: Vec::new(), current: None, best: Best::default(), buffers }
+        QueryState { remaining: Vec::new(), current: None, best: TopHits::default(), buffers }
     }
 
     pub fn hits(&mut self) -> &mut Ranking<'a> {

@@ -14,13 +14,13 @@ use crate::sheet::{BLOCK, Block, Damaged, Prepared};
 
 /// A query's hits so far.
 #[derive(Default)]
-pub(super) struct Best<'a> {
+pub(super) struct TopHits<'a> {
     pub hits: Ranking<'a>,
     /// No spectrum that scores less can enter.
     pub threshold: u32,
 }
 
-impl<'a> Best<'a> {
+impl<'a> TopHits<'a> {
     #[inline(always)]
     pub fn rank(
         &mut self,

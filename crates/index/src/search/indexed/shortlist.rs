@@ -15,9 +15,9 @@ use super::query_bins::QueryBins;
 use super::sheet_range::{SheetRange, TILES};
 use super::vectors::{BitSet, PLACES, VECTOR, Vectors, Words, first, parts_of};
 use crate::prefetch::LINE;
-use crate::sheet::column::Column;
+use crate::sheet::column::PeakColumn;
 use crate::sheet::posting::{Line, Posting};
-use crate::sheet::{Head, LabelFront, TILE};
+use crate::sheet::{GroupHeader, LabelFront, TILE};
 
 /// The front of a label and a usual peptide.
 const USUAL_FRONT: usize = LabelFront::BYTES + 20;
@@ -79,7 +79,7 @@ impl Shortlist {
         let mut lines_before = vectors.splat(u32::MAX);
         let padded = &self.groups[..self.group_count.next_multiple_of(VECTOR)];
         for (part, groups) in parts_of(padded).iter().enumerate() {
-            let lines = vectors.load(groups) >> (LINE / size_of::<Head>()).ilog2();
+            let lines = vectors.load(groups) >> (LINE / size_of::<GroupHeader>()).ilog2();
             let new = !lines.equal(lines.after(lines_before));
             let left = self.group_count - VECTOR * part;
             prefetch_queue.push(range.sheet.heads(), lines, new & first(left));
@@ -230,7 +230,7 @@ impl Shortlist {
             let start = vectors.load(starts) + (postings >> 11 & 0xe0 | postings << 1 & 0x1e);
             *starts = start.words();
             let first_lines = start >> LINE.ilog2();
-            let last_lines = (start + (Column::MAX_BYTES - 1)) >> LINE.ilog2();
+            let last_lines = (start + (PeakColumn::MAX_BYTES - 1)) >> LINE.ilog2();
             // The groups of one peptide often have their columns in the same lines.
             let before = last_lines.after(lines_before);
             let is_new = self.columns.in_vector(part) & !last_lines.equal(before);

@@ -1,14 +1,14 @@
 //! Answering a peer that compares. The answer waits until what the peer brought has been saved.
 
 use crate::machine::ledger::Ledger;
-use crate::machine::merging::{Fit, merge};
+use crate::machine::merging::{LedgerAgreement, merge};
 use crate::machine::rounds::Ticket;
 use crate::machine::services::Services;
 use crate::machine::sync_message::{Summary, SyncMessage};
 use crate::machine::turn::Turn;
 
 /// Takes in a peer's question or its answer.
-pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -> Fit {
+pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -> LedgerAgreement {
     let counts = |ledger: &Ledger| (ledger.count(), ledger.published());
     let before = counts(services.inventory.ledger());
     let merged = merge(&mut services.inventory, theirs, turn);
@@ -21,7 +21,7 @@ pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -
     if let Some(decisions) = &theirs.decisions {
         services.policy.merge(decisions);
     }
-    merged.fit
+    merged.agreement
 }
 
 pub struct Comparison {

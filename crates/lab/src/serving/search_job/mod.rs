@@ -40,7 +40,7 @@ pub struct SearchJob {
     expiries: Vec<Instant>,
     /// For sheets, in order of charge and precursor, so that neighbours read the same memory. A scan
     /// gains nothing by that, and reads a frame more quickly from end to end.
-    entries: Vec<Entry>,
+    entries: Vec<JobQuery>,
     context: JobContext,
     pub arrival: Instant,
     progress: Mutex<Progress>,
@@ -48,8 +48,9 @@ pub struct SearchJob {
     cancelled: Option<Arc<AtomicBool>>,
 }
 
+/// Where to find one of the job's queries.
 #[derive(Clone, Copy)]
-struct Entry {
+struct JobQuery {
     /// The place of its request in the job, and its own place in that request.
     owner: u32,
     place: u8,
@@ -73,7 +74,7 @@ impl SearchJob {
         let mut entries = Vec::with_capacity(requests.iter().map(|one| one.entries.len()).sum());
         for (request, owner) in requests.iter().zip(0..) {
             let places = 0..request.entries.len();
-            entries.extend(places.map(|place| Entry { owner, place: place as u8 }));
+            entries.extend(places.map(|place| JobQuery { owner, place: place as u8 }));
         }
         if context.snapshot.has_sheets() {
             entries.sort_by_cached_key(|entry| entry.precursor(&requests));
@@ -146,7 +147,7 @@ impl SearchJob {
         let (mut owners, mut entries) =
             (Vec::with_capacity(part.len()), Vec::with_capacity(part.len()));
         let mut last_expiry = started;
-        for &Entry { owner, place } in &self.entries[part.clone()] {
+        for &JobQuery { owner, place } in &self.entries[part.clone()] {
             let expiry = self.expiries[owner as usize];
             if started < expiry {
                 let entry = self.requests[owner as usize].entries.pack().entry(place.into());
@@ -190,7 +191,7 @@ impl SearchJob {
         }
 
         let mut progress = self.progress.lock();
-        for &Entry { owner, .. } in &self.entries[part.clone()] {
+        for &JobQuery { owner, .. } in &self.entries[part.clone()] {
             if outcome.is_err() || self.expiries[owner as usize] <= started {
                 progress.results[owner as usize] = Err(Reason::Deadline);
             }
@@ -231,7 +232,7 @@ impl SearchJob {
     }
 }
 
-impl Entry {
+impl JobQuery {
     fn precursor(&self, requests: &[Request]) -> u64 {
         let query = requests[self.owner as usize].entries.pack().entry(self.place.into()).query;
         u64::from(query.charge()) << 32 | u64::from(query.key())

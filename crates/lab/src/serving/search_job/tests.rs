@@ -7,7 +7,7 @@ use spectra::{Hit, LabId, PrecursorTolerance, Query};
 
 use super::*;
 use crate::serving::search_threads::SearchThreads;
-use crate::serving::worker_pool::{Kind, WorkerPool};
+use crate::serving::worker_pool::{SearchCost, WorkerPool};
 
 const LONG_ENOUGH_MS: u32 = 600_000;
 
@@ -104,7 +104,7 @@ fn check_a_job_of_four(index: Index, is_sorted: bool) {
 fn jobs_that_queue_for_threads_are_each_answered_once() {
     let (context, replies) = lab(Index::in_memory());
     let jobs: Vec<_> = (0..12).map(|id| job(&context, [request(id)])).collect();
-    let pool = WorkerPool::new(Kind::Ordinary, 2);
+    let pool = WorkerPool::new(SearchCost::Ordinary, 2);
     // They count as new, however slowly this test runs.
     let arrival = Instant::now() + Duration::from_millis(LONG_ENOUGH_MS.into());
     jobs.into_iter().for_each(|job| pool.add(SearchJob { arrival, ..job }, 0));

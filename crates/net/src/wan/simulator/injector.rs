@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::{Faults, Route};
-use crate::link::{End, Link};
+use crate::link::{Link, LinkEnd};
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -70,7 +70,7 @@ impl FaultInjector {
         for link in state.links.iter().filter_map(Weak::upgrade) {
             self.enforce(&faults, &link);
             if faults.resets_since(&state.faults, &self.node, &link.peer.name) {
-                link.end(End::Broken);
+                link.end(LinkEnd::Broken);
             }
         }
         state.faults = faults;

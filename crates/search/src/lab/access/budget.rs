@@ -54,15 +54,15 @@ impl Account {
     }
 }
 
-struct Day {
+struct DailyAccounts {
     /// Since 1970.
     number: u64,
     accounts: FxHashMap<CompactString, Account>,
 }
 
-impl Day {
-    fn new(number: u64) -> Day {
-        Day { number, accounts: FxHashMap::default() }
+impl DailyAccounts {
+    fn new(number: u64) -> DailyAccounts {
+        DailyAccounts { number, accounts: FxHashMap::default() }
     }
 }
 
@@ -114,7 +114,7 @@ pub struct Budgets {
     /// Differs between the nodes of a lab, and stays the same over restarts.
     node: u64,
     /// Today comes first, and then the day that the clock showed before it.
-    days: Vec<Day>,
+    days: Vec<DailyAccounts>,
     /// The batches that are paid for: here, or else at another node.
     paid: RecentBatches<Option<Charge>>,
     revision: u64,
@@ -123,7 +123,7 @@ pub struct Budgets {
 
 impl Budgets {
     pub fn new(limit: u64, node: u64, day: u64) -> Budgets {
-        let (days, paid) = (vec![Day::new(day)], RecentBatches::new());
+        let (days, paid) = (vec![DailyAccounts::new(day)], RecentBatches::new());
         Budgets { limit, node, days, paid, revision: 0, urgent_revision: 0 }
     }
 
@@ -132,7 +132,8 @@ impl Budgets {
         if self.today() == day {
             return;
         }
-        let today = self.place_of(day).map_or(Day::new(day), |place| self.days.remove(place));
+        let today =
+            self.place_of(day).map_or(DailyAccounts::new(day), |place| self.days.remove(place));
         self.days.retain(|day| !day.accounts.is_empty());
         self.days.insert(0, today);
         self.days.truncate(DAYS_KEPT);
@@ -221,7 +222,7 @@ impl Budgets {
         // Only this node's clock makes it forget a day, so a peer's wrong clock costs it nothing.
         for &day in &usage.days {
             if self.days.len() < DAYS_KEPT && self.place_of(day).is_none() {
-                self.days.push(Day::new(day));
+                self.days.push(DailyAccounts::new(day));
             }
         }
         for (day, researcher, counts) in usage.accounts {

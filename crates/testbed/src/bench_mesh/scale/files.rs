@@ -59,13 +59,13 @@ impl ResultsFolder {
 
 /// The results of all machines.
 #[derive(Default)]
-pub struct Gathered {
+pub struct AllResults {
     pub vitals: Vec<Vitals>,
     /// By the step's number, from 1.
     pub shares: BTreeMap<usize, Vec<Share>>,
 }
 
-impl Gathered {
+impl AllResults {
     /// Reads the results in `dir` and in all folders under it.
     pub fn read(&mut self, dir: &Path) -> anyhow::Result<()> {
         for entry in fs::read_dir(dir).with_context(|| format!("cannot read {}", dir.display()))? {

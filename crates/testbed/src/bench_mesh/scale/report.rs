@@ -13,7 +13,7 @@ use super::super::report::{ratio, rounded};
 use super::super::sample::{self, Sampled};
 use super::super::tally::add_all;
 use super::super::{Report, Share};
-use super::files::Gathered;
+use super::files::AllResults;
 use super::vitals::{Vitals, commonest};
 use crate::checker::Freshness;
 use crate::mesh::{Duty, Plan};
@@ -36,9 +36,9 @@ pub struct ScaleReport {
 impl ScaleReport {
     /// Holds every answer's coverage against the deposits. No hit is checked yet.
     pub fn read(dirs: &[PathBuf]) -> anyhow::Result<ScaleReport> {
-        let mut gathered = Gathered::default();
+        let mut gathered = AllResults::default();
         dirs.iter().try_for_each(|dir| gathered.read(dir))?;
-        let Gathered { vitals: mut machines, shares } = gathered;
+        let AllResults { vitals: mut machines, shares } = gathered;
         machines.sort_by_key(|vitals| vitals.machine);
         let any = shares.values().flatten().next();
         let plan = Plan::new(&any.context("these folders hold no results of a step")?.options)?;

@@ -40,7 +40,7 @@ impl RunIdentity {
 
 /// It only ever grows.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Contents {
+struct RunDigests {
     version: u32,
     /// The deposits that were made ready to send, under each of their run's two digests.
     sent: BTreeMap<Digest, BTreeSet<Digest>>,
@@ -50,14 +50,14 @@ struct Contents {
 
 pub struct State {
     path: PathBuf,
-    contents: Contents,
+    contents: RunDigests,
 }
 
 impl State {
     /// Fails at once if the file cannot be written.
     pub fn open(path: PathBuf) -> anyhow::Result<Self> {
         let mut state =
-            Self { path, contents: Contents { version: VERSION, ..Contents::default() } };
+            Self { path, contents: RunDigests { version: VERSION, ..RunDigests::default() } };
         state.save()?;
         Ok(state)
     }
@@ -106,9 +106,9 @@ impl State {
         })
     }
 
-    fn read(&self) -> anyhow::Result<Contents> {
-        let stored: Contents = match fs::read(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Contents::default()),
+    fn read(&self) -> anyhow::Result<RunDigests> {
+        let stored: RunDigests = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(RunDigests::default()),
             bytes => serde_json::from_slice(&bytes?)?,
         };
         ensure!(stored.version == VERSION, "another release of spectramesh wrote it");
