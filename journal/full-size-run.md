@@ -140,6 +140,23 @@ find out how much of that is owed to the slow faults. An aggregator is hedged wh
 A gateway's CPU is never slowed there: a stop between
 its last look at the clock and its write makes an answer late ([overload.md](overload.md#the-gap-before-the-write)).
 
+## A rebuild beside seven busy labs
+
+A killed lab rebuilds its index on all its machine's cores. We put eight labs of 6 to 50 million spectra, 156 million in all, on 8 cores, with the other nodes elsewhere,
+and kept them about 70% busy with full batches and a floor of 0.33. Halfway through 76 s we killed the lab of 17 million. Each row is one run.
+
+| The rebuild's threads | Good | Wait, 99th percentile | The lab is back after |
+|---|---|---|---|
+| Compete with searches (51c395e) | 93.6% | 799 ms | 25 s |
+| **Have a niceness of 19** | 99.99% | 652 ms | 31 s |
+
+A limit on the rebuild's threads would waste an idle machine, and a lab cannot see its neighbours' queues, so we left the choice to the kernel. Merges and scrubs have one thread, and
+must keep up with deposits, so they have a niceness of 10. At this pace a lab of 50 million should need 70 to 90 s, which is nearly all that a hold of 180 s leaves it.
+
+Those labs held 24.8 GiB when filled, and 27.4 GiB at the peak of filling all at once. A build needs 0.4 GiB more than its index for 6 million spectra, 0.7 for 17 million and 1.8 for 50 million,
+since the sorted runs are larger than a large index. Deposits, their merges and the searches added 0.6 GiB in all. The machines of the first run had 31.1 GiB, and we had feared
+that the larger index would leave only 1.2. That took the peak of filling for the size of the index.
+
 ## The run itself
 
 At 4b646e7, once. [The evaluation](../docs/evaluation/full-size.md) has its figures. The runs on 16 machines there were at b6e3f60, and the

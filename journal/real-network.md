@@ -44,7 +44,7 @@ Nothing in the nodes has changed, and the simulator has no profile for this yet.
 - **Only the labs of the region that is cut off are excused,** even for its own researchers. Their batches then show in the report that the cut took place.
 - **A killed lab is back when its `/healthz` says so.** It rebuilds its index from the log, in 4 to 28 s on 8 idle cores at full size, so 5 s from its start could never
   be met. Only its own machine sees that moment, so researchers note each later batch, and the report judges those again.
-  The rebuild takes every core of a machine that seven other labs share. We have not measured what that does to them.
+  The rebuild shares its cores with seven other labs, so it [gives way to them](full-size-run.md#a-rebuild-beside-seven-busy-labs).
 - **Labs are dealt out by memory first,** and then exchanged, also two for one, to even out the CPU. Memory leaves no room to give a machine with a regional
   fewer spectra, but it can have fewer and larger labs. By our model of a lab, the fullest and the busiest of 256 machines are then both 0.1% over the mean.
   That is a model: in the first full-size run, machines with the same duties differed far more.
