@@ -5,6 +5,7 @@
 
 mod authority;
 mod config;
+mod congestion;
 mod connection;
 mod connection_limit;
 mod dual_clock;

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout_at};
 
 use crate::Result;
+use crate::congestion::BbrRestarts;
 use crate::link::{Direction, Link, LinkEnd};
 use crate::session::{RECORD, Session};
 use crate::wan::Line;
@@ -77,7 +78,8 @@ impl FrameSender {
             wake_writer: Notify::new(),
             room: Notify::new(),
         });
-        tokio::spawn(Writer { socket, outbox: outbox.clone(), pieces: VecDeque::new() }.run());
+        let (restarts, pieces) = (BbrRestarts::of(socket.as_ref()), VecDeque::new());
+        tokio::spawn(Writer { socket, restarts, outbox: outbox.clone(), pieces }.run());
         Self(Arc::new(Handle(outbox)))
     }
 
@@ -173,6 +175,7 @@ impl Outbox {
 
 struct Writer {
     socket: OwnedWriteHalf,
+    restarts: Option<BbrRestarts>,
     outbox: Arc<Outbox>,
     /// Headers and parts of the frames being written, in order.
     pieces: VecDeque<Bytes>,
@@ -209,6 +212,9 @@ impl Writer {
             let (next_arrival, finished) = self.take_due_frames();
             if !self.pieces.is_empty() {
                 outbox.room.notify_waiters();
+                if let Some(restarts) = &mut self.restarts {
+                    restarts.before_burst(self.socket.as_ref());
+                }
                 self.write_pieces().await?;
                 continue;
             }

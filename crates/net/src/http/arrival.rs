@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::unsent::{MemoryGuard, Unsent};
+use crate::congestion::BbrRestarts;
 
 /// An extension of every request. Where the kernel dates no packets, it is when they were read.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +35,7 @@ pub(crate) struct TimestampedStream {
     is_between_bursts: bool,
     latest: Arc<Mutex<Arrival>>,
     unsent: Unsent,
+    restarts: Option<BbrRestarts>,
 }
 
 impl TimestampedStream {
@@ -42,6 +44,7 @@ impl TimestampedStream {
         let latest = Arc::new(Mutex::new(Arrival(Instant::now())));
         (
             TimestampedStream {
+                restarts: BbrRestarts::of(&socket),
                 socket,
                 is_between_bursts: true,
                 latest: latest.clone(),
@@ -105,6 +108,11 @@ impl AsyncRead for TimestampedStream {
             // In this order, so that losing the core in between makes a request older, not newer.
             let (now, waited) = (Instant::now(), self.waited().unwrap_or_default());
             *self.latest.lock() = Arrival(now.checked_sub(waited).unwrap_or(now));
+            // Now, because nothing may come between an answer's last look at the clock and its write.
+            let Self { socket, restarts, .. } = &mut *self;
+            if let Some(restarts) = restarts {
+                restarts.before_burst(socket);
+            }
         }
         let read = ready!(Pin::new(&mut self.socket).poll_read(context, buffer));
         self.is_between_bursts = buffer.remaining() > 0;
