@@ -33,7 +33,7 @@ impl NetConfig {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WanConfig {
-    /// `lan`, `global`, or the path of a profile file.
+    /// `lan`, `global`, `measured`, or the path of a profile file.
     pub profile: String,
     pub region: u32,
     /// Nodes of one site, such as a lab's replicas, have nothing simulated between them.

@@ -13,7 +13,7 @@ mod simulator;
 pub(crate) use plain::{Line, Route, Wan};
 use serde::{Deserialize, Serialize};
 #[cfg(feature = "simulator")]
-pub use simulator::{Cut, Faults, Profile, Reset, SlowLink};
+pub use simulator::{ClientConnection, Cut, Faults, Profile, Reset, SlowLink};
 #[cfg(feature = "simulator")]
 pub(crate) use simulator::{Line, Route, Wan};
 

@@ -4,6 +4,7 @@
 //! joins the shares. On one machine there is one share.
 
 mod bodies;
+mod client_links;
 mod coverage;
 mod curators;
 mod deposits;

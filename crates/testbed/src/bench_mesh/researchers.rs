@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::bodies::Supply;
+use super::client_links::ClientLinks;
 use super::coverage::Covered;
 use super::restarts::AfterKill;
 use super::sample::Sample;
@@ -34,8 +35,9 @@ pub struct Observations {
 }
 
 pub struct Researchers {
-    /// Each with the time to their gateway and back, which is added to each wait and not slept.
-    researchers: Vec<(Researcher, Duration)>,
+    researchers: Vec<Researcher>,
+    /// Their time is added to each wait, and not slept.
+    links: ClientLinks,
     workload: Workload,
     members: Members,
     machine_of_lab: Vec<usize>,
@@ -51,11 +53,11 @@ pub struct Researchers {
 
 impl Researchers {
     pub fn new(mesh: &LocalMesh, workload: &Workload, schedule: &Schedule, sample: Sample) -> Self {
-        let researchers = (0..).zip(&mesh.file.researchers).map(|(number, listed)| {
-            (Researcher::new(&listed.token, &listed.gateways), mesh.researcher_round_trip(number))
-        });
+        let researchers =
+            mesh.file.researchers.iter().map(|it| Researcher::new(&it.token, &it.gateways));
         Researchers {
             researchers: researchers.collect(),
+            links: ClientLinks::new(mesh),
             workload: workload.clone(),
             members: Members::new(mesh.plan.lab_names()),
             machine_of_lab: (0..mesh.plan.labs.len())
@@ -105,11 +107,14 @@ impl Researchers {
 
     /// Returns how many batches were not good so far.
     async fn ask(&self, batch: Batch, body: Bytes, clock: Clock) -> u64 {
-        let (researcher, round_trip) = &self.researchers[batch.researcher as usize];
+        let researcher = &self.researchers[batch.researcher as usize];
+        let (connection, request_bytes) = (self.links.take(batch.researcher), body.len());
         let sent = clock.now();
         let reply = researcher.search(&self.http, body, clock, batch.scheduled + TIMEOUT).await;
         let during = sent..clock.now();
-        let wait = during.end.saturating_sub(batch.scheduled) + *round_trip;
+        let bytes = [request_bytes, reply.as_ref().map_or(0, |reply| reply.body.len())];
+        let on_the_way = self.links.give_back(batch.researcher, connection, bytes);
+        let wait = during.end.saturating_sub(batch.scheduled) + on_the_way;
         let listing = match &reply {
             Ok(Reply { status: 200, body, .. }) => Some(skim::listing(body, &self.members)),
             _ => None,

@@ -50,7 +50,7 @@ pub struct ChaosOptions {
     /// 3 or 5.
     #[arg(long, default_value_t = 3)]
     pub directory_replicas: u32,
-    /// The simulated network: `lan`, `global`, or a profile's file.
+    /// The simulated network: `lan`, `global`, `measured`, or a profile's file.
     #[arg(long, default_value = "lan")]
     pub wan: String,
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]

@@ -18,7 +18,7 @@ pub struct MeshOptions {
     /// How many researchers get a token.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub researchers: u32,
-    /// The simulated network: `lan`, `global`, or a profile's file.
+    /// The simulated network: `lan`, `global`, `measured`, or a profile's file.
     #[arg(long, default_value = "lan")]
     pub wan: String,
     /// Decides every generated spectrum.

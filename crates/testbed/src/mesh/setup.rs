@@ -210,7 +210,7 @@ impl<'a> Setup<'a> {
         let profile = match options.wan.as_str() {
             _ if options.real_network => return Ok(None),
             "lan" if !options.network_faults => return Ok(None),
-            "lan" | "global" => options.wan.clone(),
+            "lan" | "global" | "measured" => options.wan.clone(),
             file => {
                 let path = fs::canonicalize(file).map_err(LaunchError::at(Path::new(file)))?;
                 path.display().to_string()

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rand::Rng;
 
-use super::Bottleneck;
+use super::{Bottleneck, Profile, SlowStart};
 use crate::frame::wire_size;
 use crate::traffic::Counters;
 
@@ -52,6 +52,7 @@ pub(crate) struct Path {
     pub shared: Arc<Pipe>,
     /// The tightest of the limits that are this connection's alone.
     pub own: Pipe,
+    pub slow_start: Mutex<SlowStart>,
 }
 
 /// Without a path, a plain queue.
@@ -124,7 +125,13 @@ impl<T> Line<T> {
         self.push_with(frame, length, now, &mut rand::rng())
     }
 
-    fn push_with(&mut self, frame: T, length: usize, now: Instant, rng: &mut impl Rng) -> bool {
+    pub(super) fn push_with(
+        &mut self,
+        frame: T,
+        length: usize,
+        now: Instant,
+        rng: &mut impl Rng,
+    ) -> bool {
         let size = wire_size(length);
         let mut flight = InTransit {
             frame,
@@ -213,12 +220,30 @@ impl<T> Line<T> {
 }
 
 impl Path {
+    pub fn new(
+        profile: &Profile,
+        round_trip: Duration,
+        shared: Arc<Pipe>,
+        bytes_per_s: f64,
+    ) -> Self {
+        Self {
+            round_trip,
+            jitter: Duration::from_secs_f64(profile.jitter_ms / 1e3),
+            loss: profile.loss,
+            window: profile.window_bytes,
+            shared,
+            own: Pipe::new(bytes_per_s),
+            slow_start: Mutex::new(SlowStart::new(profile.initial_window_bytes)),
+        }
+    }
+
     fn launch<T>(&self, flight: &mut InTransit<T>, rng: &mut impl Rng) {
         let segments = flight.size.div_ceil(SEGMENT);
         let bytes = flight.size + segments * SEGMENT_OVERHEAD;
         let (start, shared_end) = self.shared.reserve(bytes, flight.first_sent);
         let (start, own_end) = self.own.reserve(bytes, start);
-        (flight.first_sent, flight.last_sent) = (start, shared_end.max(own_end));
+        let (start, window_end) = self.slow_start.lock().admit(flight.size, start, self.round_trip);
+        (flight.first_sent, flight.last_sent) = (start, shared_end.max(own_end).max(window_end));
         flight.delay = self.round_trip / 2 + self.jitter.mul_f64(rng.random());
 
         if self.loss == 0.0 {
@@ -248,8 +273,8 @@ mod tests {
     const ROUND_TRIP: Duration = Duration::from_millis(40);
 
     fn path(loss: f64, bytes_per_s: f64) -> Path {
-        let (shared, own) = (Arc::new(Pipe::new(f64::INFINITY)), Pipe::new(bytes_per_s));
-        Path { round_trip: ROUND_TRIP, jitter: Duration::ZERO, loss, window: 1 << 20, shared, own }
+        let profile = Profile { loss, window_bytes: 1 << 20, ..Profile::lan() };
+        Path::new(&profile, ROUND_TRIP, Arc::new(Pipe::new(f64::INFINITY)), bytes_per_s)
     }
 
     fn arrival_ms(line: &Line<()>, start: Instant) -> u128 {

@@ -4,22 +4,25 @@
 //! dials, needs no timers. `docs/design/wan.md` states the model and its limits.
 
 mod bottleneck;
+mod client;
 mod faults;
 mod injector;
 mod line;
 mod profile;
 mod route;
+mod slow_start;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bottleneck::Bottleneck;
+pub use client::ClientConnection;
 pub use faults::{Cut, Faults, Reset, SlowLink};
 use injector::FaultInjector;
 pub(crate) use line::Line;
 use line::{Path, Pipe};
 pub use profile::Profile;
 pub(crate) use route::Route;
+use slow_start::SlowStart;
 
 use super::Site;
 use crate::link::Link;
@@ -84,14 +87,7 @@ impl Wan {
         let rate = bytes_per_s(peer.mbit_per_s)
             .min(bytes_per_s(self.profile.connection_mbit_per_s))
             .min(window as f64 / round_trip.as_secs_f64());
-        let path = |shared: &Arc<Pipe>| Path {
-            round_trip,
-            jitter: Duration::from_secs_f64(self.profile.jitter_ms / 1e3),
-            loss: self.profile.loss,
-            window,
-            shared: shared.clone(),
-            own: Pipe::new(rate),
-        };
+        let path = |shared: &Arc<Pipe>| Path::new(&self.profile, round_trip, shared.clone(), rate);
         Some([path(&self.uplink), path(&self.downlink)])
     }
 }

@@ -15,6 +15,8 @@ pub struct Profile {
     pub between_regions_ms: Vec<Vec<f64>>,
     /// Each pair of sites in a region has a fixed round trip, drawn evenly from this range.
     pub within_region_ms: [f64; 2],
+    /// If not empty, it replaces that range with one round trip for each region.
+    pub within_each_region_ms: Vec<f64>,
     /// Each frame is delayed by up to this much more, without overtaking another.
     pub jitter_ms: f64,
     /// The share of TCP segments lost, in each direction.
@@ -25,6 +27,10 @@ pub struct Profile {
     pub connection_mbit_per_s: f64,
     /// The most that a connection has in flight, as the kernel's socket buffers would limit it.
     pub window_bytes: usize,
+    /// What a new connection may send in its first round trip. With 0 there is no slow start.
+    pub initial_window_bytes: usize,
+    /// Whether a researcher's wait includes handshakes, and the time that the bytes take.
+    pub client_transfers: bool,
 }
 
 impl Profile {
@@ -33,12 +39,15 @@ impl Profile {
         Self {
             between_regions_ms: vec![vec![0.0]],
             within_region_ms: [0.0, 0.0],
+            within_each_region_ms: Vec::new(),
             jitter_ms: 0.0,
             loss: 0.0,
             lab_mbit_per_s: 0.0,
             node_mbit_per_s: 0.0,
             connection_mbit_per_s: 0.0,
             window_bytes: 16 << 20,
+            initial_window_bytes: 0,
+            client_transfers: false,
         }
     }
 
@@ -65,28 +74,44 @@ impl Profile {
         }
     }
 
-    /// `lan`, `global`, or the path of a TOML file.
+    /// `global` as it was on real packets, in `docs/evaluation/real-network.md`.
+    pub fn measured() -> Self {
+        Self {
+            within_each_region_ms: vec![5.0, 10.0, 15.0, 20.0, 40.0, 30.0, 25.0, 35.0],
+            initial_window_bytes: 10 * 1448,
+            client_transfers: true,
+            ..Self::global()
+        }
+    }
+
+    /// `lan`, `global`, `measured`, or the path of a TOML file.
     pub fn named(name: &str) -> Result<Self> {
         match name {
             "lan" => Ok(Self::lan()),
             "global" => Ok(Self::global()),
+            "measured" => Ok(Self::measured()),
             path => Self::read(Path::new(path))
                 .map_err(|problem| NetError::file(Path::new(path), problem)),
         }
     }
 
     fn read(path: &Path) -> Result<Self, String> {
-        let text = std::fs::read_to_string(path)
-            .map_err(|error| format!("{error}; a WAN profile is `lan`, `global` or a TOML file"))?;
+        let text = std::fs::read_to_string(path).map_err(|error| {
+            format!("{error}; a WAN profile is `lan`, `global`, `measured` or a TOML file")
+        })?;
         let profile: Self = toml::from_str(&text).map_err(|error| error.to_string())?;
         let table = &profile.between_regions_ms;
         if table.is_empty() || table.iter().any(|row| row.len() != table.len()) {
             return Err("between_regions_ms must be a square table".into());
         }
+        if ![0, table.len()].contains(&profile.within_each_region_ms.len()) {
+            return Err("within_each_region_ms must have one time for each region".into());
+        }
         if !table
             .iter()
             .flatten()
             .chain(&profile.within_region_ms)
+            .chain(&profile.within_each_region_ms)
             .chain([&profile.jitter_ms])
             .all(|ms| (0.0..=60_000.0).contains(ms))
         {
@@ -108,10 +133,10 @@ impl Profile {
             if one <= other { [one, other] } else { [other, one] };
         let (low, high) = (low as usize % self.regions(), high as usize % self.regions());
         let [shortest, longest] = self.within_region_ms;
-        let ms = if low == high {
-            shortest + (longest - shortest) * fraction_of([low_name, "/", high_name])
-        } else {
-            self.between_regions_ms[low][high]
+        let ms = match self.within_each_region_ms.get(low) {
+            _ if low != high => self.between_regions_ms[low][high],
+            Some(&ms) => ms,
+            None => shortest + (longest - shortest) * fraction_of([low_name, "/", high_name]),
         };
         Duration::from_secs_f64(ms / 1e3)
     }
@@ -129,6 +154,14 @@ fn fraction_of(words: [&str; 3]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn measured_has_one_round_trip_inside_each_region_and_those_of_global_between() {
+        let profile = Profile::named("measured").unwrap();
+        let ms = |one, other| profile.round_trip(one, other).as_millis();
+        assert_eq!([ms((4, "a"), (4, "b")), ms((4, "c"), (4, "d"))], [40, 40]);
+        assert_eq!([ms((0, "a"), (0, "b")), ms((4, "a"), (7, "b"))], [5, 250]);
+    }
 
     #[test]
     fn global_spans_the_documented_ranges() {
