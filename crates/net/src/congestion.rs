@@ -5,7 +5,8 @@
 //! what they happened to offer, or a fraction of it, and the next burst waits in the kernel on an
 //! empty link. Start-up does not hold bursts back, but neither does it yield to others. So BBR is
 //! started anew every few round trips, which keeps its window, until the path shows that it is
-//! full. Then it is left alone, for longer each time. `journal/real-network.md` has the numbers.
+//! full. Then it is left alone, for longer each time, and paced as if it had left start-up, which
+//! between bursts it may never do. `journal/real-network.md` has the numbers.
 
 use std::time::{Duration, Instant};
 
@@ -48,6 +49,14 @@ impl Reading {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Verdict {
+    Restart,
+    Wait,
+    /// The path is full, or lately was.
+    Yield,
+}
+
 /// Decides when one connection's BBR starts anew.
 pub(crate) struct BbrRestarts {
     next_look: Instant,
@@ -70,19 +79,22 @@ impl BbrRestarts {
     /// Call it before each burst. Most calls only read the clock.
     pub fn before_burst(&mut self, socket: &TcpStream) {
         let now = Instant::now();
-        if now >= self.next_look
-            && kernel::read(socket).is_some_and(|reading| self.is_due(reading, now))
-        {
-            kernel::restart_bbr(socket);
+        if now < self.next_look {
+            return;
+        }
+        match kernel::read(socket).map(|reading| self.judge(reading, now)) {
+            Some(Verdict::Restart) => kernel::restart_bbr(socket),
+            Some(Verdict::Yield) => kernel::cap_pacing(socket),
+            Some(Verdict::Wait) | None => {}
         }
     }
 
-    fn is_due(&mut self, reading: Reading, now: Instant) -> bool {
+    fn judge(&mut self, reading: Reading, now: Instant) -> Verdict {
         self.next_look =
             now + (reading.round_trip * LOOK_EVERY_ROUND_TRIPS).max(LOOK_EVERY_AT_LEAST);
         let earlier = std::mem::replace(&mut self.last_reading, reading);
         if self.pause.is_some_and(|(end, _)| now < end) {
-            return false;
+            return Verdict::Yield;
         }
         if reading.shows_full_path(&earlier) {
             let length = match self.pause {
@@ -91,10 +103,10 @@ impl BbrRestarts {
             };
             let length = length.min(LONGEST_PAUSE);
             self.pause = Some((now + length, length));
-            return false;
+            return Verdict::Yield;
         }
         // During a repair the window is small, and a new BBR would not know what it was before.
-        !reading.is_repairing_loss
+        if reading.is_repairing_loss { Verdict::Wait } else { Verdict::Restart }
     }
 }
 
@@ -102,8 +114,8 @@ impl BbrRestarts {
 mod kernel {
     use std::time::Duration;
 
-    use nix::sys::socket::getsockopt;
-    use nix::{getsockopt_impl, libc, sockopt_impl};
+    use nix::sys::socket::{getsockopt, setsockopt};
+    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
     use socket2::SockRef;
     use tokio::net::TcpStream;
 
@@ -121,6 +133,9 @@ mod kernel {
     const CA_RECOVERY: u8 = 3;
 
     sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Words);
+    // `struct tcp_bbr_info` begins with the halves of its estimate, in bytes a second.
+    sockopt_impl!(BbrInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_CC_INFO, [u32; 2]);
+    sockopt_impl!(MaxPacingRate, Both, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u32);
 
     pub fn runs_bbr(socket: &TcpStream) -> bool {
         SockRef::from(socket).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
@@ -141,9 +156,19 @@ mod kernel {
 
     /// Asking for the algorithm in use does nothing, and Reno is the one that is always allowed.
     pub fn restart_bbr(socket: &TcpStream) {
+        let _ = setsockopt(socket, MaxPacingRate, &u32::MAX);
         let options = SockRef::from(socket);
         let _ = options.set_tcp_congestion(b"reno");
         let _ = options.set_tcp_congestion(b"bbr");
+    }
+
+    /// To a quarter above BBR's estimate, which is the most that it sends after start-up.
+    pub fn cap_pacing(socket: &TcpStream) {
+        if runs_bbr(socket)
+            && let Ok([estimate @ 1..=u32::MAX, 0]) = getsockopt(socket, BbrInfo)
+        {
+            let _ = setsockopt(socket, MaxPacingRate, &estimate.saturating_add(estimate / 4));
+        }
     }
 }
 
@@ -162,6 +187,8 @@ mod kernel {
     }
 
     pub fn restart_bbr(_: &TcpStream) {}
+
+    pub fn cap_pacing(_: &TcpStream) {}
 }
 
 #[cfg(test)]
@@ -187,7 +214,7 @@ mod tests {
             };
             disturb(tenth, &mut reading);
             lost = reading.segments_sent_again;
-            restarts.is_due(reading, start + ms(100) * tenth)
+            restarts.judge(reading, start + ms(100) * tenth) == Verdict::Restart
         };
         (0..tenths).filter(is_due).collect()
     }
@@ -232,6 +259,8 @@ mod tests {
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn the_kernels_figures_are_read_from_the_right_places() {
+        use nix::sys::socket::{getsockopt, setsockopt};
+
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let _unread = listener.accept().await.unwrap();
@@ -248,7 +277,12 @@ mod tests {
 
         while socket.try_write(&[0; 1 << 16]).is_ok() {}
         assert!(kernel::read(&socket).unwrap().has_unsent);
+        let cap = || getsockopt(&socket, kernel::MaxPacingRate).unwrap();
+        kernel::cap_pacing(&socket);
+        assert!(has_bbr || cap() == u32::MAX, "only BBR has an estimate");
+        setsockopt(&socket, kernel::MaxPacingRate, &1000).unwrap();
         kernel::restart_bbr(&socket);
+        assert_eq!(cap(), u32::MAX);
         assert_eq!(kernel::runs_bbr(&socket), has_bbr);
     }
 }
