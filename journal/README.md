@@ -53,7 +53,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [hiccups.md](hiccups.md) | Why a short pause cost many seconds |
 | [thin-labs-regression.md](thin-labs-regression.md) | Where 2,000 thin labs lost 15% of their CPU since 0.1 |
 | [many-machines.md](many-machines.md) | A mesh is as good as its slowest machine |
-| [real-network.md](real-network.md) | Why a mesh on really delayed packets does far worse than on the simulator |
+| [real-network.md](real-network.md) | Why a mesh on really delayed packets did far worse than on the simulator, and why nodes restart BBR |
 | [full-size-run.md](full-size-run.md) | One command for each of 256 machines, an oracle that runs afterwards, and the mass slice |
 | [reading-requests.md](reading-requests.md) | JSON at the gateway |
 
@@ -82,8 +82,8 @@ In the order in which we would take them on.
    but 0.86 with eight labs at once, since the kernel mostly waits for memory ([sheets.md](sheets.md), [frames.md](frames.md)).
 2. **Near the limit, gateways refuse too early or too late.** The delay at which a mesh collapses differs between thin and large labs, and one slow machine
    looks like a full mesh. On one machine, the highest passing rate has fallen by a tenth ([one-controller.md](one-controller.md#what-is-not-done)).
-3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and on a real network half the batches lack a lab,
-   because of BBR's pacing ([real-network.md](real-network.md)). The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
+3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and on a real network a full batch's upload and answer
+   take another round trip or two ([real-network.md](real-network.md)). The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).
 4. **Thin labs have no single bottleneck left.** At 200 labs of 100,000, reading rows is a fifth of all CPU,
    making and merging hits about as much again, and the rest is spread thin ([sweep.md](sweep.md), [thresholds.md](thresholds.md)).

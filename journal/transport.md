@@ -96,7 +96,8 @@ was 61. Our arithmetic had said 130, but a lost segment keeps its window in the 
 The gap was where we had not looked, on the short link. At 40 ms and 128 Mbit/s the median frame took 80
 ms, against 49 simulated. Without loss it took 43, and BBR was then still in its start-up, pacing at
 1.6 Gbit/s. Our reading is that a loss ends that phase, and BBR then spreads each frame over most of a
-tick. Its pauses to measure the round trip would explain the tail. We did not prove either.
+tick. Its pauses to measure the round trip would explain the tail. We did not prove either
+at the time; [real-network.md](real-network.md) has the traces and the cure.
 
 The simulator was left as it is, and the gap published. `connection_mbit_per_s` can stand in for pacing,
 but only for one rate of traffic at a time.
