@@ -20,6 +20,8 @@ use crate::{
 };
 
 const HINT_EVERY: Duration = Duration::from_secs(1);
+/// First waves go to the same labs for this long. Those that meet in a tick then share a frame.
+const TURN_LENGTH: Duration = Duration::from_millis(250);
 /// Bounds memory, however quick the labs.
 const MAX_BATCHES: usize = 20_000;
 
@@ -37,6 +39,7 @@ pub struct Coordinator {
     alarms: BTreeSet<(Instant, BatchId)>,
     /// The ordinal at which the next first wave starts.
     turn: usize,
+    turn_began: Option<Instant>,
     next_id: u64,
     commands: Vec<Command>,
     answers: Vec<(BatchId, Answer)>,
@@ -56,6 +59,7 @@ impl Coordinator {
             pending_batches,
             alarms,
             turn: 0,
+            turn_began: None,
             next_id: 0,
             commands,
             answers,
@@ -84,7 +88,11 @@ impl Coordinator {
         batch.also_ask(|lab| children.might_decline(lab, &params));
         let budget = cut_off.saturating_duration_since(now);
         let is_near = |lab| children.is_within(lab, NEAR);
-        let wave = FirstWave::choose(&batch, budget, is_near, &self.tuning, &mut self.turn);
+        let mut next_turn = self.turn;
+        let wave = FirstWave::choose(&batch, budget, is_near, &self.tuning, &mut next_turn);
+        if self.turn_began.is_none_or(|began| began + TURN_LENGTH <= now) {
+            (self.turn, self.turn_began) = (next_turn, Some(now));
+        }
         let id = BatchId(self.fresh_id());
         let (pending_batch, request) = PendingBatch::start(id.0, batch, wave, cut_off, now);
         self.ask(request, now);

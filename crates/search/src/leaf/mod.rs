@@ -67,6 +67,11 @@ impl Tier for Leaf {
     const SILENCE: Reason = Reason::Stalled;
     const PING_EVERY: Duration = ms(2000);
 
+    /// At its tick, so that a lab's state is fetched from memory once for all the tick's requests.
+    fn start_at(&mut self, fanout: &Fanout, now: Instant) -> Instant {
+        self.ticks.next(fanout.is_first_wave || fanout.expires < now + SHORT_BUDGET, now)
+    }
+
     fn send(
         &mut self,
         children: &mut Children<LabLink>,
@@ -76,9 +81,9 @@ impl Tier for Leaf {
     ) -> Vec<usize> {
         let (params, packed) = (fanout.params.clone(), fanout.packed.clone());
         let budget = fanout.expires.saturating_duration_since(now);
-        // A retry has lost time already.
+        // A first try has waited for its tick. A retry has lost time already, and is urgent.
         let is_retry = fanout.slots.iter().any(|slot| !slot.tries.is_empty());
-        let is_urgent = fanout.is_first_wave || budget < SHORT_BUDGET || is_retry;
+        let tick = if is_retry { self.ticks.next(true, now) } else { now };
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
         let offer = (!params.is_costly() && !packed.is_empty()).then(|| {
@@ -104,7 +109,6 @@ impl Tier for Leaf {
                     .give_up(place, if is_linked { Reason::Stalled } else { Reason::Unreachable });
                 continue;
             };
-            let tick = self.ticks.next(is_urgent, now);
             let (due, lab) = (tick + child.round_trip(), &mut child.link.shedder);
             let is_sent = offer.is_none_or(|offer| self.shedder.admit(lab, offer, due, now));
             fanout.slots[place].tries.push((id, is_sent));

@@ -1,5 +1,6 @@
 //! The life of a fan-out in a relay: it starts, merges replies, passes them up, and ends.
 
+use std::cmp::Reverse;
 use std::time::Instant;
 
 use super::fanout::Fanout;
@@ -12,11 +13,22 @@ impl<T: Tier> Relay<T> {
     pub fn start(&mut self, id: u64, request: Request, now: Instant) {
         // Enough may be saved up to hedge all that is in flight.
         self.hedges.earn(request.targets.len(), request.targets.len() * self.fanouts.len());
-        let mut fanout = Fanout::new(id, request, self.tier.hold(), now);
-        let (mut dispatch, fanouts) = self.dispatch(now);
-        dispatch.start(&mut fanout);
-        assert!(fanouts.insert(id, fanout).is_none(), "a fan-out's number is used once");
-        self.advance(id, now);
+        let fanout = Fanout::new(id, request, self.tier.hold(), now);
+        self.unstarted.push(Reverse((self.tier.start_at(&fanout, now), id)));
+        assert!(self.fanouts.insert(id, fanout).is_none(), "a fan-out's number is used once");
+        self.start_due(now);
+    }
+
+    /// Asks the children for each fan-out whose time has come, unless it has been cancelled.
+    pub(super) fn start_due(&mut self, now: Instant) {
+        while let Some(&Reverse((due, id))) = self.unstarted.peek()
+            && due <= now
+        {
+            self.unstarted.pop();
+            let (mut dispatch, fanouts) = self.dispatch(now);
+            fanouts.entry(id).and_modify(|fanout| dispatch.start(fanout));
+            self.advance(id, now);
+        }
     }
 
     pub(super) fn handle_reply(

@@ -13,6 +13,8 @@ mod merging;
 pub(crate) mod tier;
 pub(crate) mod upper_tier;
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
@@ -50,6 +52,8 @@ pub(crate) struct Relay<T: Tier> {
     pub children: Children<T::Link>,
     tuning: Tuning,
     fanouts: FxHashMap<u64, Fanout>,
+    /// The fan-outs whose children have not been asked yet, and when they will be.
+    unstarted: BinaryHeap<Reverse<(Instant, u64)>>,
     fetches: PendingFetches,
     /// In labs asked a second time.
     hedges: ExtraWorkBudget,
@@ -68,6 +72,7 @@ impl<T: Tier> Relay<T> {
             children: Children::default(),
             tuning,
             fanouts: FxHashMap::default(),
+            unstarted: BinaryHeap::new(),
             fetches: PendingFetches::default(),
             hedges: ExtraWorkBudget::new(0.05, 500),
             backlog: Backlog::default(),
@@ -148,6 +153,7 @@ impl<T: Tier> Relay<T> {
             }
             self.wake_by(self.fanouts.values().map(Fanout::alarm).min(), now);
         }
+        self.start_due(now);
         // Most polls follow one child's frame, and have no reason to look at the others.
         let mut next = None;
         for child in self.children.take_changed() {
@@ -182,7 +188,8 @@ impl<T: Tier> Relay<T> {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        earlier(self.wake_at, self.next_frame)
+        let next_start = self.unstarted.peek().map(|Reverse((due, _))| *due);
+        earlier(earlier(self.wake_at, self.next_frame), next_start)
     }
 
     /// How far behind the labs below were at the latest poll.

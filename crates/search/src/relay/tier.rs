@@ -40,6 +40,11 @@ pub(crate) trait Tier {
         AGGREGATOR_HOLD
     }
 
+    /// When a new fan-out is split among the children.
+    fn start_at(&mut self, _fanout: &Fanout, now: Instant) -> Instant {
+        now
+    }
+
     /// Carries out a plan, and returns the places that it has shed.
     fn send(
         &mut self,
