@@ -36,12 +36,14 @@ pub fn follow_launcher() {
 /// and they run the simulated network, which must not queue for a core behind a thousand searches.
 ///
 /// They give way to every other program on the machine too, so they do it no further than they must:
-/// until those of one core together weigh as much as one process.
+/// until those of one core together weigh as much as one process. And with still less weight each,
+/// Linux would queue a hundred labs on one core while the next is idle.
 pub(super) fn lab_niceness(labs: usize, cores: usize) -> i32 {
     const FEW_LABS: usize = 24;
+    const MOST: i32 = 12;
     const WEIGHT_PER_STEP: f64 = 1.25;
     let steps = (labs as f64 / cores as f64).log(WEIGHT_PER_STEP).ceil();
-    if labs <= FEW_LABS { 0 } else { (steps as i32).clamp(0, 19) }
+    if labs <= FEW_LABS { 0 } else { (steps as i32).clamp(0, MOST) }
 }
 
 pub(super) fn spawn(
@@ -93,7 +95,7 @@ mod tests {
     #[test]
     fn labs_give_way_only_as_far_as_they_outnumber_the_cores() {
         let niceness = [25, 50, 200, 2000, 20_000].map(|labs| lab_niceness(labs, 32));
-        assert_eq!(niceness, [0, 2, 9, 19, 19]);
+        assert_eq!(niceness, [0, 2, 9, 12, 12]);
         assert_eq!(lab_niceness(10, 2), 0);
     }
 }
