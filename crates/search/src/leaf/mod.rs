@@ -175,12 +175,8 @@ impl Tier for Leaf {
     }
 
     fn review_load(&mut self, children: &mut Children<LabLink>, now: Instant) -> Backlog {
-        // A few overdue labs may be the slowest of a full machine. If most are, they have stopped.
-        let overdue = children.by_id.values().filter(|child| child.health != Health::Live).count();
-        let silent =
-            if 2 * overdue > children.by_id.len() { Health::Suspect } else { Health::Stalled };
-        for child in children.by_id.values_mut().filter(|child| child.health >= silent) {
-            child.link.shedder.note_silence(child.health == Health::Stalled, now);
+        for child in children.by_id.values_mut().filter(|child| child.health == Health::Stalled) {
+            child.link.shedder.note_stall(now);
         }
         let answering = children.by_id.values_mut().filter(|child| child.health != Health::Stalled);
         let backlog = self.shedder.steer(answering.map(|child| &mut child.link.shedder), now);

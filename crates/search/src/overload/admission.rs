@@ -10,8 +10,14 @@ use super::backlog::Backlog;
 use super::controller::{Controller, Gains};
 use super::priority::{Priority, ResearcherRates};
 
-const GAINS: Gains =
-    Gains { burst: 0.25, proportional: 1.6, integral: 0.8, memory: 100.0, fastest_fall: 0.25 };
+const GAINS: Gains = Gains {
+    onset: 0.0,
+    burst: 0.01,
+    proportional: 1.6,
+    integral: 0.8,
+    memory: 100.0,
+    fastest_fall: 0.25,
+};
 
 /// Why a batch is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +45,7 @@ impl Default for Admission {
 
 impl Admission {
     pub fn steer(&mut self, backlog: Backlog, now: Instant) {
-        let aim = self.aim.update(backlog.delay(), self.controller.cut(), now);
+        let aim = self.aim.update(backlog, self.controller.cut(), now);
         self.controller.steer(backlog.delay(), aim, backlog.lowest, now);
     }
 

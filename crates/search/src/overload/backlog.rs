@@ -51,7 +51,10 @@ impl Backlog {
 
     /// The part of its delay that goes with a lag of its aggregator.
     pub(super) fn explained_by(self, lag: Duration) -> Backlog {
-        let most = DELAY_PER_LAG * lag.div_duration_f64(USUAL_BUDGET);
+        self.at_most(DELAY_PER_LAG * lag.div_duration_f64(USUAL_BUDGET))
+    }
+
+    pub(super) fn at_most(self, most: f64) -> Backlog {
         Backlog::new(self.delay().min(most), self.labs.into(), self.lowest)
     }
 

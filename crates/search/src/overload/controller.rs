@@ -25,7 +25,10 @@ const RELEASE_AFTER: Duration = ms(2000);
 /// What differs between the scopes.
 #[derive(Clone, Copy)]
 pub(super) struct Gains {
-    /// How much delay beyond the aim, times seconds, passes for a burst.
+    /// A cut begins only this far above the aim, so that a load is not cut merely for being near
+    /// the limit.
+    pub onset: f64,
+    /// How much delay beyond the onset, times seconds, passes for a burst.
     pub burst: f64,
     pub proportional: f64,
     /// In a second.
@@ -89,13 +92,17 @@ impl Controller {
 
     /// `lowest` is the lowest usual priority of the work that is being done.
     pub fn steer(&mut self, delay: f64, aim: f64, lowest: Priority, now: Instant) {
-        let Gains { burst, proportional, integral, memory, fastest_fall } = self.gains;
+        let Gains { onset, burst, proportional, integral, memory, fastest_fall } = self.gains;
         let error = delay.min(1.0) - aim;
         let seconds = (now - self.steered.replace(now).unwrap_or(now)).as_secs_f64();
-        let mut step = error * if error > 0.0 { seconds.min(LONGEST_STEP) } else { seconds };
+        let lasting =
+            |error: f64| error * if error > 0.0 { seconds.min(LONGEST_STEP) } else { seconds };
+        let (mut step, excess) = (lasting(error), lasting(error - onset));
         let cut = match &mut self.state {
             State::Cutting(cut) => cut,
-            State::Open(seen) if *seen + step <= burst => return *seen = (*seen + step).max(0.0),
+            State::Open(seen) if *seen + excess <= burst => {
+                return *seen = (*seen + excess).max(0.0);
+            }
             State::Open(_) => {
                 let [last_late, last_offer, last_stopped] = [now; 3];
                 let (priority, level) = (lowest, lowest.value());

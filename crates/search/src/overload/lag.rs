@@ -7,13 +7,17 @@ use crate::tuning::ms;
 
 /// The lag is an average over about this long, in which no pong counts as later than this.
 const MEMORY: Duration = ms(300);
-/// A lost packet or two stay under this.
+/// A lost packet can raise the lag over this too, but not for as long as [`MEMORY`].
 const TOLERATED_LAG: Duration = ms(60);
 /// Only real work shows whether it has recovered, and that may spoil batches. So it is avoided for
 /// this long at first, and then this many times as long each time.
 const FIRST_AVOIDANCE: Duration = ms(5000);
 const BACKOFF: u32 = 4;
 const LONGEST_AVOIDANCE: Duration = ms(120_000);
+/// Some aggregator of many is always having a bad moment. So a few count only up to this multiple of
+/// their mean delay, which is taken over about this long.
+const SURGE: f64 = 1.5;
+const MEAN_OVER: Duration = ms(1000);
 /// What it said longer ago than this is out of date.
 const FRESH_FOR: Duration = ms(300);
 
@@ -23,6 +27,8 @@ pub(crate) struct AggregatorLoad {
     lag: Duration,
     last_pong: Option<Instant>,
     backlog: Backlog,
+    mean_delay: f64,
+    lagging_since: Option<Instant>,
     /// Until when it was last avoided, and for how long.
     avoidance: Option<(Instant, Duration)>,
 }
@@ -33,6 +39,8 @@ impl AggregatorLoad {
         let gap = now - self.last_pong.replace(now).unwrap_or(now);
         let weight = gap.min(MEMORY / 2).div_duration_f64(MEMORY);
         self.lag = self.lag.mul_f64(1.0 - weight) + lag.min(MEMORY).mul_f64(weight);
+        let weight = gap.div_duration_f64(MEAN_OVER).min(0.5);
+        self.mean_delay += weight * (self.backlog.delay() - self.mean_delay);
     }
 
     pub fn handle_backlog(&mut self, backlog: Backlog) {
@@ -49,10 +57,10 @@ impl AggregatorLoad {
         self.lag(now).map(|lag| self.backlog.behind(lag))
     }
 
-    /// The same, as far as the aggregator shares in the delay.
+    /// The same, as far as the delay lasts and the aggregator shares in it.
     pub fn lagging_backlog(&self, now: Instant) -> Option<Backlog> {
         let lag = if self.is_avoided(now) { TOLERATED_LAG } else { self.lag };
-        self.backlog(now).map(|backlog| backlog.explained_by(lag))
+        self.backlog(now).map(|backlog| backlog.explained_by(lag).at_most(SURGE * self.mean_delay))
     }
 
     fn is_avoided(&self, now: Instant) -> bool {
@@ -63,10 +71,15 @@ impl AggregatorLoad {
     /// are late too, the fault is not this one's.
     pub fn review(&mut self, usual: Duration, now: Instant) -> bool {
         if self.is_avoided(now) {
-            self.lag = Duration::ZERO;
+            (self.lag, self.lagging_since) = (Duration::ZERO, None);
             return true;
         }
-        let is_lagging = self.lag(now) > Some(usual + TOLERATED_LAG);
+        let is_late = self.lag > usual + TOLERATED_LAG;
+        self.lagging_since = is_late.then(|| self.lagging_since.unwrap_or(now));
+        let is_lagging = self
+            .lagging_since
+            .zip(self.last_pong)
+            .is_some_and(|(since, pong)| pong >= since + MEMORY);
         if is_lagging {
             let length = match self.avoidance {
                 Some((until, length)) if now < until + length => BACKOFF * length,

@@ -19,20 +19,35 @@ use crate::tuning::ms;
 const LEAF_AIM: f64 = 0.25;
 const LAB_AIM: f64 = 0.1;
 /// A leaf cuts only for a delay that lasts, although gateways have had time to refuse.
-const LEAF_GAINS: Gains =
-    Gains { burst: 0.4, proportional: 2.0, integral: 0.8, memory: 20.0, fastest_fall: 0.5 };
-const LAB_GAINS: Gains =
-    Gains { burst: 0.25, proportional: 1.5, integral: 1.0, memory: 100.0, fastest_fall: 3.0 };
+const LEAF_GAINS: Gains = Gains {
+    onset: 0.05,
+    burst: 0.4,
+    proportional: 2.0,
+    integral: 0.8,
+    memory: 20.0,
+    fastest_fall: 0.5,
+};
+const LAB_GAINS: Gains = Gains {
+    onset: 0.25,
+    burst: 0.3,
+    proportional: 1.5,
+    integral: 1.0,
+    memory: 100.0,
+    fastest_fall: 3.0,
+};
 /// On a full machine, the slowest lab waits up to this many times as long as the median one.
 const SPREAD: f64 = 6.0;
 /// Nothing is sent behind a request that has this delay, since it could not be answered in time.
 const HOPELESS_DELAY: f64 = 0.75;
 /// A slow lab is waited for during at least this share of a request's time.
 const LEAST_PATIENCE: f64 = 0.25;
-/// A slow lab is often silent, and a hedge would only add to its load.
-const SLOW_LAB_SILENCE: Duration = ms(2000);
+/// A slow lab may be silent for long, as when it takes in a deposit. Its other leaf does not know
+/// that it is slow, and would make every batch wait for it.
+const SLOW_LAB_SILENCE: Duration = ms(20_000);
 /// The share of the usual wait that is kept from one look at the labs to the next.
 const USUAL_WAIT_KEPT: f64 = 0.97;
+/// The delay of a reply stands for this long, which spans the time between two frames.
+const HELD_FOR: Duration = ms(200);
 /// A lab counts among its leaf's for this long after it was last wanted.
 const ACTIVE_FOR: Duration = ms(1000);
 /// A request is taken for lost once a ping that left this long after it has come back. Its age alone
@@ -66,8 +81,8 @@ pub(crate) struct LabShedder {
     /// The longest delay among the latest replies, and when that reply came.
     latest: Option<(f64, Instant)>,
     wanted: Option<Instant>,
-    /// Until then its delay comes of a silence, and says nothing of the load.
-    silent_until: Option<Instant>,
+    /// Until then its delay comes of a stall, and says nothing of the load.
+    waking_until: Option<Instant>,
     controller: Controller,
 }
 
@@ -129,13 +144,15 @@ impl LeafShedder {
         labs: impl Iterator<Item = &'a mut LabShedder>,
         now: Instant,
     ) -> Backlog {
-        let mut labs: Vec<(f64, &mut LabShedder)> = labs.map(|lab| (lab.delay(now), lab)).collect();
-        labs.sort_unstable_by(|(one, _), (other, _)| other.total_cmp(one));
-        let active = labs.iter().filter(|(_, lab)| lab.is_active(now));
-        self.slow_labs = labs.iter().filter(|(_, lab)| lab.is_slow()).count();
-        let count = active.clone().count();
-        let median = active.clone().nth(count / 2).map_or(0.0, |(delay, _)| *delay);
-        let slowest = active.clone().find(|(_, lab)| !lab.is_slow());
+        let labs: Vec<&mut LabShedder> = labs.collect();
+        self.slow_labs = labs.iter().filter(|lab| lab.is_slow()).count();
+        // Only replies count, since silence may as well mean that a lab has stopped.
+        let mut replied: Vec<(f64, bool)> =
+            labs.iter().filter_map(|lab| Some((lab.replied(now)?, lab.is_slow()))).collect();
+        replied.sort_unstable_by(|(one, _), (other, _)| other.total_cmp(one));
+        let count = replied.len();
+        let median = replied.get(count / 2).map_or(0.0, |(delay, _)| *delay);
+        let slowest = replied.iter().find(|(_, is_slow)| !is_slow);
         let reported = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
         // A lab that is alone shares nothing here. Only a gateway can tell whether others are like it.
         let shared = if count > 1 { reported } else { 0.0 };
@@ -147,17 +164,14 @@ impl LeafShedder {
         } else if count > 2 * self.labs_behind_cut {
             self.controller.start_over();
         }
-        let mut replies: Vec<f64> = active.map(|(_, lab)| lab.latest_delay(now).max(0.0)).collect();
-        replies.sort_unstable_by(|one, other| other.total_cmp(one));
-        let replied = shared.min(SPREAD * replies.get(count / 2).unwrap_or(&0.0));
         self.usual_wait =
-            USUAL_BUDGET.mul_f64(replied).max(self.usual_wait.mul_f64(USUAL_WAIT_KEPT));
+            USUAL_BUDGET.mul_f64(shared).max(self.usual_wait.mul_f64(USUAL_WAIT_KEPT));
 
         let lowest = self.recent.lowest();
         self.controller.steer(shared, LEAF_AIM, lowest, now);
-        for (delay, lab) in labs {
+        for lab in labs {
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
-            lab.controller.steer((delay - not_its_own).max(0.0), LAB_AIM, lowest, now);
+            lab.controller.steer((lab.delay(now) - not_its_own).max(0.0), LAB_AIM, lowest, now);
         }
         Backlog::new(reported, count, lowest)
     }
@@ -170,7 +184,7 @@ impl Default for LabShedder {
             pending: VecDeque::new(),
             latest: None,
             wanted: None,
-            silent_until: None,
+            waking_until: None,
             controller,
         }
     }
@@ -182,16 +196,16 @@ impl LabShedder {
         self.controller.cut().is_some()
     }
 
-    /// Whether it has a say in the delay that its leaf's labs share.
-    fn is_active(&self, now: Instant) -> bool {
-        self.wanted.is_some_and(|at| now - at < ACTIVE_FOR)
-            && self.silent_until.is_none_or(|until| until < now)
+    /// The delay of its latest replies, if it has a say in what its leaf's labs share.
+    fn replied(&self, now: Instant) -> Option<f64> {
+        let has_say = self.wanted.is_some_and(|at| now - at < ACTIVE_FOR)
+            && self.waking_until.is_none_or(|until| until < now);
+        has_say.then(|| self.faded(HELD_FOR, now))
     }
 
-    /// It is overdue. A lab that is stalled answers its old requests when it wakes, which takes a while.
-    pub fn note_silence(&mut self, is_stalled: bool, now: Instant) {
-        let until = if is_stalled { now + ACTIVE_FOR } else { now };
-        self.silent_until = self.silent_until.max(Some(until));
+    /// It will answer its old requests when it wakes, and their delay says nothing of the load.
+    pub fn note_stall(&mut self, now: Instant) {
+        self.waking_until = Some(now + ACTIVE_FOR);
     }
 
     /// When silence makes it suspect, if it is slow and owes a reply.
@@ -204,7 +218,7 @@ impl LabShedder {
         // Replies nearly always come in order.
         let place = self.pending.iter().position(|(offer, _)| offer.id == id);
         if let Some((offer, due)) = place.and_then(|place| self.pending.remove(place)) {
-            self.latest = Some((offer.delay(due, now).max(self.latest_delay(now)), now));
+            self.latest = Some((offer.delay(due, now).max(self.faded(Duration::ZERO, now)), now));
         }
     }
 
@@ -215,14 +229,13 @@ impl LabShedder {
 
     fn delay(&self, now: Instant) -> f64 {
         let oldest = self.pending.front().map_or(0.0, |(offer, due)| offer.delay(*due, now));
-        oldest.max(self.latest_delay(now))
+        oldest.max(self.faded(HELD_FOR, now))
     }
 
-    /// It fades as a queue that nothing joins would.
-    fn latest_delay(&self, now: Instant) -> f64 {
-        let faded =
-            |(delay, came): (f64, Instant)| delay - (now - came).div_duration_f64(USUAL_BUDGET);
-        self.latest.map_or(0.0, faded)
+    /// The delay of its latest replies. After `hold`, it fades as a queue that nothing joins would.
+    fn faded(&self, hold: Duration, now: Instant) -> f64 {
+        let Some((delay, came)) = self.latest else { return 0.0 };
+        (delay - (now - came).saturating_sub(hold).div_duration_f64(USUAL_BUDGET)).max(0.0)
     }
 }
 

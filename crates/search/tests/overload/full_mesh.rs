@@ -1,10 +1,11 @@
 //! More load than the whole mesh can take.
 
 use crate::federation::{Federation, Shape};
+use crate::machine::Machine;
 use crate::record::Record;
 use crate::{LARGE_SPREAD, ONE_MACHINE, THIN_SPREAD, ms, seed};
 
-/// The shape's peak passes and a tenth more does not. Beyond it, nine tenths of it stay good.
+/// Just under the shape's peak passes. Beyond it, nine tenths of it stay good.
 fn assert_no_cliff(shape: Shape, multiples: &[f64], seconds: u64) {
     let good_at = |multiple: f64| {
         let record = Federation::new(shape, seed()).observe(multiple * shape.peak, 5, seconds);
@@ -30,6 +31,27 @@ fn two_thousand_thin_labs_on_unequal_machines_have_no_cliff() {
 #[test]
 fn labs_on_one_machine_have_no_cliff() {
     assert_no_cliff(ONE_MACHINE, &[1.2, 2.0, 10.0], 20);
+}
+
+/// Each leaf's labs are on four machines, so one that is full looks like a few slow labs.
+/// The goal is that of the full size: 0.8 of the peak.
+#[test]
+fn large_labs_on_many_machines_have_no_cliff() {
+    let good_at = |rate: f64| {
+        let shape = Shape { labs: 256, labs_per_leaf: 32, ..LARGE_SPREAD };
+        let mut federation = Federation::new(shape, seed());
+        for number in 0..32 {
+            let labs = federation.labs[number / 8 * 64 + number % 8..].iter().copied();
+            let labs: Vec<_> = labs.step_by(8).take(8).collect();
+            federation.move_to(&labs, Machine::new(8, 0.9 + 0.01 * (number * 13 % 32) as f64));
+        }
+        let record = federation.observe(rate, 5, 20);
+        println!("{rate}: {:.0} good a second; {record}", rate * record.good());
+        rate * record.good()
+    };
+    let peak = 245.0;
+    assert!(good_at(peak) >= 0.99 * peak, "the peak has fallen");
+    assert!(good_at(1.2 * peak) >= 0.8 * peak && good_at(2.0 * peak) >= 0.8 * peak);
 }
 
 #[test]

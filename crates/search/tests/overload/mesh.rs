@@ -12,7 +12,6 @@ use crate::lab::{self, Lab, Search};
 use crate::machine::{Machine, Process};
 use crate::ms;
 
-/// The share of a lab's frames that lose a packet, and wait for it to be sent again.
 const LOSS: f64 = 0.002;
 const RESEND_TIMEOUT: Duration = ms(200);
 
@@ -68,6 +67,8 @@ pub struct Mesh {
     pub nodes: Vec<Node>,
     /// A relay's work for each lab of a request or a reply, and for each reply from an aggregator.
     pub relay_work: [Duration; 2],
+    /// The share of frames that lose a packet, and wait for it to be sent again.
+    pub loss: f64,
     pub answers: Vec<(NodeId, BatchId, Instant, Answer)>,
     links: Vec<Link>,
     events: BTreeMap<(Instant, u64), (NodeId, Event)>,
@@ -78,7 +79,18 @@ impl Mesh {
     pub fn new(seed: u64, machines: Vec<Machine>, relay_work: [Duration; 2]) -> Mesh {
         let (random, now) = (StdRng::seed_from_u64(seed), Instant::now());
         let (nodes, answers, links, events) = Default::default();
-        Mesh { random, now, machines, nodes, relay_work, answers, links, events, sequence: 0 }
+        Mesh {
+            random,
+            now,
+            machines,
+            nodes,
+            relay_work,
+            loss: LOSS,
+            answers,
+            links,
+            events,
+            sequence: 0,
+        }
     }
 
     pub fn add(&mut self, role: Role, machine: usize) -> NodeId {
@@ -309,7 +321,7 @@ impl Mesh {
     fn arrival(&mut self, link: usize, direction: usize, sent: Instant) -> Instant {
         let link = &mut self.links[link];
         let is_striped = matches!(self.nodes[link.parent.0].role, Role::Gateway(_));
-        let resend = match !is_striped && self.random.random_bool(LOSS) {
+        let resend = match !is_striped && self.random.random_bool(self.loss) {
             true if self.random.random_bool(0.05) => RESEND_TIMEOUT,
             true => 3 * link.latency,
             false => Duration::ZERO,

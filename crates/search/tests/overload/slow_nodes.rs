@@ -154,19 +154,25 @@ fn an_aggregator_that_is_slow_but_never_silent_is_avoided() {
 fn an_avoided_leaf_gets_its_work_back_once_it_has_recovered() {
     let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 100.0);
     let [leaf, standby] = [0, 1].map(|place| federation.leaves[place]);
-    let standbys_share_after = |federation: &mut Federation, settle_s: u64| {
-        federation.offer(rate, ms(1000 * settle_s));
+    let standbys_share = |federation: &mut Federation, seconds: u64| {
         let before = federation.pairs_at(standby);
-        federation.offer(rate, ms(2000));
+        federation.offer(rate, ms(1000 * seconds));
         // Of six labs' work, at 100 spectra a batch.
-        (federation.pairs_at(standby) - before) as f64 / (6.0 * 100.0 * 2.0 * rate)
+        (federation.pairs_at(standby) - before) as f64 / (6.0 * 100.0 * seconds as f64 * rate)
     };
     federation.offer(rate, ms(2000));
     federation.move_to(&[leaf], Machine::new(1, 0.003));
-    let while_slow = standbys_share_after(&mut federation, 9);
+    federation.offer(rate, ms(9000));
+    let while_slow = standbys_share(&mut federation, 2);
     federation.move_to(&[leaf], Machine::new(1, 1.0));
-    let afterwards = standbys_share_after(&mut federation, 25);
+    federation.offer(rate, ms(25_000));
+    // A lost packet rightly has a fifth of a second's work hedged, which is a tenth of this window.
+    let loss = std::mem::take(&mut federation.mesh.loss);
+    let afterwards = standbys_share(&mut federation, 2);
     assert!(while_slow > 0.8 && afterwards < 0.01, "{while_slow}, then {afterwards}");
+    // The shortest avoidance, by one regional of two, would be an eighth of this one.
+    federation.mesh.loss = loss;
+    assert!(standbys_share(&mut federation, 20) < 0.05);
 }
 
 #[test]
@@ -227,4 +233,19 @@ fn a_long_stop_of_nearly_all_labs_causes_no_refusal() {
         println!("{record}");
         assert_eq!(record.refused(), 0.0);
     }
+}
+
+/// As on a virtual machine whose host takes its cores away for moments.
+#[test]
+fn brief_stops_of_one_aggregator_after_another_cause_no_refusal() {
+    let (mut federation, rate) = (Federation::new(ONE_MACHINE, seed()), 0.8 * ONE_MACHINE.peak);
+    let aggregators = [federation.leaves.clone(), federation.regionals.clone()].concat();
+    let mut batches = federation.offer(rate, ms(1000));
+    for &node in aggregators.iter().cycle().step_by(5).take(300) {
+        federation.stop(&[node], ms(150));
+        batches.end = federation.offer(rate, ms(60)).end;
+    }
+    let record = federation.record(batches, rate);
+    println!("{record}");
+    assert!(record.refused() <= 0.001);
 }

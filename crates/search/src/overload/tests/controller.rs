@@ -6,8 +6,14 @@ use crate::overload::priority::Priority;
 use crate::tuning::ms;
 
 const AIM: f64 = 0.1;
-const GAINS: Gains =
-    Gains { burst: 0.15, proportional: 1.0, integral: 1.0, memory: 100.0, fastest_fall: 0.5 };
+const GAINS: Gains = Gains {
+    onset: 0.0,
+    burst: 0.15,
+    proportional: 1.0,
+    integral: 1.0,
+    memory: 100.0,
+    fastest_fall: 0.5,
+};
 
 /// A controller whose delay does not depend on what it lets through.
 struct Steered {

@@ -39,6 +39,18 @@ fn one_very_late_pong_is_no_reason_to_avoid_an_aggregator() {
     assert_eq!(time_in_use(&mut load, ms(0), now + ms(1000), &mut now), ms(1000));
 }
 
+/// All the pongs behind it come together.
+#[test]
+fn a_lost_packet_is_no_reason_to_avoid_an_aggregator() {
+    let (mut load, mut now) = (AggregatorLoad::default(), Instant::now());
+    time_in_use(&mut load, ms(0), now + ms(1000), &mut now);
+    now += ms(200);
+    for lag in [200, 150, 100, 50] {
+        load.handle_pong(ms(lag), now);
+    }
+    assert_eq!(time_in_use(&mut load, ms(0), now + ms(1000), &mut now), ms(1000));
+}
+
 /// When the aggregators themselves are full, their labs have no delay to show for it.
 #[test]
 fn an_aggregators_own_lag_counts_as_delay_while_it_is_heard_from() {

@@ -65,7 +65,7 @@ fn labs_that_are_no_longer_wanted_do_not_hide_a_shared_delay() {
 #[test]
 fn a_slow_lab_does_not_pass_for_a_delay_that_its_leaf_shares() {
     let mut leaf = Leaf::new(5);
-    leaf.run(&[400, 20, 20, 20, 20], ms(1500));
+    leaf.run(&[400, 20, 20, 20, 20], ms(3500));
     assert!(leaf.shared_delay < 0.05, "{}", leaf.shared_delay);
 }
 
@@ -87,6 +87,22 @@ fn the_more_labs_are_slow_the_less_each_is_waited_for_but_never_not_at_all() {
     assert!(one > two && two >= many && many >= 0.2, "{one}, {two}, {many}");
 }
 
+/// Its work would go to its other leaf, which does not know that it is slow.
+#[test]
+fn a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it() {
+    let mut leaf = Leaf::new(3);
+    leaf.run(&[60_000, 0, 0], ms(3000));
+    let suspect_at = leaf.labs[0].0.suspect_at(leaf.now).unwrap();
+    assert!((ms(10_000)..ms(30_000)).contains(&(suspect_at - leaf.now)));
+}
+
+#[test]
+fn silence_is_no_delay_that_labs_share() {
+    let mut leaf = Leaf::new(5);
+    leaf.run(&[60_000; 5], ms(500));
+    assert_eq!(leaf.shared_delay, 0.0);
+}
+
 #[test]
 fn a_request_is_taken_for_lost_only_once_a_later_ping_has_come_back() {
     let mut leaf = Leaf::new(1);
@@ -106,7 +122,9 @@ fn a_delay_is_remembered_between_requests_for_as_long_as_its_queue_would_last() 
     leaf.run(&[200], ms(10));
     leaf.run(&[], ms(220));
     assert!(leaf.shared_delay > 0.25, "{}", leaf.shared_delay);
-    leaf.run(&[], ms(300));
+    leaf.run(&[], ms(200));
+    assert!(leaf.shared_delay > 0.25, "it fades between two frames");
+    leaf.run(&[], ms(200));
     assert_eq!(leaf.shared_delay, 0.0);
 }
 
