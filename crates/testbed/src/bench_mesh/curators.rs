@@ -51,21 +51,20 @@ impl LabDeposits {
     }
 
     /// One file at a time, each until it is acknowledged, so that numbers follow the generator's.
-    /// After the run, an unfinished deposit may still take `grace`.
+    /// When the load is over, `give_up_at` tells until when an unfinished deposit may still take.
     pub async fn run(
         &self,
         http: &Http,
         due: &[Duration],
         clock: Clock,
-        mut over: watch::Receiver<bool>,
-        grace: Duration,
+        mut give_up_at: watch::Receiver<Option<Duration>>,
     ) -> Vec<SentFile> {
         let curator = Curator { http, lab: &self.listed, timeout: ATTEMPT };
         let mut files = Vec::new();
         for (number, &due) in (self.earlier + 1..).zip(due) {
             tokio::select! {
                 biased;
-                _ = over.wait_for(|&over| over) => break,
+                _ = give_up_at.wait_for(Option::is_some) => break,
                 () = clock.sleep_until(due) => {}
             }
             let (name, file) =
@@ -77,15 +76,15 @@ impl LabDeposits {
                 outcome.inspect_err(|refusal| *last_refusal() = Some(refusal.to_string()))
             };
             let sent = clock.now();
-            let out_of_grace = async {
-                drop(over.wait_for(|&over| over).await);
-                tokio::time::sleep(grace).await;
+            let out_of_time = async {
+                let time = give_up_at.wait_for(Option::is_some).await.ok().and_then(|time| *time);
+                clock.sleep_until(time.unwrap_or_default()).await;
             };
             let receipt = tokio::select! {
                 receipt = curator.try_each_node(0, RETRY_PAUSE, || false, attempt) => {
                     receipt.ok().map(|receipt| (clock.now(), receipt))
                 }
-                () = out_of_grace => None,
+                () = out_of_time => None,
             };
             let receipt = receipt.ok_or_else(|| {
                 let waited = (clock.now() - sent).as_millis();

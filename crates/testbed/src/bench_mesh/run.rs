@@ -36,8 +36,10 @@ use crate::mesh::{Cores, Duty, LocalMesh, MeshOptions, Pinned, Stopper};
 const LEAD_TIME: Duration = Duration::from_secs(1);
 /// How long a run waits for a node before it starts, and for the last deposits after it ends.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// The same for a step, which must keep to the clock.
+/// How long a step waits for a node, since it must keep to the clock.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a step waits for its last deposits. A receipt takes three round trips to the directory.
+pub(super) const STEP_DEPOSIT_WAIT: Duration = Duration::from_secs(5);
 /// For request bodies. Machines that run steps are full of labs, and a load that has cores of its
 /// own takes nothing from the nodes by making them as it goes.
 const LITTLE_MEMORY: usize = 200 << 20;
@@ -138,7 +140,8 @@ pub(super) async fn run_unchecked(
     let give_up_after = if settings.give_up_early { one_percent } else { u64::MAX };
 
     let (is_step, ranges) = (step.is_some(), step.and_then(|step| step.ranges));
-    let timeout = if is_step { STEP_TIMEOUT } else { TIMEOUT };
+    let (timeout, deposit_wait) =
+        if is_step { (STEP_TIMEOUT, STEP_DEPOSIT_WAIT) } else { (TIMEOUT, TIMEOUT) };
     let requests = Requests::new(plan, workload, settings.query_stream);
     let (cores, ours) = (mesh.cores(), Cores::ours());
     let is_apart = ours.is_apart_from(&cores);
@@ -159,9 +162,9 @@ pub(super) async fn run_unchecked(
     let counters_before = CounterReading::take(mesh, timeout).await;
     let clock = settings.start_at.map_or_else(Clock::start, Clock::starting_at);
 
-    let (end_run, over) = watch::channel(false);
+    let (end_run, give_up_at) = watch::channel(None);
     let depositing = curators.iter().map(|curator| {
-        curator.run(&http, &schedule.deposits[curator.lab], clock, over.clone(), timeout)
+        curator.run(&http, &schedule.deposits[curator.lab], clock, give_up_at.clone())
     });
     let (mut slow_usage, mut slowed, mut cut) = (SlowUsage::default(), Ok(()), Ok(()));
     let searching = async {
@@ -188,7 +191,7 @@ pub(super) async fn run_unchecked(
         };
         let ran =
             (observations, clock.now(), CpuReading::take(mesh, &cores).since(&cpu_before), killed);
-        end_run.send_replace(true);
+        end_run.send_replace(Some(clock.now().min(workload.measured().end) + deposit_wait));
         (ran, read_gauges(mesh, timeout).await)
     };
     let (files, ((observations, ran_for, (usage, machine), killed), gauges)) =

@@ -25,14 +25,14 @@ use vitals::VitalsRecorder;
 
 use super::bodies::Requests;
 use super::restarts::kill_and_restart;
-use super::run::{AsStep, run_unchecked};
+use super::run::{AsStep, STEP_DEPOSIT_WAIT, run_unchecked};
 use super::sample_ranges::SampleRanges;
 use super::{RunSettings, Share, Workload};
 use crate::load::Clock;
 use crate::mesh::{Cores, LocalMesh, Mesh, MeshOptions, Plan};
 
-/// From the end of a step to the next one's warm-up: time for the last answers, and to write a share.
-const GAP: Duration = Duration::from_secs(3);
+/// From the end of a step to the next one's warm-up: time for the last deposits, and to write a share.
+const GAP: Duration = STEP_DEPOSIT_WAIT.saturating_add(Duration::from_secs(2));
 /// A step whose size follows from earlier ones waits this much longer, for their counts to spread.
 const TIME_TO_CHOOSE: Duration = Duration::from_secs(2);
 
@@ -120,7 +120,8 @@ pub async fn run(
             Some(mean_batch) => mean_batch,
             None => {
                 start_at += TIME_TO_CHOOSE;
-                let counts = rendezvous.counts_of_steps(number, start_at - GAP / 3).await;
+                let counts =
+                    rendezvous.counts_of_steps(number, start_at - TIME_TO_CHOOSE / 2).await;
                 steps::best_mean(&scale.steps, &counts, scale.pass_by)
             }
         };
