@@ -24,7 +24,9 @@ pub struct ClientLinks {
 impl ClientLinks {
     pub fn new(mesh: &LocalMesh) -> Self {
         let ways = (0..).zip(&mesh.file.researchers).map(|(number, listed)| {
-            (listed.gateways[0].clone(), mesh.researcher_round_trip(number))
+            // Another machine's researchers may have no gateway in reach, and never ask from here.
+            let gateway = listed.gateways.first().cloned().unwrap_or_default();
+            (gateway, mesh.researcher_round_trip(number))
         });
         Self { profile: mesh.plan.wan.clone(), ways: ways.collect(), idle: Mutex::default() }
     }
