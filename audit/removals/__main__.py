@@ -13,7 +13,7 @@ from .. import record
 from ..faults import Faults
 from ..load import Load
 from ..mesh import Mesh
-from . import administrator, at_random, curator  # noqa: F401 (they register the cases)
+from . import administrator, at_random, curator, numbers  # noqa: F401 (they register the cases)
 from .check import judge
 from .stage import CASES, LAB, LABS, Stage
 
