@@ -131,11 +131,43 @@ We have not shown on real processes that an idle aggregator's lag is small enoug
 
 The audit paused 121 labs of 128, and gateways refused up to 17% of a light load. The simulation repeated it at once. A stopped lab's requests age until it is called
 stalled, and when it wakes its old replies look like a long queue. Now a stalled lab has no say until a second after it wakes. Nor has an overdue one, if most of its leaf's labs are overdue.
-**That is only part of the cure:** the audit's seed 13 now passes, but seed 14, on the global network, still has 22% refused.
+That cured the audit's seed 13, but seed 14, on the global network, still had 22% refused. Since e8e9045 silence has no say at all, as the next section tells.
 
-Leaving out every overdue lab failed a test of something else, and its trace showed a fault that is still there. **Lost packets make a healthy aggregator be avoided for 5 s,**
-about every 7 s somewhere in a simulated mesh of 48 labs. Its twin does the work meanwhile. Asking that the lag last for 300 ms removed all of those, but then two other tests
-narrowly failed, so it is not in.
+A trace of that work showed another fault: lost packets made a healthy aggregator be avoided for 5 s, about every 7 s somewhere in a simulated mesh of 48 labs.
+A lag must now last for 300 ms.
+
+## Why P had fallen
+
+At c566a19, P for 200 labs of 100,000 was 520 against 593 for 76c8faa, and one run in three of 2,000 thin labs lost 6% of its batches. We traced every gateway's delay
+and cut on real processes, with each constant settable at the start. All figures here are single runs on 28 cores, on a host whose speed varied by a fifth.
+
+**With the controller off,** 620 batches a second passed at 82% busy, and 680 collapsed. Batches were first lost at a delay of 0.35 to 0.4, far above the aim of 0.14.
+The backlog gathers in the largest labs, of which the slowest waits about six times as long as the median one. A cut shows in the delay half a second later.
+
+| What the traces showed | The change in e8e9045 |
+|---|---|
+| A leaf's delay was a sawtooth with a median of 0, since a reply's delay began to fade before the next frame. The admitted share swung between 0.3 and 0.85 | A reply's delay stands for 200 ms |
+| A lab's silence counted as delay, and could not be told from a stop | Only replies count in what labs share |
+| On a host that takes cores away for moments, the delay stays at 0.15 to 0.2 for good, and no batch is lost | The aim begins at 0.24 |
+| There, some aggregator is always lagging, so the rule for a twelfth of the labs was always on | A few aggregators count only up to 1.5 times their mean delay |
+| A cut that begins late must go deep. With 650 offered, waiting for 0.22 left 90.6% good, and trimming at once from 0.15 left 99.0% | Gateways let nearly no burst pass |
+| A fixed aim of 0.2 gave 726 good a second while the host was quick. While it was slow, the mesh collapsed again and again, and gave 507 to 536 against 648 at 0.15 | The aim falls as the mesh's cut deepens, to 0.12 |
+| In simulation, with a leaf's labs on four machines, labs began cuts of their own before the gateways had acted: 161 good a second at 2 P, where P is 245 | A lab's cut begins 0.25 above its aim, which gave 253 |
+| With a tenth of the labs short of CPU, the median wait was 946 ms against 690. A slow lab fell silent over a deposit, and its other leaf, which did not know it to be slow, waited for it | A slow lab may be silent for 20 s, which gave 817 |
+
+**The thin labs' bad runs look like needless refusal.** We could not make the host misbehave, so we took 12% of the cores' time away in slices of 30 ms, with programs of real-time priority.
+At 480 batches a second, 99.7% were good with no controller. An aim of 0.15 refused 15.6%, and 3.0% without the rule for a twelfth. After the change, 99.9% were good at 520.
+The bad run itself was never traced.
+
+**The launcher was at fault too.** It ran 2,000 labs at nice 19, and Linux then left a hundred of them queued on one core beside idle ones. At 740 batches a second 28% were good,
+and 95 to 96% at nice 10. The limit is now 12 (85b626e). That is a gain of the test bed, and none of the product.
+
+Wrong guesses:
+
+- **"The first wave is cut short under load, so thresholds are weak."** Waiting for more of it gained nothing, nor did holding replies for longer.
+- **"Labs should keep to their cores."** Pinning them, giving the aggregators cores of their own, and `SCHED_IDLE` for labs gained nothing.
+- **"A slow lab loses its cut when it stalls."** It does, but keeping the cut changed nothing.
+- **"A floor under the shared delay would do for a lab's late onset."** It is simpler, but at 1.2 P the simulation of many machines kept 210 and 177 of 245 on two seeds, against 237 and 226.
 
 ## What is not done
 

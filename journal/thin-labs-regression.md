@@ -101,7 +101,7 @@ Two more change the whole mesh, and needed runs of their own, in which the host'
 With 280 labs on 8 cores, the mesh then took 6.86 to 7.17 cores in four runs of 20 s, and b58e5a5 5.89 to 6.97 in three between them. Leaves took 0.61 to 0.63 of what their
 labs did, against 0.53 to 0.56. So **leaves are still dearer than in 0.1**. No function of a leaf has over a twentieth of its time, and the kernel has a quarter.
 
-## With the new controller, one run in three still fails
+## With the new controller, one run in three still failed
 
 These runs of 180 s took turns on 32 cores, and no checked answer was wrong. The command is `bench mesh --labs 2000 --spectra-per-lab 20000 --researchers 3000
 --wan global --network-faults --batches-per-s 400 --mean-batch 10 --seconds 180 --seed 90417`.
@@ -112,8 +112,12 @@ These runs of 180 s took turns on 32 cores, and no checked answer was wrong. The
 | Cores of all nodes | 20.3, 21.5, 21.3 | 20.8, 21.5, 21.5 |
 | Time taken by the host | 0.2%, 2.6%, 1.7% | 0.9%, 3.3%, 0.5% |
 
-The bad run lost batches in second 89, and from second 115 on. Half of them were refused, and the others lacked a healthy lab. **So the regression is not cured,**
-although the CPU is level. That run was not traced. One more run, of 06dbf78 on another machine with seed 9317 and no link-time optimisation, was 99.989% good.
+The bad run lost batches in second 89, and from second 115 on. Half of them were refused, and the others lacked a healthy lab. **So the regression was not cured,**
+although the CPU was level. That run was not traced. One more run, of 06dbf78 on another machine with seed 9317 and no link-time optimisation, was 99.989% good.
+
+We later made such runs at will, by taking the cores away for moments. The controller refused a load that the mesh could serve,
+and [its journal](one-controller.md#why-p-had-fallen) has the cure. Four commits from 4a2e925 to 36f17d1 also took about 6% off the labs' CPU and 4% off the leaves',
+by fewer allocations and fewer waits for memory.
 
 ## Wrong guesses
 

@@ -37,6 +37,12 @@ every frame from above, every reply from below, and every timer of the simulated
 We did not try a third tier. Each tier adds a round trip and ten hits a spectrum from every node, and
 the measurements all pointed to a flatter tree.
 
+## First waves share frames
+
+Each first wave went to the next labs in turn, so nearly each cost a frame of its own at each of its labs. Since 3ec9004 a gateway keeps the same labs for 250 ms, and the last short
+tick falls on the ordinary one. A leaf also splits its requests among its labs only at the tick, so that it fetches a lab's state from memory once.
+With thin labs that gave 14% fewer frames and took 10% off the leaves. It added 10 to 17 ms to the median wait.
+
 ## Sharing a machine fairly is the wrong kind of fair
 
 With a thousand runnable labs, gateways waited so long for a core that they missed their own
