@@ -69,6 +69,14 @@ fn one_late_sample_after_a_gap_starts_no_cut() {
 }
 
 #[test]
+fn bursts_with_calm_between_them_do_not_add_up() {
+    let mut steered = Steered::new();
+    for _ in 0..10 {
+        assert_eq!([steered.run(0.5, ms(250)), steered.run(0.0, ms(2000))], [1.0, 1.0]);
+    }
+}
+
+#[test]
 fn a_cut_does_not_outlast_an_idle_spell() {
     let mut steered = Steered::new();
     steered.run(1.0, ms(3000));

@@ -70,6 +70,14 @@ fn a_slow_lab_does_not_pass_for_a_delay_that_its_leaf_shares() {
 }
 
 #[test]
+fn a_slow_lab_is_not_excused_by_one_other_that_is_as_late() {
+    let mut leaf = Leaf::new(5);
+    leaf.run(&[400, 20, 20, 20, 20], ms(4000));
+    let shares = leaf.run(&[160, 160, 40, 40, 40], ms(10_000));
+    assert!(shares[0] < 0.5 && shares[1] == 1.0, "{shares:?}");
+}
+
+#[test]
 fn a_leaf_that_stood_by_for_slow_labs_does_not_shed_the_others_when_it_takes_over() {
     let mut leaf = Leaf::new(20);
     leaf.run(&[300; 2], ms(5000));
