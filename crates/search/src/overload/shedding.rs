@@ -37,6 +37,8 @@ const LAB_GAINS: Gains = Gains {
 };
 /// On a full machine, the slowest lab waits up to this many times as long as the median one.
 const SPREAD: f64 = 6.0;
+/// A lab that waits longer still, and for this long, is slow for reasons of its own.
+const OUTLIER_AFTER: Duration = ms(1000);
 /// Nothing is sent behind a request that has this delay, since it could not be answered in time.
 const HOPELESS_DELAY: f64 = 0.75;
 /// A slow lab is waited for during at least this share of a request's time.
@@ -83,6 +85,7 @@ pub(crate) struct LabShedder {
     wanted: Option<Instant>,
     /// Until then its delay comes of a stall, and says nothing of the load.
     waking_until: Option<Instant>,
+    far_behind_since: Option<Instant>,
     controller: Controller,
 }
 
@@ -148,11 +151,11 @@ impl LeafShedder {
         self.slow_labs = labs.iter().filter(|lab| lab.is_slow()).count();
         // Only replies count, since silence may as well mean that a lab has stopped.
         let mut replied: Vec<(f64, bool)> =
-            labs.iter().filter_map(|lab| Some((lab.replied(now)?, lab.is_slow()))).collect();
+            labs.iter().filter_map(|lab| Some((lab.replied(now)?, lab.is_outlier(now)))).collect();
         replied.sort_unstable_by(|(one, _), (other, _)| other.total_cmp(one));
         let count = replied.len();
         let median = replied.get(count / 2).map_or(0.0, |(delay, _)| *delay);
-        let slowest = replied.iter().find(|(_, is_slow)| !is_slow);
+        let slowest = replied.iter().find(|(_, is_outlier)| !is_outlier);
         let reported = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
         // A lab that is alone shares nothing here. Only a gateway can tell whether others are like it.
         let shared = if count > 1 { reported } else { 0.0 };
@@ -170,6 +173,8 @@ impl LeafShedder {
         let lowest = self.recent.lowest();
         self.controller.steer(shared, LEAF_AIM, lowest, now);
         for lab in labs {
+            let is_far_behind = lab.replied(now) > Some(SPREAD * median + LAB_AIM);
+            lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
             lab.controller.steer((lab.delay(now) - not_its_own).max(0.0), LAB_AIM, lowest, now);
         }
@@ -185,6 +190,7 @@ impl Default for LabShedder {
             latest: None,
             wanted: None,
             waking_until: None,
+            far_behind_since: None,
             controller,
         }
     }
@@ -194,6 +200,11 @@ impl LabShedder {
     /// Whether it has a cut of its own.
     fn is_slow(&self) -> bool {
         self.controller.cut().is_some()
+    }
+
+    /// Whether its delay is its own. It may still answer in time, and then needs no cut.
+    fn is_outlier(&self, now: Instant) -> bool {
+        self.is_slow() || self.far_behind_since.is_some_and(|since| now - since >= OUTLIER_AFTER)
     }
 
     /// The delay of its latest replies, if it has a say in what its leaf's labs share.

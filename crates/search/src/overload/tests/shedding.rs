@@ -65,8 +65,17 @@ fn labs_that_are_no_longer_wanted_do_not_hide_a_shared_delay() {
 #[test]
 fn a_slow_lab_does_not_pass_for_a_delay_that_its_leaf_shares() {
     let mut leaf = Leaf::new(5);
-    leaf.run(&[400, 20, 20, 20, 20], ms(3500));
+    leaf.run(&[400, 20, 20, 20, 20], ms(1500));
     assert!(leaf.shared_delay < 0.05, "{}", leaf.shared_delay);
+}
+
+#[test]
+fn a_lab_that_is_late_but_in_time_is_neither_cut_nor_a_delay_that_its_leaf_shares() {
+    for late in [250, 300, 350] {
+        let mut leaf = Leaf::new(5);
+        assert_eq!(leaf.run(&[late, 30, 30, 30, 30], ms(1500))[0], 1.0);
+        assert!(leaf.shared_delay < 0.06, "{}", leaf.shared_delay);
+    }
 }
 
 #[test]
