@@ -15,6 +15,7 @@ const STEP: Duration = Duration::from_millis(5);
 struct Second {
     frames: usize,
     labs_reported_late: usize,
+    first_lab_covered: usize,
 }
 
 struct Leaf {
@@ -22,6 +23,9 @@ struct Leaf {
     parent: ParentId,
     now: Instant,
     requests: u64,
+    params: Arc<BatchParams>,
+    /// What each lab takes beyond its turn.
+    extra_ms: [u64; LABS as usize],
     replies: VecDeque<(Instant, ChildId, Reply)>,
 }
 
@@ -36,7 +40,8 @@ impl Leaf {
                 aggregator.handle_child_message(child, message, now);
             }
         }
-        Leaf { aggregator, parent, now, requests: 0, replies: VecDeque::new() }
+        let (params, extra_ms, replies) = Default::default();
+        Leaf { aggregator, parent, now, requests: 0, params, extra_ms, replies }
     }
 
     /// Labs get the CPU only once in so many milliseconds, and then answer all that they have.
@@ -69,7 +74,7 @@ impl Leaf {
             id: self.requests,
             budget_ms: 900,
             is_first_wave: false,
-            params: Arc::default(),
+            params: self.params.clone(),
             targets: (0..LABS).map(|lab| Target::new(LabId(lab.into()), lab, pin)).collect(),
             entries: QuerySubset::all(Arc::new(packed)),
         };
@@ -83,7 +88,11 @@ impl Leaf {
                 for message in frame {
                     let Down::Request(Request { id, targets, .. }) = message else { continue };
                     let outcomes = [(targets[0].ordinal, Outcome::Covered)].into();
-                    self.replies.push_back((turn, lab, Reply { id, outcomes, ..Reply::default() }));
+                    let extra = self.extra_ms[usize::from(targets[0].ordinal)];
+                    let due = turn + Duration::from_millis(extra);
+                    let place = self.replies.partition_point(|(other, ..)| *other <= due);
+                    self.replies
+                        .insert(place, (due, lab, Reply { id, outcomes, ..Reply::default() }));
                 }
             }
             Command::SendUp(_, frame) => {
@@ -91,6 +100,8 @@ impl Leaf {
                     let Up::Reply(reply) = message else { continue };
                     let late = reply.outcomes.iter().filter(|(_, it)| *it == Outcome::Late);
                     seen.labs_reported_late += late.count();
+                    seen.first_lab_covered +=
+                        usize::from(reply.outcomes.contains(&(0, Outcome::Covered)));
                 }
             }
             Command::Disconnect(_) => panic!("every lab is honest"),
@@ -110,4 +121,22 @@ fn a_leaf_that_is_cut_off_from_its_labs_reports_them_at_once() {
     let mut leaf = Leaf::new();
     leaf.run(5, 1);
     assert!(leaf.run(10_000, 1).labs_reported_late > 0);
+}
+
+#[test]
+fn a_request_that_names_a_slow_lab_waits_for_it() {
+    let [unnamed, named] = [false, true].map(|names_labs| {
+        let mut leaf = Leaf::new();
+        leaf.params = Arc::new(BatchParams { names_labs, ..BatchParams::default() });
+        leaf.extra_ms[0] = 600;
+        leaf.run(5, 4).first_lab_covered
+    });
+    assert!(unnamed == 0 && named > 0, "{unnamed} and {named}");
+}
+
+#[test]
+fn stalled_labs_take_no_patience_from_a_slow_one() {
+    let mut leaf = Leaf::new();
+    leaf.extra_ms[..3].copy_from_slice(&[380, 60_000, 60_000]);
+    assert!(leaf.run(5, 8).first_lab_covered > 0);
 }

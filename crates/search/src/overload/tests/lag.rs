@@ -35,7 +35,7 @@ fn an_aggregator_that_stays_slow_is_seldom_tried_but_is_found_to_have_recovered(
 fn one_very_late_pong_is_no_reason_to_avoid_an_aggregator() {
     let (mut load, mut now) = (AggregatorLoad::default(), Instant::now());
     time_in_use(&mut load, ms(0), now + ms(1000), &mut now);
-    time_in_use(&mut load, ms(1000), now + ms(50), &mut now);
+    time_in_use(&mut load, ms(10_000), now + ms(50), &mut now);
     assert_eq!(time_in_use(&mut load, ms(0), now + ms(1000), &mut now), ms(1000));
 }
 

@@ -70,7 +70,7 @@ fn a_slow_lab_does_not_pass_for_a_delay_that_its_leaf_shares() {
 }
 
 #[test]
-fn a_lab_that_is_late_but_in_time_is_neither_cut_nor_a_delay_that_its_leaf_shares() {
+fn a_lab_that_is_far_behind_stops_counting_as_shared_before_it_is_cut() {
     for late in [250, 300, 350] {
         let mut leaf = Leaf::new(5);
         assert_eq!(leaf.run(&[late, 30, 30, 30, 30], ms(1500))[0], 1.0);
@@ -89,7 +89,7 @@ fn a_slow_lab_is_not_excused_by_one_other_that_is_as_late() {
 #[test]
 fn a_leaf_that_stood_by_for_slow_labs_does_not_shed_the_others_when_it_takes_over() {
     let mut leaf = Leaf::new(20);
-    leaf.run(&[300; 2], ms(5000));
+    leaf.run(&[400; 2], ms(10_000));
     assert!(leaf.run(&[0; 20], ms(1000))[19] > 0.95);
 }
 
