@@ -12,7 +12,7 @@ use super::priority::{Priority, ResearcherRates};
 
 const GAINS: Gains = Gains {
     onset: 0.0,
-    burst: 0.01,
+    burst: 0.2,
     proportional: 1.6,
     integral: 0.8,
     memory: 100.0,

@@ -11,7 +11,7 @@ use super::priority::Priority;
 use crate::tuning::ms;
 
 const HIGHEST: f64 = 0.24;
-const LOWEST: f64 = 0.12;
+const LOWEST: f64 = 0.15;
 /// The deeper the cut, the surer it is that the mesh is full. The aim falls by this much of it.
 const FALL_WITH_CUT: f64 = 0.35;
 /// At this delay, batches are being lost.

@@ -12,7 +12,7 @@ fn only_a_heavy_researcher_is_told_that_it_sends_too_much() {
     let mut refusals = [Vec::new(), Vec::new()];
     for step in 0..300 {
         let now = start + ms(10) * step;
-        admission.steer(Backlog::new(0.3, 100, Priority::default()), now);
+        admission.steer(Backlog::new(0.4, 100, Priority::default()), now);
         refusals[0].extend(admission.admit(&step.to_string(), now).err());
         refusals[1].extend(admission.admit("heavy", now).err());
         admission.note_work("heavy", 200.0);
