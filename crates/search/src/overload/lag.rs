@@ -76,15 +76,15 @@ impl AggregatorLoad {
         }
         let is_late = self.lag > usual + TOLERATED_LAG;
         self.lagging_since = is_late.then(|| self.lagging_since.unwrap_or(now));
-        let is_lagging = self
+        let has_lasted = self
             .lagging_since
             .zip(self.last_pong)
             .is_some_and(|(since, pong)| pong >= since + MEMORY);
+        // One that is being tried again gets no benefit of the doubt.
+        let recent = self.avoidance.filter(|&(until, length)| now < until + length);
+        let is_lagging = has_lasted || is_late && recent.is_some();
         if is_lagging {
-            let length = match self.avoidance {
-                Some((until, length)) if now < until + length => BACKOFF * length,
-                _ => FIRST_AVOIDANCE,
-            };
+            let length = recent.map_or(FIRST_AVOIDANCE, |(_, length)| BACKOFF * length);
             let length = length.min(LONGEST_AVOIDANCE);
             self.avoidance = Some((now + length, length));
         }

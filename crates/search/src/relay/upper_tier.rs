@@ -92,7 +92,10 @@ impl Tier for UpperTier {
 
     fn review_load(&mut self, children: &mut Children<AggregatorLoad>, now: Instant) -> Backlog {
         let loads = children.by_id.values().map(|child| &child.link);
-        let parts = loads.clone().filter_map(|load| load.backlog(now)).collect();
+        // An avoided leaf's work has gone to its twin, which knows better how the labs are doing.
+        let in_use =
+            children.by_id.values().filter(|it| *self == UpperTier::Gateway || !it.is_avoided);
+        let parts = in_use.filter_map(|child| child.link.backlog(now)).collect();
         // A regional works around a lagging leaf, so only a gateway minds the lag of a few.
         let lagging = match self {
             UpperTier::Gateway => loads.clone().filter_map(|it| it.lagging_backlog(now)).collect(),

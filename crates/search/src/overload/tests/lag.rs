@@ -39,6 +39,14 @@ fn one_very_late_pong_is_no_reason_to_avoid_an_aggregator() {
     assert_eq!(time_in_use(&mut load, ms(0), now + ms(1000), &mut now), ms(1000));
 }
 
+#[test]
+fn an_aggregator_that_is_still_slow_when_tried_again_is_avoided_sooner() {
+    let (mut load, mut now) = (AggregatorLoad::default(), Instant::now());
+    let [first, again] =
+        [2000, 5000].map(|length| time_in_use(&mut load, ms(200), now + ms(length), &mut now));
+    assert!(!again.is_zero() && again < first / 2, "{first:?}, then {again:?}");
+}
+
 /// All the pongs behind it come together.
 #[test]
 fn a_lost_packet_is_no_reason_to_avoid_an_aggregator() {
