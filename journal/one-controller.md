@@ -150,8 +150,8 @@ The backlog gathers in the largest labs, of which the slowest waits about six ti
 | A lab's silence counted as delay, and could not be told from a stop | Only replies count in what labs share |
 | On a host that takes cores away for moments, the delay stays at 0.15 to 0.2 for good, and no batch is lost | The aim begins at 0.24 |
 | There, some aggregator is always lagging, so the rule for a twelfth of the labs was always on | A few aggregators count only up to 1.5 times their mean delay |
-| A cut that begins late must go deep. With 650 offered, waiting for 0.22 left 90.6% good, and trimming at once from 0.15 left 99.0% | Gateways let nearly no burst pass |
-| A fixed aim of 0.2 gave 726 good a second while the host was quick. While it was slow, the mesh collapsed again and again, and gave 507 to 536 against 648 at 0.15 | The aim falls as the mesh's cut deepens, to 0.12 |
+| A cut that begins late must go deep. With 650 offered, waiting for 0.22 left 90.6% good, and trimming at once from 0.15 left 99.0% | Gateways let nearly no burst pass, which we took back |
+| A fixed aim of 0.2 gave 726 good a second while the host was quick. While it was slow, the mesh collapsed again and again, and gave 507 to 536 against 648 at 0.15 | The aim falls as the mesh's cut deepens, at first to 0.12 |
 | In simulation, with a leaf's labs on four machines, labs began cuts of their own before the gateways had acted: 161 good a second at 2 P, where P is 245 | A lab's cut begins 0.25 above its aim, which gave 253 |
 | With a tenth of the labs short of CPU, the median wait was 946 ms against 690. A slow lab fell silent over a deposit, and its other leaf, which did not know it to be slow, waited for it | A slow lab may be silent for 20 s, which gave 817 |
 
@@ -162,7 +162,19 @@ The bad run itself was never traced.
 **The launcher was at fault too.** It ran 2,000 labs at nice 19, and Linux then left a hundred of them queued on one core beside idle ones. At 740 batches a second 28% were good,
 and 95 to 96% at nice 10. The limit is now 12 (85b626e). That is a gain of the test bed, and none of the product.
 
-Wrong guesses:
+### What that broke
+
+e8e9045 had passed the whole simulation. An audit, a rehearsal of the full size and the first run of `scripts/overload hundreds` each found a fault in it.
+
+- **A lab that was far behind counted as shared** until its late cut began, and with a delay of 0.4 to 0.55 it never began. A unit test had shown this, and we had given that test more time.
+  The audit called that wrong, and was right. Since bcb6fb1 such a lab is left out of the shared delay after a second, and the test is as it was.
+  Leaving it out at once cost the large labs 5% of their batches at 0.95 P, in simulation.
+- **An aim of 0.12 seemed too low for full-size labs.** Beyond the limit, it held the machines to 50 to 70% busy. The lowest aim is now 0.15.
+- **A stop of all labs spoilt up to 0.84 s of batches,** of which 0.3 s were refused. So gateways let a burst pass again. We now think that the gain of trimming at once came mostly from the lower aim.
+- **A slow leaf left only 95.7% good.** Each time that it was tried again, it had all its work for 300 ms more, and gateways refused for a second or two afterwards.
+  It is now given up at once when it is tried again, and its labs' delay is ignored while it is avoided.
+
+### Wrong guesses
 
 - **"The first wave is cut short under load, so thresholds are weak."** Waiting for more of it gained nothing, nor did holding replies for longer.
 - **"Labs should keep to their cores."** Pinning them, giving the aggregators cores of their own, and `SCHED_IDLE` for labs gained nothing.

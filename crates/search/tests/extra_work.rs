@@ -161,6 +161,23 @@ fn what_a_leaf_sheds_goes_to_another_only_if_that_leads_to_another_node() {
 }
 
 #[test]
+fn the_delay_behind_an_avoided_leaf_is_not_the_regions() {
+    let (mut leaf, mut regional) = (Node::leaf(), Node::regional());
+    leaf.ask(request(1, 1));
+    leaf.run_for(ms(300), &[Some(ms(0))]);
+    leaf.answer(1, Outcome::Covered);
+    leaf.ask(request(1, 1));
+    leaf.run_for(ms(100), &[Some(ms(0))]);
+    regional.hear(0, Up::Backlog(leaf.aggregator.backlog()));
+    let [before, avoided] = [0, 200].map(|lag| {
+        regional.ask(request(LABS, 1));
+        regional.run_for(ms(700), &[Some(ms(lag)), Some(ms(0))]);
+        regional.aggregator.backlog().delay()
+    });
+    assert!(before > 0.2 && avoided == 0.0, "{before}, then {avoided}");
+}
+
+#[test]
 fn a_stalled_lab_does_not_pass_for_a_backlog() {
     let mut leaf = Node::leaf();
     leaf.ask(request(1, 1));

@@ -71,3 +71,15 @@ fn an_aggregators_own_lag_counts_as_delay_while_it_is_heard_from() {
     assert!(load.backlog(now).unwrap().delay() > 0.25);
     assert_eq!(load.backlog(now + ms(5000)), None);
 }
+
+#[test]
+fn a_few_lagging_aggregators_count_only_once_their_delay_has_lasted() {
+    let (mut load, mut now) = (AggregatorLoad::default(), Instant::now());
+    time_in_use(&mut load, ms(30), now + ms(2000), &mut now);
+    load.handle_backlog(Backlog::new(0.5, 10, Priority::default()));
+    let [at_first, later] = [200, 2000].map(|length| {
+        time_in_use(&mut load, ms(30), now + ms(length), &mut now);
+        load.lagging_backlog(now).unwrap().delay()
+    });
+    assert!(at_first < 0.2 && later >= 0.5, "{at_first}, then {later}");
+}

@@ -75,7 +75,15 @@ fn a_lab_that_is_far_behind_stops_counting_as_shared_before_it_is_cut() {
         let mut leaf = Leaf::new(5);
         assert_eq!(leaf.run(&[late, 30, 30, 30, 30], ms(1500))[0], 1.0);
         assert!(leaf.shared_delay < 0.06, "{}", leaf.shared_delay);
+        assert_eq!(leaf.run(&[late, 30, 30, 30, 30], ms(1000))[0], 1.0);
     }
+}
+
+#[test]
+fn one_lab_that_has_just_fallen_behind_hardly_raises_the_shared_delay() {
+    let mut leaf = Leaf::new(5);
+    leaf.run(&[400, 10, 10, 10, 10], ms(600));
+    assert!(leaf.shared_delay < 0.15, "{}", leaf.shared_delay);
 }
 
 #[test]
