@@ -3,9 +3,10 @@
 //! The launcher does it, except for a lab whose index is in memory alone. That index would be lost
 //! with the launcher's copy, so such a lab finds an order beside its configuration and fills itself.
 
-use std::path::Path;
+use std::cmp::Reverse;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use library::{Library, Prefilled};
@@ -20,12 +21,19 @@ const MARK: &str = "prefilled";
 const ORDER: &str = "prefill.json";
 /// A lab that fills itself gives way to the nodes that already run.
 const NICENESS: i32 = 19;
+/// While it builds its index, a lab takes up to 2 GB more than afterwards. So of the labs with this
+/// many spectra, only a few fill themselves at once, and the largest go first.
+const LARGE: u64 = 2_000_000;
+const LARGE_AT_ONCE: usize = 3;
+const WAIT_FOR_TURN: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct Order {
     options: MeshOptions,
     lab: usize,
     lab_name: String,
+    /// Another lab's order, which must be gone before this one begins.
+    after: Option<PathBuf>,
 }
 
 /// Fills each local lab node that has not been filled yet. Gives up soon after `abandoned` is set.
@@ -35,9 +43,15 @@ pub(super) fn prefill(
     abandoned: &AtomicBool,
 ) -> Result<(), LaunchError> {
     let size = |lab: usize| plan.labs[lab].collection.prefilled_spectra;
+    let labs = plan.local_nodes().filter_map(|node| match node.duty {
+        Duty::Lab { lab } => Some((node, lab)),
+        _ => None,
+    });
+    let mut largest_first = Vec::from_iter(labs);
+    largest_first.sort_by_key(|&(_, lab)| Reverse(size(lab)));
     let mut unfilled: Vec<(&PlannedNode, usize)> = Vec::new();
-    for node in plan.local_nodes() {
-        let Duty::Lab { lab } = node.duty else { continue };
+    let mut orders: Vec<PathBuf> = Vec::new();
+    for (node, lab) in largest_first {
         if size(lab) == 0 || folder.node(&node.name).join(MARK).exists() {
             continue;
         }
@@ -45,8 +59,11 @@ pub(super) fn prefill(
         let _ = fs::remove_file(&order);
         if NodeConfig::load(&folder.config(&node.name)).is_ok_and(|config| is_in_memory(&config)) {
             let (options, lab_name) = (plan.options.clone(), plan.labs[lab].name.clone());
-            let text = serde_json::to_vec(&Order { options, lab, lab_name });
+            let ahead = orders.len().checked_sub(LARGE_AT_ONCE).filter(|_| size(lab) >= LARGE);
+            let after = ahead.map(|place| orders[place].clone());
+            let text = serde_json::to_vec(&Order { options, lab, lab_name, after });
             fs::write(&order, text.expect("it is valid JSON")).map_err(LaunchError::at(&order))?;
+            orders.push(order);
         } else {
             unfilled.push((node, lab));
         }
@@ -59,7 +76,6 @@ pub(super) fn prefill(
     eprintln!("Filling {} lab nodes with {spectra} spectra ({peaks})...", unfilled.len());
 
     // The largest go first, and each has threads for its size, so that all end at about one time.
-    unfilled.sort_by_key(|&(_, lab)| std::cmp::Reverse(size(lab)));
     unfilled.into_iter().par_bridge().try_for_each(|(node, lab)| {
         let threads = (2 * cores() as u64 * size(lab)).div_ceil(spectra) as usize;
         let (data, lab) = (folder.data(&node.name), &plan.labs[lab]);
@@ -86,7 +102,10 @@ pub fn prefill_own_lab(
         return Ok(None);
     }
     let order = fs::read(&path).and_then(|text| Ok(serde_json::from_slice(&text)?));
-    let Order { options, lab, lab_name } = order.map_err(LaunchError::at(&path))?;
+    let Order { options, lab, lab_name, after } = order.map_err(LaunchError::at(&path))?;
+    while after.as_ref().is_some_and(|order| order.exists()) {
+        std::thread::sleep(WAIT_FOR_TURN);
+    }
     let (collection, began) =
         (Collection::all(&options, options.slice().as_ref()).swap_remove(lab), Instant::now());
     empty(&config.data_dir)?;
