@@ -11,20 +11,21 @@ use super::priority::Priority;
 use crate::tuning::ms;
 
 const HIGHEST: f64 = 0.24;
-const LOWEST: f64 = 0.15;
+const LOWEST: f64 = 0.1;
 /// The deeper the cut, the surer it is that the mesh is full. The aim falls by this much of it.
 const FALL_WITH_CUT: f64 = 0.35;
+/// Only a collapse takes the aim under this, since a lower one leaves the machines of large labs idle.
+const UNDER_DEEP_CUT: f64 = 0.15;
 /// At this delay, batches are being lost.
 const COLLAPSE: f64 = 0.45;
 /// A collapse is a new one, and the aim's fault, after so long without any under a cut.
 const HELD_AFTER: Duration = ms(1000);
-/// Under a cut this low only heavy researchers are refused, and the aim is at most this.
+/// Under a cut this low only heavy researchers are refused, and the aim is the lowest.
 const HEAVY_ONLY: f64 = -0.5;
-const FOR_HEAVY: f64 = 0.1;
 /// The share of the aim that a collapse leaves.
-const KEPT: f64 = 0.7;
+const KEPT: f64 = 0.8;
 /// What the aim regains in a second, with a cut and without.
-const RISE: f64 = 0.002;
+const RISE: f64 = 0.001;
 const RISE_WITHOUT_CUT: f64 = 0.02;
 
 pub(super) struct Aim {
@@ -47,16 +48,16 @@ impl Aim {
         let rise = if cut.is_some() { RISE } else { RISE_WITHOUT_CUT };
         self.value = (self.value + rise * seconds).min(HIGHEST);
         self.held_since = cut.and(self.held_since.or(Some(now)));
+        // The work that labs get shows the mean cut of all gateways, so they aim alike.
+        let under_cut = (HIGHEST - FALL_WITH_CUT * backlog.lowest.value()).max(UNDER_DEEP_CUT);
         if backlog.delay() > COLLAPSE
             && self.held_since.take().is_some_and(|it| now - it > HELD_AFTER)
         {
-            self.value = (self.value * KEPT).max(LOWEST);
+            self.value = (self.value.min(under_cut) * KEPT).max(LOWEST);
         }
         // What a heavy researcher gets must not put anybody else's batches at risk.
         let is_heavy_only = cut.is_some_and(|cut| cut.value() < HEAVY_ONLY);
-        // The work that labs get shows the mean cut of all gateways, so they aim alike.
-        let under_cut = (HIGHEST - FALL_WITH_CUT * backlog.lowest.value()).max(LOWEST);
-        if is_heavy_only { FOR_HEAVY } else { self.value.min(under_cut) }
+        if is_heavy_only { LOWEST } else { self.value.min(under_cut) }
     }
 }
 
@@ -86,10 +87,17 @@ mod tests {
     }
 
     #[test]
+    fn one_collapse_under_a_deep_cut_lowers_the_aim_that_was_in_force() {
+        let (mut aim, now, cut) = (Aim::default(), Instant::now(), Priority::of(2.0));
+        let before = aim.update(Backlog::new(0.1, 1, cut), Some(cut), now);
+        assert!(aim.update(Backlog::new(0.9, 1, cut), Some(cut), now + ms(2000)) < before);
+    }
+
+    #[test]
     fn a_lowered_aim_is_soon_forgotten_once_the_cut_has_ended() {
         let (mut aim, now) = (Aim { value: LOWEST, ..Aim::default() }, Instant::now());
         aim.update(delayed(0.1), None, now);
-        assert_eq!(aim.update(delayed(0.1), None, now + ms(7000)), HIGHEST);
+        assert_eq!(aim.update(delayed(0.1), None, now + ms(8000)), HIGHEST);
     }
 
     #[test]
@@ -98,11 +106,11 @@ mod tests {
             let backlog = Backlog::new(0.1, 1, Priority::of_rank(admitted));
             Aim::default().update(backlog, None, Instant::now())
         });
-        assert!(none == HIGHEST && some < none && most < some && most == LOWEST);
+        assert!(none == HIGHEST && some < none && most < some && most == UNDER_DEEP_CUT);
     }
 
     #[test]
     fn a_cut_among_heavy_researchers_aims_low() {
-        assert_eq!(aims(-3.0, [(0, 0.1)]), [FOR_HEAVY]);
+        assert_eq!(aims(-3.0, [(0, 0.1)]), [LOWEST]);
     }
 }
