@@ -161,7 +161,7 @@ fn what_a_leaf_sheds_goes_to_another_only_if_that_leads_to_another_node() {
 }
 
 #[test]
-fn the_delay_behind_an_avoided_leaf_is_not_the_regions() {
+fn the_delay_behind_leaves_that_are_all_avoided_is_still_reported() {
     let (mut leaf, mut regional) = (Node::leaf(), Node::regional());
     leaf.ask(request(1, 1));
     leaf.run_for(ms(300), &[Some(ms(0))]);
@@ -169,12 +169,26 @@ fn the_delay_behind_an_avoided_leaf_is_not_the_regions() {
     leaf.ask(request(1, 1));
     leaf.run_for(ms(100), &[Some(ms(0))]);
     regional.hear(0, Up::Backlog(leaf.aggregator.backlog()));
-    let [before, avoided] = [0, 200].map(|lag| {
+    for lags in [[0, 0], [200, 0], [200, 200]] {
         regional.ask(request(LABS, 1));
-        regional.run_for(ms(700), &[Some(ms(lag)), Some(ms(0))]);
-        regional.aggregator.backlog().delay()
-    });
-    assert!(before > 0.2 && avoided == 0.0, "{before}, then {avoided}");
+        regional.run_for(ms(700), &lags.map(|lag| Some(ms(lag))));
+        assert!(regional.aggregator.backlog().delay() > 0.2, "with lags of {lags:?}");
+    }
+}
+
+#[test]
+fn a_slow_leaf_is_avoided_soon_after_a_time_when_both_lagged() {
+    let mut regional = Node::regional();
+    for (seconds, lags) in
+        [(1, [0, 0]), (1, [200, 0]), (30, [200, 200]), (30, [0, 0]), (1, [200, 0])]
+    {
+        for _ in 0..10 * seconds {
+            regional.sent.iter_mut().for_each(VecDeque::clear);
+            regional.ask(request(LABS, 1));
+            regional.run_for(ms(100), &lags.map(|lag| Some(ms(lag))));
+        }
+    }
+    assert_eq!([0, 1].map(|leaf| regional.owed_by(leaf)), [0, LABS.into()]);
 }
 
 #[test]

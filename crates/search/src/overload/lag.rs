@@ -67,6 +67,14 @@ impl AggregatorLoad {
         self.avoidance.is_some_and(|(until, _)| now < until)
     }
 
+    /// For when all its siblings are avoided too. That is a full mesh, and must not be held against
+    /// them for minutes afterwards.
+    pub fn shorten_avoidance(&mut self, now: Instant) {
+        if let Some((until, length)) = &mut self.avoidance {
+            (*until, *length) = ((*until).min(now + FIRST_AVOIDANCE), FIRST_AVOIDANCE);
+        }
+    }
+
     /// Whether to prefer any other path. `usual` is the lag of the relay's other children: if they
     /// are late too, the fault is not this one's.
     pub fn review(&mut self, usual: Duration, now: Instant) -> bool {

@@ -92,10 +92,7 @@ impl Tier for UpperTier {
 
     fn review_load(&mut self, children: &mut Children<AggregatorLoad>, now: Instant) -> Backlog {
         let loads = children.by_id.values().map(|child| &child.link);
-        // An avoided leaf's work has gone to its twin, which knows better how the labs are doing.
-        let in_use =
-            children.by_id.values().filter(|it| *self == UpperTier::Gateway || !it.is_avoided);
-        let parts = in_use.filter_map(|child| child.link.backlog(now)).collect();
+        let parts = loads.clone().filter_map(|load| load.backlog(now)).collect();
         // A regional works around a lagging leaf, so only a gateway minds the lag of a few.
         let lagging = match self {
             UpperTier::Gateway => loads.clone().filter_map(|it| it.lagging_backlog(now)).collect(),
@@ -106,6 +103,9 @@ impl Tier for UpperTier {
         let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
         for child in children.by_id.values_mut() {
             child.is_avoided = child.link.review(usual, now);
+        }
+        if children.by_id.values().all(|child| child.is_avoided) {
+            children.by_id.values_mut().for_each(|child| child.link.shorten_avoidance(now));
         }
         // One lab of several is never enough, although each of its regionals reports it.
         let one_in = |full_at| (children.lab_count() / 2).clamp(2, full_at);
