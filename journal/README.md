@@ -78,8 +78,9 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 
 In the order in which we would take them on.
 
-1. **A query at a full-size lab.** It took 13 µs in the mesh at 76c8faa, and full batches on 2,048 cores need about 9. Sheets take 0.76 of that time in one lab,
-   but 0.86 with eight labs at once, since the kernel mostly waits for memory ([sheets.md](sheets.md), [frames.md](frames.md)).
+1. **The slowest of 256 machines, and a query at a full-size lab.** In the second full-size run some machine always lacked CPU, and only half of the batches were good
+   ([full-size-run.md](full-size-run.md#the-second-run)). A query took 11 µs, down from 13, and full batches on 2,048 cores need about 9. The kernel mostly waits for memory
+   ([sheets.md](sheets.md), [frames.md](frames.md)).
 2. **Near the limit, gateways refuse too early or too late.** The delay at which a mesh collapses differs between thin and large labs, and one slow machine
    looks like a full mesh. On one machine, the highest passing rate has fallen by a tenth ([one-controller.md](one-controller.md#what-is-not-done)).
 3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and on a real network a full batch's upload and answer

@@ -157,7 +157,7 @@ Those labs held 24.8 GiB when filled, and 27.4 GiB at the peak of filling all at
 since the sorted runs are larger than a large index. Deposits, their merges and the searches added 0.6 GiB in all. The machines of the first run had 31.1 GiB, and we had feared
 that the larger index would leave only 1.2. That took the peak of filling for the size of the index.
 
-## The run itself
+## The first run
 
 At 4b646e7, once. [The evaluation](../docs/evaluation/full-size.md) has its figures. The runs on 16 machines there were at b6e3f60, and the
 kernel became a little quicker between the two.
@@ -178,3 +178,60 @@ The check of 2,039 spectra took 5.5 core-hours on another machine, twice our est
 
 **With full batches** the gateways refused a fifth while the machines were 88% busy. Shedding keeps coverage at 71%, but almost no batch has every
 lab, because among 2,000 some lab is always behind. The only cure is a cheaper query: 80,000 a second on these cores need about 9 µs.
+
+## The second run
+
+At 598d774, once. It missed, and [the evaluation](../docs/evaluation/full-size.md#the-second-run) has the figures. Four faults were mended before it.
+
+- **Deposits were given up too soon.** A receipt had come to take about 1 s, which was all that a step waited after its last answer. A step now waits until 5 s after its end, so the pause
+  between steps is 7 s and not 3. Every deposit of the run was acknowledged. The same limit may explain the first run's three, but its report does not say.
+- **The benchmark panicked** on any machine that could not reach every researcher's gateway, ever since f2502a0. An existing test showed it.
+- **Memory, and rebuilds,** which the rehearsal found.
+
+### The rehearsal
+
+At 38066bc, on 8 machines with 62 labs, for ten minutes. Filling took 229 to 297 s, so the first two steps began too early to count.
+
+| Offered | Good | Refused | Good spectra a second | The machines were busy |
+|---|---|---|---|---|
+| 400 of 200 | 31.2% | 68.9% | 24,920 | 48% to 64% |
+| 800 of 100 | 32.1% | 67.9% | 25,745 | 48% to 71% |
+| 400 of 100 for 160 s, with five labs killed | 54.3% | 45.7% | 21,727 | 53% to 76% |
+
+Of 1,845 spectra checked, none was wrong. A query took 18 µs, probably because a first wave of 8 labs gives weak thresholds. So this shape is loaded far more than the full size, and no step of it passed. It could not show how the
+controller behaves just under the limit.
+
+**One machine had 74 MiB of memory left while it filled,** so some of 256 would have died. All of its large labs finished together, and each held its sorted runs beside its index.
+Labs now fill three at a time, the largest first. On one machine the peak is then 0.4 GiB above the final size, where the rehearsal's was over 4.
+
+**A wrong guess.** Gateways refused with the machines 60% busy, and we blamed the largest labs, which keep to one thread until a job is 30 ms old. We put eight labs of 6 to 45 million
+and their leaf on 8 cores, with a floor of 0.33, and offered 220,000 spectra a second. Doubling the threads after 30, 15 and 8 ms gave 102,000, 91,000 and 92,000 good ones, in one step each. We changed nothing.
+
+**A niceness of 19 is not enough.** For as long as the killed labs rebuilt, the gateways admitted 39% and not 60%, although a search took no more CPU. The earlier trial above had a load that passed
+either way, and so missed this. We ran eight threads that only compute beside the same eight labs, for one step of 10 or 14 s each:
+
+| The eight threads | Good, of 84,000 spectra a second | Good spectra a second, of 180,000 |
+|---|---|---|
+| None | 100% | 98,900 |
+| At a niceness of 19 | 98.0% | 58,700 |
+| **Under `SCHED_IDLE`** | 100% | 92,900 |
+
+Linux takes a core that runs only `SCHED_IDLE` threads for idle when it places a waking thread. Rebuilds now use that policy. In the run, 18 of the 20 machines with a rebuild were missed in
+at most 52 of 72,000 batches. The price is that a rebuild gets only what is left: the one on a machine that its host was starving did not end in 90 s.
+
+### What we did not foresee
+
+We expected 10.5 µs a query and machines 70% busy at a mean of 150. The query took 10.9, but the mean was beside the point. The first run's hosts had taken 0.4% of the CPU, and these took 7%,
+in spells of up to a half that moved from machine to machine. The rehearsal's machines lost at most 2.3% in its last step, so it gave no warning.
+
+In the last step, the stolen share fell steadily from 8% to 4%. With the lab that was never back excused, the good share rose with that, from 51% in the first half to 89% in the second.
+That points to the hosts. But only 1% was stolen while the labs filled, so waking a core is what costs, and we have not compared the old and the new code on the same machines.
+That is the measurement to make next, on a few dozen machines.
+
+Two things in the design made it worse than it had to be:
+
+- **A lab has one node,** so nothing can stand in for a machine that is starved. Replicas on other machines would, at twice the memory.
+- **Once gateways refuse, they aim at a lower delay,** and a fifth of the labs were near it, probably for want of their hosts' CPU. So they admitted 38,000 spectra a second, which is less than the
+  40,000 that they let through uncut.
+
+We used the default first wave of 32. With sheets, a search without a threshold costs over twice as much as one with, so by our estimate a wave of 128 would cost what it gains.

@@ -60,7 +60,7 @@ def main():
     figure.suptitle(f"{last['labs']:,} labs, {last['spectra'] / 1e9:.3g} billion spectra, {last['cores']:,} cores")
     for axes in figure.axes:
         axes.grid(alpha=0.3)
-        axes.legend(loc="lower left" if axes is waits else "center left")
+        axes.legend(loc="lower left" if axes is waits else "best")
     figure.tight_layout()
     figure.savefig(arguments.image, dpi=90)
 
