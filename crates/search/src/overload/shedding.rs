@@ -46,6 +46,8 @@ const LEAST_PATIENCE: f64 = 0.25;
 /// A slow lab may be silent for long, as when it takes in a deposit. Its other leaf does not know
 /// that it is slow, and would make every batch wait for it.
 const SLOW_LAB_SILENCE: Duration = ms(20_000);
+/// One that has not replied since its cut began has more likely stopped.
+const FIRST_SILENCE: Duration = ms(2000);
 /// The share of the usual wait that is kept from one look at the labs to the next.
 const USUAL_WAIT_KEPT: f64 = 0.97;
 /// The delay of a reply stands for this long, which spans the time between two frames.
@@ -86,6 +88,7 @@ pub(crate) struct LabShedder {
     /// Until then its delay comes of a stall, and says nothing of the load.
     waking_until: Option<Instant>,
     far_behind_since: Option<Instant>,
+    has_replied_under_cut: bool,
     controller: Controller,
 }
 
@@ -175,6 +178,7 @@ impl LeafShedder {
         for lab in labs {
             let is_far_behind = lab.replied(now) > Some(SPREAD * median + LAB_AIM);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
+            lab.has_replied_under_cut &= lab.is_slow();
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
             lab.controller.steer((lab.delay(now) - not_its_own).max(0.0), LAB_AIM, lowest, now);
         }
@@ -191,6 +195,7 @@ impl Default for LabShedder {
             wanted: None,
             waking_until: None,
             far_behind_since: None,
+            has_replied_under_cut: false,
             controller,
         }
     }
@@ -222,10 +227,12 @@ impl LabShedder {
     /// When silence makes it suspect, if it is slow and owes a reply.
     pub fn suspect_at(&self, last_heard: Instant) -> Option<Instant> {
         let (_, due) = self.pending.front().filter(|_| self.is_slow())?;
-        Some(last_heard.max(*due) + SLOW_LAB_SILENCE)
+        let silence = if self.has_replied_under_cut { SLOW_LAB_SILENCE } else { FIRST_SILENCE };
+        Some(last_heard.max(*due) + silence)
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
+        self.has_replied_under_cut = self.is_slow();
         // Replies nearly always come in order.
         let place = self.pending.iter().position(|(offer, _)| offer.id == id);
         if let Some((offer, due)) = place.and_then(|place| self.pending.remove(place)) {
