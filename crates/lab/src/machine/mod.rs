@@ -272,7 +272,7 @@ impl LabMachine {
     }
 
     /// The published deposits. Whoever restores what one list calls lost has restored everything. So
-    /// there is no list while the node is still looking for a file.
+    /// there is no list while the node is still looking for a file, or has yet to publish a lost one.
     pub fn list(&self) -> Result<Vec<ListedDeposit>, Refusal> {
         let inventory = &self.services.inventory;
         let (ledger, lost) = (inventory.ledger(), inventory.lost());
@@ -284,6 +284,9 @@ impl LabMachine {
         }
         if !inventory.unsearchable().all(|(n, file)| inventory.holds(&file) || lost.contains(&n)) {
             return Err(self.report().cannot_catch_up.map_or(Refusal::Refilling, Refusal::Stuck));
+        }
+        if lost.last().is_some_and(|&number| number > ledger.published()) {
+            return Err(Refusal::NotReconciled);
         }
         let listed = |record: &RecordedDeposit| ListedDeposit {
             record: record.clone(),

@@ -1,0 +1,39 @@
+//! One list names all that a curator must send again.
+
+use directory::{DepositPage, Era, RecordedDeposit, extend_running_hash};
+use net::DualClockInstant;
+use spectramesh_lab::machine::{Action, Boot, Event, LabMachine};
+
+/// The node stopped before it could publish its deposit, and has come back on an older disk.
+#[test]
+fn a_list_waits_until_a_lost_deposit_is_published() {
+    let (digest, now) = ([1; 32], DualClockInstant::now());
+    let page = DepositPage {
+        count: 1,
+        running_hash: extend_running_hash(&[0; 32], &digest),
+        deposits: vec![RecordedDeposit { number: 1, digest, name: Default::default(), spectra: 1 }],
+        era: Era::numbered(1),
+        is_confirmed: true,
+        ..DepositPage::default()
+    };
+    let mut machine = LabMachine::new(Boot { is_ledger_whole: true, ..Boot::default() }, now);
+    let (mut events, mut is_publishing) = (vec![Event::Timer], false);
+    while let Some(event) = events.pop() {
+        for action in machine.handle(event, now) {
+            match action {
+                Action::Read { after } => {
+                    let deposits = page.deposits[after as usize..].to_vec();
+                    events.push(Event::Read(Ok(DepositPage { deposits, ..page.clone() })));
+                }
+                Action::SaveLedger { .. } => events.push(Event::LedgerSaved(Ok(()))),
+                Action::Publish(..) => is_publishing = true,
+                _ => {}
+            }
+        }
+    }
+    assert!(is_publishing && machine.status().is_ready);
+    assert!(machine.list().is_err(), "the list would lack the lost deposit");
+
+    machine.handle(Event::Published(Ok(())), now);
+    assert!(machine.list().unwrap()[0].is_lost);
+}
