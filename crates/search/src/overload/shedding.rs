@@ -17,7 +17,8 @@ use crate::tuning::ms;
 
 /// A leaf aims higher than gateways do, so it stops shedding once they refuse enough.
 const LEAF_AIM: f64 = 0.25;
-const LAB_AIM: f64 = 0.1;
+/// A large lab that keeps up takes a delay of 0.1 for a frame, and its cut must still fall quickly.
+const LAB_AIM: f64 = 0.16;
 /// A leaf cuts only for a delay that lasts, although gateways have had time to refuse.
 const LEAF_GAINS: Gains = Gains {
     onset: 0.05,
@@ -28,7 +29,7 @@ const LEAF_GAINS: Gains = Gains {
     fastest_fall: 0.5,
 };
 const LAB_GAINS: Gains = Gains {
-    onset: 0.25,
+    onset: 0.19,
     burst: 0.3,
     proportional: 1.5,
     integral: 1.0,
@@ -37,7 +38,8 @@ const LAB_GAINS: Gains = Gains {
 };
 /// On a full machine, the slowest lab waits up to this many times as long as the median one.
 const SPREAD: f64 = 6.0;
-/// A lab that waits longer still, and for this long, is slow for reasons of its own.
+/// A lab that waits so much longer still, and for so long, is slow for reasons of its own.
+const OUTLIER_MARGIN: f64 = 0.1;
 const OUTLIER_AFTER: Duration = ms(1000);
 /// Nothing is sent behind a request that has this delay, since it could not be answered in time.
 const HOPELESS_DELAY: f64 = 0.75;
@@ -176,7 +178,7 @@ impl LeafShedder {
         let lowest = self.recent.lowest();
         self.controller.steer(shared, LEAF_AIM, lowest, now);
         for lab in labs {
-            let is_far_behind = lab.replied(now) > Some(SPREAD * median + LAB_AIM);
+            let is_far_behind = lab.replied(now) > Some(SPREAD * median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
             lab.has_replied_under_cut &= lab.is_slow();
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };

@@ -95,6 +95,14 @@ fn a_slow_lab_is_not_excused_by_one_other_that_is_as_late() {
 }
 
 #[test]
+fn a_large_lab_that_keeps_up_again_soon_gets_all_its_work() {
+    let mut leaf = Leaf::new(5);
+    leaf.run(&[400, 0, 0, 0, 0], ms(3000));
+    leaf.run(&[60, 0, 0, 0, 0], ms(5000));
+    assert_eq!(leaf.run(&[60, 0, 0, 0, 0], ms(1000))[0], 1.0);
+}
+
+#[test]
 fn a_leaf_that_stood_by_for_slow_labs_does_not_shed_the_others_when_it_takes_over() {
     let mut leaf = Leaf::new(20);
     leaf.run(&[400; 2], ms(10_000));
