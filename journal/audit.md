@@ -16,6 +16,7 @@ is stopped just as it writes answers late. Two runs [built to hit that instant](
 That was version 0.1, as is all that follows up to [the audit of version 0.2](#version-02). That one added policies, withdrawals, restored
 backups and slow labs. It made one more finding, which is fixed, and its repeat on the final code gave no violation.
 [The audit of removals](#removals) came later and made four more findings, of which one was a silently incomplete answer.
+[The latest audit](#after-the-last-changes) made four more. On the final code, 97f6c1c, it saw two answers that were up to 7 ms late, and no other violation.
 
 ## Findings
 
@@ -339,7 +340,7 @@ workload or seed was changed. One case is new, `withdrawal_repeated_by_digest`, 
     region was enough to refuse for. So the slow labs of one leaf in four, 63 of 2,000, cost everybody 50% of their batches. The rewritten test had seven leaves, and passed.
     Since c566a19 one region counts only while its aggregators lag too. A little remains, against a limit of 1%: with seeds 1, 2 and 3 those 63 labs
     cost 0, 5.0 and 2.8%, and the restored test 0, 1.9 and 0%. The tests run only seed 1.
-16. **Paused labs make gateways refuse** (**still open**; 55c789b mends only a part). With 121 of 128 labs paused, seeds 13 and 14 had 7 of 62 and 9 of 52 batches refused because the mesh was
+16. **Paused labs make gateways refuse** (55c789b mended a part, and [the rest is gone](#after-the-last-changes) since). With 121 of 128 labs paused, seeds 13 and 14 had 7 of 62 and 9 of 52 batches refused because the mesh was
     "at its limit", where L5 allows a tenth. That lasts until about 4 s into the pause, and returns for 3 s when the labs wake. With 76 paused, both scenes passed.
     To rule out the busy machine we ran seed 13 alone, and it still had 3 of 56 refused. From the code, a leaf seems to count a silent lab's oldest request in the delay that its labs share.
     On 06dbf78, seed 13 passes with no refusal. Seed 14, which has the global network, still fails: 12 of 55 were refused, from 1.6 to 6.2 s into the pause, and none after it. Its cause is not known.
@@ -371,3 +372,60 @@ With that change, and each alone on a machine, seed 44 passed, and seed 46 found
 | The lab's simulation lets a departed lab keep a deposit that only the directory knew to be withdrawn (668edbe) | The old one was wrong: such a lab cannot read the directory. What its own disks record must still be erased, and it must answer nobody |
 | Its operator sends lost files until the end (668edbe) | The old one was wrong. A file that no disk has lost must still not be asked for |
 | Its checker drops a receipt whose number a backup disputes (5fda3ea) | The old one was wrong for one disk against one. **The new one is looser than the documents,** since it also drops a receipt that two nodes remember. It hides nothing that we could find: a copy that keeps those receipts passes seeds 0 to 399,999. That copy has since replaced it |
+
+## After the last changes
+
+Gateways then came to count a deposit only once its lab has published it (51c395e), and the control of overload was retuned. An independent audit, by someone
+who wrote none of that code, ran everything three times on machines of 8 cores, each time on newer code. No limit, timing, workload or seed of the audit was changed,
+and nothing was run twice on one commit.
+
+| Code | The 23 meshes, with 777 faults | 62 cases of removals, and 15 floods | `chaos` for 60 s, on `lan` and on `global` |
+|---|---|---|---|
+| fb7908f | 682,767 spectra. **Seeds 2 and 3: finding 19. Seeds 13 and 14: finding 20** | No violation | Seeds 9611 and 9612: 178 faults, 98.8% and 97.7% good, no violation |
+| 79d4e4c | 665,975 spectra, and at least 98.9% good batches. No violation | No violation | Seeds 9613 and 9614: 172 faults, 99.4% and 96.5% good, no violation |
+| 97f6c1c | 659,981 spectra, and at least 99.5% good batches. **Seed 19: finding 21** | No violation | Seeds 9615 and 9616: 182 faults, 99.1% and 99.0% good, no violation |
+
+No hit was wrong, no answer was stale or silently incomplete, and every deposit to a healthy lab was saved. The checker caught all 35 planted breaches each time.
+Finding 16 is gone: in none of the 18 mass pauses was a batch refused.
+
+Seven [cases](../audit/removals/numbers.py) are new, since nothing staged what 51c395e promises. Three restore the directory under labs of one, two and three nodes, after deposits
+were searched that had no receipt. Two lose the reply to a publication, one withdraws with `If-Match`, and one sends a retired file again. They passed in every run, and in
+trials on e364f0b and e8e9045. They have not been run on code from before 51c395e. Two names that we swapped in a record gave 54 violations, so the check of numbers can fail.
+
+18. **One slow lab passed for a delay that its leaf shares** (found at e8e9045, by reading; fixed, bcb6fb1). A unit test had caught this, and was eased. In its harness, a lab that replied in
+    250 to 350 ms among four that took 30 ms never got a cut, and its leaf reported a delay above the gateways' aim for good. The harness has fixed reply times, so refusals cannot relieve it.
+    **A part remains,** as before e8e9045: a lab that takes 200 ms among those four still counts as shared. It costs refusals only if the leaves of a fifth of the labs have such a lab.
+19. **A lab's list lacked a deposit that had to be restored** (seen at fb7908f; fixed, 79d4e4c). A lone node died with a deposit recorded and not yet published, and came back on an old or empty disk.
+    Its list named only the published deposits. The operator restored all of those, and the lab stayed `damaged`, as answers said. That happened three times, and left 40% and 83% of the batches good.
+    The case depends on timing, so `crates/lab/tests/lost_list.rs` is better evidence than the later passes.
+    **Restoring is still slow.** Since 51c395e each file that is sent again waits for the directory, which took a median of 0.24 to 1.08 s on `global`. One lab needed 156 s at 79d4e4c.
+    At fb7908f that used up the operator's 60 s, so there was no second list.
+20. **A paused lab passed for a slow one** (seen at fb7908f; narrowed, 4d6c005). Three paused labs were `overloaded` for all of their 9 s, and never `stalled`. Four costly batches, which are not shed, waited for
+    them until deadlines of up to 5 s. Silence alone can earn a lab a cut, and e8e9045 let a lab with a cut be silent for 20 s. One that has not replied under its cut now gets 2 s.
+    At 79d4e4c the case came up again in seed 14, and those labs were `stalled` after 2.6 s. **That is still longer than the half second of [the promises](../docs/reference/promises.md#what-a-fault-costs),**
+    and than the 1.5 s that L5 allows, so a costly batch at the wrong moment would fail the scene again. By the code, a lab that was slow before it stopped can still hold up costly batches for 20 s.
+21. **Two small answers came late** (seen at 97f6c1c; **open**). In seed 19 they came 6.9 ms after a deadline of 300 ms, and 4.9 ms after one of 30 ms, from two gateways and 1.4 s apart. Their first bytes were late, by the
+    kernel's stamp. The whole machine was starved just then: in each of the four records that we read, the audit's own threads woke 130 to 180 ms late. It looks like finding 7. But two hits in 2 s are many for a gap of
+    a microsecond, and the record cannot tell where the time went.
+
+### Tests that changed with the last changes
+
+| Test | Verdict |
+|---|---|
+| `a_slow_lab_does_not_pass_for_a_delay_that_its_leaf_shares` ran for 3.5 s, where it was 1.5 (e8e9045) | **Loosened, and restored** in bcb6fb1. The old one was right: see finding 18 |
+| A remembered delay fades 200 ms later (e8e9045) | The old one was not wrong, but the rule changed on purpose. The new one is stricter about the new rule: it checks that the delay is held, and leaves 20 ms of slack for 120 |
+| The test of an avoided leaf has no packet loss in its window (e8e9045) | The old one was wrong to count a hedge as avoidance. As strict about avoidance, and 20 s with loss now follow. Under loss it allows 5% of the work at the other leaf, where it allowed 1% |
+| `a_lowered_aim_begins_no_new_cut` was deleted, and a collapse must now follow a second of calm (e8e9045) | **Looser,** and the commit does not mention them. The old one was not wrong: a lowered aim now outlasts its cut by up to 7 s |
+| The test of who gets 429 provokes its cut with a delay of 0.4, where it was 0.3 (47fc6bb) | As strict about what it asks. At 0.3, a cut now begins after 3.3 s, where it took 1.6 |
+| `the_delay_behind_an_avoided_leaf_is_not_the_regions` was replaced (fb7908f) | **The old one was incomplete, and not wrong.** The fault was with all leaves avoided. The new one covers that, but also requires the opposite of the old one for a single leaf, whose rule was taken back |
+| The slow lab that may be silent for long now replies first (4d6c005) | The old one was wrong, for it required finding 20. As strict: the assertion is the same, and the old input has a test of its own |
+
+### How `bench scale` judges its faults
+
+The steps `:kill` and `:cut` count batches as [the standard workload](../docs/evaluation/measuring.md#the-standard-workload) says, and `:cut` is stricter than it need be, since the cut-off researchers' batches count against it.
+Waiting 5 s for the last deposits (58936a6) and filling three labs at a time (b94e08d) change how no batch is judged. But a step's `passed` says less than the goals of a full-size run do:
+
+- It does not check that the faults happened. Read `killed` and `restarted_labs`, and for a real cut `good_share_by_second`.
+- A restarted lab is excused until its own `/healthz` answers 200, however long that takes. One that is back in the step's last 5 s is never judged, so publish `back_after_ms`.
+- The size that was held, the share of the best step, the number of spectra checked and the machines' load are printed, and not judged.
+- A late answer is not good, but is never a violation. So "no violation" says nothing of the promise to be on time.
