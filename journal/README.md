@@ -82,7 +82,7 @@ In the order in which we would take them on.
    ([full-size-run.md](full-size-run.md#the-second-run)). A query took 11 µs, down from 13, and full batches on 2,048 cores need about 9. The kernel mostly waits for memory
    ([sheets.md](sheets.md), [frames.md](frames.md)).
 2. **Near the limit, gateways refuse too early or too late.** The delay at which a mesh collapses differs between thin and large labs, and one slow machine
-   looks like a full mesh. On one machine, the highest passing rate has fallen by a tenth ([one-controller.md](one-controller.md#what-is-not-done)).
+   looks like a full mesh. The highest passing rate on one machine has not risen ([one-controller.md](one-controller.md#what-is-not-done)).
 3. **The tail.** At 2,000 labs the 99th percentile is close to the gateway's cut-off, and on a real network a full batch's upload and answer
    take another round trip or two ([real-network.md](real-network.md)). The second is nearly spent: a first wave, a far round trip, a tick and a stall's verdict
    ([many-machines.md](many-machines.md), [stalls-and-loss.md](stalls-and-loss.md)).

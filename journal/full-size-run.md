@@ -225,8 +225,9 @@ We expected 10.5 µs a query and machines 70% busy at a mean of 150. The query t
 in spells of up to a half that moved from machine to machine. The rehearsal's machines lost at most 2.3% in its last step, so it gave no warning.
 
 In the last step, the stolen share fell steadily from 8% to 4%. With the lab that was never back excused, the good share rose with that, from 51% in the first half to 89% in the second.
-That points to the hosts. But only 1% was stolen while the labs filled, so waking a core is what costs, and we have not compared the old and the new code on the same machines.
-That is the measurement to make next, on a few dozen machines.
+That points to the hosts. But only 1% was stolen while the labs filled, so waking a core is what costs, and we have not compared the old and the new code on the same machines at this width.
+That is the measurement to make next, on a few dozen machines. On 8 machines with 64 large labs, the worst machine of a step lost 3 to 7% under 76c8faa, and 3 to 6% under fb7908f
+in the long steps just before. So there the code made no difference that we could see.
 
 Two things in the design made it worse than it had to be:
 

@@ -119,6 +119,18 @@ We later made such runs at will, by taking the cores away for moments. The contr
 and [its journal](one-controller.md#why-p-had-fallen) has the cure. Four commits from 4a2e925 to 36f17d1 also took about 6% off the labs' CPU and 4% off the leaves',
 by fewer allocations and fewer waits for memory.
 
+## Since then
+
+These runs of `scripts/overload thousands steady` took turns on a quiet machine of 32 cores, with seeds 8101 to 8103.
+
+| | b58e5a5 | e8e9045 |
+|---|---|---|
+| Good batches | 99.992%, 99.993%, 99.985% | 99.997%, 99.997%, 99.960% |
+| Cores of all nodes | 19.1, 19.6, 19.1 | 18.5, 18.4, 17.7 |
+| Median wait, in ms | 658, 655, 654 | 691, 688, 688 |
+
+One run of 97f6c1c on a quicker machine, with seed 8241, was 99.99% good on 14.7 cores. None of these hosts was busy, so they do not show how the mesh fares on one that is.
+
 ## Wrong guesses
 
 - **"All labs' hash maps grow in the same instant."** They do, but in the first ten seconds: 3,000 researchers are drawn evenly.
@@ -130,6 +142,6 @@ by fewer allocations and fewer waits for memory.
 
 ## What is left
 
-- The mesh still takes 1% more CPU than b58e5a5, and the climb in the second minute is still there: from 19.8 busy cores to 21.9.
+- The mesh now takes 4% less CPU than b58e5a5, and answers 33 ms later. At 07aa911 the climb in the second minute was still there, from 19.8 busy cores to 21.9.
 - Budgets and the log still take 4% of a lab. Its other threads take 0.25 cores more than in 0.1, half of their time in the kernel.
 - No caller of the allocator has more than 1% of a lab's time. The gateway's own handling of a request was not changed.
