@@ -200,6 +200,7 @@ For the last we tried 0.2, 0.18, 0.16 and 0.15. The first two each failed one si
 
 - **The main number has not risen.** [The design](../docs/design/slow-labs.md#measured) has every run. The hosts vary by more than any difference that we could show.
   The median wait is 20 to 45 ms longer than in version 0.1.
+- **The last sitting on one machine missed seven runs of nine,** with 0.84 P at 10 P, 97.8% good beside a slow leaf, and 1.58 s spoilt by one stop. They are not traced.
 - **Gateways cannot tell a starved machine from a full one.** At full size on busy hosts, they refused with half of the cores idle ([full-size-run.md](full-size-run.md#the-second-run)).
   With 64 large labs they hold the busiest machine to 71 to 79%. The goal of a mesh that passes at 90% busy, and never falls under 0.95 P, is missed.
 - **The simulation is tuned on one seed,** and it missed every fault in the two sections above. Its aggregators hardly lag, and its labs have no delay of their own for want of threads.
