@@ -29,7 +29,7 @@ const STILL_FULL_WITHIN: Duration = Duration::from_secs(3);
 
 /// What the kernel knows of a connection.
 #[derive(Clone, Copy, Debug, Default)]
-struct Reading {
+struct TcpStats {
     /// Smoothed.
     round_trip: Duration,
     least_round_trip: Duration,
@@ -40,8 +40,8 @@ struct Reading {
     is_repairing_loss: bool,
 }
 
-impl Reading {
-    fn shows_full_path(&self, earlier: &Reading) -> bool {
+impl TcpStats {
+    fn shows_full_path(&self, earlier: &TcpStats) -> bool {
         let sent = self.segments_sent.wrapping_sub(earlier.segments_sent);
         let lost = self.segments_sent_again.wrapping_sub(earlier.segments_sent_again);
         let is_queued = self.round_trip > self.least_round_trip * 3 / 2 + STRAY_DELAY;
@@ -50,7 +50,7 @@ impl Reading {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Verdict {
+enum BbrAction {
     Restart,
     Wait,
     /// The path is full, or lately was.
@@ -60,7 +60,7 @@ enum Verdict {
 /// Decides when one connection's BBR starts anew.
 pub(crate) struct BbrRestarts {
     next_look: Instant,
-    last_reading: Reading,
+    last_stats: TcpStats,
     /// The end and the length of the latest pause.
     pause: Option<(Instant, Duration)>,
 }
@@ -73,7 +73,7 @@ impl BbrRestarts {
     }
 
     fn new(now: Instant) -> Self {
-        Self { next_look: now, last_reading: Reading::default(), pause: None }
+        Self { next_look: now, last_stats: TcpStats::default(), pause: None }
     }
 
     /// Call it before each burst. Most calls only read the clock.
@@ -82,31 +82,30 @@ impl BbrRestarts {
         if now < self.next_look {
             return;
         }
-        match kernel::read(socket).map(|reading| self.judge(reading, now)) {
-            Some(Verdict::Restart) => kernel::restart_bbr(socket),
-            Some(Verdict::Yield) => kernel::cap_pacing(socket),
-            Some(Verdict::Wait) | None => {}
+        match kernel::read(socket).map(|stats| self.judge(stats, now)) {
+            Some(BbrAction::Restart) => kernel::restart_bbr(socket),
+            Some(BbrAction::Yield) => kernel::cap_pacing(socket),
+            Some(BbrAction::Wait) | None => {}
         }
     }
 
-    fn judge(&mut self, reading: Reading, now: Instant) -> Verdict {
-        self.next_look =
-            now + (reading.round_trip * LOOK_EVERY_ROUND_TRIPS).max(LOOK_EVERY_AT_LEAST);
-        let earlier = std::mem::replace(&mut self.last_reading, reading);
+    fn judge(&mut self, stats: TcpStats, now: Instant) -> BbrAction {
+        self.next_look = now + (stats.round_trip * LOOK_EVERY_ROUND_TRIPS).max(LOOK_EVERY_AT_LEAST);
+        let earlier = std::mem::replace(&mut self.last_stats, stats);
         if self.pause.is_some_and(|(end, _)| now < end) {
-            return Verdict::Yield;
+            return BbrAction::Yield;
         }
-        if reading.shows_full_path(&earlier) {
+        if stats.shows_full_path(&earlier) {
             let length = match self.pause {
                 Some((end, length)) if now < end + STILL_FULL_WITHIN => length * PAUSE_GROWTH,
                 _ => FIRST_PAUSE,
             };
             let length = length.min(LONGEST_PAUSE);
             self.pause = Some((now + length, length));
-            return Verdict::Yield;
+            return BbrAction::Yield;
         }
         // During a repair the window is small, and a new BBR would not know what it was before.
-        if reading.is_repairing_loss { Verdict::Wait } else { Verdict::Restart }
+        if stats.is_repairing_loss { BbrAction::Wait } else { BbrAction::Restart }
     }
 }
 
@@ -119,7 +118,7 @@ mod kernel {
     use socket2::SockRef;
     use tokio::net::TcpStream;
 
-    use super::Reading;
+    use super::TcpStats;
 
     /// `struct tcp_info` as far as Linux 4.9 has it, which is the first with BBR.
     type Words = [u32; 40];
@@ -141,10 +140,10 @@ mod kernel {
         SockRef::from(socket).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
     }
 
-    pub fn read(socket: &TcpStream) -> Option<Reading> {
+    pub fn read(socket: &TcpStream) -> Option<TcpStats> {
         let words = getsockopt(socket, TcpInfo).ok()?;
         let [_, ca_state, ..] = words[STATES].to_ne_bytes();
-        Some(Reading {
+        Some(TcpStats {
             round_trip: Duration::from_micros(words[RTT].into()),
             least_round_trip: Duration::from_micros(words[MIN_RTT].into()),
             segments_sent: words[DATA_SEGS_OUT],
@@ -176,13 +175,13 @@ mod kernel {
 mod kernel {
     use tokio::net::TcpStream;
 
-    use super::Reading;
+    use super::TcpStats;
 
     pub fn runs_bbr(_: &TcpStream) -> bool {
         false
     }
 
-    pub fn read(_: &TcpStream) -> Option<Reading> {
+    pub fn read(_: &TcpStream) -> Option<TcpStats> {
         None
     }
 
@@ -200,21 +199,21 @@ mod tests {
     }
 
     /// The times, in tenths of a second, at which BBR is restarted on a path of 40 ms that carries
-    /// 1,000 segments in each tenth. `disturb` changes a tenth's reading.
-    fn restarts(tenths: u32, disturb: impl Fn(u32, &mut Reading)) -> Vec<u32> {
+    /// 1,000 segments in each tenth. `disturb` changes a tenth's figures.
+    fn restarts(tenths: u32, disturb: impl Fn(u32, &mut TcpStats)) -> Vec<u32> {
         let start = Instant::now();
         let (mut restarts, mut lost) = (BbrRestarts::new(start), 0);
         let is_due = |&tenth: &u32| {
-            let mut reading = Reading {
+            let mut stats = TcpStats {
                 round_trip: ms(41),
                 least_round_trip: ms(40),
                 segments_sent: 1000 * (tenth + 1),
                 segments_sent_again: lost + 1,
-                ..Reading::default()
+                ..TcpStats::default()
             };
-            disturb(tenth, &mut reading);
-            lost = reading.segments_sent_again;
-            restarts.judge(reading, start + ms(100) * tenth) == Verdict::Restart
+            disturb(tenth, &mut stats);
+            lost = stats.segments_sent_again;
+            restarts.judge(stats, start + ms(100) * tenth) == BbrAction::Restart
         };
         (0..tenths).filter(is_due).collect()
     }
@@ -222,27 +221,27 @@ mod tests {
     #[test]
     fn neither_random_loss_nor_a_late_reader_nor_a_backlog_alone_means_a_full_path() {
         assert_eq!(restarts(50, |_, _| {}).len(), 50);
-        assert_eq!(restarts(50, |_, reading| reading.round_trip = ms(80)).len(), 50);
-        assert_eq!(restarts(50, |_, reading| reading.has_unsent = true).len(), 50);
+        assert_eq!(restarts(50, |_, stats| stats.round_trip = ms(80)).len(), 50);
+        assert_eq!(restarts(50, |_, stats| stats.has_unsent = true).len(), 50);
     }
 
     #[test]
     fn a_repair_is_not_interrupted() {
-        assert_eq!(restarts(4, |tenth, reading| reading.is_repairing_loss = tenth == 2), [0, 1, 3]);
+        assert_eq!(restarts(4, |tenth, stats| stats.is_repairing_loss = tenth == 2), [0, 1, 3]);
     }
 
     #[test]
     fn a_path_that_stays_full_is_left_alone() {
-        assert_eq!(restarts(2000, |_, reading| reading.segments_sent_again += 50).len(), 0);
-        let queued = |_, it: &mut Reading| (it.round_trip, it.has_unsent) = (ms(80), true);
+        assert_eq!(restarts(2000, |_, stats| stats.segments_sent_again += 50).len(), 0);
+        let queued = |_, it: &mut TcpStats| (it.round_trip, it.has_unsent) = (ms(80), true);
         assert_eq!(restarts(2000, queued).len(), 0);
     }
 
     #[test]
     fn a_path_that_each_restart_fills_is_tried_ever_more_rarely() {
         let expected = [0, 11, 52, 213, 854, 1495];
-        let after_a_restart = |tenth: u32, reading: &mut Reading| {
-            reading.segments_sent_again +=
+        let after_a_restart = |tenth: u32, stats: &mut TcpStats| {
+            stats.segments_sent_again +=
                 300 * u32::from(expected.map(|at| at + 1).contains(&tenth));
         };
         assert_eq!(restarts(2000, after_a_restart), expected);
@@ -250,8 +249,8 @@ mod tests {
 
     #[test]
     fn troubles_that_lie_far_apart_cost_a_second_each() {
-        let now_and_then = |tenth: u32, reading: &mut Reading| {
-            reading.segments_sent_again += 300 * u32::from(tenth % 100 == 5);
+        let now_and_then = |tenth: u32, stats: &mut TcpStats| {
+            stats.segments_sent_again += 300 * u32::from(tenth % 100 == 5);
         };
         assert_eq!(restarts(1000, now_and_then).len(), 900);
     }
