@@ -4,6 +4,7 @@
 //! admin.toml           where the mesh is
 //! authority/           the certificate authority; guard its key
 //! admin/               the administrator's certificate
+//! revoked.json         the keys that are known here to be revoked
 //! issued/SERIAL.toml   each certificate handed out, for renewing and revoking it
 //! invitations/SERIAL.toml
 //! researchers/NAME.toml  empty; each name that was given a token
@@ -47,7 +48,7 @@ struct Issued {
 }
 
 pub struct AdminFolder {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
     pub settings: Settings,
 }
 
@@ -84,12 +85,16 @@ impl AdminFolder {
     /// Acts as the administrator.
     pub fn endpoint(&self) -> anyhow::Result<Endpoint> {
         let endpoint = Endpoint::new(&NetConfig::in_dir(&self.path.join("admin")))?;
+        endpoint.shut_out(self.known_revoked()?);
         self.keep_current(&endpoint)?;
         Ok(endpoint)
     }
 
-    pub fn directory(&self) -> anyhow::Result<DirectoryClient> {
-        Ok(DirectoryClient::new(self.endpoint()?, self.settings.directory.clone()))
+    /// It calls no replica that the others have revoked.
+    pub async fn directory(&self) -> anyhow::Result<DirectoryClient> {
+        let endpoint = self.endpoint()?;
+        self.hear_of_revocations(&endpoint).await;
+        Ok(DirectoryClient::new(endpoint, self.settings.directory.clone()))
     }
 
     /// The administrator needs no registrar, so long as the authority's key is at hand.
@@ -144,7 +149,7 @@ impl AdminFolder {
     /// Adds a lab that was certified here to a directory that has forgotten it, so that it can be
     /// revoked or suspended before it comes back by itself.
     pub async fn recall_lab(&self, name: &str) -> anyhow::Result<()> {
-        let directory = self.directory()?;
+        let directory = self.directory().await?;
         if directory.roster().await?.labs.iter().any(|lab| lab.name == name) {
             return Ok(());
         }

@@ -7,6 +7,7 @@ mod join;
 mod overview;
 mod registrar;
 mod researchers;
+mod revoking;
 
 pub use folder::{AdminFolder, Settings};
 pub use invitation::{Invitation, InvitationTerms};

@@ -64,7 +64,7 @@ pub struct LabLine {
 
 impl AdminFolder {
     pub async fn overview(&self) -> anyhow::Result<Overview> {
-        let client = self.directory()?;
+        let client = self.directory().await?;
         let (statuses, roster, mut last_check_ins) =
             tokio::join!(client.status(), client.roster(), client.last_check_ins());
         let roster = roster.ok();

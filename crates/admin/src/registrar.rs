@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use directory::{DirectoryClient, NewLab, Roster};
+use directory::{DirectoryClient, Hearing, NewLab, Roster};
 use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest};
-use net::{Authority, Identity, Role, Service, rpc};
+use net::{Authority, Endpoint, Identity, Role, Service, rpc};
 use spectra::LabId;
 use tokio::sync::Mutex;
 
@@ -16,6 +16,7 @@ use crate::folder::{read_toml, write_toml};
 use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
+const HEAR_EVERY: Duration = Duration::from_secs(2);
 const LONGEST_VISIT: Duration = Duration::from_secs(60);
 
 pub(crate) const ALREADY_USED: &str = "the invitation has been used; ask for another";
@@ -33,6 +34,8 @@ pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Resu
     let (endpoint, authority) = (folder.endpoint()?, folder.authority()?.lasting_days(days));
     let directory = DirectoryClient::new(endpoint.clone(), folder.settings.directory.clone());
     let registrar = Arc::new(Registrar { folder, authority, directory, joining: Mutex::new(()) });
+    registrar.folder.hear_of_revocations(&endpoint).await;
+    tokio::spawn(registrar.clone().keep_hearing(endpoint.clone()));
     net::raise_open_file_limit();
     let mut listener = endpoint.listen(listen).await?;
     tracing::info!(address = %listener.local_addr(), "the registrar is listening");
@@ -55,6 +58,16 @@ pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Resu
 }
 
 impl Registrar {
+    /// A revoked replica could otherwise hand it a roster that lacks other revocations.
+    async fn keep_hearing(self: Arc<Self>, endpoint: Endpoint) {
+        let hearing = Hearing::new(&endpoint, &self.folder.settings.directory);
+        loop {
+            tokio::time::sleep(HEAR_EVERY).await;
+            hearing.ask().await;
+            self.folder.remember(endpoint.revoked());
+        }
+    }
+
     async fn decide(self: Arc<Self>, caller: Identity, application: SignRequest) -> SignReply {
         let certificate = match caller.role {
             Role::Guest => self.admit(&caller, application.request).await,

@@ -12,13 +12,13 @@ impl AdminFolder {
         net::replace_file(&self.record("researchers", name), "", 0o600)?;
         let token = Token::generate();
         let researcher = NewResearcher { name: name.to_owned(), token_hash: token.hash };
-        self.directory()?.add_researchers(vec![researcher]).await?;
+        self.directory().await?.add_researchers(vec![researcher]).await?;
         Ok(token)
     }
 
     /// Afterwards no token works under this name.
     pub async fn revoke_researcher(&self, name: &str) -> anyhow::Result<()> {
-        match self.directory()?.revoke_researcher(name).await {
+        match self.directory().await?.revoke_researcher(name).await {
             Err(DirectoryError::UnknownResearcher(_)) if self.has_added(name) => Ok(()),
             outcome => Ok(outcome?),
         }
@@ -26,7 +26,7 @@ impl AdminFolder {
 
     /// Changes nothing if a name is misspelt.
     pub async fn remove_from_group(&self, group: &str, names: &[String]) -> anyhow::Result<()> {
-        let (directory, mut names) = (self.directory()?, names.to_vec());
+        let (directory, mut names) = (self.directory().await?, names.to_vec());
         loop {
             match directory.set_group(group, &names, false).await {
                 Err(DirectoryError::UnknownResearcher(name)) if self.has_added(&name) => {

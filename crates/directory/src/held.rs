@@ -12,7 +12,8 @@ use spectra::LabId;
 use crate::revocation::{Seal, in_force};
 use crate::storage::file;
 use crate::{
-    Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, Revocation, SealedRevocation,
+    Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, Hearing, Revocation,
+    SealedRevocation,
 };
 
 /// The revocations that a node holds. Its endpoint shuts out every node that they name.
@@ -29,8 +30,13 @@ struct KnownSeals {
 }
 
 impl HeldRevocations {
-    /// Call it before the node listens or dials.
-    pub fn open(data_dir: &Path, endpoint: &Endpoint) -> io::Result<Arc<HeldRevocations>> {
+    /// Call it before the node listens or dials. Its connections then wait until `replicas` have
+    /// been asked whom they revoked while it was down.
+    pub fn open(
+        data_dir: &Path,
+        endpoint: &Endpoint,
+        replicas: &[String],
+    ) -> io::Result<Arc<HeldRevocations>> {
         let path = data_dir.join("revocations");
         let bytes = file::read_if_present(&path)?;
         let seals = file::take_record(&mut file::body(&bytes)?.1);
@@ -38,7 +44,8 @@ impl HeldRevocations {
             tracing::warn!("ignoring the node's damaged copy of the revocations");
         }
         let contents = KnownSeals { seals: seals.unwrap_or_default(), is_unsaved: false };
-        endpoint.set_revoked(contents.shut_out());
+        endpoint.shut_out(contents.shut_out());
+        Hearing::new(endpoint, replicas).before_serving();
         let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
         Ok(Arc::new(HeldRevocations { endpoint, path, contents }))
     }
@@ -50,7 +57,7 @@ impl HeldRevocations {
         if new > 0 {
             tracing::info!(new, "heard of revocations");
             contents.is_unsaved = true;
-            self.endpoint.set_revoked(contents.shut_out());
+            self.endpoint.shut_out(contents.shut_out());
         }
     }
 
@@ -139,11 +146,9 @@ impl KnownSeals {
     }
 
     fn shut_out(&self) -> Revoked {
-        let serials = self.seals.keys().filter_map(|revocation| match revocation {
-            Revocation::Certificate(serial) => Some(*serial),
-            _ => None,
-        });
-        let labs = self.seals.keys().filter_map(Revocation::former_lab);
-        Revoked { serials: serials.collect(), labs: labs.collect() }
+        let labs = self.seals.keys().filter_map(Revocation::former_lab).collect();
+        let mut revoked = Revoked { labs, ..Revoked::default() };
+        self.seals.keys().for_each(|revocation| revocation.add_to(&mut revoked));
+        revoked
     }
 }

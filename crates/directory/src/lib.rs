@@ -9,6 +9,7 @@ mod era;
 mod error;
 #[doc(hidden)]
 pub mod fuzzing;
+mod hearing;
 mod held;
 mod protocol;
 mod raft;
@@ -24,6 +25,7 @@ mod tests;
 pub use client::DirectoryClient;
 pub use era::{Cursor, Era, WENT_BACK};
 pub use error::DirectoryError;
+pub use hearing::Hearing;
 pub use held::HeldRevocations;
 pub use records::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use net::Revoked;
 use serde::{Deserialize, Serialize};
 
 use crate::state::{Command, LabChange};
@@ -34,6 +35,7 @@ pub enum Request {
     Status,
     ForceRecovery { lost_slots: Vec<usize> },
     GiveBack(Vec<SealedRevocation>),
+    Revoked,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,6 +48,7 @@ pub enum Reply {
     LastCheckIns(Vec<LastCheckIn>),
     Roster(Roster),
     Status(ReplicaStatus),
+    Revoked { all: Revoked, is_current: bool },
 }
 
 pub type Response = Result<Reply, DirectoryError>;

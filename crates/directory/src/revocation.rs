@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use net::Role;
+use net::{Revoked, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
@@ -44,6 +44,15 @@ impl Revocation {
             Revocation::Certificate(_) | Revocation::Lab(_) => true,
             Revocation::Departure(_) => matches!(role, Role::Gateway | Role::Aggregator),
             _ => role == Role::Gateway,
+        }
+    }
+
+    /// Adds the keys that it revokes, if any.
+    pub(crate) fn add_to(&self, revoked: &mut Revoked) {
+        match self {
+            Revocation::Certificate(serial) => revoked.serials.extend([serial]),
+            Revocation::Lab(id) => revoked.labs.extend([id]),
+            _ => {}
         }
     }
 

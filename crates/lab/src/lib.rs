@@ -61,7 +61,7 @@ pub async fn run(
         "a lab's node with `peers` needs `peer_listen` too"
     );
     let curators = Curators::from_hex(&config.curator_token_hashes)?;
-    let revocations = HeldRevocations::open(data_dir, &endpoint)?;
+    let revocations = HeldRevocations::open(data_dir, &endpoint, directory)?;
     // Before the disk is touched: a second copy of a running node must stop here.
     let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
     let (storage, boot) = open_disk(config, data_dir, library, &endpoint, &name).await?;
@@ -98,8 +98,10 @@ pub async fn run(
     let router = curators::router(api.clone(), net::http::status_router(endpoint.clone(), monitor));
     tokio::spawn(listener.with_clients(move |headers: &_| api.curator_of(headers)).serve(router));
 
+    tokio::spawn(health::report_forever(driver.clone(), endpoint.clone(), directory, revocations));
+    // The time that the peers get must not run while they cannot be dialled.
+    endpoint.released().await;
     budgets::catch_up(driver.peers(), &access).await;
-    tokio::spawn(health::report_forever(driver, endpoint.clone(), directory, revocations));
     for (leaf, place) in config.leaves.iter().zip(0..Route::DOWN / 2) {
         tokio::spawn(link_to_leaf(lab.clone(), endpoint.clone(), leaf.clone(), place));
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
@@ -36,6 +36,7 @@ struct Shared {
     counters: Arc<Counters>,
     /// One lock, so that no link slips in between a revocation and its enforcement.
     peers: Mutex<Peers>,
+    is_held_back: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -56,6 +57,7 @@ impl Endpoint {
             wan,
             counters: Arc::default(),
             peers: Mutex::default(),
+            is_held_back: watch::Sender::new(false),
         })))
     }
 
@@ -97,16 +99,44 @@ impl Endpoint {
         Ok(renewed)
     }
 
-    /// Replaces the list of revoked peers, and breaks every connection with one of them.
-    pub fn set_revoked(&self, revoked: Revoked) {
+    /// Turns these peers away too from now on, and breaks every connection with one of them.
+    pub fn shut_out(&self, more: Revoked) {
         let mut peers = self.0.peers.lock();
         let links = peers.dialled.iter().chain(&peers.accepted).filter_map(Weak::upgrade);
-        links.filter(|link| revoked.covers(&link.peer)).for_each(|link| link.end(LinkEnd::Broken));
-        peers.revoked = revoked;
+        links.filter(|link| more.covers(&link.peer)).for_each(|link| link.end(LinkEnd::Broken));
+        peers.revoked.merge(more);
+    }
+
+    /// All whom it turns away.
+    pub fn revoked(&self) -> Revoked {
+        self.0.peers.lock().revoked.clone()
+    }
+
+    pub fn has_shut_out(&self, peer: &Identity) -> bool {
+        self.0.peers.lock().revoked.covers(peer)
+    }
+
+    /// Makes every new connection wait until `hearing` of revocations has ended, apart from those
+    /// with the directory, which is where they are heard of.
+    pub fn hold_back_during(&self, hearing: impl Future<Output = ()> + Send + 'static) {
+        self.0.is_held_back.send_replace(true);
+        let endpoint = self.clone();
+        tokio::spawn(async move {
+            hearing.await;
+            endpoint.0.is_held_back.send_replace(false);
+        });
+    }
+
+    /// Ready unless connections are being held back.
+    pub async fn released(&self) {
+        let _ = self.0.is_held_back.subscribe().wait_for(|is_held_back| !is_held_back).await;
     }
 
     /// Connects to `host:port`, or gives up after 5 s.
     pub async fn dial(&self, address: &str, service: Service) -> Result<Connection> {
+        if service != Service::Directory {
+            self.released().await;
+        }
         let unreachable = |problem: String| NetError::Dial { address: address.into(), problem };
         let dial = async {
             let socket = socket::connect(address).await.map_err(|error| match error.kind() {
@@ -170,7 +200,11 @@ impl Endpoint {
         let mut secured = Secured::establish(socket, Session::acceptor(&self.tls())?).await?;
         let peer = secured.session.peer()?;
         slot.used_by(peer.name.as_str().into());
-        let hello = match secured.greeting().await.and_then(|hello| self.admit(&peer, hello)) {
+        let hello = secured.greeting::<Hello>().await;
+        if hello.as_ref().is_ok_and(|hello| hello.service != Service::Directory) {
+            self.released().await;
+        }
+        let hello = match hello.and_then(|hello| self.admit(&peer, hello)) {
             Ok(hello) => hello,
             Err(error) => {
                 secured.greet(&Welcome::Err(error.to_string())).await?;

@@ -184,6 +184,12 @@ pub struct Revoked {
 }
 
 impl Revoked {
+    /// Nobody who was revoked is ever let in again.
+    pub fn merge(&mut self, more: Revoked) {
+        self.serials.extend(more.serials);
+        self.labs.extend(more.labs);
+    }
+
     pub fn covers(&self, identity: &Identity) -> bool {
         self.serials.contains(&identity.serial)
             || identity.lab_id().is_some_and(|lab| self.labs.contains(&lab))

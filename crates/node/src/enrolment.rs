@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow};
 use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest};
-use net::{CertificateRequest, Endpoint, Service, rpc};
+use net::{CertificateRequest, Endpoint, NetError, Service, rpc};
 use tokio::signal::unix::Signal;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -19,8 +19,12 @@ pub async fn apply(
     request: String,
 ) -> anyhow::Result<String> {
     let client = rpc::Client::new(endpoint.clone(), registrar, Service::Enrolment, MAX_MESSAGE);
-    let decision: SignReply = (client.call(&SignRequest { request }, TIMEOUT).await)
-        .context("no answer from the registrar; is `spectramesh admin serve` running?")?;
+    let decision: SignReply = match client.call(&SignRequest { request }, TIMEOUT).await {
+        Err(NetError::Refused(reason)) => Err(reason),
+        reply => {
+            reply.context("no answer from the registrar; is `spectramesh admin serve` running?")?
+        }
+    };
     decision.map_err(|reason| anyhow!("the registrar refused: {reason}"))
 }
 

@@ -157,7 +157,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .mesh
         .context("give the administrator's folder with --mesh, or in SPECTRAMESH_MESH")?;
     let folder = || AdminFolder::open(&path);
-    let directory = || folder()?.directory();
+    let directory = async || folder()?.directory().await;
     match arguments.task {
         Task::Init { directory, registrar } => {
             let settings = Settings { directory, registrar: Some(registrar), leaves: Vec::new() };
@@ -190,36 +190,36 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             eprintln!("The token of {name}, which is shown only now:");
             println!("{}", token.secret);
             for group in groups {
-                directory()?.set_group(&group, std::slice::from_ref(&name), true).await?;
+                directory().await?.set_group(&group, std::slice::from_ref(&name), true).await?;
             }
         }
         Task::AddToGroup(Members { group, researchers }) => {
-            directory()?.set_group(&group, &researchers, true).await?;
+            directory().await?.set_group(&group, &researchers, true).await?;
             println!("Added {} to group {group}.", researchers.join(", "));
         }
         Task::RemoveFromGroup(Members { group, researchers }) => {
             folder()?.remove_from_group(&group, &researchers).await?;
             println!("Removed {} from group {group}.", researchers.join(", "));
         }
-        Task::Groups { json } => print_groups(&directory()?.roster().await?.groups, json),
+        Task::Groups { json } => print_groups(&directory().await?.roster().await?.groups, json),
         Task::RevokeResearcher { name } => {
             folder()?.revoke_researcher(&name).await?;
             println!("Revoked the token of {name}.");
         }
         Task::SuspendLab { name } => {
             folder()?.recall_lab(&name).await?;
-            directory()?.set_suspended(&name, true).await?;
+            directory().await?.set_suspended(&name, true).await?;
             println!(
                 "Suspended {name}. `spectramesh admin reinstate-lab {name}` ends the suspension."
             );
         }
         Task::ReinstateLab { name } => {
-            directory()?.set_suspended(&name, false).await?;
+            directory().await?.set_suspended(&name, false).await?;
             println!("Reinstated {name}.");
         }
         Task::RevokeLab { name } => {
             folder()?.recall_lab(&name).await?;
-            directory()?.revoke_lab(&name).await?;
+            directory().await?.revoke_lab(&name).await?;
             println!("Revoked {name}.");
         }
         Task::RevokeCertificate { node } => {
@@ -229,17 +229,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 "revoking the administrator's own certificate would lock you out of the mesh"
             );
             for serial in serials {
-                directory()?.revoke_certificate(serial).await?;
+                folder()?.revoke_certificate(serial).await?;
                 println!("Revoked certificate {serial}.");
             }
         }
         Task::Retire { lab, deposit, confirmation } => {
             confirmation.ask(&question_before_retiring(&folder()?, &lab, deposit).await?)?;
-            directory()?.retire_deposit(&lab, deposit).await?;
+            directory().await?.retire_deposit(&lab, deposit).await?;
             println!("Retired deposit {deposit} of {lab}.");
         }
         Task::Recover { without, .. } => {
-            directory()?.force_recovery(without).await?;
+            directory().await?.force_recovery(without).await?;
             println!(
                 "The replicas are allowed to recover during the next 30 s; see `spectramesh \
                  status`."

@@ -62,3 +62,15 @@ async fn a_lab_hangs_up_on_a_revoked_leaf_and_stays_covered() {
     let status = async || operator.search(&query).await["status"].clone();
     eventually("the other leaf serves", status, |status| *status == "complete").await;
 }
+
+/// It could otherwise confirm a revocation that it never passes on.
+#[tokio::test]
+async fn the_administrator_calls_no_revoked_replica() {
+    let operator = Operator::of_labs(1).await;
+    operator.run("admin revoke-certificate directory-2");
+    let trouble = async || operator.status()["directory"][2]["trouble"].to_string();
+    assert!(trouble().await.contains("directory-2 has been revoked"));
+    std::fs::remove_file(operator.path("mesh/revoked.json")).unwrap();
+    let says_so = |trouble: &String| trouble.contains("directory-2 has been revoked");
+    eventually("the other replicas tell of it", trouble, says_so).await;
+}

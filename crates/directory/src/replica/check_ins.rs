@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use net::{Endpoint, Identity, Role};
+use net::{Identity, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -79,8 +79,8 @@ impl Core {
     }
 
     /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.
-    pub async fn spread_revocations(&self, endpoint: &Endpoint) {
-        let mut shut_out_at = 0;
+    pub async fn spread_revocations(&self) {
+        let mut shut_out_at = Cursor::default();
         loop {
             let is_ready = self.require_ready().is_ok();
             let (revoked, latest) = {
@@ -89,11 +89,11 @@ impl Core {
                 let latest = [Role::Aggregator, Role::Gateway].map(|role| {
                     (role, Cursor { revision: state.last_revocation(role), ..state.cursor() })
                 });
-                let seen = std::mem::replace(&mut shut_out_at, latest[0].1.revision);
+                let seen = std::mem::replace(&mut shut_out_at, latest[0].1);
                 ((seen != shut_out_at).then(|| state.shut_out()), latest)
             };
             if let Some(revoked) = revoked {
-                endpoint.set_revoked(revoked);
+                self.endpoint.shut_out(revoked);
             }
             for (role, last) in latest {
                 let now = is_ready.then_some(last);

@@ -40,9 +40,13 @@ impl Core {
 
     /// `net` lets only replicas dial for this service.
     async fn serve_peer(self: Arc<Core>, connection: Connection) -> net::Result<()> {
+        let caller = connection.peer().clone();
         rpc::serve(connection, MAX_PEER_FRAME, |request| {
-            let core = self.clone();
-            async move { core.answer_peer(request).await }
+            let (core, checked) = (self.clone(), self.check_caller(&caller));
+            async move {
+                checked?;
+                core.answer_peer(request).await
+            }
         })
         .await
     }

@@ -1,5 +1,6 @@
 //! One replica: openraft, and around it the rule that no boot is trusted.
 
+mod callers;
 mod check_ins;
 mod erasing;
 mod leader;
@@ -27,7 +28,7 @@ use self::peer_service::IncomingSnapshot;
 use self::peers::{Lane, PeerRequest, PeerResponse, Peers};
 use crate::raft::{Incarnation, Types};
 use crate::storage::{self, Driver, Log, Machine};
-use crate::{DirectoryError, Phase, ReplicaStatus};
+use crate::{DirectoryError, Hearing, Phase, ReplicaStatus};
 
 /// A follower stands for election after the longer time-out (openraft's lease) plus one drawn
 /// between the two. That is 1.6 to 2.1 s of silence, or six of the longest round trips.
@@ -72,7 +73,6 @@ pub enum ReplicaError {
 
 pub struct Replica {
     core: Arc<Core>,
-    endpoint: Endpoint,
     listener: Listener,
 }
 
@@ -88,6 +88,8 @@ impl Replica {
         let folder = data_dir.to_owned();
         let opened = tokio::task::spawn_blocking(move || storage::open(&folder)).await;
         let (log, machine) = opened.map_err(std::io::Error::other)??;
+        endpoint.shut_out(machine.read().state.shut_out_after(log.commands()));
+        Hearing::new(&endpoint, &config.replicas).before_serving();
         let listener = endpoint.listen(&config.listen).await?;
         let peers = Peers::new(&endpoint, &config.replicas);
         let raft_config = Arc::new(raft_config(config.snapshot_every));
@@ -97,6 +99,7 @@ impl Replica {
         let instance = RaftInstance::begin(id, raft_config, &peers, &log, &machine).await?;
         let core = Core {
             slot: config.slot,
+            endpoint,
             peers,
             log,
             machine,
@@ -109,7 +112,7 @@ impl Replica {
             notes: Mutex::default(),
             check_ins: CheckIns::default(),
         };
-        Ok(Replica { core: Arc::new(core), endpoint, listener })
+        Ok(Replica { core: Arc::new(core), listener })
     }
 
     /// For health checks and metrics, while the replica runs.
@@ -126,7 +129,7 @@ impl Replica {
 
     /// Serves until it fails or `stop` is ready. A leader hands over before it stops.
     pub async fn run(self, stop: impl Future<Output = ()>) -> Result<(), ReplicaError> {
-        let Replica { core, endpoint, listener } = self;
+        let Replica { core, listener } = self;
         let stopped = async {
             stop.await;
             let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, core.hand_over()).await;
@@ -134,7 +137,7 @@ impl Replica {
         let outcome = tokio::select! {
             error = core.run_membership() => Err(error),
             () = core.listen(listener) => Ok(()),
-            () = core.spread_revocations(&endpoint) => Ok(()),
+            () = core.spread_revocations() => Ok(()),
             () = core.erase_names() => Ok(()),
             () = core.peers.keep_connected(core.slot) => Ok(()),
             () = stopped => Ok(()),
@@ -189,6 +192,7 @@ impl RaftInstance {
 
 struct Core {
     slot: usize,
+    endpoint: Endpoint,
     peers: Peers,
     log: Log,
     machine: Arc<Machine>,

@@ -12,11 +12,10 @@ use crate::state::{Command, LabChange};
 use crate::{Cursor, Delta, DirectoryError, NewLab, SealedRevocation};
 
 impl Core {
-    pub async fn answer(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
+    pub async fn carry_out(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
         match request {
             Request::ForLab(era, mut change) => {
                 let lab = lab_of(caller)?;
-                self.require_ready()?;
                 if let LabChange::Record(deposit) = &mut change
                     && let Some(number) = self.machine.read().state.trim(lab, era, deposit)
                 {
@@ -52,7 +51,6 @@ impl Core {
             }
             Request::Administer(command) => {
                 require_admin(caller, "administer the mesh")?;
-                self.require_ready()?;
                 self.ensure_seal_key().await?;
                 let description = command.to_string();
                 self.write(command).await?;
@@ -66,6 +64,7 @@ impl Core {
                 Ok(Reply::Roster(self.machine.read().state.roster()))
             }
             Request::Status => Ok(Reply::Status(self.status())),
+            Request::Revoked => Ok(self.list_revoked()),
             Request::ForceRecovery { lost_slots } => {
                 require_admin(caller, "force a recovery")?;
                 tracing::warn!(by = %caller.name, ?lost_slots, "recovery may be forced");

@@ -2,10 +2,10 @@
 
 use std::ops::RangeBounds;
 
-use net::{Revoked, Role};
+use net::{Identity, Revoked, Role};
 use spectra::{Bins, LabId};
 
-use super::State;
+use super::{Command, State};
 use crate::revocation::SealKey;
 use crate::{Exclusion, Revocation, SealedRevocation};
 
@@ -23,14 +23,35 @@ impl State {
     /// Whom a replica turns away. A lab that has left may still call, to be told so.
     pub fn shut_out(&self) -> Revoked {
         let mut revoked = Revoked::default();
-        for (_, revocation) in self.revocations.made_in(..) {
-            match revocation {
-                Revocation::Certificate(serial) => revoked.serials.extend([serial]),
-                Revocation::Lab(id) => revoked.labs.extend([id]),
+        self.revocations.made_in(..).for_each(|(_, revocation)| revocation.add_to(&mut revoked));
+        revoked
+    }
+
+    /// Likewise, once `log` has been applied. A replica that starts does not know how much of its
+    /// log is committed, but an administrator has asked for every revocation in it.
+    pub fn shut_out_after(&self, log: impl Iterator<Item = Command>) -> Revoked {
+        let (mut revoked, mut lab_ids) = (self.shut_out(), self.lab_ids.clone());
+        let mut added = Vec::new();
+        for command in log {
+            match command {
+                Command::AddLabs(labs) => added = labs,
+                Command::AddNewLab(lab) => added = vec![lab],
+                Command::RevokeLab(name) => revoked.labs.extend(lab_ids.get(&name)),
+                Command::RevokeCertificate(serial) => revoked.serials.extend([serial]),
+                Command::RevokeAgain(all) => all.iter().for_each(|one| one.add_to(&mut revoked)),
                 _ => {}
+            }
+            for lab in added.drain(..) {
+                lab_ids.entry(lab.name).or_insert(lab.id);
             }
         }
         revoked
+    }
+
+    /// Whether [`State::shut_out`] covers it.
+    pub fn has_revoked(&self, node: &Identity) -> bool {
+        self.holds(&Revocation::Certificate(node.serial))
+            || node.lab_id().is_some_and(|id| self.holds(&Revocation::Lab(id)))
     }
 
     /// Those of `given` that this directory once made, and has lost.

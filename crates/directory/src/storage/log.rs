@@ -135,6 +135,15 @@ impl Log {
         self.contents().vote.map_or(0, |vote| vote.leader_id.term)
     }
 
+    /// Oldest first, committed or not.
+    pub fn commands(&self) -> impl Iterator<Item = Command> + use<> {
+        let entries: Vec<_> = self.contents().entries.values().cloned().collect();
+        entries.into_iter().filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(command) => Some(command.clone()),
+            _ => None,
+        })
+    }
+
     /// Whether there is anything here to lose: false while the mesh is only being founded.
     pub fn holds_commands(&self) -> bool {
         let contents = self.contents();

@@ -45,7 +45,7 @@ struct Process {
 pub struct Cluster {
     folder: TempDir,
     authority: Authority,
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
     /// `routes[from][to]` is a relay that `cuts` can break.
     routes: Vec<Vec<String>>,
     cuts: watch::Sender<Vec<usize>>,

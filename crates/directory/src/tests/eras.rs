@@ -49,7 +49,7 @@ async fn a_cursor_outlives_a_restart_and_not_a_backup_whose_revision_has_caught_
 async fn the_first_page_after_a_restore_has_the_retirements_that_its_reader_holds() {
     let mut cluster = Cluster::start(1, 1000).await;
     let (identity, folder) = (Identity::node(Role::Gateway, "g"), tempfile::tempdir().unwrap());
-    let held = HeldRevocations::open(folder.path(), &cluster.endpoint(&identity)).unwrap();
+    let held = HeldRevocations::open(folder.path(), &cluster.endpoint(&identity), &[]).unwrap();
     let (admin, gateway) = (cluster.admin(), cluster.client(&identity));
     let first_page = || held.changes_since(&gateway, Cursor::default());
     record(&cluster.lab(0), 1).await;

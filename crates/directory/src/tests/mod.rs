@@ -8,4 +8,5 @@ mod members;
 mod old_disks;
 mod old_format;
 mod random_faults;
+mod revoked_keys;
 pub mod trusting;

@@ -56,14 +56,14 @@ async fn a_lab_can_pose_as_no_other_role_and_no_other_lab() {
 #[tokio::test]
 async fn revoking_breaks_open_connections_and_refuses_new_ones() {
     let members = Members::new();
-    let (lab, leaf) = (members.lab("lab", 1), members.node(Role::Aggregator, "leaf"));
+    let lab = members.lab("lab", 1);
     let by_lab = Revoked { labs: [LabId(1)].into(), ..Revoked::default() };
     let by_serial = Revoked { serials: [lab.identity().serial].into(), ..Revoked::default() };
     for revoked in [by_lab, by_serial] {
-        leaf.set_revoked(Revoked::default());
+        let leaf = members.node(Role::Aggregator, "leaf");
         let (dialled, accepted) = connect(&lab, &leaf, Service::Search).await.unwrap();
         let (mut at_lab, mut at_leaf) = (dialled.split(100), accepted.split(100));
-        leaf.set_revoked(revoked);
+        leaf.shut_out(revoked);
         assert!(at_leaf.1.next().await.is_err());
         assert!(!matches!(at_lab.1.next().await, Ok(Some(_))));
         let refusal = connect(&lab, &leaf, Service::Search).await.unwrap_err();

@@ -22,7 +22,7 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let revocations = HeldRevocations::open(&node.data_dir, &endpoint)?;
+    let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
     let mut listener = endpoint.listen(&config.listen).await?;
     let driver = Driver::start(Aggregator::new(node.tuning.clone()));
     let own = Arc::new(AggregatorStatus {

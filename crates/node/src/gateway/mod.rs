@@ -59,7 +59,7 @@ pub async fn run(
     endpoint: Endpoint,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let revocations = HeldRevocations::open(&node.data_dir, &endpoint)?;
+    let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
     let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
     if let Some(files) = &config.tls {
         listener = listener.with_tls(files.clone())?;

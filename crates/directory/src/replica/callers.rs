@@ -1,0 +1,48 @@
+//! A replica checks the caller of each call, since a connection may be older than a revocation, or
+//! than this replica's knowledge of it.
+
+use std::sync::Arc;
+
+use net::{Identity, NetError};
+
+use super::Core;
+use crate::DirectoryError;
+use crate::protocol::{Reply, Request, Response};
+use crate::state::LabChange;
+
+impl Core {
+    pub async fn answer(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
+        self.check_caller(caller)?;
+        // Replicas that start together ask each other this, so it cannot wait.
+        if matches!(request, Request::Revoked) {
+            return Ok(self.list_revoked());
+        }
+        self.endpoint.released().await;
+        match request {
+            // They only add, and are too many for another round trip each.
+            Request::ForLab(_, LabChange::Record(_) | LabChange::Publish(_)) => {
+                self.require_ready()?;
+            }
+            Request::ForLab(..) | Request::Administer(_) => self.catch_up().await?,
+            _ => {}
+        }
+        self.check_caller(caller)?;
+        let response = self.carry_out(caller, request).await;
+        // A read has caught up by now, and may have met the revocation only then.
+        self.check_caller(caller).and(response)
+    }
+
+    /// The refusal is the one that a new connection would get.
+    pub fn check_caller(&self, caller: &Identity) -> Result<(), DirectoryError> {
+        if self.endpoint.has_shut_out(caller) || self.machine.read().state.has_revoked(caller) {
+            return Err(NetError::Revoked(caller.to_string()).into());
+        }
+        Ok(())
+    }
+
+    pub fn list_revoked(&self) -> Reply {
+        let (is_current, mut all) = (self.phase().is_serving(), self.endpoint.revoked());
+        all.merge(self.machine.read().state.shut_out());
+        Reply::Revoked { all, is_current }
+    }
+}

@@ -1,0 +1,88 @@
+//! A revoked key gets nowhere, even at a node that has only just started.
+
+use net::{Identity, NetError, Role, Service};
+
+use super::cluster::*;
+use crate::*;
+
+/// Waits until the replica has the keys' revocation in its state, and so in its log.
+async fn revoke(cluster: &Cluster, slot: usize, nodes: &[&Identity]) {
+    let admin = cluster.admin();
+    for node in nodes {
+        match &node.lab {
+            Some((_, lab)) => persist(|| admin.revoke_lab(lab)).await,
+            None => persist(|| admin.revoke_certificate(node.serial)).await,
+        }
+    }
+    let revision = persist(|| admin.roster()).await.revision;
+    eventually("it is applied", || (cluster.status(slot).revision >= revision).then_some(())).await;
+}
+
+async fn assert_refused(cluster: &Cluster, node: &Identity, address: &str, service: Service) {
+    let dialled = cluster.endpoint(node).dial(address, service).await;
+    let is_refused = matches!(&dialled, Err(NetError::Refused(why)) if why.contains("revoked"));
+    assert!(is_refused, "{node}: {dialled:?}");
+}
+
+#[tokio::test]
+async fn a_replica_that_starts_alone_keeps_to_the_revocations_in_its_log() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    let (deputy, lab) = (Identity::node(Role::Admin, "deputy"), lab_identity(0));
+    let replica = Identity::node(Role::Directory, "stolen");
+    revoke(&cluster, 0, &[&deputy, &lab, &replica]).await;
+    for slot in 0..3 {
+        cluster.kill(slot).await;
+    }
+    cluster.boot(0).await;
+    let address = &cluster.addresses[0];
+    assert_refused(&cluster, &deputy, address, Service::Directory).await;
+    assert_refused(&cluster, &lab, address, Service::Directory).await;
+    assert_refused(&cluster, &replica, address, Service::Raft).await;
+}
+
+#[tokio::test]
+async fn a_replica_on_an_empty_disk_hears_of_revocations_though_there_is_no_majority() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    let replica = Identity::node(Role::Directory, "stolen");
+    revoke(&cluster, 0, &[&replica]).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.swap_disk(1, &Disk::default());
+    cluster.boot(1).await;
+    assert_refused(&cluster, &replica, &cluster.addresses[1], Service::Raft).await;
+}
+
+#[tokio::test]
+async fn an_open_connection_gets_no_command_through_after_its_revocation() {
+    let cluster = Cluster::start(3, 1000).await;
+    let identity = Identity::node(Role::Admin, "deputy");
+    let (admin, deputy) = (cluster.admin(), cluster.client(&identity));
+    persist(|| deputy.roster()).await;
+    persist(|| admin.revoke_certificate(identity.serial)).await;
+    assert!(deputy.revoke_lab("lab-0").await.is_err());
+    assert!(!persist(|| admin.roster()).await.labs[0].revoked);
+}
+
+#[tokio::test]
+async fn a_node_that_was_down_neither_accepts_nor_dials_a_peer_that_was_revoked_meanwhile() {
+    let cluster = Cluster::start(1, 1000).await;
+    let stolen = Identity::node(Role::Aggregator, "stolen");
+    revoke(&cluster, 0, &[&stolen]).await;
+    let start = |replicas: &[String]| {
+        let endpoint = cluster.endpoint(&Identity::node(Role::Aggregator, "leaf"));
+        HeldRevocations::open(tempfile::tempdir().unwrap().path(), &endpoint, replicas).unwrap();
+        endpoint
+    };
+
+    let listener = start(&cluster.addresses).listen("127.0.0.1:0").await.unwrap();
+    assert_refused(&cluster, &stolen, &listener.local_addr().to_string(), Service::Search).await;
+    let listener = cluster.endpoint(&stolen).listen("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().to_string();
+    let dialled = start(&cluster.addresses).dial(&address, Service::Search).await;
+    assert!(matches!(dialled, Err(NetError::Revoked(_))), "{dialled:?}");
+
+    // A directory that says nothing does not keep it from starting.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let cut_off = start(&[silent.local_addr().unwrap().to_string()]);
+    cut_off.dial(&address, Service::Search).await.unwrap();
+}
