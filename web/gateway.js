@@ -80,6 +80,6 @@ export function peaksOf(token, { lab, deposit, index }) {
 }
 
 /** A peptide's `sequence`, and its `modifications` with their positions and masses. */
-export function compositionOf(proforma) {
-  return call(`web/peptide.json?${new URLSearchParams({ proforma })}`, "", TRAVEL_TIME_MS);
+export function compositionOf(token, proforma) {
+  return call(`web/peptide.json?${new URLSearchParams({ proforma })}`, token, TRAVEL_TIME_MS);
 }

@@ -62,7 +62,7 @@ async function choose(result, place) {
   const { spectrum, hits, answer, options, token } = result;
   const [hit, mine] = [hits[place], (chosen = { result, place })];
   // Without its peptide's masses, the spectrum is still worth seeing.
-  const residues = hit ? await compositionOf(hit.peptide).then(residuesOf, () => []) : [];
+  const residues = hit ? await compositionOf(token, hit.peptide).then(residuesOf, () => []) : [];
   if (chosen !== mine) return;
   const ions = ionsOf(residues, hit?.charge ?? 1);
   const reach = (mz) => options.fragment_da ?? (mz * options.fragment_ppm) / 1e6;

@@ -12,16 +12,39 @@ mod lab_files;
 mod search_frames;
 mod texts;
 
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
 pub struct Target {
     pub name: &'static str,
     /// Must return for any bytes.
-    pub check: fn(&[u8]),
+    check: fn(&[u8]),
     /// Valid inputs, made by the encoders, so that they follow the formats.
     pub seeds: fn() -> Vec<Vec<u8>>,
+    /// The most CPU time that one input may take, in a build with every check.
+    cpu_limit: Duration,
+}
+
+impl Target {
+    /// # Panics
+    /// If the input does harm, or is slow. A slow one runs again, since a first run fills tables.
+    pub fn run(&self, bytes: &[u8]) {
+        let is_quick = || {
+            let began = thread_cpu_time();
+            (self.check)(bytes);
+            thread_cpu_time() - began <= self.cpu_limit
+        };
+        assert!(is_quick() || is_quick(), "the input takes over {:?} of CPU", self.cpu_limit);
+    }
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it counts up from zero")
 }
 
 const fn target(name: &'static str, check: fn(&[u8]), seeds: fn() -> Vec<Vec<u8>>) -> Target {
-    Target { name, check, seeds }
+    Target { name, check, seeds, cpu_limit: Duration::from_secs(2) }
 }
 
 pub const TARGETS: &[Target] = &[
@@ -39,6 +62,10 @@ pub const TARGETS: &[Target] = &[
     target("settings", texts::settings, texts::settings_seeds),
     target("search_request", texts::search_request, texts::search_request_seeds),
     target("spectrum_files", texts::spectrum_files, texts::spectrum_file_seeds),
+    Target {
+        cpu_limit: Duration::from_millis(100),
+        ..target("peptides", texts::peptides, texts::peptide_seeds)
+    },
 ];
 
 /// What lies between TLS and the messages, and the messages of enrolment.

@@ -7,6 +7,7 @@ mod samples;
 
 use std::fs;
 
+use formats::{Composition, Peptide};
 use net::wan::{Faults, Profile};
 use node::config::NodeConfig;
 
@@ -64,16 +65,25 @@ pub fn search_request_seeds() -> Vec<Vec<u8>> {
 pub fn spectrum_files(bytes: &[u8]) {
     invariants::check_file(bytes);
     invariants::check_identifications(bytes, RUN.as_bytes());
-    invariants::check_peptide(&String::from_utf8_lossy(bytes));
 }
 
 /// The first 4 KB of real files make better ones: copy some into the corpus.
 pub fn spectrum_file_seeds() -> Vec<Vec<u8>> {
     let library = "Name: PEPK/2\nComment: Parent=235.63\nNum peaks: 1\n147.11\t20\n";
     let pin = "SpecId\tLabel\tScanNr\tXcorr\tPeptide\nrun_8_2_1\t-1\t8\t2.5\tK.PEPK.A\n";
-    let mut seeds =
-        bytes_of(&[RUN, library, "scan\tpeptide\n8\tPEPK\n", "[Acetyl]-PEM[Oxidation]K"]);
+    let mut seeds = bytes_of(&[RUN, library, "scan\tpeptide\n8\tPEPK\n"]);
     seeds.extend(bytes_of(&[pin, samples::MZXML, samples::PEPXML, samples::MZIDENTML]));
     seeds.push(samples::blib(""));
     seeds
+}
+
+/// All that a gateway does with a researcher's peptide, or with a lab's.
+pub fn peptides(bytes: &[u8]) {
+    let text = String::from_utf8_lossy(bytes);
+    invariants::check_peptide(&text);
+    let _ = (Composition::of(&text), Peptide::parse(&text).map(|peptide| peptide.doubts()));
+}
+
+pub fn peptide_seeds() -> Vec<Vec<u8>> {
+    bytes_of(&["[Acetyl]-PEM[Oxidation]K", "<[.111|Oxidatoin]@M,N-term>K.PEM+15.995K.A/2"])
 }

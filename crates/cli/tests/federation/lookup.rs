@@ -112,3 +112,12 @@ async fn a_lookup_obeys_a_guarded_labs_budget_and_access_list() {
     let answer = lookup(&federation, OXIDISED).await;
     assert_eq!((cause(&answer), counts(&answer)), (Some(DeclineCause::Access), vec![]));
 }
+
+#[tokio::test]
+async fn only_a_researcher_has_a_peptide_taken_apart() {
+    let federation = Federation::of_labs(1).await;
+    let file = &federation.mesh.file;
+    let url = format!("{}/web/peptide.json?proforma=PEPK", file.gateways[0]);
+    let status_with = async |token| federation.http.get(&url, token, TIMEOUT).await.unwrap().status;
+    assert_eq!([status_with("").await, status_with(&file.researchers[0].token).await], [401, 200]);
+}

@@ -26,6 +26,10 @@ use crate::text::excerpt;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
 const WATER: f64 = 18.010_564_684;
+/// Each suggestion is a search of all Unimod's names.
+const MAX_SUGGESTIONS: usize = 3;
+/// A file may list a mass of 0 for every residue, beside the modifications.
+const MAX_LISTED: usize = 2 * Entry::MAX_PEPTIDE_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PeptideError {
@@ -33,6 +37,11 @@ pub enum PeptideError {
     Empty,
     #[error("it is over {} bytes long", Entry::MAX_PEPTIDE_BYTES)]
     TooLong,
+    #[error(
+        "its fixed modifications take over {} bytes when they are written at every site",
+        notation::MAX_TEXT_BYTES
+    )]
+    RulesTooLong,
     #[error("it is several peptides")]
     Several,
     #[error("its brackets do not match")]
@@ -70,6 +79,9 @@ impl Peptide {
 
     /// For formats that list the modifications apart from the sequence.
     pub(crate) fn with_sites(text: &str, list: SiteList<'_>) -> Result<Self, PeptideError> {
+        if matches!(list, SiteList::Placed(listed) if listed.len() > MAX_LISTED) {
+            return Err(PeptideError::TooLong);
+        }
         let mut draft = notation::parse(text)?;
         draft.add_listed(list.parse(&draft.residues)?);
         draft.finish()
@@ -112,11 +124,16 @@ impl Peptide {
     }
 
     /// A sentence for each modification that Unimod does not explain, and that may be misspelt.
+    /// Only the first few suggest a name.
     pub fn doubts(&self) -> Vec<String> {
-        let draft = notation::parse(&self.proforma);
-        let mut doubts = Vec::from_iter(
-            draft.iter().flat_map(|draft| &draft.modifications).filter_map(|(_, it)| it.doubt()),
-        );
+        let placed = notation::parse(&self.proforma).map_or(Vec::new(), |it| it.modifications);
+        let mut unknown =
+            Vec::from_iter(placed.iter().map(|(_, it)| it).filter(|it| !it.is_known()));
+        // Names come before masses, which get no suggestion.
+        unknown.sort_by_key(|it| (it.mass().is_some(), it.name()));
+        unknown.dedup_by_key(|it| it.name());
+        let doubts = unknown.iter().zip(0..).map(|(it, place)| it.doubt(place < MAX_SUGGESTIONS));
+        let mut doubts = Vec::from_iter(doubts.flatten());
         doubts.sort();
         doubts.dedup();
         doubts

@@ -26,8 +26,8 @@ impl Modification {
         matches!(self, Self::Known(_))
     }
 
-    /// Says that Unimod does not know it, and what may have been meant.
-    pub fn doubt(&self) -> Option<String> {
+    /// Says that Unimod does not know it, and if it `suggests`, what may have been meant.
+    pub fn doubt(&self, suggests: bool) -> Option<String> {
         let (text, advice) = match self {
             Self::Known(_) => return None,
             Self::Shift(text) => {
@@ -35,7 +35,7 @@ impl Modification {
             }
             Self::Unknown(text) => (
                 text,
-                match unimod::nearest(text) {
+                match suggests.then(|| unimod::nearest(text)).flatten() {
                     Some(known) => format!("Did you mean \"{}\"?", known.name),
                     None => "Give its Unimod name.".into(),
                 },
@@ -77,9 +77,9 @@ pub(super) fn resolve(
     let place = site.within(residues);
     // ProForma allows several spellings at once: `[+15.995|Oxidation]`.
     let mut readings = text.split('|').map(|spelling| (spelling, identify(spelling.trim(), place)));
-    match readings.find(|(_, reading)| {
-        reading.as_ref().is_some_and(|it| it.is_known() || !text.contains('|'))
-    }) {
+    let is_alone = !text.contains('|');
+    match readings.find(|(_, reading)| reading.as_ref().is_some_and(|it| it.is_known() || is_alone))
+    {
         Some((spelling, Some(Modification::Known(known)))) => {
             // Tools that write bare masses hang the terminus's on the first residue.
             let termini = if decimals(spelling).is_some() { Termini::Conflated } else { termini };
@@ -132,10 +132,9 @@ fn from_mass(text: &str, decimals: usize, place: Place) -> Option<Modification> 
     let significant = if decimals > 0 { text.trim_end_matches('0') } else { text };
     let significant = significant.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     let known = |shift| {
+        let fewer = Some(significant.max(1)).filter(|&fewer| fewer < decimals);
         let exact = unimod::by_mass(shift, decimals, place);
-        exact
-            .or_else(|| unimod::by_mass(shift, significant.max(1).min(decimals), place))
-            .map(Modification::Known)
+        exact.or_else(|| unimod::by_mass(shift, fewer?, place)).map(Modification::Known)
     };
     if text.starts_with(['+', '-']) {
         return known(mass).or_else(|| Some(Modification::Shift(text.to_owned())));

@@ -5,7 +5,9 @@ use super::{Draft, PeptideError, Site};
 use crate::text::excerpt;
 
 /// Wordy spellings shrink when they become canonical, so the input may be longer than the result.
-const MAX_TEXT_BYTES: usize = 4 * spectra::Entry::MAX_PEPTIDE_BYTES;
+pub(super) const MAX_TEXT_BYTES: usize = 4 * spectra::Entry::MAX_PEPTIDE_BYTES;
+/// No more fit in a canonical peptide, where each takes a letter and two brackets.
+const MAX_TAGS: usize = spectra::Entry::MAX_PEPTIDE_BYTES / 3;
 
 /// Splits `PEPK,PEM[a,b]K` at the commas and semicolons outside brackets.
 pub(crate) fn alternatives(list: &str) -> impl Iterator<Item = &str> {
@@ -46,6 +48,9 @@ pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {
     }
     let charge = scanner.read_back()?;
     scanner.spread_fixed()?;
+    if scanner.tags.len() > MAX_TAGS {
+        return Err(PeptideError::TooLong);
+    }
     let Scanner { residues, tags, .. } = scanner;
     let resolve = |(site, tag)| resolve(tag, site, &residues, Termini::Distinct);
     let modifications = tags.into_iter().map(resolve).collect::<Result<_, _>>()?;
@@ -181,9 +186,13 @@ impl<'a> Scanner<'a> {
         Ok(Some(charge).filter(|&charge| charge > 0))
     }
 
+    /// A rule may stand for no more text than could have been written out. So the work of resolving
+    /// the tags stays within that of the longest text.
     fn spread_fixed(&mut self) -> Result<(), PeptideError> {
+        let mut spread_bytes = 0;
         for &(tag, targets) in &self.fixed {
             for target in targets.split(',') {
+                let before = self.tags.len();
                 match target.as_bytes() {
                     b"N-term" => self.tags.push((Site::NTerminus, tag)),
                     b"C-term" => self.tags.push((Site::CTerminus, tag)),
@@ -194,8 +203,9 @@ impl<'a> Scanner<'a> {
                     }
                     _ => return Err(PeptideError::Unexpected(excerpt(target))),
                 }
-                if self.tags.len() > MAX_TEXT_BYTES {
-                    return Err(PeptideError::TooLong);
+                spread_bytes += (self.tags.len() - before) * (tag.len() + "[]".len());
+                if spread_bytes > MAX_TEXT_BYTES {
+                    return Err(PeptideError::RulesTooLong);
                 }
             }
         }

@@ -94,6 +94,8 @@ struct Unimod {
     /// Places in `all`, by folded name.
     names: HashMap<Box<[u8]>, usize>,
     usual: Vec<(usize, &'static str)>,
+    /// Masses and their places in `all`, lightest first.
+    masses: Vec<(f64, usize)>,
 }
 
 static UNIMOD: LazyLock<Unimod> = LazyLock::new(|| {
@@ -118,7 +120,9 @@ static UNIMOD: LazyLock<Unimod> = LazyLock::new(|| {
         }
     }
     let usual = USUAL.iter().map(|&(name, sites)| (place(name), sites)).collect();
-    Unimod { all, names, usual }
+    let mut masses = Vec::from_iter(all.iter().map(|known| known.mass).zip(0..));
+    masses.sort_by(|a, b| a.0.total_cmp(&b.0));
+    Unimod { all, names, usual, masses }
 });
 
 /// `TMT_6plex` and `TMT6-plex` are one name.
@@ -136,7 +140,13 @@ pub(super) fn by_name(name: &str) -> Option<&'static Known> {
 pub(super) fn nearest(name: &str) -> Option<&'static Known> {
     let name = fold(name);
     let slips = if name.len() < 6 { 1 } else { 2 };
-    let alike = UNIMOD.names.iter().filter(|(other, _)| other.len().abs_diff(name.len()) <= slips);
+    // A distance is dear. Each slip changes the length by one at most, and the set of letters by two.
+    let letters = |name: &[u8]| name.iter().fold(0u128, |set, byte| set | 1 << (byte % 128));
+    let own_letters = letters(&name);
+    let alike = UNIMOD.names.iter().filter(|(other, _)| {
+        other.len().abs_diff(name.len()) <= slips
+            && (letters(other) ^ own_letters).count_ones() as usize <= 2 * slips
+    });
     let distances =
         alike.map(|(other, &place)| (strsim::generic_damerau_levenshtein(other, &name), place));
     distances.min().filter(|&(distance, _)| distance <= slips).map(|(_, place)| &UNIMOD.all[place])
@@ -160,8 +170,10 @@ pub(super) fn by_mass(shift: f64, decimals: usize, place: Place) -> Option<&'sta
     if decimals < 3 {
         return None;
     }
-    let fitting = UNIMOD.all.iter().filter(|known| miss(known) <= tolerance && known.fits(place));
-    fitting.min_by(|a, b| miss(a).total_cmp(&miss(b)))
+    let first = UNIMOD.masses.partition_point(|(mass, _)| mass - shift < -tolerance);
+    let close = UNIMOD.masses[first..].iter().take_while(|(mass, _)| mass - shift <= tolerance);
+    let fitting = close.map(|&(_, index)| &UNIMOD.all[index]).filter(|known| known.fits(place));
+    fitting.min_by(|a, b| miss(a).total_cmp(&miss(b)).then(a.accession.cmp(&b.accession)))
 }
 
 /// The likeliest of the usual modifications that has a wanted mass and may sit at one of the places.

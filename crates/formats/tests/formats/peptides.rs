@@ -1,4 +1,4 @@
-use spectramesh_formats::Peptide;
+use spectramesh_formats::{Composition, Peptide};
 
 #[track_caller]
 fn assert_spellings(canonical: &str, spellings: &[&str]) {
@@ -192,4 +192,24 @@ fn what_is_not_one_peptide_is_refused() {
     ] {
         assert!(Peptide::parse(text).is_err(), "{text}");
     }
+}
+
+#[test]
+fn a_rule_may_not_stand_for_more_text_than_could_be_written_out() {
+    let tag = [".111"; 166].join("|");
+    let everywhere = format!("<[{tag}|Oxidation]@A>{}", "A".repeat(80));
+    let error = Composition::of(&everywhere).map(drop).unwrap_err().to_string();
+    assert!(error.contains("over 4096 bytes"), "{error}");
+    assert!(Composition::of(&format!("A{}", "*".repeat(1000))).is_err());
+
+    let wordy = format!("<[Common Fixed:Carbamidomethyl on C]@C>{}", "C".repeat(56));
+    assert_spellings(&"C[Carbamidomethyl]".repeat(56), &[&wordy]);
+}
+
+#[test]
+fn every_unknown_modification_is_doubted_and_a_few_get_a_suggestion() {
+    let tags = ('a'..='z').map(|slip| format!("[Oxidation{slip}]").repeat(2));
+    let doubts = Peptide::parse(&format!("M[+1.1]{}", String::from_iter(tags))).unwrap().doubts();
+    let suggestions = doubts.iter().filter(|doubt| doubt.contains("Did you mean \"Oxidation\"?"));
+    assert_eq!((doubts.len(), suggestions.count()), (27, 3));
 }

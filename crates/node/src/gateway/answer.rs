@@ -162,14 +162,18 @@ fn contacts(answer: &Answer, with_results: impl Iterator<Item = u16>) -> BTreeMa
         .collect()
 }
 
-pub fn lookup_to_json(answer: &Answer, peptide: &str, stale_members: bool) -> Vec<u8> {
+pub fn lookup_to_json(
+    answer: &Answer,
+    peptide: &str,
+    warnings: Vec<String>,
+    stale_members: bool,
+) -> Vec<u8> {
     let labs = answer.counts.iter().map(|(&lab, &spectra)| LabCount {
         lab: answer.roster[usize::from(lab)].name.to_string(),
         spectra,
     });
     let (status, coverage) = (status(answer, stale_members), coverage(answer, stale_members));
     let contacts = contacts(answer, answer.counts.keys().copied());
-    let warnings = formats::Peptide::parse(peptide).map_or(Vec::new(), |it| it.doubts());
     serde_json::to_vec(&LookupAnswer {
         status,
         coverage,

@@ -107,6 +107,7 @@ pub async fn run(
         .route("/v1/q-values", post(identify_endpoints::q_values))
         .route("/v1/peptides", get(search_endpoint::lookup))
         .route("/v1/peaks", get(peaks_endpoint::peaks))
+        .route("/web/peptide.json", get(web::composition))
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())
         .merge(web::router(config.example.as_deref(), config.generated_data)?)

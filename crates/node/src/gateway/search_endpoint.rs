@@ -32,13 +32,14 @@ pub(super) async fn lookup(
 ) -> Response {
     let gateway = &gateway;
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
-        let (peptide, length) = read_lookup(query)?;
+        let (peptide, warnings, length) =
+            gateway.shares.parse(&caller.researcher, 0, || read_lookup(query)).await?;
         drop(caller.admit(gateway, body).await?);
         let search = Search::lookup(&peptide);
         let deadline = Deadline { arrival: caller.arrival, length };
         let Searched { answer, is_stale, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
-        caller.reply_by(deadline, answer::lookup_to_json(&answer, &peptide, is_stale))
+        caller.reply_by(deadline, answer::lookup_to_json(&answer, &peptide, warnings, is_stale))
     });
     gateway.count_batch(answering.await)
 }
@@ -50,14 +51,15 @@ fn prepare(body: &[u8]) -> Result<(Search, Duration), Problem> {
     Ok((Search::of(request, options, &queries), deadline))
 }
 
-/// The canonical peptide, and the deadline.
+/// The canonical peptide, the doubts about its spelling, and the deadline.
 fn read_lookup(
     query: Result<Query<LookupRequest>, QueryRejection>,
-) -> Result<(String, Duration), Problem> {
+) -> Result<(String, Vec<String>, Duration), Problem> {
     let Query(request) = query.map_err(|error| {
         Problem::bad_request(format!("{error}; ask as in /v1/peptides?peptide=LVNELTEFAK"))
     })?;
     let peptide = formats::Peptide::parse(&request.peptide)
         .map_err(|error| Problem::bad_request(format!("the peptide cannot be read: {error}")))?;
-    Ok((peptide.into_proforma(), request.deadline()?))
+    let (deadline, doubts) = (request.deadline()?, peptide.doubts());
+    Ok((peptide.into_proforma(), doubts, deadline))
 }

@@ -1,17 +1,21 @@
 //! The web page, whose files are built into the binary. It loads nothing from anywhere else.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Context;
 use api::Problem;
-use axum::extract::Query;
+use axum::extract::{Query, Request, State};
 use axum::http::header;
+use axum::response::Response;
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use bytes::Bytes;
 use formats::Composition;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
+
+use super::{Gateway, caller};
 
 macro_rules! built_in {
     ($($name:literal),*) => {
@@ -59,8 +63,7 @@ pub fn router(example: Option<&Path>, generated_data: bool) -> anyhow::Result<Ro
     let mut router = Router::new()
         .route("/", serve(page.0, page.1.into()))
         .route("/web/example.mgf", serve(built_in_example.0, example.into()))
-        .route("/web/about.json", get(async move || Json(about)))
-        .route("/web/peptide.json", get(composition));
+        .route("/web/about.json", get(async move || Json(about)));
     for (name, content) in files {
         router = router.route(&format!("/web/{name}"), serve(name, content.into()));
     }
@@ -85,19 +88,32 @@ fn serve(name: &str, content: Bytes) -> MethodRouter {
 }
 
 #[derive(Deserialize)]
-struct Peptide {
+pub(super) struct Peptide {
     proforma: String,
 }
 
 /// Spares the page a ProForma parser and a copy of Unimod.
-async fn composition(Query(Peptide { proforma }): Query<Peptide>) -> Result<Json<Value>, Problem> {
+pub(super) async fn composition(
+    State(gateway): State<Arc<Gateway>>,
+    Query(Peptide { proforma }): Query<Peptide>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let gateway = &gateway;
+    let answering = caller::serve(gateway, request, |caller, _| async move {
+        let json = gateway.shares.parse(&caller.researcher, 0, || describe(&proforma)).await?;
+        caller.reply(json)
+    });
+    answering.await
+}
+
+fn describe(proforma: &str) -> Result<Vec<u8>, Problem> {
     if proforma.len() > spectra::Entry::MAX_PEPTIDE_BYTES {
         return Err(Problem::bad_request("the peptide is too long"));
     }
-    let Composition { sequence, modifications } = Composition::of(&proforma)
+    let Composition { sequence, modifications } = Composition::of(proforma)
         .map_err(|error| Problem::bad_request(format!("the peptide cannot be read: {error}")))?;
     let modifications: Vec<_> = (modifications.iter())
         .map(|each| json!({"position": each.position, "name": each.name, "mass": each.mass}))
         .collect();
-    Ok(Json(json!({"sequence": sequence, "modifications": modifications})))
+    Ok(json!({"sequence": sequence, "modifications": modifications}).to_string().into())
 }
