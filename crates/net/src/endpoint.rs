@@ -17,13 +17,17 @@ use crate::tls::Tls;
 use crate::traffic::Counters;
 use crate::wan::{Route, Wan};
 use crate::{
-    Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Service, Traffic, socket,
+    Connection, Identity, Metrics, NetConfig, NetError, Result, Revoked, Role, Service, Traffic,
+    socket,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 4096;
 /// So that no member can use up a node's memory or descriptors by dialling it again and again.
 const MAX_LINKS_PER_PEER: usize = 256;
+/// A lab's node needs one link to each. Every further one could hold a frame, or unread replies.
+const LAB_LINKS_TO_A_LEAF: usize = 4;
+const LAB_LINKS_TO_A_REPLICA: usize = 16;
 
 #[derive(Clone)]
 pub struct Endpoint(Arc<Shared>);
@@ -218,10 +222,24 @@ impl Endpoint {
         secured.greet(&Welcome::Ok(())).await?;
         let connection =
             self.register(secured, peer, hello.service, route, |peers| &mut peers.accepted)?;
+        self.break_surplus_links(connection.peer(), hello.service);
         if let Some(wan) = &self.0.wan {
             wan.attach(&connection.link);
         }
         Ok(connection)
+    }
+
+    /// Keeps a lab's newest links, so that those which a crash left behind never shut its node out.
+    fn break_surplus_links(&self, peer: &Identity, service: Service) {
+        let kept = match (peer.role, service) {
+            (Role::Lab, Service::Search) => LAB_LINKS_TO_A_LEAF,
+            (Role::Lab, Service::Directory) => LAB_LINKS_TO_A_REPLICA,
+            _ => return,
+        };
+        let peers = self.0.peers.lock();
+        let links = peers.accepted.iter().rev().filter_map(Weak::upgrade);
+        let own = links.filter(|link| link.peer.name == peer.name && link.peer.lab == peer.lab);
+        own.skip(kept).for_each(|link| link.end(LinkEnd::Broken));
     }
 
     fn admit(&self, peer: &Identity, hello: Hello) -> Result<Hello> {

@@ -147,3 +147,22 @@ fn a_lease_refresh_cannot_carry_a_spectrum() {
     assert!(is_accepted(QuerySubset::all(Arc::new(PackedBatch::new(&[])))));
     assert!(!is_accepted(search.entries.clone()));
 }
+
+#[test]
+fn a_labs_lists_are_refused_before_they_take_much_memory() {
+    let decode = |messages: &[Up]| {
+        let frame = wire::encode_up(messages);
+        wire::decode_from_lab(&frame).try_fold(0, |count, message| message.map(|_| count + 1))
+    };
+    let with_ceilings =
+        |count| Up::Reply(Reply { ceilings: vec![(0, Vec::new()); count], ..Reply::default() });
+    assert_eq!(decode(&[with_ceilings(2 << 20)]), Err(wire::WireError::LongLists));
+    assert_eq!(decode(&vec![with_ceilings(100); 20_000]), Err(wire::WireError::LongLists));
+
+    let mut outline = Box::new(Outline::new(true));
+    (0..100_000).for_each(|bin| outline.add(2000 * bin, 2, Default::default));
+    let outline = Up::Outline { era: EraId(1), after: 0, through: 1, retired: 0, outline };
+    let outcomes = [(u16::MAX, Outcome::Missing(Reason::Behind))].into();
+    let reply = Up::Reply(Reply { id: 1 << 40, outcomes, ..Reply::default() });
+    assert_eq!(decode(&[vec![outline], vec![reply; 100_000]].concat()), Ok(100_001));
+}

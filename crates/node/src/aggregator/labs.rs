@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{bail, ensure};
 use bytes::Bytes;
 use directory::Offence;
-use net::{Connection, FrameReceiver, striped};
+use net::{Connection, FrameReceiver, FrameSender, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
 use search::{Aggregator, ChildId, InboundLimit, ParentNode, Up};
@@ -27,13 +27,20 @@ pub struct LabLinks {
     setting: Option<bool>,
     are_accepted: watch::Sender<bool>,
     /// By the name on the certificate, so only the authority can make it grow.
-    limits: Mutex<HashMap<String, Arc<Mutex<InboundLimit>>>>,
+    shares: Mutex<HashMap<String, Arc<NodeShare>>>,
+}
+
+/// What all the links of one lab's node have together.
+struct NodeShare {
+    limit: Mutex<InboundLimit>,
+    /// Held from before a frame is decoded until it has been paid for.
+    turn: tokio::sync::Mutex<()>,
 }
 
 impl LabLinks {
     pub fn new(driver: Arc<Driver<Aggregator>>, setting: Option<bool>) -> LabLinks {
         let are_accepted = watch::Sender::new(setting.unwrap_or(true));
-        LabLinks { driver, setting, are_accepted, limits: Mutex::default() }
+        LabLinks { driver, setting, are_accepted, shares: Mutex::default() }
     }
 
     /// Another aggregator has dialled this one, which is therefore no leaf.
@@ -44,9 +51,10 @@ impl LabLinks {
     /// Serves the link until it fails.
     pub async fn serve(&self, lab: LabId, connection: Connection) -> anyhow::Result<()> {
         let (peer, now) = (connection.peer().clone(), Instant::now());
-        let new_limit = || Arc::new(Mutex::new(InboundLimit::new(now)));
-        let limit = self.limits.lock().entry(peer.name.clone()).or_insert_with(new_limit).clone();
-        ensure!(limit.lock().admit_connection(now), "it has sent too much lately");
+        let new_share =
+            || Arc::new(NodeShare { limit: InboundLimit::new(now).into(), turn: ().into() });
+        let share = self.shares.lock().entry(peer.name.clone()).or_insert_with(new_share).clone();
+        ensure!(share.limit.lock().admit_connection(now), "it has sent too much lately");
         let mut are_accepted = self.are_accepted.subscribe();
         if !*are_accepted.borrow() {
             self.driver.note_offence(lab, Offence::WrongTier);
@@ -56,9 +64,9 @@ impl LabLinks {
         }
 
         let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
-        let child = self.driver.add_child(&peer, striped::plain_sender(sender));
+        let child = self.driver.add_child(&peer, striped::plain_sender(sender.clone()));
         let outcome = tokio::select! {
-            outcome = self.read(lab, child, receiver, &limit) => outcome,
+            outcome = self.read(lab, child, receiver, &sender, &share) => outcome,
             _ = are_accepted.wait_for(|are| !are) => Ok(()),
         };
         self.driver.remove_child(child);
@@ -70,9 +78,15 @@ impl LabLinks {
         lab: LabId,
         child: ChildId,
         mut receiver: FrameReceiver,
-        limit: &Mutex<InboundLimit>,
+        sender: &FrameSender,
+        share: &NodeShare,
     ) -> anyhow::Result<()> {
         while let Some(frame) = receiver.next().await? {
+            let _turn = tokio::select! {
+                biased;
+                turn = share.turn.lock() => turn,
+                () = sender.closed() => break,
+            };
             let frame_bytes = frame.len();
             let mut messages = match frame_bytes > LARGE_FRAME_BYTES {
                 true => tokio::task::spawn_blocking(move || decode(&frame)).await?,
@@ -81,7 +95,7 @@ impl LabLinks {
             let wait = self.driver.handle(|leaf, now| {
                 // A frame that cannot be read is charged for too.
                 let readable = messages.as_deref_mut().unwrap_or_default();
-                let wait = limit.lock().admit_frame(frame_bytes, readable, now);
+                let wait = share.limit.lock().admit_frame(frame_bytes, readable, now);
                 messages?
                     .into_iter()
                     .for_each(|message| leaf.handle_child_message(child, message, now));
@@ -98,7 +112,7 @@ impl LabLinks {
 
 fn decode(frame: &Bytes) -> Result<Vec<Up>, WireError> {
     let mut messages = Vec::with_capacity(USUAL_FRAME_MESSAGES);
-    for message in wire::decode_up(frame) {
+    for message in wire::decode_from_lab(frame) {
         messages.push(message?);
     }
     Ok(messages)

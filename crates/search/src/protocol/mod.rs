@@ -5,6 +5,7 @@ pub(crate) mod era;
 pub(crate) mod fetch_peaks;
 pub(crate) mod hits;
 pub(crate) mod message;
+mod metered;
 pub(crate) mod packed_batch;
 pub(crate) mod queue_delay;
 pub mod wire;

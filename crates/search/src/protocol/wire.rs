@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
 
+use super::metered::Metered;
 use crate::{
     BatchParams, CatchUpHint, Down, PackedBatch, PeaksFetch, QuerySubset, Request, ShedCounts,
     Target, Up, Work,
@@ -19,6 +20,10 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 pub(crate) const FULL_FRAME_BYTES: usize = MAX_FRAME_BYTES / 2;
 /// A relay handles a frame in one go, while all its other links wait.
 const MAX_FRAME_MESSAGES: usize = 1 << 17;
+/// In a lab's frame, beside its hits and its outline. An honest message takes about 12 of them.
+const MAX_LAB_FIELD_BYTES: usize = 2 << 20;
+/// How an [`Up::Outline`] begins.
+const OUTLINE_TAG: u8 = 4;
 /// For a guess at how many messages a frame has.
 const SMALL_REQUEST_BYTES: usize = 512;
 const MAX_BUDGET_MS: u32 = 120_000;
@@ -30,6 +35,8 @@ pub enum WireError {
     Version(u8),
     #[error("the peer sent a malformed frame")]
     Malformed,
+    #[error("a lab's frame may hold {MAX_LAB_FIELD_BYTES} bytes beside its hits and its outline")]
+    LongLists,
 }
 
 impl From<postcard::Error> for WireError {
@@ -182,20 +189,36 @@ pub fn encode_up(messages: &[Up]) -> Bytes {
 /// One message at a time, since a frame of tiny ones would take far more memory decoded. An
 /// outline, which is a few bytes to send and much work to take in, can only be a frame's first.
 pub fn decode_up(frame: &[u8]) -> impl Iterator<Item = Result<Up, WireError>> {
-    let mut rest = body(frame);
-    let messages = std::iter::from_fn(move || match std::mem::replace(&mut rest, Ok(&[])) {
-        Ok([]) => None,
-        Ok(bytes) => Some(postcard::take_from_bytes(bytes).map_err(WireError::from).map(
-            |(message, after)| {
-                rest = Ok(after);
-                message
-            },
-        )),
-        Err(error) => Some(Err(error)),
-    });
-    messages.enumerate().map(|(place, message)| match (place, message) {
-        (MAX_FRAME_MESSAGES.., _) | (1.., Ok(Up::Outline { .. })) => Err(WireError::Malformed),
-        (_, message) => message,
+    decode_within(frame, usize::MAX)
+}
+
+/// Like [`decode_up`], but gives up before a lab's lists have taken much memory.
+pub fn decode_from_lab(frame: &[u8]) -> impl Iterator<Item = Result<Up, WireError>> {
+    decode_within(frame, MAX_LAB_FIELD_BYTES)
+}
+
+fn decode_within(frame: &[u8], field_bytes: usize) -> impl Iterator<Item = Result<Up, WireError>> {
+    let mut unread = Some(body(frame).map(|rest| Metered { rest, field_bytes_left: field_bytes }));
+    (0..).map_while(move |place| {
+        let mut input = match unread.take()? {
+            Ok(Metered { rest: [], .. }) => return None,
+            Ok(input) if place < MAX_FRAME_MESSAGES => input,
+            Ok(_) => return Some(Err(WireError::Malformed)),
+            Err(error) => return Some(Err(error)),
+        };
+        let message = match (place, input.rest) {
+            // It takes about as much in memory as in the frame.
+            (0, [OUTLINE_TAG, ..]) => input.take_unmetered(),
+            _ => input.take(),
+        };
+        let is_spent = input.field_bytes_left == 0;
+        let message =
+            message.map_err(|error| if is_spent { WireError::LongLists } else { error.into() });
+        unread = message.is_ok().then_some(Ok(input));
+        Some(match (place, message) {
+            (1.., Ok(Up::Outline { .. })) => Err(WireError::Malformed),
+            (_, message) => message,
+        })
     })
 }
 
