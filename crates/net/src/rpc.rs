@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -34,6 +35,22 @@ where
     Reply: Serialize,
     Answer: Future<Output = Reply> + Send + 'static,
 {
+    serve_charging(connection, max_frame, |request| handler(request).map(|reply| (reply, ()))).await
+}
+
+/// Like [`serve`]. With its reply an answer gives what the peer is charged for it, such as a permit.
+/// That is kept until the reply has left this process's queue, or the connection has ended.
+pub async fn serve_charging<Request, Reply, Charge, Answer>(
+    connection: Connection,
+    max_frame: usize,
+    mut handler: impl FnMut(Request) -> Answer,
+) -> Result<()>
+where
+    Request: DeserializeOwned,
+    Reply: Serialize,
+    Charge: Send + 'static,
+    Answer: Future<Output = (Reply, Charge)> + Send + 'static,
+{
     let (sender, mut receiver) = connection.split(max_frame);
     let calls = Arc::new(Semaphore::new(MAX_CALLS_SERVED));
     loop {
@@ -42,10 +59,23 @@ where
         let (number, request): (u64, Request) = decode(&frame).inspect_err(|_| sender.close())?;
         let (answer, sender) = (handler(request), sender.clone());
         tokio::spawn(async move {
-            let reply = encode(number, &answer.await);
-            let _ = sender.send(reply).await;
-            drop(permit);
+            let frame = {
+                let (reply, charge) = answer.await;
+                ChargedFrame { bytes: encode(number, &reply), _charge: (permit, charge) }
+            };
+            let _ = sender.send(Bytes::from_owner(frame)).await;
         });
+    }
+}
+
+struct ChargedFrame<Charge> {
+    bytes: Bytes,
+    _charge: Charge,
+}
+
+impl<Charge> AsRef<[u8]> for ChargedFrame<Charge> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 

@@ -14,6 +14,7 @@ const CHARGE_CLASSES: [RangeInclusive<u8>; 3] = [1..=2, 3..=3, 4..=u8::MAX];
 
 /// Bins are numbered from 0 to just below this.
 pub const COUNT: u32 = BINS_PER_CLASS * CHARGE_CLASSES.len() as u32;
+const BITMAP_BYTES: usize = COUNT as usize / 8;
 
 /// The bin of a library spectrum.
 #[inline]
@@ -67,9 +68,12 @@ impl TryFrom<RoaringBitmap> for Bins {
         if bins.max().is_some_and(|bin| bin >= COUNT) {
             return Err("a precursor bin is out of range");
         }
-        // A hostile sender's run containers could be many times the size of a plain bitmap.
+        // A hostile sender's runs could be many times the size of a plain bitmap, or stand for 500
+        // times their own size. So they are spelt out only if that shrinks them, or once they are used.
         let mut bins = bins;
-        bins.remove_run_compression();
+        if bins.serialized_size() > BITMAP_BYTES {
+            bins.remove_run_compression();
+        }
         Ok(Bins(bins))
     }
 }
@@ -90,11 +94,14 @@ impl Bins {
 
     pub fn union_with(&mut self, other: &Bins) {
         self.0 |= &other.0;
+        self.0.remove_run_compression();
     }
 
     /// The bins here that `other` lacks.
     pub fn without(&self, other: &Bins) -> Bins {
-        Bins(&self.0 - &other.0)
+        let mut left = self.0.clone();
+        left.remove_run_compression();
+        Bins(left - &other.0)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
@@ -107,6 +114,11 @@ impl Bins {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// About the most that these, or any part of them, take once they are used.
+    pub fn size_in_use(&self) -> usize {
+        self.serialized_size().max((2 * self.len() as usize).min(BITMAP_BYTES))
     }
 
     pub fn serialized_size(&self) -> usize {

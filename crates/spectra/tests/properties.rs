@@ -118,3 +118,18 @@ fn the_fullest_bins_fit_the_directory() {
     assert_eq!(bins.len(), u64::from(bins::COUNT));
     assert!(postcard::to_stdvec(&bins).unwrap().len() < 50_000);
 }
+
+#[test]
+fn bins_grow_no_larger_by_being_decoded_and_are_plain_once_used() {
+    let mut runs = roaring::RoaringBitmap::from_iter(0..bins::COUNT);
+    runs.optimize();
+    let sent = postcard::to_stdvec(&runs).unwrap();
+    let decoded: Bins = postcard::from_bytes(&sent).unwrap();
+    assert!(sent.len() < 100 && decoded.serialized_size() <= sent.len());
+
+    let mut union = Bins::default();
+    union.union_with(&decoded);
+    for used in [union, decoded.without(&Bins::default())] {
+        assert_eq!(postcard::to_stdvec(&used), postcard::to_stdvec(&Bins::all()));
+    }
+}

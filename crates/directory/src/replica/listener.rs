@@ -4,17 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use net::{Connection, Listener, Role, Service, rpc};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::Core;
+use super::allowance::{Allowance, CALLS_PER_LAB, CALLS_PER_OTHER_CONNECTION};
 use super::peers::MAX_PEER_FRAME;
-use crate::DirectoryError;
 use crate::protocol::{MAX_ADMIN_REQUEST, MAX_MEMBER_REQUEST};
-
-/// For all of a lab's nodes together, so that no lab crowds the others out.
-const CALLS_PER_LAB: usize = 32;
-const CALLS_PER_OTHER_CONNECTION: usize = 64;
 
 impl Core {
     /// Never returns; dropping it drops every connection.
@@ -24,16 +19,15 @@ impl Core {
         loop {
             let connection = listener.accept().await;
             while connections.try_join_next().is_some() {}
-            let allowance = |calls| Arc::new(Semaphore::new(calls));
-            let calls = match connection.peer().lab_id() {
+            let allowance = match connection.peer().lab_id() {
                 Some(id) => {
-                    allowances.entry(id).or_insert_with(|| allowance(CALLS_PER_LAB)).clone()
+                    allowances.entry(id).or_insert_with(|| Allowance::new(CALLS_PER_LAB)).clone()
                 }
-                None => allowance(CALLS_PER_OTHER_CONNECTION),
+                None => Allowance::new(CALLS_PER_OTHER_CONNECTION),
             };
             match connection.service() {
                 Service::Raft => connections.spawn(self.clone().serve_peer(connection)),
-                _ => connections.spawn(self.clone().serve_member(connection, calls)),
+                _ => connections.spawn(self.clone().serve_member(connection, allowance)),
             };
         }
     }
@@ -54,16 +48,17 @@ impl Core {
     async fn serve_member(
         self: Arc<Core>,
         connection: Connection,
-        calls: Arc<Semaphore>,
+        allowance: Arc<Allowance>,
     ) -> net::Result<()> {
         let caller = Arc::new(connection.peer().clone());
         let limit = if caller.role == Role::Admin { MAX_ADMIN_REQUEST } else { MAX_MEMBER_REQUEST };
-        rpc::serve(connection, limit, |request| {
-            let (core, caller, turn) = (self.clone(), caller.clone(), calls.clone());
+        rpc::serve_charging(connection, limit, |request| {
+            let (core, caller, allowance) = (self.clone(), caller.clone(), allowance.clone());
             async move {
-                let busy = |_| DirectoryError::unavailable("too many calls at once");
-                let _turn = turn.try_acquire().map_err(busy)?;
-                core.answer(&caller, request).await
+                match allowance.charge(&request).await {
+                    Ok(charge) => (core.answer(&caller, request).await, Some(charge)),
+                    Err(refusal) => (Err(refusal), None),
+                }
             }
         })
         .await

@@ -1,7 +1,9 @@
 //! One replica: openraft, and around it the rule that no boot is trusted.
 
+mod allowance;
 mod callers;
 mod check_ins;
+mod compaction;
 mod erasing;
 mod leader;
 mod listener;
@@ -47,7 +49,7 @@ pub struct ReplicaConfig {
     /// Every slot's address, in the same order on every replica.
     pub replicas: Vec<String>,
     pub listen: String,
-    /// Entries between two snapshots.
+    /// Entries between two snapshots. Large entries bring the next one sooner.
     pub snapshot_every: u64,
 }
 
@@ -100,6 +102,7 @@ impl Replica {
         let core = Core {
             slot: config.slot,
             endpoint,
+            most_log_bytes: compaction::most_log_bytes(config.snapshot_every),
             peers,
             log,
             machine,
@@ -139,6 +142,7 @@ impl Replica {
             () = core.listen(listener) => Ok(()),
             () = core.spread_revocations() => Ok(()),
             () = core.erase_names() => Ok(()),
+            () = core.compact_log() => Ok(()),
             () = core.peers.keep_connected(core.slot) => Ok(()),
             () = stopped => Ok(()),
         };
@@ -193,6 +197,7 @@ impl RaftInstance {
 struct Core {
     slot: usize,
     endpoint: Endpoint,
+    most_log_bytes: usize,
     peers: Peers,
     log: Log,
     machine: Arc<Machine>,

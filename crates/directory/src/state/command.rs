@@ -13,6 +13,8 @@ pub const MAX_MEMBERS_AT_ONCE: usize = 1000;
 const MAX_LAB_ID: u32 = (1 << 16) - 1;
 const MAX_MEMBER_NAME: usize = 64;
 const MAX_CONTACT: usize = 255;
+/// What any entry weighs, with room for a deposit's digest and name.
+pub const ENTRY_BYTES: usize = 512;
 
 /// Logs of every release decode as this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,17 +111,18 @@ impl Command {
         erased.for_each(|(_, name)| *name = SealedName::default());
     }
 
-    /// Roughly its encoded size, for the limits on bytes in flight.
+    /// Roughly its size, encoded or in memory, for the limits on bytes in flight and in the log.
     pub fn weight(&self) -> usize {
-        512 + match self {
-            Command::RecordDeposit { deposit, .. } => deposit.bins.serialized_size(),
-            Command::ForLab { change, .. } => change.weight(),
-            Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
-            Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
-            Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
-            Command::RevokeAgain(all) => all.len() * 3 * MAX_MEMBER_NAME,
-            _ => 0,
-        }
+        ENTRY_BYTES
+            + match self {
+                Command::RecordDeposit { deposit, .. } => deposit.bins.serialized_size(),
+                Command::ForLab { change, .. } => change.weight(),
+                Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
+                Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
+                Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
+                Command::RevokeAgain(all) => all.len() * 3 * MAX_MEMBER_NAME,
+                _ => 0,
+            }
     }
 }
 

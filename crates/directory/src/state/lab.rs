@@ -48,6 +48,9 @@ pub struct Lab {
     pub published: u32,
     #[serde(skip)]
     pub numbers: HashMap<[u8; 32], u32>,
+    /// The numbers in `retired`, which is too long to search while every other lab waits.
+    #[serde(skip)]
+    pub retired_set: BTreeSet<u32>,
 }
 
 impl Lab {
@@ -57,6 +60,7 @@ impl Lab {
 
     pub fn rebuild_lookup(&mut self) {
         self.numbers = self.deposits.iter().map(|each| (each.digest, each.number)).collect();
+        self.retired_set = self.retired.iter().copied().collect();
         self.published = self.steps.back().map_or(0, |step| step.deposits);
     }
 
@@ -85,6 +89,7 @@ impl Lab {
 
     pub fn retire(&mut self, number: u32) {
         self.retired.push(number);
+        self.retired_set.insert(number);
         self.spectra -= self.deposits[number as usize - 1].spectra;
     }
 

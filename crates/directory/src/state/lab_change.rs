@@ -12,6 +12,8 @@ use crate::{
 
 /// With room to spare in a member's largest request.
 pub const MAX_NAMES_AT_ONCE: usize = 128;
+/// A deposit's number, encoded.
+const LONGEST_NUMBER_BYTES: usize = 5;
 
 /// Logs of every release decode as this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +36,7 @@ pub enum LabChange {
 }
 
 impl LabChange {
-    pub(super) fn validate(&self) -> Result<(), DirectoryError> {
+    pub fn validate(&self) -> Result<(), DirectoryError> {
         let check_name = |name: &SealedName| {
             require(name.0.len() <= MAX_SEALED_NAME, "a deposit's encrypted name is too long")
         };
@@ -51,6 +53,10 @@ impl LabChange {
                 let fits = deposits.len() <= MAX_DEPOSITS_AT_ONCE
                     && retired.len() + withdrawn.len() <= MAX_RETIREMENTS_AT_ONCE;
                 require(fits, "too many records in one call")?;
+                require(
+                    deposits.iter().all(|deposit| deposit.bins.is_empty()),
+                    "a restoration has one set of bins, and its deposits may have none of their own",
+                )?;
                 deposits.iter().try_for_each(check)
             }
             LabChange::Name(names) => {
@@ -61,16 +67,24 @@ impl LabChange {
         }
     }
 
-    pub(super) fn weight(&self) -> usize {
+    /// No less than its lists and bins take, encoded or in memory.
+    pub fn weight(&self) -> usize {
         match self {
-            LabChange::Record(deposit) => deposit.bins.serialized_size(),
-            LabChange::Restore(Restoration { deposits, bins, .. }, _) => {
-                let each =
-                    |deposit: &NewDeposit| 64 + MAX_SEALED_NAME + deposit.bins.serialized_size();
-                bins.serialized_size() + deposits.iter().map(each).sum::<usize>()
+            LabChange::Record(deposit) | LabChange::RecordAndPublish(deposit) => {
+                deposit.bins.size_in_use()
             }
-            LabChange::Name(names) => names.len() * (32 + MAX_SEALED_NAME),
-            _ => 0,
+            LabChange::Restore(restoration, _) | LabChange::RestoreAndPublish(restoration) => {
+                let Restoration { deposits, bins, retired, withdrawn, .. } = restoration;
+                let each = |deposit: &NewDeposit| {
+                    size_of::<NewDeposit>() + deposit.name.0.len() + deposit.bins.serialized_size()
+                };
+                let numbers = (retired.len() + withdrawn.len()) * LONGEST_NUMBER_BYTES;
+                bins.size_in_use() + deposits.iter().map(each).sum::<usize>() + numbers
+            }
+            LabChange::Name(names) => {
+                names.iter().map(|named| size_of_val(named) + named.1.0.len()).sum()
+            }
+            LabChange::Withdraw(_) | LabChange::Leave | LabChange::Publish(_) => 0,
         }
     }
 

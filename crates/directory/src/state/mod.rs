@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 use self::command::require;
-pub use self::command::{Command, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
+pub use self::command::{Command, ENTRY_BYTES, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
 use self::lab::Lab;
 pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE};
 use self::revocation_list::RevocationList;
@@ -241,7 +241,7 @@ impl State {
             (1..=lab.count()).contains(&number),
             format_args!("{name} has {} deposits, and none numbered {number}", lab.count()),
         )?;
-        if !lab.retired.contains(&number) {
+        if !lab.retired_set.contains(&number) {
             self.change_lab(id, |lab| {
                 lab.retire(number);
                 Bins::default()

@@ -131,6 +131,16 @@ impl Log {
         contents.entries.values().next_back().map(|entry| entry.log_id).or(contents.purged)
     }
 
+    /// The last entry that is not among the newest so many `bytes`.
+    pub fn last_index_beyond(&self, bytes: usize) -> Option<u64> {
+        let (contents, mut total) = (self.contents(), 0);
+        let beyond = contents.entries.iter().rev().find(|(_, entry)| {
+            total += weight(entry);
+            total > bytes
+        });
+        beyond.map(|(index, _)| *index)
+    }
+
     pub fn term(&self) -> u64 {
         self.contents().vote.map_or(0, |vote| vote.leader_id.term)
     }

@@ -4,6 +4,7 @@
 mod cluster;
 mod eras;
 mod erasing;
+mod limits;
 mod members;
 mod old_disks;
 mod old_format;

@@ -6,7 +6,7 @@ use net::http::HttpListener;
 use net::{NetError, Role, Service, rpc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::Barrier;
+use tokio::sync::{Barrier, Semaphore, mpsc};
 
 use crate::members::Members;
 
@@ -97,4 +97,42 @@ async fn a_connection_that_sends_requests_ahead_of_its_answers_is_closed() {
     let (_, port) = echo_server("127.0.0.1:0").await;
     let requests = REQUEST.replace("connection: close\r\n", "").repeat(5) + REQUEST;
     assert_eq!(exchange(port, &requests).await.matches("ping").count(), 2);
+}
+
+#[tokio::test]
+async fn a_call_is_charged_for_until_its_reply_has_left() {
+    let members = Members::new();
+    let mut listener =
+        members.node(Role::Directory, "replica").listen("127.0.0.1:0").await.unwrap();
+    let (lab, address) = (members.lab("lab", 1), listener.local_addr().to_string());
+    let (sender, mut receiver) =
+        lab.dial(&address, Service::Directory).await.unwrap().split(32 << 20);
+    let (permits, (calls, mut answered)) = (Arc::new(Semaphore::new(1)), mpsc::unbounded_channel());
+    let charged = permits.clone();
+    let handler = move |(): ()| {
+        let (permit, calls) = (charged.clone().try_acquire_owned().unwrap(), calls.clone());
+        // More than the sockets hold, and less than the queue does.
+        async move { calls.send(()).map(|()| ("x".repeat(30 << 20), permit)).unwrap() }
+    };
+    tokio::spawn(async move { rpc::serve_charging(listener.accept().await, 100, handler).await });
+    sender.send(vec![1].into()).await.unwrap();
+    // The runtime has one thread, so the reply is queued by now.
+    answered.recv().await;
+    assert_eq!(permits.available_permits(), 0);
+    receiver.next().await.unwrap().unwrap();
+    assert_eq!(permits.available_permits(), 1);
+}
+
+#[tokio::test]
+async fn a_labs_node_keeps_only_its_newest_links_to_a_leaf() {
+    let members = Members::new();
+    let mut listener = members.node(Role::Aggregator, "leaf").listen("127.0.0.1:0").await.unwrap();
+    let (other, lab) = (members.lab("other", 1), members.lab("lab", 2));
+    let (address, mut links) = (listener.local_addr().to_string(), Vec::new());
+    for node in [&other].into_iter().chain([&lab; 6]) {
+        let dialled = node.dial(&address, Service::Search).await.unwrap();
+        links.push((dialled, listener.accept().await.split(100)));
+    }
+    let are_closed = Vec::from_iter(links.iter().map(|(_, (sender, _))| sender.is_closed()));
+    assert_eq!(are_closed, [false, true, true, false, false, false, false]);
 }
