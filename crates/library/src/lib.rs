@@ -19,7 +19,8 @@ mod tests;
 pub use bulk::Prefilled;
 pub use disk::TempFile;
 pub use error::{Damage, Error};
-pub use library::Library;
+pub use library::{INDEX_FOLDER, Library};
+pub use log::LOG_FOLDER;
 pub use log::file::Manifest;
 
 /// The BLAKE3 hash of a deposited file's bytes, which identifies a deposit within its lab.

@@ -13,7 +13,7 @@ use crate::log::file::{self, DepositWriter};
 use crate::log::{Condition, Log, block};
 use crate::{Damage, Digest, Error, Manifest};
 
-const INDEX_FOLDER: &str = "index";
+pub const INDEX_FOLDER: &str = "index";
 
 /// Methods that return a `Result` or change the index wait for the disk. The others do not.
 pub struct Library {

@@ -2,6 +2,7 @@
 
 mod aggregator;
 pub mod config;
+mod data_dir;
 mod driver;
 pub mod enrolment;
 mod gateway;
@@ -28,6 +29,7 @@ pub fn run(
     release_memory: fn(),
 ) -> anyhow::Result<()> {
     config.check()?;
+    data_dir::claim(config)?;
     net::raise_open_file_limit();
     // Labs and aggregators come in thousands, so they scale by number and keep to one thread.
     let (role, threads) = match &config.role {
@@ -63,8 +65,6 @@ async fn serve(config: &NodeConfig, role: Role, library: Option<Library>) -> any
     let endpoint = Endpoint::new(&config.net)?;
     let identity = endpoint.identity().clone();
     anyhow::ensure!(identity.role == role, "a {role} cannot run on the certificate of {identity}");
-    std::fs::create_dir_all(&config.data_dir)
-        .with_context(|| format!("cannot create {}", config.data_dir.display()))?;
 
     let hangup = signal(SignalKind::hangup())?;
     tokio::spawn(enrolment::keep_current(endpoint.clone(), config.registrar.clone(), hangup));

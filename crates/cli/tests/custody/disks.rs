@@ -133,3 +133,18 @@ async fn a_deposit_that_would_now_be_refused_can_still_be_restored() {
     let receipt = curator.save("name=old.mgf", bytes).await;
     assert_eq!((receipt.deposit, receipt.spectra, receipt.skipped), (1, SPECTRA.into(), 0));
 }
+
+#[tokio::test]
+async fn a_second_node_does_not_start_on_the_folder_of_the_first() {
+    let mut lab = Lab::of_nodes(2).await;
+    let [first, second] = [NODES[0], NODES[1]].map(|node| lab.data(node));
+    lab.reboot(NODES[1], |_| {
+        fs::remove_dir_all(&second).unwrap();
+        std::os::unix::fs::symlink(&first, &second).unwrap();
+    });
+    let (_, status) = eventually(async || lab.mesh.reap().pop().ok_or("it runs".into())).await;
+    assert!(!status.success());
+    let log = fs::read_to_string(lab.mesh.folder.log(NODES[1])).unwrap();
+    assert!(log.contains("another node is using"), "{log}");
+    assert!(lab.curator(NODES[0]).is_refused(1).await.contains("two"));
+}

@@ -22,6 +22,7 @@ use spectra::Entry;
 use crate::disk::{Disk, TempFile};
 use crate::{Damage, Digest, Error, Manifest, hex};
 
+pub const LOG_FOLDER: &str = "log";
 const FILE_ENDING: &str = ".deposit";
 /// A read error may come from a loose cable or a busy file server. Only one that lasts this long
 /// counts as damage, for an operator who is told of damage may retire the deposit for good.
@@ -75,7 +76,7 @@ pub struct Log {
 
 impl Log {
     pub fn open(disk: Arc<dyn Disk>, root: &Path) -> io::Result<Log> {
-        let (folder, temp_files) = (root.join("log"), root.join("drafts"));
+        let (folder, temp_files) = (root.join(LOG_FOLDER), root.join("drafts"));
         fs::create_dir_all(&folder)?;
         fs::create_dir_all(&temp_files)?;
         for leftover in fs::read_dir(&temp_files)? {

@@ -1,0 +1,32 @@
+# A8: two nodes ran on one `data_dir`
+
+## How it showed
+
+With a copied `node.toml`, two nodes of a lab ran on one folder. Both were healthy, and receipts that promise two disks rested
+on one. They also gave their index files the same names, so after a restart a complete answer lacked a deposit or showed it
+twice. `probes/two_nodes_share_one_data_dir.py` shows it.
+
+## Cause
+
+Only a directory replica locked its folder, and only against another replica.
+
+## Fix
+
+Before it does anything else, a node of any role locks its `data_dir` (`node/data_dir.rs`). A lab's node also locks `log/` and
+`index/`, since a link or a mount may put them elsewhere.
+
+- The locks are the kernel's (`flock`), so a killed node leaves none behind, and a copy of a running node's folder is free.
+- The folder itself is locked, so emptying it does not free it. The file `node.lock` in it is locked too, because NFS shows only
+  the locks of files to other machines. That part has not been tried on NFS.
+- A killed process keeps its locks for a moment, so a node waits for up to 10 s before it gives up.
+
+On a file system without locks the node warns and runs, as it did before.
+
+## Tests
+
+- `a_second_node_does_not_start_on_the_folder_of_the_first`, in `cli/tests/custody/disks.rs`, on real processes.
+- The tests of `node/data_dir.rs`: links, an emptied folder, a shared log or index, a copy, and a node that is ending.
+
+## Cost
+
+Up to four open files. A node that is started twice by mistake now takes 10 s to say so.
