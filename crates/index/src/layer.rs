@@ -7,14 +7,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytemuck::{Pod, Zeroable, cast_slice, pod_read_unaligned};
+use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, pod_read_unaligned};
 
 use crate::folder::Name;
 use crate::segment::Segment;
+use crate::stamp::Stamp;
 use crate::stored::{ALL_PLACES, Place};
 use crate::{Error, Result, checksum};
 
-const MAGIC: &[u8] = b"SpectraMesh layer 1\n";
+const MAGIC: &[u8] = b"SpectraMesh layer 2\n";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -28,6 +29,7 @@ pub(crate) struct HeldDeposit {
 pub(crate) struct Header {
     /// Later layers have higher ones.
     pub id: u64,
+    pub stamp: Stamp,
     /// The layers that are merged into this one.
     pub inputs: Vec<u64>,
     /// In order of number.
@@ -36,10 +38,10 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    pub fn new(id: u64, inputs: Vec<u64>, mut deposits: Vec<HeldDeposit>) -> Header {
+    pub fn new(id: u64, stamp: Stamp, inputs: Vec<u64>, mut deposits: Vec<HeldDeposit>) -> Header {
         deposits.sort_unstable_by_key(|deposit| deposit.number);
         let spectra = deposits.iter().map(|deposit| u64::from(deposit.spectra)).sum();
-        Header { id, inputs, deposits, spectra }
+        Header { id, stamp, inputs, deposits, spectra }
     }
 
     pub fn deposit(&self, number: u32) -> Option<&HeldDeposit> {
@@ -49,8 +51,13 @@ impl Header {
 
     pub fn encode(&self) -> Vec<u8> {
         let counts = [self.id, self.inputs.len() as u64];
-        let parts =
-            [MAGIC, cast_slice(&counts), cast_slice(&self.inputs), cast_slice(&self.deposits)];
+        let parts = [
+            MAGIC,
+            bytes_of(&self.stamp),
+            cast_slice(&counts),
+            cast_slice(&self.inputs),
+            cast_slice(&self.deposits),
+        ];
         let mut bytes = parts.concat();
         checksum::append(&mut bytes);
         bytes
@@ -58,12 +65,14 @@ impl Header {
 
     pub fn decode(file: &[u8]) -> Result<Header> {
         let parse = |bytes: &[u8]| {
-            let (counts, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk::<16>()?;
+            let (stamp, rest) = bytes.strip_prefix(MAGIC)?.split_at_checked(size_of::<Stamp>())?;
+            let (counts, rest) = rest.split_first_chunk::<16>()?;
             let [id, inputs]: [u64; 2] = pod_read_unaligned(counts);
             let (inputs, deposits) = rest.split_at_checked((inputs as usize).checked_mul(8)?)?;
             let inputs = inputs.chunks_exact(8).map(pod_read_unaligned).collect();
             let deposits = deposits.chunks_exact(size_of::<HeldDeposit>());
-            let header = Header::new(id, inputs, deposits.map(pod_read_unaligned).collect());
+            let deposits = deposits.map(pod_read_unaligned).collect();
+            let header = Header::new(id, pod_read_unaligned(stamp), inputs, deposits);
             let numbers = header.deposits.iter().map(|deposit| deposit.number);
             let is_rising = [0].into_iter().chain(numbers).is_sorted_by(|a, b| a < b);
             (is_rising && !header.deposits.is_empty()).then_some(header)

@@ -25,6 +25,7 @@ mod sheet;
 mod simd;
 mod snapshot;
 mod sort;
+mod stamp;
 mod stored;
 mod tuning;
 mod window;

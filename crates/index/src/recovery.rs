@@ -88,7 +88,8 @@ fn read_layer(
         return None;
     }
     let read = |&name: &Name| {
-        let segment = folder.read(name).and_then(|memory| Segment::parse(memory, alarm));
+        let segment =
+            folder.read(name).and_then(|memory| Segment::parse(memory, header.stamp, alarm));
         logged(
             name,
             segment.and_then(|segment| match name == segment.file(id) {
@@ -97,7 +98,8 @@ fn read_layer(
             }),
         )
     };
-    Some(Layer::new(header, unbroken_run(segments.iter().filter_map(read))))
+    let segments = unbroken_run(segments.iter().filter_map(read));
+    Some(Layer::new(header, segments))
 }
 
 /// The last unbroken run of segments if it reaches the end, as an input's must, and otherwise the

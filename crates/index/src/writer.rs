@@ -8,6 +8,7 @@ use crate::alarm::Alarm;
 use crate::folder::Folder;
 use crate::segment::Segment;
 use crate::sort::{Batch, Sorted};
+use crate::stamp::Stamp;
 use crate::stored::Place;
 use crate::{Result, Tuning, cuts};
 
@@ -39,6 +40,7 @@ pub(crate) struct Scratch {
 pub(crate) struct Unlisted {
     writer: Arc<Writer>,
     pub layer: u64,
+    pub stamp: Stamp,
     pub segments: Vec<Segment>,
 }
 
@@ -53,6 +55,7 @@ impl Writer {
     pub fn write_segment(
         &self,
         layer: u64,
+        stamp: Stamp,
         layer_spectra: u64,
         places: Range<Place>,
         scratch: &mut Scratch,
@@ -61,7 +64,7 @@ impl Writer {
         spectra.sort();
         let as_dense_as = layer_spectra.max(lab_as_dense_as(spectra));
         let has_sheets = as_dense_as >= self.tuning.fragment_index_rows;
-        let segment = Segment::build(spectra, places, has_sheets, bytes, &self.alarm)?;
+        let segment = Segment::build(stamp, spectra, places, has_sheets, bytes, &self.alarm)?;
         self.folder.write(segment.file(layer), segment.bytes(), must_last(layer_spectra))?;
         Ok(segment)
     }
@@ -73,9 +76,10 @@ impl Writer {
         is_wanted: impl Fn(u32) -> bool + Sync,
         threads: usize,
     ) -> Result<Unlisted> {
-        let (layer, spectra) = (self.folder.new_layer_id(), sorted.spectra());
+        let (layer, stamp, spectra) = (self.folder.new_layer_id(), Stamp::draw(), sorted.spectra());
         let per_segment = self.tuning.spectra_per_segment(spectra);
-        let written = Mutex::new(Unlisted { writer: self.clone(), layer, segments: Vec::new() });
+        let written =
+            Mutex::new(Unlisted { writer: self.clone(), layer, stamp, segments: Vec::new() });
         let sorted = Mutex::new(sorted);
         let work = || {
             let mut scratch = Scratch::default();
@@ -83,7 +87,7 @@ impl Writer {
                 let next = sorted.lock().unwrap().take(per_segment, &mut scratch.spectra);
                 let Some(places) = next else { return Ok(()) };
                 scratch.spectra.retain(&is_wanted);
-                let segment = self.write_segment(layer, spectra, places, &mut scratch)?;
+                let segment = self.write_segment(layer, stamp, spectra, places, &mut scratch)?;
                 written.lock().unwrap().segments.push(segment);
             }
         };

@@ -13,6 +13,7 @@ use crate::folder::Name;
 use crate::layer::{Header, HeldDeposit, Layer};
 use crate::segment::Detail;
 use crate::sort::Batch;
+use crate::stamp::Stamp;
 use crate::stored::{ALL_PLACES, Place};
 use crate::writer::Scratch;
 use crate::{Error, Result, Snapshot, cuts};
@@ -90,7 +91,7 @@ impl Index {
             self.advance(&ids, ALL_PLACES.end, |_| ());
             return Ok(true);
         }
-        let header = Header::new(self.writer.folder.new_layer_id(), ids, deposits);
+        let header = Header::new(self.writer.folder.new_layer_id(), Stamp::draw(), ids, deposits);
         self.save_header(&header)?;
         lock(&self.state).change(|layers| layers.push(Layer::new(header, Vec::new())));
         Ok(true)
@@ -108,9 +109,10 @@ impl Index {
             gather(input, &places, header, &mut scratch.spectra)?;
         }
         let end = places.end;
-        let segment = self.writer.write_segment(header.id, header.spectra, places, &mut scratch)?;
+        let Header { id, stamp, spectra, .. } = **header;
+        let segment = self.writer.write_segment(id, stamp, spectra, places, &mut scratch)?;
         self.advance(&header.inputs, end, |layers| {
-            let output = layers.iter_mut().find(|layer| layer.id() == header.id);
+            let output = layers.iter_mut().find(|layer| layer.id() == id);
             output.expect("only a rewriter removes a layer").segments.push(Arc::new(segment));
         });
         Ok(())

@@ -135,7 +135,7 @@ impl Index {
     /// same, and is found absent at the next start.
     fn list(&self, state: &mut State, mut unlisted: Unlisted, deposits: Vec<HeldDeposit>) {
         deposits.iter().for_each(|deposit| _ = state.purged.remove(&deposit.digest));
-        let header = Header::new(unlisted.layer, Vec::new(), deposits);
+        let header = Header::new(unlisted.layer, unlisted.stamp, Vec::new(), deposits);
         if let Err(error) = self.save_header(&header) {
             tracing::warn!(%error, "a restart will index some deposits again");
         }

@@ -9,15 +9,17 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, pod_read_unaligned};
 
 use crate::checksum;
+use crate::stamp::Stamp;
 use crate::stored::{ALL_PLACES, Place};
 use crate::{Error, Result};
 
 const MAGIC: [u8; 8] = *b"SMESHSEG";
-const VERSION: u32 = 10;
+const VERSION: u32 = 11;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Footer {
+    stamp: Stamp,
     places: [Place; 2],
     body_bytes: u64,
     table_bytes: u64,
@@ -28,6 +30,7 @@ struct Footer {
 
 /// What follows a segment's body.
 pub(super) struct Trailer {
+    pub stamp: Stamp,
     pub places: Range<Place>,
     pub layout: u32,
     pub body_bytes: usize,
@@ -38,6 +41,7 @@ pub(super) struct Trailer {
 impl Trailer {
     pub fn append_to(&self, body: &mut Vec<u8>) {
         let footer = Footer {
+            stamp: self.stamp,
             places: [self.places.start, self.places.end],
             body_bytes: self.body_bytes as u64,
             table_bytes: self.table.len() as u64,
@@ -56,7 +60,7 @@ impl Trailer {
         let (rest, footer) = checksum::strip(file)?
             .split_last_chunk::<{ size_of::<Footer>() }>()
             .ok_or_else(malformed)?;
-        let Footer { places: [start, end], body_bytes, table_bytes, layout, version, magic } =
+        let Footer { stamp, places: [start, end], body_bytes, table_bytes, layout, version, magic } =
             pod_read_unaligned(footer);
         if (magic, version) != (MAGIC, VERSION) {
             return Err(Error::Damaged("another version of SpectraMesh wrote it"));
@@ -70,7 +74,14 @@ impl Trailer {
         if start >= end || end > ALL_PLACES.end || !samples.iter().all(is_inside) {
             return Err(malformed());
         }
-        Ok(Trailer { places: start..end, layout, body_bytes, table: table.to_vec(), samples })
+        Ok(Trailer {
+            stamp,
+            places: start..end,
+            layout,
+            body_bytes,
+            table: table.to_vec(),
+            samples,
+        })
     }
 }
 

@@ -122,6 +122,27 @@ fn any_changed_byte_and_any_truncation_is_found() {
     assert_eq!(numbers(&Index::open(dir.path()).unwrap()), [1]);
 }
 
+#[test]
+fn a_whole_file_of_another_layer_is_not_taken_under_any_name() {
+    // The same names and counts, as after a restart or at another node, and other spectra.
+    let (dir, _, mut deposits) = lab(2, 200);
+    let (other_dir, other, _) = lab(0, 0);
+    deposits.reverse();
+    deposits.iter().zip(1..).for_each(|(entries, number)| install(&other, number, entries));
+    deposits.reverse();
+    let (sound, foreign) = (contents(dir.path()), contents(other_dir.path()));
+    for name in sound.keys() {
+        for bytes in sound.values().chain(foreign.values()).filter(|one| **one != sound[name]) {
+            let dir = folder_with(&sound);
+            fs::write(dir.path().join(name), bytes).unwrap();
+            let index = Index::open(dir.path()).unwrap();
+            assert_eq!(numbers(&index).len(), 1, "{name:?}");
+            deposits.iter().zip(1..).for_each(|(entries, number)| install(&index, number, entries));
+            assert_exact(&index, &deposits);
+        }
+    }
+}
+
 /// What the folder may hold after a crash between two of its states: new files come first, the
 /// header before the segment, and then the old ones go.
 fn crashes_between(before: &Contents, after: &Contents) -> Vec<Contents> {
