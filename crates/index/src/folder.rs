@@ -3,10 +3,11 @@
 //! They are written in place and never changed, and one that a crash cut short fails its checksum.
 //! An index that lives in memory alone has no folder, and then nothing here does anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::memory::Memory;
@@ -54,6 +55,8 @@ impl Name {
 pub(crate) struct Folder {
     path: Option<PathBuf>,
     next_id: AtomicU64,
+    /// Files that could not be removed. Any of them may hold a withdrawn deposit.
+    leftovers: Mutex<BTreeSet<Name>>,
 }
 
 impl Folder {
@@ -71,7 +74,7 @@ impl Folder {
         }
         layers.values_mut().for_each(|names| names.sort_unstable());
         let next_id = layers.last_key_value().map_or(0, |(id, _)| id + 1).into();
-        Ok((Folder { path: Some(path.to_owned()), next_id }, layers))
+        Ok((Folder { path: Some(path.to_owned()), next_id, ..Folder::default() }, layers))
     }
 
     pub fn is_absent(&self) -> bool {
@@ -103,6 +106,8 @@ impl Folder {
 
     /// A file that `must_last` survives a power cut. After an error there is no file.
     pub fn write(&self, name: Name, bytes: &[u8], must_last: bool) -> Result<()> {
+        // A merge that failed tries again under the same name.
+        self.leftovers.lock().unwrap().remove(&name);
         let written = self.with_file(name, |path| {
             let mut file = File::create(path)?;
             file.write_all(bytes)?;
@@ -128,15 +133,27 @@ impl Folder {
         })
     }
 
-    /// A file that will not go costs only space: the next start finds it unused and tries again.
+    /// A file that will not go is left to [`Self::remove_leftovers`], or to the next start.
     pub fn remove(&self, name: Name) {
-        let removed = self.with_file(name, |path| match fs::remove_file(path) {
+        if let Err(error) = self.unlink(name) {
+            tracing::warn!(%error, "cannot remove an index file");
+            self.leftovers.lock().unwrap().insert(name);
+        }
+    }
+
+    /// Succeeds only if every file that was to be removed is gone.
+    pub fn remove_leftovers(&self) -> Result<()> {
+        let mut outcome = Ok(());
+        let stays = |name: &Name| self.unlink(*name).map_err(|error| outcome = Err(error)).is_err();
+        self.leftovers.lock().unwrap().retain(stays);
+        outcome
+    }
+
+    fn unlink(&self, name: Name) -> Result<()> {
+        self.with_file(name, |path| match fs::remove_file(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome,
-        });
-        if let Err(error) = removed {
-            tracing::warn!(%error, "cannot remove an index file");
-        }
+        })
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod bulk;
 mod disk;
+mod drafts;
 mod error;
 mod format;
 #[doc(hidden)]
@@ -17,7 +18,7 @@ mod log;
 mod tests;
 
 pub use bulk::Prefilled;
-pub use disk::TempFile;
+pub use drafts::TempFile;
 pub use error::{Damage, Error};
 pub use library::{INDEX_FOLDER, Library};
 pub use log::LOG_FOLDER;

@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex};
 use index::{Index, Staged};
 use spectra::{Bins, Entry};
 
-use crate::disk::{Disk, RealDisk, TempFile};
+use crate::disk::{Disk, RealDisk};
+use crate::drafts::TempFile;
 use crate::log::file::{self, DepositWriter};
 use crate::log::{Condition, Log, block};
 use crate::{Damage, Digest, Error, Manifest};
@@ -73,7 +74,7 @@ impl Library {
         entries: impl Iterator<Item = Result<Entry, E>>,
         mut also: impl FnMut(&Entry),
     ) -> Result<Result<(DepositWriter, u64), E>, Error> {
-        let mut writer = DepositWriter::new(self.log.temp_file()?, digest)?;
+        let mut writer = DepositWriter::new(self.temp_file()?, digest)?;
         let mut spectra = 0;
         for entry in entries {
             let entry = match entry {
@@ -128,7 +129,7 @@ impl Library {
 
     /// A scratch file on the library's disk.
     pub fn temp_file(&self) -> Result<TempFile, Error> {
-        Ok(self.log.temp_file()?)
+        Ok(self.log.drafts.create()?)
     }
 
     /// Reads a deposit's whole file. The library no longer [`holds`](Self::holds) one that is
@@ -146,12 +147,6 @@ impl Library {
         let manifest = self.log.verify(digest)?;
         self.log.sync_names()?;
         Ok(manifest)
-    }
-
-    /// Deposits that are found unrecorded at boot are recorded in this order.
-    pub fn order_of(&self, digest: &Digest) -> Option<u32> {
-        let prefilled = self.prefilled.lock().unwrap().get(digest).map(|manifest| manifest.order);
-        prefilled.or_else(|| Some(self.verify(digest).ok()?.order))
     }
 
     /// Visits a deposit's entries, with every peak as it was deposited.
@@ -210,6 +205,14 @@ impl Library {
     pub fn erase(&self, digest: &Digest) -> Result<(), Error> {
         self.unstage(digest);
         Ok(self.log.remove(digest)?)
+    }
+
+    /// Tries again to remove the drafts and the files of the index that would not go. Nothing is
+    /// erased for certain while this fails.
+    pub fn remove_leftovers(&self) -> Result<(), Error> {
+        let drafts = self.log.drafts.remove_leftovers();
+        self.index.remove_leftovers()?;
+        Ok(drafts?)
     }
 
     /// Drops what is kept in memory for a deposit that need not be installed.

@@ -49,8 +49,11 @@ impl Index {
         let is_left = !left.is_empty();
         state.purged.extend(left);
         drop(state);
-        // Another thread may have done the last step meanwhile, so the caller must look again.
-        Ok(is_left && self.step(|_| None).map(|_| true)?)
+        match is_left {
+            // Another thread may have done the last step meanwhile, so the caller must look again.
+            true => self.step(|_| None).map(|_| true),
+            false => self.remove_leftovers().map(|()| false),
+        }
     }
 
     fn step(&self, policy: Policy) -> Result<bool> {

@@ -61,11 +61,13 @@ impl Index {
 
     /// Removes the files of an index that is not open, if there are any.
     pub fn remove(dir: impl AsRef<Path>) -> Result<()> {
-        if dir.as_ref().exists() {
-            let (folder, files) = Folder::open(dir.as_ref())?;
-            files.into_values().flatten().for_each(|name| folder.remove(name));
+        let dir = dir.as_ref();
+        if !dir.try_exists().map_err(Error::at(dir))? {
+            return Ok(());
         }
-        Ok(())
+        let (folder, files) = Folder::open(dir)?;
+        files.into_values().flatten().for_each(|name| folder.remove(name));
+        folder.remove_leftovers()
     }
 
     /// An empty index that has no files, and so is gone when its process is.
@@ -146,6 +148,13 @@ impl Index {
     fn save_header(&self, header: &Header) -> Result<()> {
         let (name, bytes) = (Name::Layer(header.id), header.encode());
         self.writer.folder.write(name, &bytes, must_last(header.spectra))
+    }
+
+    /// Tries again to remove the files that would not go, and fails if one stays.
+    pub fn remove_leftovers(&self) -> Result<()> {
+        // A merge removes its files a moment after they have left the snapshot.
+        let _rewriting = lock(&self.rewriting);
+        self.writer.folder.remove_leftovers()
     }
 
     /// Forgets every deposit.

@@ -260,6 +260,33 @@ fn a_purged_deposit_leaves_no_trace_and_the_others_stay_searchable() {
 }
 
 #[test]
+fn a_purge_fails_for_as_long_as_a_file_with_the_deposit_cannot_be_removed() {
+    // What first meets the fault: the purge itself, or an earlier merge, clearing or restart.
+    let firsts: [fn(Index, &Path) -> Index; 4] = [
+        |index, _| index,
+        |index, _| index.merge_all().map(|()| index).unwrap(),
+        |index, _| (index.clear(), index).1,
+        |_, dir| Index::open(dir).unwrap(),
+    ];
+    for first in firsts {
+        let (dir, index, _) = lab(2, 200);
+        let segment = files(dir.path()).into_iter().find(|path| is_segment(path)).unwrap();
+        // Not even root can unlink a folder.
+        fs::remove_file(&segment).and_then(|()| fs::create_dir(&segment)).unwrap();
+        let index = first(index, dir.path());
+        let purge = || -> Result<(), Error> {
+            while index.purge_step(&[[1; 32]].into())? {}
+            Ok(())
+        };
+        assert!(purge().is_err() && purge().is_err());
+
+        fs::remove_dir(&segment).and_then(|()| fs::write(&segment, "its spectra")).unwrap();
+        purge().unwrap();
+        assert!(!segment.exists());
+    }
+}
+
+#[test]
 fn a_failing_disk_refuses_new_files_and_keeps_the_index_searchable() {
     let (dir, index, mut deposits) = lab(2, 200);
     deposits.push(deposits[0].clone());

@@ -12,7 +12,7 @@ use crate::niceness::Niceness;
 /// for the index has checksums of its own.
 const START_BUDGET: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
-/// How often a file that could not be read is tried again.
+/// How often a file that could not be read or removed is tried again.
 const RETRY_UNREADABLE: Duration = Duration::from_secs(20);
 /// After each file the scrub rests this many times as long as it worked.
 const REST: u32 = 9;
@@ -50,6 +50,9 @@ pub async fn run(driver: Arc<Driver>) {
             tokio::time::sleep((began.elapsed() * REST).min(Duration::from_secs(60))).await;
         }
         tokio::time::sleep(RETRY_UNREADABLE).await;
+        if let Err(error) = storage.blocking(|disk| disk.library.remove_leftovers()).await {
+            tracing::warn!(%error, "cannot remove a file that is of no more use");
+        }
         digests = storage.library.unreadable();
         if Instant::now() >= next_pass {
             digests.extend(storage.library.digests());

@@ -160,7 +160,7 @@ impl Effects {
             self.storage.blocking(move |disk| disk.library.erase(&digest)).await?;
             progress.file(digest);
         }
-        Ok(())
+        self.storage.blocking(|disk| disk.library.remove_leftovers()).await
     }
 
     /// Rewrites the index without these deposits, while the others stay searchable. After that, no

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, Entry};
 
 use super::block::{self, BlockEncoder};
-use crate::disk::TempFile;
+use crate::drafts::TempFile;
 use crate::format::VERSION;
 use crate::{Damage, Digest, Error};
 

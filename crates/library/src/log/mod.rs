@@ -19,7 +19,8 @@ use std::time::{Duration, Instant};
 
 use spectra::Entry;
 
-use crate::disk::{Disk, TempFile};
+use crate::disk::Disk;
+use crate::drafts::{Drafts, TempFile};
 use crate::{Damage, Digest, Error, Manifest, hex};
 
 pub const LOG_FOLDER: &str = "log";
@@ -64,7 +65,7 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     root: PathBuf,
     folder: PathBuf,
-    temp_files: PathBuf,
+    pub drafts: Arc<Drafts>,
     /// Never held during I/O, so that it may be taken on an async thread.
     files: Mutex<HashMap<Digest, Condition>>,
     /// Of the files that have been read.
@@ -76,12 +77,9 @@ pub struct Log {
 
 impl Log {
     pub fn open(disk: Arc<dyn Disk>, root: &Path) -> io::Result<Log> {
-        let (folder, temp_files) = (root.join(LOG_FOLDER), root.join("drafts"));
+        let folder = root.join(LOG_FOLDER);
         fs::create_dir_all(&folder)?;
-        fs::create_dir_all(&temp_files)?;
-        for leftover in fs::read_dir(&temp_files)? {
-            fs::remove_file(leftover?.path())?;
-        }
+        let drafts = Drafts::open(disk.clone(), root.join("drafts"))?;
         let mut files = HashMap::new();
         for file in fs::read_dir(&folder)? {
             let digest = file?.file_name().to_str().and_then(digest_of_file_name);
@@ -89,24 +87,11 @@ impl Log {
         }
         let root = std::path::absolute(root)?;
         let (names, naming, is_rooted) = Default::default();
-        Ok(Log {
-            disk,
-            root,
-            folder,
-            temp_files,
-            files: Mutex::new(files),
-            names,
-            naming,
-            is_rooted,
-        })
+        Ok(Log { disk, root, folder, drafts, files: Mutex::new(files), names, naming, is_rooted })
     }
 
     pub fn path(&self, digest: &Digest) -> PathBuf {
         self.folder.join(hex(digest) + FILE_ENDING)
-    }
-
-    pub fn temp_file(&self) -> io::Result<TempFile> {
-        TempFile::new(self.disk.clone(), &self.temp_files)
     }
 
     pub fn condition(&self, digest: &Digest) -> Option<Condition> {
@@ -144,21 +129,34 @@ impl Log {
             self.names.lock().unwrap().insert(*digest, name.to_owned());
         }
         // After a failure the name is not trusted: the next copy is renamed over it, and synced.
-        self.sync_names()?;
+        self.sync_names().inspect_err(|_| self.take_back(digest))?;
         self.files.lock().unwrap().insert(*digest, Condition::Sound);
         Ok(())
     }
 
-    /// Removes a deposit's file, whole or damaged.
+    /// Removes a file that has just got a new name, for one that nobody knows of would never be
+    /// erased. If it stays, it is listed as [`unreadable`](Self::unreadable), and so is looked at again.
+    fn take_back(&self, digest: &Digest) {
+        if self.condition(digest).is_some() {
+            return;
+        }
+        self.names.lock().unwrap().remove(digest);
+        if let Err(error) = self.disk.remove(&self.path(digest)) {
+            let damage = Damage::Unreadable(error.to_string());
+            self.files.lock().unwrap().insert(*digest, Condition::Damaged(damage));
+        }
+    }
+
+    /// Removes a deposit's file, whole or damaged, and also one that was put there by hand.
     pub fn remove(&self, digest: &Digest) -> io::Result<()> {
-        if self.condition(digest).is_none() {
+        let _naming = self.naming.lock().unwrap();
+        if self.condition(digest).is_none() && !self.path(digest).try_exists()? {
             return Ok(());
         }
-        let _naming = self.naming.lock().unwrap();
-        match fs::remove_file(self.path(digest)) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => self.sync_names()?,
-        }
+        self.disk.remove(&self.path(digest))?;
+        // It stays listed until the folder is synced, so that the next try syncs again.
+        self.files.lock().unwrap().insert(*digest, Condition::Damaged(Damage::Absent));
+        self.sync_names()?;
         self.files.lock().unwrap().remove(digest);
         self.names.lock().unwrap().remove(digest);
         Ok(())

@@ -1,5 +1,6 @@
 //! A crash, a power cut, a full disk or a failed sync at every step of a deposit.
 
+use std::fs;
 use std::sync::Arc;
 
 use tempfile::{TempDir, tempdir};
@@ -22,6 +23,10 @@ impl Lab {
 
     fn boot(&self) -> Library {
         Library::open_on(self.disk.clone(), &self.machine.path().join("data")).unwrap()
+    }
+
+    fn files_in(&self, folder: &str) -> usize {
+        fs::read_dir(self.machine.path().join("data").join(folder)).unwrap().count()
     }
 
     /// Cuts the power, and checks that what was reported durable is whole and the rest whole or absent.
@@ -112,7 +117,47 @@ fn a_file_that_a_killed_process_left_unsynced_is_synced_before_it_counts() {
     }
 }
 
-/// The check above can fail: take either kind of sync away, and it does.
+#[test]
+fn whatever_a_failed_deposit_leaves_is_known_and_is_erased() {
+    for step in 0..steps_of_a_deposit() {
+        for fault in [Fault::FailOnce(step), Fault::FailFrom(step)] {
+            let lab = Lab::new();
+            let library = lab.boot();
+            lab.disk.inject(fault);
+            stage(&library, 2, SPECTRA).unwrap_err();
+            // The deposit may have been erased already, while this copy was on its way.
+            assert_eq!(lab.files_in("log"), library.unreadable().len(), "{fault:?}");
+            assert_eq!(
+                library.remove_leftovers().is_ok(),
+                lab.files_in("drafts") == 0,
+                "{fault:?}"
+            );
+
+            lab.disk.inject(Fault::None);
+            library.erase(&digest(2)).and_then(|()| library.remove_leftovers()).unwrap();
+            assert_eq!(
+                ["log", "drafts", "index"].map(|name| lab.files_in(name)),
+                [0; 3],
+                "{fault:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_file_that_came_back_behind_the_librarys_back_is_erased_and_the_folder_synced() {
+    let lab = Lab::new();
+    let library = lab.boot();
+    fs::write(library.log.path(&digest(2)), "from a backup").unwrap();
+    // The unlink works, and the sync does not.
+    lab.disk.inject(Fault::FailOnce(1));
+    library.erase(&digest(2)).unwrap_err();
+    lab.disk.inject(Fault::None);
+    library.erase(&digest(2)).unwrap();
+    assert!(lab.files_in("log") == 0 && lab.disk.operations() > 1);
+}
+
+/// The check of what survives can fail: take either kind of sync away, and it does.
 #[test]
 fn an_acknowledgement_before_fsync_is_caught() {
     for (fault, survives) in

@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use crate::disk::Disk;
+use crate::disk::{Disk, RealDisk};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Fault {
@@ -109,6 +109,11 @@ impl Disk for SimulatedDisk {
             self.0.lock().unwrap().synced_names.insert(folder.to_owned(), names_in(folder));
         }
         Ok(())
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.begin()?;
+        RealDisk.remove(path)
     }
 }
 

@@ -1,0 +1,87 @@
+//! Uploads, and files on their way into the log.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use tempfile::NamedTempFile;
+
+use crate::disk::Disk;
+
+pub(crate) struct Drafts {
+    disk: Arc<dyn Disk>,
+    folder: PathBuf,
+    /// Files that could not be removed. Any of them may hold a withdrawn deposit.
+    leftovers: Mutex<Vec<PathBuf>>,
+}
+
+impl Drafts {
+    /// Removes what an earlier run has left.
+    pub fn open(disk: Arc<dyn Disk>, folder: PathBuf) -> io::Result<Arc<Drafts>> {
+        fs::create_dir_all(&folder)?;
+        for leftover in fs::read_dir(&folder)? {
+            fs::remove_file(leftover?.path())?;
+        }
+        Ok(Arc::new(Drafts { disk, folder, leftovers: Mutex::default() }))
+    }
+
+    pub fn create(self: &Arc<Self>) -> io::Result<TempFile> {
+        let mut file = NamedTempFile::new_in(&self.folder)?;
+        // Its own tidying up would hide a failure.
+        file.disable_cleanup(true);
+        Ok(TempFile { drafts: self.clone(), file, is_renamed: false })
+    }
+
+    /// Succeeds only if every file that was dropped is gone.
+    pub fn remove_leftovers(&self) -> io::Result<()> {
+        let mut outcome = Ok(());
+        let stays =
+            |path: &PathBuf| self.disk.remove(path).map_err(|error| outcome = Err(error)).is_err();
+        self.leftovers.lock().unwrap().retain(stays);
+        outcome
+    }
+}
+
+/// A file on the lab's disk that is not part of the log. Dropping it, or the next boot, removes it.
+pub struct TempFile {
+    drafts: Arc<Drafts>,
+    file: NamedTempFile,
+    is_renamed: bool,
+}
+
+impl TempFile {
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.drafts.disk.append(self.file.as_file(), bytes)
+    }
+
+    /// Its folder, from which every boot removes all files.
+    pub fn folder(&self) -> &Path {
+        &self.drafts.folder
+    }
+
+    /// Opens what was appended, from its start.
+    pub fn read(&self) -> io::Result<File> {
+        self.file.reopen()
+    }
+
+    /// A failed sync may have dropped the dirty pages, and a second would then succeed. So callers
+    /// never try again: they give the temporary file up.
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.drafts.disk.sync_file(self.file.as_file())
+    }
+
+    pub(crate) fn rename(mut self, to: &Path) -> io::Result<()> {
+        self.drafts.disk.rename(self.file.path(), to)?;
+        self.is_renamed = true;
+        Ok(())
+    }
+}
+
+impl Drop for TempFile {
+    fn drop(&mut self) {
+        if !self.is_renamed && self.drafts.disk.remove(self.file.path()).is_err() {
+            self.drafts.leftovers.lock().unwrap().push(self.file.path().to_owned());
+        }
+    }
+}
