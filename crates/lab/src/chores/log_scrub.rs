@@ -1,5 +1,6 @@
 //! Reads the log through, since searches use only the index and would never notice its decay.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -31,10 +32,12 @@ pub fn check_at_start(library: &Library) {
 pub async fn run(driver: Arc<Driver>) {
     driver.until(|status| status.is_open).await;
     let storage = driver.storage();
-    let mut digests = storage.library.digests();
+    let mut digests = BTreeSet::from_iter(storage.library.digests());
     digests.retain(|digest| storage.library.is_unchecked(digest));
     let mut next_pass = Instant::now() + INTERVAL;
     loop {
+        // The library does not list a file that was skipped for want of descriptors or memory.
+        let mut skipped = Vec::new();
         for digest in digests {
             let (began, was_held) = (Instant::now(), storage.library.holds(&digest));
             if let Err(error) = storage
@@ -42,6 +45,7 @@ pub async fn run(driver: Arc<Driver>) {
                 .await
             {
                 tracing::warn!(digest = library::hex(&digest), %error, "a file failed its check");
+                skipped.extend(matches!(error, library::Error::Disk(_)).then_some(digest));
             }
             if !(was_held && storage.library.holds(&digest)) {
                 driver.note_file(digest);
@@ -53,7 +57,7 @@ pub async fn run(driver: Arc<Driver>) {
         if let Err(error) = storage.blocking(|disk| disk.library.remove_leftovers()).await {
             tracing::warn!(%error, "cannot remove a file that is of no more use");
         }
-        digests = storage.library.unreadable();
+        digests = BTreeSet::from_iter(skipped.into_iter().chain(storage.library.unreadable()));
         if Instant::now() >= next_pass {
             digests.extend(storage.library.digests());
             next_pass = Instant::now() + INTERVAL;

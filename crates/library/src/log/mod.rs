@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use rustix::io::Errno;
 use spectra::Entry;
 
 use crate::disk::Disk;
@@ -43,6 +44,7 @@ impl Condition {
     /// What is known after one more read, and what its caller is told.
     fn after<T>(&self, outcome: Result<T, Error>, now: Instant) -> (Condition, Result<T, Error>) {
         let damage = match (self, &outcome) {
+            (_, Err(Error::Disk(error))) if is_shortage(error) => return (self.clone(), outcome),
             (_, Err(Error::Damaged(damage))) => damage.clone(),
             (Condition::Damaged(_), Err(Error::Disk(error))) => {
                 Damage::Unreadable(error.to_string())
@@ -59,6 +61,11 @@ impl Condition {
         };
         (Condition::Damaged(damage.clone()), Err(damage.into()))
     }
+}
+
+/// A want of descriptors or memory tells nothing about the file.
+fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 pub struct Log {
@@ -209,8 +216,7 @@ impl Log {
         let outcome = match File::open(self.path(digest)) {
             Ok(file) => read(file),
             Err(error) if error.kind() == ErrorKind::NotFound => Err(Damage::Absent.into()),
-            // Running out of descriptors, say, tells nothing about the file.
-            Err(error) => return Err(error.into()),
+            Err(error) => Err(error.into()),
         };
         let (found, outcome) = before.after(outcome, Instant::now());
         // Unless a fresh copy took the file's place meanwhile.
@@ -250,5 +256,36 @@ mod tests {
         let damaged = fail(&failing, LASTING_FAILURE);
         assert_eq!(damaged, Condition::Damaged(Damage::Unreadable("no".into())));
         assert_eq!(damaged.after(Ok(()), start).0, Condition::Sound);
+    }
+
+    #[test]
+    fn a_want_of_descriptors_or_memory_changes_nothing() {
+        let start = Instant::now();
+        for before in [Condition::Unchecked, Condition::Sound, Condition::Failing(start)] {
+            for errno in [Errno::MFILE, Errno::NFILE, Errno::NOMEM] {
+                let outcome = Err::<(), _>(io::Error::from(errno).into());
+                assert_eq!(before.after(outcome, start + LASTING_FAILURE).0, before);
+            }
+        }
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_opened_for_a_minute_is_lost_and_a_new_copy_mends_it() {
+        let (root, digest) = (tempfile::tempdir().unwrap(), [1; 32]);
+        let log = Log::open(Arc::new(crate::disk::RealDisk), root.path()).unwrap();
+        let commit = || log.commit(log.drafts.create().unwrap(), &digest, "run").unwrap();
+        commit();
+        // Not even root can open a link to itself.
+        let path = log.path(&digest);
+        fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
+        assert!(matches!(log.verify(&digest), Err(Error::Disk(_))));
+        assert!(log.holds(&digest) && log.unreadable() == [digest]);
+
+        let long_ago = Instant::now() - LASTING_FAILURE;
+        log.files.lock().unwrap().insert(digest, Condition::Failing(long_ago));
+        assert!(matches!(log.verify(&digest), Err(Error::Damaged(Damage::Unreadable(_)))));
+        assert!(!log.holds(&digest));
+        commit();
+        assert!(log.holds(&digest) && path.is_file());
     }
 }
