@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::memory::Memory;
 use crate::stored::Place;
-use crate::{Error, Result};
+use crate::{Error, Result, page_cache};
 
 const LAYER: &str = "layer";
 const SEGMENT: &str = "segment";
@@ -160,6 +160,7 @@ impl Folder {
 fn holds(path: &Path, bytes: &[u8]) -> io::Result<bool> {
     const STEP: usize = 128 << 10;
     let (mut file, mut buffer) = (File::open(path)?, vec![0; STEP]);
+    page_cache::evict(&file);
     for expected in bytes.chunks(STEP) {
         file.read_exact(&mut buffer[..expected.len()])?;
         if buffer[..expected.len()] != *expected {

@@ -14,6 +14,7 @@ mod folder;
 mod index_query;
 mod layer;
 mod memory;
+pub mod page_cache;
 mod prefetch;
 mod recovery;
 mod row;

@@ -1,4 +1,4 @@
-//! The operations on which durability and erasure rest, behind a seam where tests cut the power.
+//! The operations on which durability, erasure and checks rest, behind a seam where tests cut the power.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -11,6 +11,8 @@ pub trait Disk: Send + Sync {
     fn sync_folder(&self, folder: &Path) -> io::Result<()>;
     /// A file that is not there is no error.
     fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Drops a file from the page cache, so that the next read comes from the disk.
+    fn evict(&self, file: &File);
 }
 
 pub struct RealDisk;
@@ -37,5 +39,9 @@ impl Disk for RealDisk {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         }
+    }
+
+    fn evict(&self, file: &File) {
+        index::page_cache::evict(file);
     }
 }

@@ -171,11 +171,9 @@ impl Log {
 
     /// Asks the system to drop a file from its page cache.
     pub fn evict(&self, digest: &Digest) {
-        #[cfg(target_os = "linux")]
         if let Ok(file) = File::open(self.path(digest)) {
-            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+            self.disk.evict(&file);
         }
-        let _ = digest;
     }
 
     pub fn name_of(&self, digest: &Digest) -> Option<String> {
@@ -198,8 +196,12 @@ impl Log {
         Ok(())
     }
 
+    /// Checks what is on the disk, which a good copy in the page cache would hide.
     pub fn verify(&self, digest: &Digest) -> Result<Manifest, Error> {
-        self.read(digest, |source| file::verify(source, digest))
+        self.read(digest, |source| {
+            self.disk.evict(&source);
+            file::verify(source, digest)
+        })
     }
 
     pub fn replay(&self, digest: &Digest, visit: impl FnMut(&Entry)) -> Result<Manifest, Error> {

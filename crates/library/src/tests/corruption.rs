@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::io::Read;
+use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tempfile::tempdir;
 
+use super::simulated_disk::SimulatedDisk;
 use super::*;
 use crate::log::block::{self, BlockEncoder};
 use crate::log::file::{self, DepositWriter};
@@ -54,6 +56,17 @@ fn a_corrupt_deposit_is_given_up_until_it_is_staged_again() {
     let manifest = stage(&library, 1, 20).unwrap();
     assert_eq!(library.name_of(&digest(1)), Some(manifest.name));
     assert_eq!(replayed(&library, 1).unwrap(), entries(1, 20));
+}
+
+#[test]
+fn every_check_finds_rot_on_the_disk_while_the_cache_has_a_good_copy() {
+    for check in [Library::verify, Library::verify_and_sync] {
+        let (folder, disk) = (tempdir().unwrap(), Arc::new(SimulatedDisk::default()));
+        let library = Library::open_on(disk.clone(), &folder.path().join("data")).unwrap();
+        stage(&library, 1, 20).unwrap();
+        disk.rot(&library.log.path(&digest(1)));
+        assert!(matches!(check(&library, &digest(1)), Err(Error::Damaged(Damage::Corrupt))));
+    }
 }
 
 #[test]

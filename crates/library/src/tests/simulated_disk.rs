@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -33,6 +33,8 @@ struct State {
     /// By inode. Holding the file open keeps its inode from being reused.
     synced_lengths: HashMap<u64, (File, u64)>,
     synced_names: HashMap<PathBuf, Vec<PathBuf>>,
+    /// By inode: the files that have rotted on the disk, and are still sound in the cache.
+    rotten: HashMap<u64, File>,
 }
 
 #[derive(Default)]
@@ -47,6 +49,12 @@ impl SimulatedDisk {
 
     pub fn operations(&self) -> usize {
         self.0.lock().unwrap().operations
+    }
+
+    /// Nobody sees the damage until the file has left the page cache.
+    pub fn rot(&self, path: &Path) {
+        let file = File::options().write(true).open(path).unwrap();
+        self.0.lock().unwrap().rotten.insert(file.metadata().unwrap().ino(), file);
     }
 
     /// Drops unsynced bytes below `folder`, and unsynced names too unless `keep_names`: a file
@@ -114,6 +122,12 @@ impl Disk for SimulatedDisk {
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.begin()?;
         RealDisk.remove(path)
+    }
+
+    fn evict(&self, file: &File) {
+        if let Some(file) = self.0.lock().unwrap().rotten.remove(&file.metadata().unwrap().ino()) {
+            file.write_all_at(b"rot", 60).unwrap();
+        }
     }
 }
 
