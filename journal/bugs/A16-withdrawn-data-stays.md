@@ -29,5 +29,5 @@ No file is forgotten until it is gone.
 
 ## Cost
 
-The node does not know what a leftover file holds, so any one that will not go fails `/healthz` after the next withdrawal. An erasure may wait for one step
-of a merge, which is about a second. At a start, there is one look at the folder for each deposit that was ever withdrawn.
+The node does not know what a leftover file holds, so any one that will not go fails `/healthz` after the next withdrawal.
+At a start, there is one look at the folder for each deposit that was ever withdrawn.

@@ -55,7 +55,7 @@ impl Name {
 pub(crate) struct Folder {
     path: Option<PathBuf>,
     next_id: AtomicU64,
-    /// Files that could not be removed. Any of them may hold a withdrawn deposit.
+    /// Files that are of no more use, and are not yet gone. Any of them may hold a withdrawn deposit.
     leftovers: Mutex<BTreeSet<Name>>,
 }
 
@@ -135,10 +135,16 @@ impl Folder {
 
     /// A file that will not go is left to [`Self::remove_leftovers`], or to the next start.
     pub fn remove(&self, name: Name) {
-        if let Err(error) = self.unlink(name) {
-            tracing::warn!(%error, "cannot remove an index file");
-            self.leftovers.lock().unwrap().insert(name);
+        self.give_up([name]);
+        match self.unlink(name) {
+            Ok(()) => drop(self.leftovers.lock().unwrap().remove(&name)),
+            Err(error) => tracing::warn!(%error, "cannot remove an index file"),
         }
+    }
+
+    /// To be called as files leave the snapshot, so that a purge finds each here or there.
+    pub fn give_up(&self, names: impl IntoIterator<Item = Name>) {
+        self.leftovers.lock().unwrap().extend(names);
     }
 
     /// Succeeds only if every file that was to be removed is gone.

@@ -132,6 +132,7 @@ impl Index {
                 unused.extend(input.segments.is_empty().then_some(Name::Layer(id)));
             }
             layers.retain(|layer| layer.start < ALL_PLACES.end);
+            self.writer.folder.give_up(unused.iter().copied());
         });
         unused.into_iter().for_each(|name| self.writer.folder.remove(name));
     }

@@ -152,20 +152,18 @@ impl Index {
 
     /// Tries again to remove the files that would not go, and fails if one stays.
     pub fn remove_leftovers(&self) -> Result<()> {
-        // A merge removes its files a moment after they have left the snapshot.
-        let _rewriting = lock(&self.rewriting);
         self.writer.folder.remove_leftovers()
     }
 
     /// Forgets every deposit.
     pub fn clear(&self) {
         let _rewriting = lock(&self.rewriting);
-        let before = std::mem::take(&mut lock(&self.state).current);
-        before
-            .layers()
-            .iter()
-            .flat_map(Layer::files)
-            .for_each(|name| self.writer.folder.remove(name));
+        let mut state = lock(&self.state);
+        let before = std::mem::take(&mut state.current);
+        let files = || before.layers().iter().flat_map(Layer::files);
+        self.writer.folder.give_up(files());
+        drop(state);
+        files().for_each(|name| self.writer.folder.remove(name));
     }
 }
 
