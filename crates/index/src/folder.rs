@@ -4,8 +4,9 @@
 //! An index that lives in memory alone has no folder, and then nothing here does anything.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -109,7 +110,7 @@ impl Folder {
         // A merge that failed tries again under the same name.
         self.leftovers.lock().unwrap().remove(&name);
         let written = self.with_file(name, |path| {
-            let mut file = File::create(path)?;
+            let mut file = create(path)?;
             file.write_all(bytes)?;
             if must_last {
                 file.sync_data()?;
@@ -126,10 +127,9 @@ impl Folder {
             if holds(path, bytes).unwrap_or(false) {
                 return Ok(false);
             }
-            path.parent().map_or(Ok(()), fs::create_dir_all)?;
             // A new file gets new sectors, and a crash meanwhile loses nothing that was of use.
             let _ = fs::remove_file(path);
-            fs::write(path, bytes).map(|()| true)
+            create(path)?.write_all(bytes).map(|()| true)
         })
     }
 
@@ -160,6 +160,19 @@ impl Folder {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         })
+    }
+}
+
+/// Makes the folder again if it was removed, as an operator who is short of room may do.
+fn create(path: &Path) -> io::Result<File> {
+    match (File::create(path), path.parent()) {
+        (Err(error), Some(folder)) if error.kind() == ErrorKind::NotFound => {
+            match DirBuilder::new().mode(0o700).create(folder) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+                _ => File::create(path),
+            }
+        }
+        (outcome, _) => outcome,
     }
 }
 

@@ -27,6 +27,11 @@ impl Drafts {
     }
 
     pub fn create(self: &Arc<Self>) -> io::Result<TempFile> {
+        // It may have been removed since the start.
+        match fs::create_dir(&self.folder) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
         let mut file = NamedTempFile::new_in(&self.folder)?;
         // Its own tidying up would hide a failure.
         file.disable_cleanup(true);

@@ -294,11 +294,13 @@ fn a_failing_disk_refuses_new_files_and_keeps_the_index_searchable() {
     deposits[2].iter().for_each(|entry| builder.push(entry));
     let staged = builder.finish().unwrap();
 
-    fs::remove_dir_all(dir.path()).unwrap();
+    // A file in the folder's place makes every write fail.
+    fs::remove_dir_all(dir.path()).and_then(|()| fs::write(dir.path(), [])).unwrap();
     assert!(matches!(index.builder().finish(), Err(Error::Io { .. })));
     assert!(matches!(index.merge_step(), Err(Error::Io { .. })));
     index.install(3, [3; 32], staged).unwrap();
     assert_exact(&index, &deposits);
+    fs::remove_file(dir.path()).unwrap();
 }
 
 #[test]

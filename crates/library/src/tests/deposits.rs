@@ -61,6 +61,19 @@ fn a_lost_index_is_rebuilt_from_the_log() {
 }
 
 #[test]
+fn deposits_go_on_when_the_index_or_the_drafts_are_removed_under_an_open_library() {
+    for name in ["index", "drafts"] {
+        let folder = tempdir().unwrap();
+        let library = Library::open(folder.path()).unwrap();
+        fs::remove_dir_all(folder.path().join(name)).unwrap();
+        stage(&library, 1, 20).unwrap();
+        library.install(&digest(1), 1).unwrap();
+        let restarted = Library::open(folder.path()).unwrap();
+        assert_eq!(restarted.index().deposits(), [(1, digest(1))], "{name}");
+    }
+}
+
+#[test]
 fn an_index_in_memory_is_rebuilt_in_one_layer_without_the_deposit_that_fails() {
     let folder = tempdir().unwrap();
     let library = Library::open_with_index_in_memory(folder.path()).unwrap();

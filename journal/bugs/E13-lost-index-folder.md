@@ -1,0 +1,27 @@
+# E13: a removed `index/` stopped all deposits, while `/healthz` gave 200
+
+This is one of several faults of E13.
+
+## How it showed
+
+Once `index/` was removed under a running node, every deposit got 503, for up to an hour, and for ever in a lab that was still empty.
+`probes/lost_index_folder_stops_deposits.py` shows it.
+
+## Cause
+
+Only a start, and the scrub's repair of a file, made the folder. The same was true of `drafts/`, which only a start made.
+
+## Fix
+
+Whatever writes a file into one of the two folders makes the folder if it is absent. The scrub writes the index's other files again, as before.
+
+## Tests
+
+`deposits_go_on_when_the_index_or_the_drafts_are_removed_under_an_open_library`, in `library/src/tests/deposits.rs`.
+
+`a_failing_disk_refuses_new_files_and_keeps_the_index_searchable` staged its failing disk by removing the folder, and so required the bug. It now
+puts a file in the folder's place, and asserts what it did before.
+
+## Cost
+
+One more system call for each upload. A new `index/` is covered by the lock on `data_dir`, and gets its own at the next start.
