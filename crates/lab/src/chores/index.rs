@@ -8,7 +8,6 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::driver::Driver;
-use crate::niceness::Niceness;
 use crate::storage::Storage;
 
 const PAUSE_AFTER_FAILED_MERGE: Duration = Duration::from_secs(30);
@@ -30,10 +29,7 @@ pub async fn merge_forever(driver: Arc<Driver>, counts: Arc<ScrubCounts>) {
     storage.library.index().on_damage(move || alarm.notify_one());
     loop {
         searchable.mark_unchanged();
-        match storage
-            .in_background(Niceness::Moderate, |disk| disk.library.index().merge_step())
-            .await
-        {
+        match storage.in_background(|disk| disk.library.index().merge_step()).await {
             Ok(true) => driver.note_index().await,
             Ok(false) => tokio::select! {
                 _ = searchable.changed() => {}
@@ -70,7 +66,7 @@ pub async fn scrub_forever(storage: Arc<Storage>, counts: Arc<ScrubCounts>, ever
                 since = Instant::now();
             })
         };
-        match storage.in_background(Niceness::Moderate, scrub).await {
+        match storage.in_background(scrub).await {
             Ok(scrubbed) => {
                 counts.passes.fetch_add(1, Relaxed);
                 counts.repaired_files.fetch_add(scrubbed.repaired_files, Relaxed);

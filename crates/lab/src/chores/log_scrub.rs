@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use library::Library;
 
 use crate::driver::Driver;
-use crate::niceness::Niceness;
 
 /// A log that takes longer than this is checked on while the lab answers. That risks no answer,
 /// for the index has checksums of its own.
@@ -40,9 +39,8 @@ pub async fn run(driver: Arc<Driver>) {
         let mut skipped = Vec::new();
         for digest in digests {
             let (began, was_held) = (Instant::now(), storage.library.holds(&digest));
-            if let Err(error) = storage
-                .in_background(Niceness::Moderate, move |disk| disk.library.verify(&digest))
-                .await
+            if let Err(error) =
+                storage.in_background(move |disk| disk.library.verify(&digest)).await
             {
                 tracing::warn!(digest = library::hex(&digest), %error, "a file failed its check");
                 skipped.extend(matches!(error, library::Error::Disk(_)).then_some(digest));

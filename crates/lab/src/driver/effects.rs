@@ -7,7 +7,6 @@ use directory::DirectoryClient;
 use library::{Digest, Error};
 
 use crate::machine::{Action, DirectoryChange, Event, FileDescription, LogOrIndex};
-use crate::niceness::Niceness;
 use crate::replication::peer::Peer;
 use crate::storage::{Storage, policy_file};
 
@@ -133,9 +132,8 @@ impl Effects {
         if all.len() > 1 {
             let (all, threads) =
                 (all.to_vec(), std::thread::available_parallelism().map_or(1, usize::from));
-            let building = self.storage.in_background(Niceness::Highest, move |disk| {
-                disk.library.rebuild_all(&all, threads)
-            });
+            let building =
+                self.storage.in_background(move |disk| disk.library.rebuild_all(&all, threads));
             if let Err(error) = building.await {
                 tracing::warn!(%error, "cannot build the index in one piece");
             }

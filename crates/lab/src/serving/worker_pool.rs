@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use search::Reason;
 
 use super::search_job::SearchJob;
-use crate::niceness::Niceness;
+use crate::niceness;
 
 /// An ordinary job has one thread, which is cheapest, and twice as many each time that it has
 /// waited this long.
@@ -116,7 +116,7 @@ impl WorkerPool {
 
     fn work(self: Arc<Self>) {
         if self.cost == SearchCost::Costly {
-            Niceness::Moderate.adopt();
+            niceness::adopt();
         }
         let mut searcher = Searcher::default();
         while let Some((search_job, part)) = self.next_part() {

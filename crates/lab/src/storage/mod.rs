@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
 use crate::config::LabConfig;
-use crate::niceness::Niceness;
+use crate::niceness;
 
 /// The largest file that a deposit may have.
 pub const MAX_DEPOSIT_BYTES: u64 = 64 << 30;
@@ -67,10 +67,9 @@ impl Storage {
     /// As [`blocking`](Self::blocking), for long work that no client waits for.
     pub async fn in_background<T: Send + 'static>(
         self: &Arc<Self>,
-        niceness: Niceness,
         work: impl FnOnce(&Storage) -> T + Send + 'static,
     ) -> T {
-        self.blocking(move |disk| niceness.run(|| work(disk))).await
+        self.blocking(move |disk| niceness::run(|| work(disk))).await
     }
 
     /// Runs work that blocks, away from the lab's one async thread.
