@@ -19,8 +19,8 @@ Whatever writes a file into one of the two folders makes the folder if it is abs
 
 `deposits_go_on_when_the_index_or_the_drafts_are_removed_under_an_open_library`, in `library/src/tests/deposits.rs`.
 
-`a_failing_disk_refuses_new_files_and_keeps_the_index_searchable` staged its failing disk by removing the folder, and so required the bug. It now
-puts a file in the folder's place, and asserts what it did before.
+Two tests staged a failing disk by removing one of the folders, and so required the bug: `a_failing_disk_refuses_new_files_and_keeps_the_index_searchable`
+and `a_deposit_is_not_recorded_while_only_one_disk_can_take_it`. Each now puts a file in the folder's place, and asserts what it did before.
 
 ## Cost
 

@@ -80,12 +80,12 @@ async fn a_deposit_is_not_recorded_while_only_one_disk_can_take_it() {
     let mut lab = Lab::of_nodes(2).await;
     // The peer answers, but cannot write.
     let drafts = lab.data(B).join("drafts");
-    std::fs::remove_dir(&drafts).unwrap();
+    std::fs::remove_dir(&drafts).and_then(|()| std::fs::write(&drafts, [])).unwrap();
     assert!(lab.curator(A).is_refused(1).await.contains("two"));
     let roster = lab.mesh.directory().unwrap().roster().await.unwrap();
     assert_eq!(roster.labs[0].deposits, 0);
 
-    lab.mesh.restart(B).unwrap();
+    lab.reboot(B, |_| std::fs::remove_file(&drafts).unwrap());
     assert_eq!(lab.curator(A).deposit(1).await, 1);
     assert!(log_file(&lab.data(B), &file(1)).exists());
 }
