@@ -101,7 +101,7 @@ def scope(history):
 def withdrawals(history):
     for withdrawal in history["withdrawal"]:
         lab, number = withdrawal["lab"], withdrawal["deposit"]
-        for search in history.answers + history.lookups if withdrawal["status"] in (200, 204) else ():
+        for search in history.answers + history.lookups if withdrawal["status"] in (200, 204) or withdrawal.get("holds") else ():
             coverage = search["body"]["coverage"]
             # E1 then forbids its hits.
             if search["began"] >= withdrawal["got"] + 10 and number <= coverage["covered"].get(lab, 0) \

@@ -19,6 +19,13 @@ ERASE_SECONDS = 45
 BUDGET, BATCH = 1000, 62
 
 
+def holds(removal, is_alone):
+    """Whether a removal got its due answer, and so must hold. A node whose only peer is stopped records it, and must not confirm it."""
+    if is_alone:
+        return removal["status"] == 503 and "the removal is recorded" in removal["body"]["detail"]
+    return removal["status"] in (200, 204)
+
+
 class Control(Upkeep):
     def curator(self, lab, method, path, body=b"", node=0):
         urls = self.mesh.deposit_urls(lab)
@@ -166,11 +173,12 @@ class Control(Upkeep):
         self.search("client", [name])
         return name, next(each for each in self.load.listing(lab) if each["name"] == name)
 
-    def withdraw(self, lab, number, node=0):
+    def withdraw(self, lab, number, node=0, is_alone=False):
         self.record.note("retirement", lab=lab, deposit=number)
         outcome = self.curator(lab, "DELETE", f"/v1/deposits/{number}", node=node)
-        self.record.note("withdrawal", lab=lab, deposit=number, **outcome)
-        self.expect("W1", f"withdrawing {lab}'s {number}", outcome["status"], 200, 204)
+        is_done = holds(outcome, is_alone)
+        self.record.note("withdrawal", lab=lab, deposit=number, holds=is_done, **outcome)
+        self.expect("W1", f"withdrawing {lab}'s {number}, which got {outcome['status']}", is_done, True)
 
     def traces(self, name, digest):
         """The files of any node, logs included, that have a deposit's name or its secret peptide, or are named for it."""
@@ -209,7 +217,8 @@ class Control(Upkeep):
         start = self.record.now()
         with self.faults.crashed(nodes[2:3], "crash", self.rng):
             for lab, (_, entry) in zip(labs, secrets):
-                self.withdraw(lab, entry["deposit"], node=1)
+                is_alone = lab == labs[2] and len(self.mesh.named("lab", lab)) == 2
+                self.withdraw(lab, entry["deposit"], node=1, is_alone=is_alone)
             self.look_for([name for name, _ in secrets], NOTICE_SECONDS + 2)
         self.note_fault("crash", start, nodes[2:3])
         for when in ("after a withdrawal", "after old disks"):

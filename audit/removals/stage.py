@@ -13,7 +13,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from .. import spectra, wire
-from ..control import NOTICE_SECONDS, Control
+from ..control import NOTICE_SECONDS, Control, holds
 
 LABS = [f"lab-{number:04}" for number in range(3)]
 LAB = LABS[0]
@@ -126,25 +126,26 @@ class Stage(Control):
         self.step(f"policy {change} at node {node}: {status}"[-200:])
         return status
 
-    def try_to_withdraw(self, number, node=0):
+    def try_to_withdraw(self, number, node=0, is_alone=False):
         self.record.note("retirement", lab=LAB, deposit=number)
         outcome = self.curator(LAB, "DELETE", f"/v1/deposits/{number}", node=node)
-        self.record.note("withdrawal", lab=LAB, deposit=number, **outcome)
+        is_done = holds(outcome, is_alone)
+        self.record.note("withdrawal", lab=LAB, deposit=number, holds=is_done, **outcome)
         self.step(f"withdrawing {number} at node {node}: {outcome['status']}")
-        return outcome["status"] in (200, 204)
+        return is_done
 
-    def try_to_leave(self, node=0):
+    def try_to_leave(self, node=0, is_alone=False):
         self.record.note("departure", lab=LAB)
-        status = self.curator(LAB, "DELETE", "/v1/membership", node=node)["status"]
-        self.step(f"leaving at node {node}: {status}")
-        return status in (200, 204)
+        outcome = self.curator(LAB, "DELETE", "/v1/membership", node=node)
+        self.step(f"leaving at node {node}: {outcome['status']}")
+        return holds(outcome, is_alone)
 
-    def withdrawn(self, node=0):
-        self.expect("R7", "the withdrawal is confirmed", self.try_to_withdraw(self.secret_number, node), True)
+    def withdrawn(self, node=0, is_alone=False):
+        self.expect("R7", "the withdrawal is taken", self.try_to_withdraw(self.secret_number, node, is_alone), True)
         self.removed("R1", secret=self.secrets[-1])
 
-    def left(self, node=0):
-        self.expect("R7", "the departure is confirmed", self.try_to_leave(node), True)
+    def left(self, node=0, is_alone=False):
+        self.expect("R7", "the departure is taken", self.try_to_leave(node, is_alone), True)
         self.removed("R2")
 
     def revoke_lab(self):

@@ -104,8 +104,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             );
         }
     };
+    let mut unconfirmed = Vec::new();
     for (number, digest) in &chosen {
         let withdrawal = runtime.block_on(lab.withdraw(*number, digest.as_deref()));
+        // A lab that lacks a second node still records each withdrawal, so the rest are sent too.
+        if let Err(error @ client::Error::GaveUp { .. }) = &withdrawal {
+            unconfirmed.push(format!("deposit {number} is not confirmed as withdrawn: {error}"));
+            continue;
+        }
         lab_name = withdrawal
             .with_context(|| format!("deposit {number} is not confirmed as withdrawn"))?
             .lab;
@@ -116,6 +122,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             );
         }
     }
+    ensure!(unconfirmed.is_empty(), unconfirmed.join("\n"));
     let numbers = Vec::from_iter(chosen.iter().map(|(number, _)| number));
     if !numbers.is_empty() {
         println!(

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use api::Status;
 use net::wan::{Cut, Faults};
+use testbed::http::Http;
 use testbed::mesh::MeshOptions;
 
 use crate::lab::*;
@@ -48,6 +49,13 @@ async fn await_retired(lab: &Lab, seeds: &[u32], retired: &[u32]) {
             && coverage.retired.get(LAB).is_some_and(|listed| listed == retired)
     };
     lab.await_answer(seeds, is_without).await;
+}
+
+/// At one node of two, while the other is stopped.
+async fn withdraw_alone(curator: &Curator, deposit: u32) {
+    let url = format!("{}/v1/deposits/{deposit}", curator.url);
+    let reply = Http::default().delete(&url, &curator.token, TIMEOUT).await.unwrap();
+    assert!(reply.status == 503 && problem(&reply).contains("is recorded"), "{reply:?}");
 }
 
 /// With nobody there to answer a question.
@@ -112,7 +120,7 @@ async fn a_node_that_was_down_erases_a_withdrawn_deposit_and_refills_its_peer_wi
     first.deposit(2).await;
     second.await_holding(2).await;
     lab.mesh.kill(NODES[1]);
-    assert_eq!(first.delete("deposits/1").await, 200);
+    withdraw_alone(&first, 1).await;
     await_retired(&lab, &[1, 2], &[1]).await;
 
     lab.reboot(NODES[0], wipe);
@@ -172,7 +180,7 @@ async fn a_withdrawal_that_one_node_of_two_missed_outlasts_a_restore() {
     first.deposit(1).await;
     let backup = lab.back_up_directory();
     lab.mesh.kill(NODES[1]);
-    assert_eq!(first.delete("deposits/1").await, 200);
+    withdraw_alone(&first, 1).await;
 
     [NODES[0], GATEWAY].iter().for_each(|node| lab.mesh.kill(node));
     lab.restore_directory(backup);
@@ -188,6 +196,22 @@ async fn a_withdrawal_that_one_node_of_two_missed_outlasts_a_restore() {
     lab.mesh.restart(NODES[0]).unwrap();
     let coverage = lab.await_covered(&[1]).await.coverage;
     assert_eq!(coverage.retired.get(LAB), Some(&vec![1]));
+    eventually(async || first.client().withdraw(1, None).await.map_err(|it| it.to_string())).await;
+}
+
+/// A firewall that rejects looks just like this, and behind it the node would go on answering.
+#[tokio::test]
+async fn removals_are_recorded_but_not_confirmed_while_the_other_nodes_port_is_closed() {
+    let mut lab = Lab::of_nodes(2).await;
+    let first = lab.curator(NODES[0]);
+    first.deposit(1).await;
+    first.deposit(2).await;
+    lab.mesh.kill(NODES[1]);
+    assert!(!succeeds(&lab, &["withdraw", "1", "2", "--yes", "--retry-for", "0"]));
+    await_retired(&lab, &[1, 2], &[1, 2]).await;
+    assert_eq!(first.delete("membership").await, 503);
+    lab.mesh.restart(NODES[1]).unwrap();
+    assert!(succeeds(&lab, &["leave", "--yes"]));
 }
 
 #[tokio::test]

@@ -243,7 +243,7 @@ impl DirectoryReconciler {
     ) {
         let Stage::Hearing { page, ticket, rest_until } = &mut self.stage else { return };
         let needed = match peers.count() {
-            // But one node of two may have confirmed a removal alone, while this one was stopped.
+            // But one node of two may have recorded a removal alone, while this one was stopped.
             1 if !self.standing.is_reconciled => 1,
             count => count.saturating_sub(1),
         };

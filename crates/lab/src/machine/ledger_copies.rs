@@ -19,9 +19,6 @@ pub enum Needed {
     /// Two nodes may differ in their retirements until the lab is confirmed.
     Records,
     Everything,
-    /// The only other node may be stopped instead. Before it counts again, it reads a confirmed
-    /// directory or hears from this node.
-    EverythingUnlessStopped,
 }
 
 pub struct LedgerCopies {
@@ -69,9 +66,6 @@ impl LedgerCopies {
         let is_copied = match self.needed {
             Needed::Records => peers.has_any_copied(self.told),
             Needed::Everything => peers.is_any_told(self.told),
-            Needed::EverythingUnlessStopped => {
-                peers.is_any_told(self.told) || peers.is_the_other_stopped(self.told)
-            }
         };
         if peers.count() == 0 || is_copied {
             return Some(Ok(()));

@@ -10,7 +10,7 @@
 //! - Nothing is searched before the ledger has been checked against a confirmed directory.
 //! - Gateways count a deposit only when its number is on the disks of two nodes, or of a lone one.
 //! - A curator is told that something is safe only when it is on the disks of the directory and of
-//!   two nodes, or of as many as `requests/confirmation.rs` allows.
+//!   two nodes, or of a lone one.
 //! - Withdrawals, a departure and the curators' decisions are never forgotten. Only a curator makes
 //!   them, and only what was withdrawn is erased.
 
@@ -163,7 +163,7 @@ impl LabMachine {
                     services.inventory.ledger(),
                 );
             }
-            Event::Compared(peer, Err(failure)) => peers.on_failure(peer, failure),
+            Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
             Event::Offered { peer, digest, is_kept } => {
                 let commits = requests.commits().chain(&mut upkeep.settler.commit);
                 commits.for_each(|commit| commit.on_offered(peer, &digest, is_kept));

@@ -10,7 +10,7 @@ use search::{Decisions, PolicyVersion};
 use super::lease::PeerLeases;
 use super::ledger::{Ledger, absent_from};
 use super::merging::LedgerAgreement;
-use super::protocol::{Action, PeerFailure, PeerId};
+use super::protocol::{Action, PeerId};
 use super::rounds::Ticket;
 use super::sync_message::{LedgerTrust, Summary, SyncMessage};
 use super::turn::Turn;
@@ -45,7 +45,6 @@ struct Peer {
     differed: (Ticket, u32),
     /// It gave no answer, or could not write to its disk.
     failed: Ticket,
-    stopped: Ticket,
     /// The latest comparison got no answer.
     is_down: bool,
 }
@@ -91,11 +90,6 @@ impl Peers {
 
     pub fn is_any_told(&self, ticket: Ticket) -> bool {
         self.all.iter().any(|peer| peer.told >= ticket)
-    }
-
-    /// Whether the lab has two nodes, and the other's process is not running.
-    pub fn is_the_other_stopped(&self, ticket: Ticket) -> bool {
-        matches!(&self.all[..], [other] if other.stopped >= ticket)
     }
 
     pub fn have_all_failed(&self, ticket: Ticket) -> bool {
@@ -211,15 +205,12 @@ impl Peers {
         (peer.name, peer.summary, peer.answered) = (name, Some(theirs), round);
     }
 
-    pub fn on_failure(&mut self, id: PeerId, failure: PeerFailure) {
+    pub fn on_failure(&mut self, id: PeerId, failure: &str) {
         let peer = &mut self.all[id];
         let round = peer.question.take().expect("only a question can fail").round;
         if !std::mem::replace(&mut peer.is_down, true) {
-            tracing::warn!(peer = id, name = peer.name, ?failure, "lost a peer");
+            tracing::warn!(peer = id, name = peer.name, failure, "lost a peer");
         }
         peer.failed = round;
-        if matches!(failure, PeerFailure::Stopped) {
-            peer.stopped = round;
-        }
     }
 }

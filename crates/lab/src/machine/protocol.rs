@@ -79,8 +79,8 @@ pub enum Event {
         number: Result<u32, DirectoryError>,
     },
     Published(Result<(), DirectoryError>),
-    /// With the name on the peer's certificate.
-    Compared(PeerId, Result<(String, SyncMessage), PeerFailure>),
+    /// With the name on the peer's certificate, or else why there was no answer.
+    Compared(PeerId, Result<(String, SyncMessage), String>),
     Offered {
         peer: PeerId,
         digest: Digest,
@@ -147,13 +147,6 @@ pub enum DirectoryChange {
     Restore(Era, Restoration, u32),
     Rejoin,
     Leave,
-}
-
-#[derive(Clone, Debug)]
-pub enum PeerFailure {
-    /// Its port refuses connections.
-    Stopped,
-    Other(String),
 }
 
 /// Why files are to be described.

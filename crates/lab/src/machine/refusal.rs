@@ -28,8 +28,7 @@ pub enum Refusal {
     OtherDeposit(u32),
     #[error(
         "the removal is recorded, but no other node of the lab has saved it, and one that is cut \
-         off could still give its hits; reconnect a node and try again, or in a lab of two nodes, \
-         stop the other"
+         off could still give its hits; start or reconnect a node, and try again"
     )]
     PeersUntold,
     #[error(

@@ -67,8 +67,6 @@ impl Message {
 pub enum LinkError {
     #[error("the connection failed: {0}")]
     Connection(String),
-    #[error("the peer is not running")]
-    NotRunning,
     #[error("the peer did not answer in time")]
     Silent,
     #[error("{0} is not another node of this lab; correct the list of peers")]

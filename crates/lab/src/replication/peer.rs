@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use library::Digest;
-use net::{Endpoint, NetError, Service};
+use net::{Endpoint, Service};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::link::{LinkError, Message, PeerLink, TIMEOUT};
-use crate::machine::{PeerFailure, SyncMessage};
+use crate::machine::SyncMessage;
 use crate::storage::Storage;
 
 const MAX_IDLE_LINKS: usize = 4;
@@ -48,11 +48,8 @@ impl Peer {
             }
         }
         let connection = self.endpoint.dial(&self.address, Service::Replication).await;
-        let connection = connection.map_err(|error| match error {
-            NetError::NotListening(_) => LinkError::NotRunning,
-            error => LinkError::connection(error),
-        });
-        let mut link = PeerLink::new(connection?, self.endpoint.identity())?;
+        let mut link =
+            PeerLink::new(connection.map_err(LinkError::connection)?, self.endpoint.identity())?;
         let answer = link.request(question).await?;
         Ok((link, answer))
     }
@@ -66,7 +63,7 @@ impl Peer {
     }
 
     /// Returns the name on the peer's certificate, and its answer.
-    pub async fn compare(&self, own: SyncMessage) -> Result<(String, SyncMessage), PeerFailure> {
+    pub async fn compare(&self, own: SyncMessage) -> Result<(String, SyncMessage), String> {
         let names = &self.storage.names;
         let error = match self.request(Message::Compare(Box::new(own), names.own_key)).await {
             Ok((link, Message::Compare(theirs, name_key))) => {
@@ -76,10 +73,9 @@ impl Peer {
                 return Ok((name, *theirs));
             }
             Ok(_) => LinkError::Unexpected,
-            Err(LinkError::NotRunning) => return Err(PeerFailure::Stopped),
             Err(error) => error,
         };
-        Err(PeerFailure::Other(format!("{}: {error}", self.address)))
+        Err(format!("{}: {error}", self.address))
     }
 
     /// Returns once the deposit is durable on the peer's disk.

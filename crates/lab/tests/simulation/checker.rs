@@ -139,27 +139,24 @@ impl World {
         assert!(!is_kept || receipts.iter().all(agrees), "two receipts disagree on a number");
     }
 
-    pub fn note_withdrawal(&mut self, lab: usize, digest: Digest) {
+    pub fn note_withdrawal(&mut self, lab: usize, digest: Digest, copies: usize) {
         trace!(self, "curator: {} is withdrawn", files::name(&digest));
         self.count("withdrawals");
-        self.assert_removal_durable(lab, Fact::Withdrawn(digest));
+        self.assert_removal_durable(lab, copies, Fact::Withdrawn(digest));
         self.promises[lab].withdrawals.push((digest, self.now));
         self.drop_lost_promises(lab);
     }
 
-    pub fn note_departure(&mut self, lab: usize) {
+    pub fn note_departure(&mut self, lab: usize, copies: usize) {
         trace!(self, "curator: lab {lab} has left");
         self.count("departures");
-        self.assert_removal_durable(lab, Fact::Left);
+        self.assert_removal_durable(lab, copies, Fact::Left);
         self.promises[lab].left_at.get_or_insert(self.now);
         self.drop_lost_promises(lab);
     }
 
-    /// In a lab of two nodes, one may be stopped.
-    fn assert_removal_durable(&self, lab: usize, fact: Fact) {
-        self.assert_durable(lab, self.labs[lab].len().div_ceil(2), |disk| {
-            disk.synced_ledger.contains(&fact)
-        });
+    fn assert_removal_durable(&self, lab: usize, copies: usize, fact: Fact) {
+        self.assert_durable(lab, copies, |disk| disk.synced_ledger.contains(&fact));
     }
 
     fn assert_durable(&self, lab: usize, copies: usize, has_it: impl Fn(&Disk) -> bool) {

@@ -7,7 +7,7 @@ use library::Digest;
 use rand::prelude::*;
 use search::{Permission, PolicyEdit};
 use spectra::LabId;
-use spectramesh_lab::machine::{DepositName, Request, Response};
+use spectramesh_lab::machine::{DepositName, Refusal, Request, Response};
 
 use crate::directory_host::member;
 use crate::files;
@@ -87,12 +87,12 @@ impl World {
         }
         let losses = promises.losses;
         trace!(self, "curator: withdraws {number} at node {node}");
-        self.request(node, Request::Withdraw(name), move |world, outcome| {
+        self.remove(node, Request::Withdraw(name), move |world, copies| {
             if name.digest.is_none() {
                 world.promises[lab].end_withdrawal_by_number(number);
             }
-            if outcome.is_ok() && world.promises[lab].losses == losses {
-                world.note_withdrawal(lab, digest);
+            if let Some(copies) = copies.filter(|_| world.promises[lab].losses == losses) {
+                world.note_withdrawal(lab, digest, copies);
             }
         });
     }
@@ -100,10 +100,34 @@ impl World {
     fn leave(&mut self, node: NodeId) {
         let lab = self.nodes[node].lab;
         self.promises[lab].was_asked_to_leave = true;
-        self.request(node, Request::Leave, move |world, outcome| {
-            if outcome.is_ok() {
-                world.note_departure(lab);
+        self.remove(node, Request::Leave, move |world, copies| {
+            if let Some(copies) = copies {
+                world.note_departure(lab, copies);
             }
+        });
+    }
+
+    /// If the removal must hold, `then` is told on how many disks it must be. One that is only
+    /// recorded holds too, if the lab's one other node was stopped all the while.
+    fn remove(
+        &mut self,
+        node: NodeId,
+        removal: Request,
+        then: impl FnOnce(&mut World, Option<usize>) + 'static,
+    ) {
+        let stop_of_the_other = move |world: &World| match world.nodes[node].peers[..] {
+            [other] if world.nodes[other].running.is_none() => Some(world.nodes[other].run),
+            _ => None,
+        };
+        let stop = stop_of_the_other(self);
+        self.request(node, removal, move |world, outcome| {
+            let was_stopped = stop.is_some() && stop == stop_of_the_other(world);
+            let copies = match outcome {
+                Ok(_) => Some(2),
+                Err(Refusal::PeersUntold) if was_stopped => Some(1),
+                Err(_) => None,
+            };
+            then(world, copies);
         });
     }
 

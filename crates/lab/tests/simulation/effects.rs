@@ -13,6 +13,7 @@ use crate::node::LARGE_INDEX;
 use crate::world::{Host, NodeId, World, ms};
 
 const DISK_FULL: &str = "the disk is full";
+const REFUSED: &str = "the connection was refused";
 
 impl World {
     pub fn perform(&mut self, id: NodeId, action: Action) {
@@ -217,6 +218,11 @@ impl World {
 
     fn compare(&mut self, id: NodeId, peer: PeerId, own: SyncMessage) {
         let other = self.nodes[id].peers[peer];
+        // Half of the nodes stand behind a firewall that rejects what it does not pass.
+        if other % 2 == 1 && self.is_cut(Host::Node(id), Host::Node(other)) {
+            let refusal = Event::Compared(peer, Err(REFUSED.into()));
+            return self.after(ms(1), Host::Node(id), move |world| world.send(id, refusal));
+        }
         let serve = move |world: &mut World, caller| match &world.nodes[other] {
             node if node.running.is_some() => {
                 world.request(other, Request::Compare(own), move |world, answer| {
@@ -224,11 +230,11 @@ impl World {
                     world.reply(caller, Ok((other.to_string(), *theirs)));
                 })
             }
-            node if node.refuses => world.reply(caller, Err(PeerFailure::Stopped)),
+            node if node.refuses => world.reply(caller, Err(REFUSED.into())),
             _ => {}
         };
         self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, answer| {
-            let silence = || Err(PeerFailure::Other("silent".into()));
+            let silence = || Err("silent".into());
             world.send(id, Event::Compared(peer, answer.unwrap_or_else(silence)));
         });
     }

@@ -3,7 +3,8 @@
 //! 1. The directory is read, so that the curator's number means here what it means there.
 //! 2. The removal enters the ledger, by digest. From then on it takes effect whatever happens.
 //! 3. The directory is given it, as it is given all that it lacks, and gateways keep to it.
-//! 4. It is [confirmed](super::confirmation), and the curator is told.
+//! 4. It is [confirmed](super::confirmation), and the curator is told. That needs a second node
+//!    even if its port refuses connections, since a firewall does so too for a node that runs.
 //!
 //! Each node erases a withdrawn deposit by itself. The files of a lab that leaves stay: they are
 //! its operator's to keep or delete.
@@ -59,11 +60,7 @@ impl Removal {
                     if let Err(error) = services.reconciler.outcome(*ticket, *deadline, turn)? {
                         return Some(Err(Refusal::NotRecorded(error)));
                     }
-                    Stage::Confirming(Confirmation::begin(
-                        Needed::EverythingUnlessStopped,
-                        services,
-                        turn,
-                    ))
+                    Stage::Confirming(Confirmation::begin(Needed::Everything, services, turn))
                 }
                 Stage::Confirming(confirmation) => {
                     return Some(confirmation.step(services, turn)?.map_err(reworded));
