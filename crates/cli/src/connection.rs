@@ -1,9 +1,13 @@
 //! The flags that say which gateway or lab a command talks to, and as whom.
+//!
+//! A flag that was typed is obeyed or refused, and never ignored: a withdrawal at another lab than
+//! the one that was named cannot be undone. The environment only fills in what was not typed, so it
+//! is read here. If clap read it, its values would look like flags.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use api::MeshFile;
 use client::Credentials;
 
@@ -14,13 +18,15 @@ pub struct Connection {
     #[arg(long, value_name = "DIR")]
     mesh: Option<PathBuf>,
     /// The address of a gateway to search, or of a lab to deposit at. Give several to fail over.
-    #[arg(long, env = "SPECTRAMESH_URL", value_delimiter = ',')]
+    /// With --mesh, it chooses among that mesh's addresses [env: SPECTRAMESH_URL]
+    #[arg(long, value_delimiter = ',')]
     url: Vec<String>,
-    /// A researcher's token to search, or a curator's to deposit.
-    #[arg(long, env = "SPECTRAMESH_TOKEN", hide_env_values = true, allow_hyphen_values = true)]
+    /// A researcher's token to search, or a curator's to deposit [env: SPECTRAMESH_TOKEN]
+    #[arg(long, conflicts_with = "mesh", allow_hyphen_values = true)]
     token: Option<String>,
-    /// The mesh's certificate authority, as PEM. Without it, the system's are trusted.
-    #[arg(long, env = "SPECTRAMESH_CA", value_name = "FILE")]
+    /// The mesh's certificate authority, as PEM. Without it, the system's are trusted
+    /// [env: SPECTRAMESH_CA]
+    #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
     /// For how long to keep trying while nothing succeeds.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
@@ -30,7 +36,7 @@ pub struct Connection {
 impl Connection {
     /// With --mesh, as the named researcher or else the first.
     pub fn to_gateways(&self, researcher: Option<&str>) -> anyhow::Result<Credentials> {
-        self.resolve(|mesh| {
+        self.resolve(researcher.map(|_| "--researcher"), |mesh| {
             let mut researchers = mesh.researchers.iter();
             let researcher = researchers
                 .find(|listed| researcher.is_none_or(|name| name == listed.name))
@@ -44,7 +50,7 @@ impl Connection {
     }
 
     pub fn to_lab(&self, name: Option<&str>) -> anyhow::Result<Credentials> {
-        self.resolve(|mesh| {
+        self.resolve(name.map(|_| "--lab"), |mesh| {
             let example = &mesh.labs.first().context("the mesh has no labs")?.name;
             let name = name.with_context(|| format!("name the lab, as in --lab {example}"))?;
             let lab = (mesh.lab(name)).with_context(|| {
@@ -54,23 +60,54 @@ impl Connection {
         })
     }
 
+    /// `choosing_flag` is one that was typed, and that `choose` obeys.
     fn resolve(
         &self,
+        choosing_flag: Option<&str>,
         choose: impl Fn(&MeshFile) -> anyhow::Result<Credentials>,
     ) -> anyhow::Result<Credentials> {
-        let mut credentials = match (&self.mesh, &self.token) {
+        let mut credentials = match (&self.mesh, choosing_flag) {
             (Some(dir), _) => {
                 let mesh = MeshFile::load(dir)?;
-                Credentials { authority: mesh.authority.clone(), ..choose(&mesh)? }
+                let chosen = Credentials { authority: mesh.authority.clone(), ..choose(&mesh)? };
+                self.narrow(chosen)?
             }
-            _ if self.url.is_empty() => {
-                bail!("no mesh was named; give --mesh DIR, or --url and --token")
-            }
-            (None, None) => bail!("give your token with --token, or in SPECTRAMESH_TOKEN"),
-            (None, Some(token)) => Credentials::new(self.url.clone(), token),
+            (None, Some(flag)) => bail!(
+                "{flag} works only with --mesh DIR; add that, or leave {flag} out and give --url \
+                 and --token"
+            ),
+            (None, None) => self.without_mesh()?,
         };
         credentials.authority = self.ca.clone().or(credentials.authority);
         credentials.time_limit = Duration::from_secs(self.retry_for);
         Ok(credentials)
+    }
+
+    /// Keeps only the nodes that --url names, if it names any.
+    fn narrow(&self, all: Credentials) -> anyhow::Result<Credentials> {
+        for url in &self.url {
+            ensure!(
+                all.urls.iter().any(|known| known == url.trim_end_matches('/')),
+                "with --mesh, --url can only be among {}, and {url} is not",
+                all.urls.join(", ")
+            );
+        }
+        Ok(if self.url.is_empty() { all } else { Credentials { urls: self.url.clone(), ..all } })
+    }
+
+    fn without_mesh(&self) -> anyhow::Result<Credentials> {
+        let exported = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let urls = (!self.url.is_empty())
+            .then(|| self.url.clone())
+            .or_else(|| Some(exported("SPECTRAMESH_URL")?.split(',').map(String::from).collect()))
+            .context("no mesh was named; give --mesh DIR, or --url and --token")?;
+        let token = (self.token.clone())
+            .or_else(|| exported("SPECTRAMESH_TOKEN"))
+            .context("give your token with --token, or in SPECTRAMESH_TOKEN")?;
+        let authority = std::env::var_os("SPECTRAMESH_CA").filter(|path| !path.is_empty());
+        Ok(Credentials {
+            authority: authority.map(PathBuf::from),
+            ..Credentials::new(urls, &token)
+        })
     }
 }

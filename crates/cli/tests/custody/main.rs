@@ -7,6 +7,7 @@ mod disks;
 mod hostile;
 mod index;
 mod lab;
+mod naming;
 mod removals;
 mod replicas;
 mod withdrawing;

@@ -1,0 +1,40 @@
+//! A command that cannot be undone reaches the lab and the deposit that its curator has named.
+
+use std::process::{Command, Output};
+
+use crate::lab::*;
+
+/// With the address and the token of `exported` in the environment.
+fn run(exported: &Curator, arguments: &[&str]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_spectramesh"));
+    command.env("SPECTRAMESH_URL", &exported.url).env("SPECTRAMESH_TOKEN", &exported.token);
+    command.args(arguments).output().unwrap()
+}
+
+#[tokio::test]
+async fn a_flag_that_names_a_lab_or_a_node_is_obeyed_or_refused() {
+    let mut lab = Lab::of_nodes(2).await;
+    let (curator, root) = (lab.curator(LAB), lab.root());
+    let mesh = ["--mesh", root.to_str().unwrap(), "--lab", LAB];
+    curator.deposit(1).await;
+    for (flags, named) in [
+        (vec!["--lab", "lab-0001"], "--mesh"),
+        ([&mesh[..], &["--url", "http://127.0.0.1:1"]].concat(), "--url"),
+        ([&mesh[..], &["--token", "of-another-lab"]].concat(), "--token"),
+    ] {
+        let output = run(&curator, &[&["withdraw", "1", "--yes"], &flags[..]].concat());
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && error.contains(named), "{flags:?}: {error}");
+    }
+    assert!(!curator.list().await.deposits[0].withdrawn);
+
+    let log = |exported, flags: &[&str]| {
+        run(exported, &[&["lab", "log", "--retry-for", "0"], flags].concat()).status.success()
+    };
+    let stopped = lab.curator(NODES[1]);
+    lab.mesh.kill(NODES[1]);
+    assert!(log(&curator, &[]), "the environment is enough");
+    assert!(log(&stopped, &mesh), "--mesh replaces the environment");
+    assert!(log(&stopped, &[&mesh[..], &["--url", &curator.url]].concat()));
+    assert!(!log(&curator, &[&mesh[..], &["--url", &stopped.url]].concat()));
+}
