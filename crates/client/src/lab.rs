@@ -49,8 +49,14 @@ impl Lab {
         self.failover.call(|attempt| self.send(upload, attempt)).await
     }
 
+    /// What the node that answers knows, which is old if it is cut off.
     pub async fn deposits(&self) -> Result<DepositList, Error> {
         self.get("/v1/deposits").await
+    }
+
+    /// Has every deposit and withdrawal that was confirmed before the call. It needs the directory.
+    pub async fn confirmed_deposits(&self) -> Result<DepositList, Error> {
+        self.get("/v1/deposits?confirmed=true").await
     }
 
     /// Who searched the node that answers, on the last `days` days on which anyone did.

@@ -90,7 +90,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let unasked =
         only_numbers.collect::<Option<Vec<_>>>().filter(|_| !arguments.confirmation.is_needed());
     let patience = if unasked.is_some() { WAIT_FOR_LIST } else { Duration::MAX };
-    let list = runtime.block_on(async { anyhow::Ok(timeout(patience, lab.deposits()).await??) });
+    let list =
+        runtime.block_on(async { anyhow::Ok(timeout(patience, lab.confirmed_deposits()).await??) });
     let (mut lab_name, chosen) = match (list, unasked) {
         (Ok(list), _) => (list.lab.clone(), confirm(&arguments, &list)?),
         // A node that is looking for deposits gives no list, and can withdraw all the same.

@@ -2,6 +2,9 @@
 
 use std::process::{Command, Output};
 
+use net::wan::{Cut, Faults};
+use testbed::mesh::MeshOptions;
+
 use crate::lab::*;
 
 /// With the address and the token of `exported` in the environment.
@@ -37,4 +40,27 @@ async fn a_flag_that_names_a_lab_or_a_node_is_obeyed_or_refused() {
     assert!(log(&stopped, &mesh), "--mesh replaces the environment");
     assert!(log(&stopped, &[&mesh[..], &["--url", &curator.url]].concat()));
     assert!(!log(&curator, &[&mesh[..], &["--url", &stopped.url]].concat()));
+}
+
+#[tokio::test]
+async fn a_digest_is_not_looked_up_in_the_old_list_of_a_node_that_is_cut_off() {
+    let options = MeshOptions { lab_replicas: 3, network_faults: true, ..MeshOptions::default() };
+    let lab = Lab::with(options).await;
+    let [lagging, other] = [0, 1].map(|node| lab.curator(NODES[node]));
+    lagging.deposit(1).await;
+    let first = vec![LAB.to_owned()];
+    let rest = Vec::from_iter(DIRECTORY.iter().chain(&NODES[1..]).map(|name| name.to_string()));
+    let cuts = vec![Cut { from: first.clone(), to: rest.clone() }, Cut { from: rest, to: first }];
+    Faults { cuts, ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
+    eventually(async || match lagging.get("/v1/deposits?confirmed=true").await {
+        Ok(reply) if reply.status == 503 => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+
+    let digest = other.save("name=2.mgf", file(2)).await.digest;
+    let both = Curator { url: format!("{},{}", lagging.url, other.url), ..other.clone() };
+    let output = run(&both, &["withdraw", &digest, "--yes"]);
+    assert!(output.status.success(), "{output:?}");
+    assert!(other.list().await.deposits[1].withdrawn);
 }

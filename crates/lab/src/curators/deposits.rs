@@ -118,13 +118,26 @@ pub async fn leave(
     Ok(Json(Departure { lab: api.lab.clone() }))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListParameters {
+    /// Without it, a node that is cut off lists what it last knew.
+    #[serde(default)]
+    confirmed: bool,
+}
+
 pub async fn list(
     State(api): State<Arc<CuratorApi>>,
+    query: Result<Query<ListParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<Json<DepositList>, Problem> {
     api.authorize(&headers)?;
-    // So that the next list shows a retirement, even at a lab that nobody searches.
-    api.driver.send(Event::SyncRequested);
+    if parameters(query)?.confirmed {
+        api.driver.request(Request::CatchUp).await?;
+    } else {
+        // So that the next list shows a retirement, even at a lab that nobody searches.
+        api.driver.send(Event::SyncRequested);
+    }
     let (listed, storage) = (api.driver.query(|machine| machine.list())?, api.driver.storage());
     let is_unchecked = |row: &&ListedDeposit| storage.library.is_unchecked(&row.record.digest);
     let unchecked = listed.iter().filter(is_unchecked).count() as u32;

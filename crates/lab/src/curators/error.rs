@@ -67,7 +67,11 @@ impl From<Refusal> for Problem {
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
             Refusal::OtherDeposit(_) => StatusCode::PRECONDITION_FAILED,
             Refusal::Left => StatusCode::FORBIDDEN,
-            Refusal::Directory(error) | Refusal::NotRecorded(error) if !error.is_transient() => {
+            Refusal::Directory(error)
+            | Refusal::NotRecorded(error)
+            | Refusal::NotChecked(error)
+                if !error.is_transient() =>
+            {
                 StatusCode::FORBIDDEN
             }
             _ => StatusCode::SERVICE_UNAVAILABLE,

@@ -22,6 +22,8 @@ pub enum Request {
     Admit,
     /// Saves a deposit whose file is durable in this node's log.
     Deposit(NewDeposit),
+    /// Is answered when the ledger has every deposit and removal that was confirmed before.
+    CatchUp,
     Withdraw(DepositName),
     Leave,
     ChangePolicy(PolicyEdit),

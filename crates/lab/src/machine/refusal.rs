@@ -45,6 +45,10 @@ pub enum Refusal {
          again"
     )]
     NotReconciled,
+    #[error(
+        "the node cannot check its list against the directory; try again, or another node: {0}"
+    )]
+    NotChecked(DirectoryError),
     #[error("the node is looking for deposits that it lacks; try again")]
     Refilling,
     #[error("the node lacks deposits, and {0}")]

@@ -9,6 +9,7 @@ use search::{Permission, PolicyEdit};
 use spectra::LabId;
 use spectramesh_lab::machine::{DepositName, Refusal, Request, Response};
 
+use crate::checker::Promises;
 use crate::directory_host::member;
 use crate::files;
 use crate::world::{Act, Host, NodeId, World, ms, trace};
@@ -20,9 +21,10 @@ pub const ADA: &str = "ada";
 
 impl World {
     pub fn plan_curators(&mut self, length: Duration) {
-        let acts: [(Act, &[u32]); 5] = [
+        let acts: [(Act, &[u32]); 6] = [
             (World::deposit_some_file, &[4, 12]),
             (World::withdraw, &[0, 2, 5]),
+            (World::list, &[0, 2]),
             (World::change_policy, &[0, 0, 4]),
             (World::retire, &[0, 0, 1]),
             (World::leave, &[0, 0, 0, 0, 0, 1]),
@@ -93,6 +95,26 @@ impl World {
             }
             if let Some(copies) = copies.filter(|_| world.promises[lab].losses == losses) {
                 world.note_withdrawal(lab, digest, copies);
+            }
+        });
+    }
+
+    /// A confirmed list has all that any node had confirmed before it was asked for.
+    fn list(&mut self, node: NodeId) {
+        let lab = self.nodes[node].lab;
+        let Promises { receipts, withdrawals, losses, .. } = &self.promises[lab];
+        let (receipts, withdrawals, losses) = (receipts.clone(), withdrawals.clone(), *losses);
+        self.request(node, Request::CatchUp, move |world, outcome| {
+            let machine = &world.nodes[node].running.as_ref().unwrap().machine;
+            let Ok(list) = outcome.and_then(|_| machine.list()) else { return };
+            if world.promises[lab].losses == losses {
+                world.count("confirmed lists");
+                let row_of = |digest| list.iter().find(|row| row.record.digest == digest);
+                let is_whole = receipts.iter().all(|it| row_of(it.1).is_some());
+                let is_live = |digest| row_of(digest).is_some_and(|row| !row.is_withdrawn);
+                assert!(is_whole, "a confirmed list lacks a saved deposit");
+                let is_old = withdrawals.iter().any(|it| is_live(it.0));
+                assert!(!is_old, "a confirmed list lacks a withdrawal");
             }
         });
     }

@@ -80,9 +80,14 @@ fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
     assert!(failed.is_empty(), "\n{}", failed.join("\n"));
     if seeds() == USUAL_SEEDS {
         // Schedules in which nothing succeeds would keep every promise too.
-        for what in
-            ["receipts", "withdrawals", "departures", "blocks", "labs covered on their word"]
-        {
+        for what in [
+            "receipts",
+            "withdrawals",
+            "departures",
+            "confirmed lists",
+            "blocks",
+            "labs covered on their word",
+        ] {
             assert!(total.get(what) > Some(&100), "there were too few {what}");
         }
     }

@@ -8,18 +8,25 @@ mod confirmation;
 pub mod policy_change;
 mod removal;
 
+use std::time::Instant;
+
 use self::admission::Admission;
 use self::commit::Commit;
 use self::comparison::Comparison;
+use self::confirmation::DIRECTORY_TIMEOUT;
 use self::policy_change::PolicyChange;
 use self::removal::Removal;
 use super::protocol::{Action, Request, RequestId, Response};
+use super::refusal::Refusal;
+use super::rounds::Ticket;
 use super::services::Services;
 use super::turn::Turn;
 
 enum Progress {
     Admission(Admission),
     Commit(Commit),
+    /// With the pass of the reconciler that it waits for, and until when.
+    CatchUp(Ticket, Instant),
     Removal(Removal),
     PolicyChange(PolicyChange),
     Comparison(Comparison),
@@ -39,6 +46,9 @@ impl Requests {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
             Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
+            Request::CatchUp => {
+                Progress::CatchUp(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT))
+            }
             Request::Withdraw(deposit) => {
                 Progress::Removal(Removal::begin(Some(deposit), services, turn))
             }
@@ -68,6 +78,10 @@ impl Requests {
                 Progress::Admission(admission) => admission.step(is_open, services, turn).map(done),
                 Progress::Commit(commit) => {
                     commit.step(services, turn).map(|number| number.map(Response::Saved))
+                }
+                Progress::CatchUp(ticket, deadline) => {
+                    let read = services.reconciler.outcome(*ticket, *deadline, turn);
+                    read.map(|read| done(read.map_err(Refusal::NotChecked)))
                 }
                 Progress::Removal(removal) => removal.step(services, turn).map(done),
                 Progress::PolicyChange(change) => {

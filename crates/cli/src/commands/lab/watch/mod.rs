@@ -122,7 +122,8 @@ async fn deposit(
     let digest = state::digest_of(spectra, &prepared.file)?;
     // The very same bytes need no check, because the lab would refuse them.
     if state.was_sent_otherwise(&run, &digest) {
-        let list = lab.deposits().await.map_err(|error| Failure::Passing(error.into()))?;
+        let list =
+            lab.confirmed_deposits().await.map_err(|error| Failure::Passing(error.into()))?;
         state.note_withdrawals(&list).map_err(Failure::Passing)?;
     }
     state.note_sending(&run, &digest).map_err(Failure::Passing)?;
