@@ -29,11 +29,11 @@ fn start_and_handle(boot: Boot, event: Event) {
 
 /// The folder holds a ledger, the days of a search log, and `budgets`.
 pub fn lab_files(folder: &Path) {
-    let (facts, is_ledger_whole) = LedgerFile::in_folder(folder).read();
+    let (facts, is_ledger_whole) = LedgerFile::in_folder(folder).read().unwrap_or_default();
     start_and_handle(Boot { facts, is_ledger_whole, ..Boot::default() }, Event::Timer);
-    SearchLog::in_folder(folder.to_owned()).read(1);
-    let (usage, mut budgets) = (budget_file::read(&folder.join("budgets")), Budgets::new(10, 0, 0));
-    budgets.merge(usage);
+    let _ = SearchLog::in_folder(folder.to_owned()).read(1);
+    let mut budgets = Budgets::new(10, 0, 0);
+    budgets.merge(budget_file::read(&folder.join("budgets")).unwrap_or_default());
     let _ = (budgets.used("a"), budgets.usage_since(0, 10));
 }
 

@@ -72,7 +72,7 @@ pub async fn run(
     };
 
     let directory = DirectoryClient::new(endpoint.clone(), directory.to_vec());
-    let access = AccessStore::open(config, data_dir, &endpoint, &boot.decisions);
+    let access = AccessStore::open(config, data_dir, &endpoint, &boot.decisions)?;
     let peers = config.peers.iter().map(|peer| Peer::at(peer, &endpoint, &storage)).collect();
     let driver = Driver::start(boot, storage.clone(), directory.clone(), peers, access.clone());
     if let Some(listener) = peer_listener {
@@ -111,7 +111,7 @@ pub async fn run(
     Ok(())
 }
 
-/// It fails on a policy that cannot be read, since any guess might let somebody in.
+/// It fails on a policy or a ledger that cannot be read, since any guess might undo a removal.
 async fn open_disk(
     config: &LabConfig,
     data_dir: &Path,
@@ -124,7 +124,7 @@ async fn open_disk(
     let opening = spawn_blocking(move || {
         let storage = Storage::open(&config, &data_dir, library, &endpoint, &lab)?;
         chores::log_scrub::check_at_start(&storage.library);
-        let (facts, is_ledger_whole) = storage.ledger_file.read();
+        let (facts, is_ledger_whole) = storage.ledger_file.read()?;
         let boot = Boot {
             peers: config.peers.len(),
             author: format!("{:016x}", rand::random::<u64>()),

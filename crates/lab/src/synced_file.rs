@@ -1,13 +1,22 @@
-//! Replacing a small file that a node saves now and then, and may lose the last save of.
-//!
-//! Unlike [`net::replace_file`], this does not sync the folder. That halves the waits for the disk
-//! on a machine that many labs share.
+//! Reading and replacing the small files that a node saves now and then.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+/// Only a file that is not found is absent. Any other error may pass, and the file must still be
+/// there when it has. Blocks.
+pub fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 /// A power cut leaves the old file or the new one, and never an empty one. Blocks.
+///
+/// Unlike [`net::replace_file`], this does not sync the folder, so the last save may be lost. That
+/// halves the waits for the disk on a machine that many labs share.
 pub fn replace(path: &Path, draft: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(draft)?;
     file.write_all(bytes)?;

@@ -3,9 +3,10 @@
 //! A search never waits for it. It is written at once when some researcher has spent another
 //! hundredth of a budget, and otherwise within a minute, so a crash forgets less than that.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
+use anyhow::Context;
 use search::{Usage, UsageOfFormat1};
 
 use crate::synced_file;
@@ -13,8 +14,11 @@ use crate::synced_file;
 const VERSION: u8 = 2;
 
 /// A file that is absent or damaged gives no usage. The lab's other nodes may still have it.
-pub fn read(path: &Path) -> Usage {
-    let Ok(bytes) = fs::read(path) else { return Usage::default() };
+pub fn read(path: &Path) -> anyhow::Result<Usage> {
+    let bytes = synced_file::read(path).with_context(|| {
+        format!("cannot read {}; delete it to forget the day's use of the budgets", path.display())
+    })?;
+    let Some(bytes) = bytes else { return Ok(Usage::default()) };
     let body = (bytes.split_first_chunk::<32>())
         .and_then(|(checksum, body)| (blake3::hash(body) == *checksum).then_some(body));
     let usage = match body.and_then(<[u8]>::split_first) {
@@ -22,10 +26,10 @@ pub fn read(path: &Path) -> Usage {
         Some((1, usage)) => postcard::from_bytes::<UsageOfFormat1>(usage).ok().map(Usage::from),
         _ => None,
     };
-    usage.unwrap_or_else(|| {
+    Ok(usage.unwrap_or_else(|| {
         tracing::warn!(?path, "the day's budgets are corrupt or of a later format");
         Usage::default()
-    })
+    }))
 }
 
 pub fn write(path: &Path, usage: &Usage) -> io::Result<()> {
@@ -36,9 +40,18 @@ pub fn write(path: &Path, usage: &Usage) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use search::Budgets;
 
     use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_read_does_not_give_the_budgets_back() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(read(&folder.path().join("budgets")).unwrap(), Usage::default());
+        assert!(read(folder.path()).is_err());
+    }
 
     #[test]
     fn a_file_of_format_1_is_read_and_saved_again() {
@@ -49,7 +62,7 @@ mod tests {
         fs::write(&path, [blake3::hash(body).as_bytes(), &body[..]].concat()).unwrap();
         for _ in 0..2 {
             let mut budgets = Budgets::new(100, 2, 7);
-            budgets.merge(read(&path));
+            budgets.merge(read(&path).unwrap());
             assert_eq!(budgets.used("ada"), 40);
             write(&path, &budgets.usage_since(0, usize::MAX)).unwrap();
         }

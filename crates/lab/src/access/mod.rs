@@ -63,7 +63,7 @@ impl AccessStore {
         data_dir: &Path,
         endpoint: &Endpoint,
         decisions: &Decisions,
-    ) -> Arc<Self> {
+    ) -> anyhow::Result<Arc<Self>> {
         let everyone = if lab.trust_everyone { Permission::Trusted } else { Permission::Standard };
         let policy = decisions.policy(everyone);
 
@@ -74,8 +74,8 @@ impl AccessStore {
         let limit = policy.daily_budget.unwrap_or(configured_budget);
         let mut budgets = Budgets::new(limit, number, today());
         let budget_path = data_dir.join("budgets");
-        budgets.merge(budget_file::read(&budget_path));
-        Arc::new(AccessStore {
+        budgets.merge(budget_file::read(&budget_path)?);
+        Ok(Arc::new(AccessStore {
             boot: rand::random(),
             configured_budget,
             configured_everyone: everyone,
@@ -85,7 +85,7 @@ impl AccessStore {
             guard: watch::Sender::new(policy.guard()),
             access: Mutex::new(Access { policy, budgets }),
             has_unsaved_usage: Notify::new(),
-        })
+        }))
     }
 
     /// Lends today's state, and sees to it that what `work` charges is saved and passed on.

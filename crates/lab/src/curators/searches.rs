@@ -29,10 +29,12 @@ pub async fn list(
     let _turn = api.parsers.acquire().await;
     let (lab, searches, access) = (api.lab.clone(), api.searches.clone(), api.access.clone());
     let answer = move |_: &_| {
-        let mut searchers = searches.read(days);
+        let mut searchers = searches.read(days).map_err(|error| {
+            Problem::unavailable(format!("the node cannot read its log of searches: {error}"))
+        })?;
         access.fill_in_todays_use(&mut searchers);
         let daily_budget = access.with(|access| access.budgets.limit);
-        Json(SearchLog { lab, daily_budget, searchers }).into_response()
+        Ok(Json(SearchLog { lab, daily_budget, searchers }).into_response())
     };
-    Ok(api.driver.storage().blocking(answer).await)
+    api.driver.storage().blocking(answer).await
 }

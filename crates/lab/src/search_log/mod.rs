@@ -76,6 +76,13 @@ impl Unsaved {
         self.pending = pending;
     }
 
+    /// Keeps rows that could not be saved for the next try, unless that has gone on for months.
+    fn put_back(&mut self, day: u64, rows: Rows) {
+        if self.days.len() < DAYS_KEPT as usize {
+            rows.0.into_iter().for_each(|(name, row)| self.add(day * SECONDS_PER_DAY, &name, row));
+        }
+    }
+
     fn is_empty(&self) -> bool {
         self.days.is_empty() && self.pending.is_empty()
     }
@@ -152,51 +159,58 @@ impl SearchLog {
         let mut unsaved = std::mem::take(&mut *self.unsaved.lock().unwrap());
         unsaved.add_pending();
         for (day, rows) in unsaved.days {
-            if let Err(error) = self.add_to_file(day, rows) {
-                tracing::warn!(%error, "the last minute of the search log is lost");
+            if let Err(error) = self.add_to_file(day, &rows) {
+                tracing::warn!(%error, "cannot save the search log, and will try again");
+                self.unsaved.lock().unwrap().put_back(day, rows);
+                self.has_unsaved.notify_one();
+            } else if let Err(error) = self.remove_old_days() {
+                tracing::warn!(%error, "cannot remove the oldest days of the search log");
             }
         }
     }
 
-    fn add_to_file(&self, day: u64, more: Rows) -> io::Result<()> {
+    fn add_to_file(&self, day: u64, more: &Rows) -> io::Result<()> {
         let path = self.folder.join(format!("day-{day:06}"));
         let mut rows = read_rows(&path)?;
-        more.0.into_iter().for_each(|(researcher, row)| rows.add(&researcher, row));
+        more.0.iter().for_each(|(researcher, row)| rows.add(researcher, row.clone()));
         let bytes = postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?;
         fs::create_dir_all(&self.folder)?;
-        synced_file::replace(&path, &self.folder.join("draft"), &bytes)?;
-        // By count and not by date, so that a jump of the clock erases nothing.
-        self.latest_first().iter().skip(DAYS_KEPT as usize).try_for_each(fs::remove_file)
+        synced_file::replace(&path, &self.folder.join("draft"), &bytes)
+    }
+
+    /// By count and not by date, so that a jump of the clock erases nothing.
+    fn remove_old_days(&self) -> io::Result<()> {
+        self.latest_first()?.iter().skip(DAYS_KEPT as usize).try_for_each(fs::remove_file)
     }
 
     /// The rows of the last `days` days on which there were searches, latest first. Blocks.
-    pub fn read(&self, days: u32) -> Vec<SearchLogRow> {
+    pub fn read(&self, days: u32) -> io::Result<Vec<SearchLogRow>> {
         self.save();
-        let files = self.latest_first().into_iter().take(days as usize);
-        let mut searchers: Vec<_> = (files.flat_map(|path| read_rows(&path).unwrap_or_default().0))
-            .map(|(researcher, row)| row.describe(researcher.into()))
-            .collect();
+        let mut searchers = Vec::new();
+        for path in self.latest_first()?.into_iter().take(days as usize) {
+            let rows = read_rows(&path)?.0.into_iter();
+            searchers.extend(rows.map(|(researcher, row)| row.describe(researcher.into())));
+        }
         searchers.sort_by(|a, b| (b.last, &a.researcher).cmp(&(a.last, &b.researcher)));
-        searchers
+        Ok(searchers)
     }
 
-    fn latest_first(&self) -> Vec<PathBuf> {
-        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let days = files.filter(|file| file.file_name().to_string_lossy().starts_with("day-"));
+    fn latest_first(&self) -> io::Result<Vec<PathBuf>> {
+        let files = match fs::read_dir(&self.folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            files => files?.collect::<io::Result<_>>()?,
+        };
+        let days =
+            files.iter().filter(|file| file.file_name().to_string_lossy().starts_with("day-"));
         let mut paths: Vec<_> = days.map(|file| file.path()).collect();
         paths.sort_by(|a, b| b.cmp(a));
-        paths
+        Ok(paths)
     }
 }
 
 /// An error may pass, so a day that gives one must not be replaced.
 fn read_rows(path: &Path) -> io::Result<Rows> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Rows::default()),
-        read => {
-            read.inspect_err(|error| tracing::warn!(?path, %error, "cannot read the search log"))?
-        }
-    };
+    let Some(bytes) = synced_file::read(path)? else { return Ok(Rows::default()) };
     let rows = match bytes.split_first() {
         Some((&VERSION, body)) => postcard::from_bytes(body).ok(),
         Some((1, body)) => postcard::from_bytes::<Vec<(CompactString, RowOfFormat1)>>(body)
@@ -232,7 +246,7 @@ mod tests {
         fs::write(folder.path().join("day-000000"), b"\x01\x01\x03ada\x0a\x14\x02\x64").unwrap();
         let log = SearchLog::in_folder(folder.path().into());
         note(&log, 30, "ada", 5);
-        let row = &log.read(1)[0];
+        let row = &log.read(1).unwrap()[0];
         assert_eq!((row.first, row.last, row.batches, row.spectra), (10, 30, 3, 105));
     }
 
@@ -245,8 +259,12 @@ mod tests {
         log.save();
         let log = SearchLog::in_folder(folder.path().into());
         note(&log, 160, "ada", 5);
-        let rows: Vec<_> =
-            log.read(7).iter().map(|row| (row.first, row.last, row.batches, row.spectra)).collect();
+        let rows: Vec<_> = log
+            .read(7)
+            .unwrap()
+            .iter()
+            .map(|row| (row.first, row.last, row.batches, row.spectra))
+            .collect();
         assert_eq!(rows, [(SECONDS_PER_DAY, SECONDS_PER_DAY, 1, 1), (100, 160, 2, 205)]);
     }
 
@@ -260,7 +278,7 @@ mod tests {
         log.save();
         std::os::unix::fs::symlink("/dev/null", folder.path().join("draft")).unwrap();
         note(&log, 160, "ada", 5);
-        assert_eq!(log.read(1).iter().map(|row| row.spectra).sum::<u64>(), 200);
+        assert_eq!(log.read(1).unwrap().iter().map(|row| row.spectra).sum::<u64>(), 200);
     }
 
     #[test]
@@ -273,6 +291,10 @@ mod tests {
         note(&log, 160, "ada", 5);
         log.save();
         assert!(day.is_symlink());
+        assert!(log.read(1).is_err(), "the day passes for one without searches");
+
+        fs::remove_file(&day).unwrap();
+        assert_eq!(log.read(1).unwrap()[0].spectra, 5);
     }
 
     #[test]
@@ -280,12 +302,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let log = SearchLog::in_folder(folder.path().into());
         (0..MAX_ROWS + 50).for_each(|n| note(&log, 0, &format!("researcher-{n}"), 1));
-        let rows = log.read(1);
+        let rows = log.read(1).unwrap();
         assert!(rows.len() <= MAX_ROWS + 1);
         assert_eq!(rows.iter().map(|row| row.batches).sum::<u64>(), MAX_ROWS as u64 + 50);
 
         (1..=100).for_each(|day| note(&log, day * SECONDS_PER_DAY, "ada", 1));
-        let rows = log.read(u32::MAX);
+        let rows = log.read(u32::MAX).unwrap();
         assert_eq!((rows.len(), rows[0].last), (DAYS_KEPT as usize, 100 * SECONDS_PER_DAY));
     }
 }

@@ -3,14 +3,16 @@
 //! It is needed only when the directory loses records. Each line is one fact and its checksum, so a
 //! damaged or old file knows less, and nothing false. It holds no file name.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use directory::{RecordedDeposit, SealedName};
 use library::{Digest, hex};
 
 use crate::machine::Fact;
+use crate::synced_file;
 
 pub struct LedgerFile {
     path: PathBuf,
@@ -22,14 +24,21 @@ impl LedgerFile {
     }
 
     /// Says too whether the file is whole and durable, and so can be appended to.
-    pub fn read(&self) -> (Vec<Fact>, bool) {
-        let bytes = fs::read(&self.path).unwrap_or_default();
-        let text = String::from_utf8_lossy(&bytes);
+    pub fn read(&self) -> anyhow::Result<(Vec<Fact>, bool)> {
+        let bytes = synced_file::read(&self.path).with_context(|| {
+            format!(
+                "cannot read {}, which may be the only record of a deposit's number or of a \
+                 withdrawal; if it cannot be repaired, move it away",
+                self.path.display()
+            )
+        })?;
+        let text = String::from_utf8_lossy(bytes.as_deref().unwrap_or_default());
         let facts: Vec<_> = text.lines().filter_map(parse).collect();
-        // A process that was killed may have left lines that are written and not yet synced.
-        let is_synced = File::open(&self.path).and_then(|file| file.sync_data()).is_ok();
+        // A process that was killed may have left lines, or a new file, that are not yet synced.
+        let sync = |path| File::open(path).and_then(|file| file.sync_all()).is_ok();
+        let is_synced = self.path.ancestors().take(2).all(sync);
         let is_whole = is_synced && text.ends_with('\n') && facts.len() == text.lines().count();
-        (facts, is_whole)
+        Ok((facts, is_whole))
     }
 
     /// Durable when it returns.
@@ -85,7 +94,19 @@ fn parse(line: &str) -> Option<Fact> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
+
+    #[test]
+    fn only_a_file_that_is_not_found_is_empty() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = LedgerFile::in_folder(folder.path());
+        assert_eq!(file.read().unwrap(), (Vec::new(), false));
+        // A link to itself gives an error even to root.
+        std::os::unix::fs::symlink(&file.path, &file.path).unwrap();
+        assert!(file.read().is_err());
+    }
 
     #[test]
     fn a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false() {
@@ -97,7 +118,7 @@ mod tests {
         let file = LedgerFile::in_folder(folder.path());
         file.replace(&facts[..2]).unwrap();
         file.append(&facts[2..]).unwrap();
-        assert_eq!(file.read(), (facts.to_vec(), true));
+        assert_eq!(file.read().unwrap(), (facts.to_vec(), true));
 
         let whole = fs::read(&file.path).unwrap();
         for at in 0..whole.len() {
@@ -105,7 +126,7 @@ mod tests {
             flipped[at] ^= 1;
             for bytes in [&flipped[..], &whole[..at]] {
                 fs::write(&file.path, bytes).unwrap();
-                let (known, is_whole) = file.read();
+                let (known, is_whole) = file.read().unwrap();
                 assert!(known.iter().all(|fact| facts.contains(fact)));
                 assert!(!is_whole || whole.starts_with(bytes) && bytes.ends_with(b"\n"));
             }
