@@ -23,8 +23,11 @@ pub async fn report_forever(
     revocations: Arc<HeldRevocations>,
 ) {
     let health = || driver.status().borrow().health;
-    let report =
-        || NodeStatus { problem: summary(health()).map(String::from), ..NodeStatus::default() };
+    let report = || {
+        let unsaved = || driver.query(LabMachine::report).cannot_save_policy;
+        let problem = summary(health()).or_else(|| unsaved().map(|_| "it cannot save its policy"));
+        NodeStatus { problem: problem.map(String::from), ..NodeStatus::default() }
+    };
     let report_changed = || {
         let reported = health();
         driver.until(move |status| status.health != reported)
@@ -69,6 +72,9 @@ impl Monitored for LabMonitor {
         }
         if let Some(reason) = cannot_erase {
             return Some(format!("a withdrawn deposit cannot be erased: {reason}"));
+        }
+        if let Some(reason) = report.cannot_save_policy {
+            return Some(Refusal::PolicyUnsaved(reason).to_string());
         }
         if !lost.is_empty() {
             let named: Vec<_> = lost.iter().take(MAX_NAMED).map(u32::to_string).collect();

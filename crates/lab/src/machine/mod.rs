@@ -203,7 +203,7 @@ impl LabMachine {
         let Services { inventory, saver, policy, peers, reconciler, publisher, .. } = services;
         publisher.step(reconciler.era(), inventory.ledger(), saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
-        peers.step(inventory.ledger(), reconciler.standing(), policy.saved(), turn);
+        peers.step(inventory.ledger(), reconciler.standing(), policy, turn);
         saver.step(inventory.ledger_mut(), turn);
         policy.step(turn);
     }

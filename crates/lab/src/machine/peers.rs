@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use net::DualClockInstant;
-use search::{Decisions, PolicyVersion};
+use search::PolicyVersion;
 
 use super::lease::PeerLeases;
 use super::ledger::{Ledger, absent_from};
 use super::merging::LedgerAgreement;
+use super::policy::PolicyKeeper;
 use super::protocol::{Action, PeerId};
 use super::rounds::Ticket;
 use super::sync_message::{LedgerTrust, Summary, SyncMessage};
@@ -132,7 +133,7 @@ impl Peers {
         &mut self,
         ledger: &Ledger,
         standing: LedgerTrust,
-        own: &Decisions,
+        own: &PolicyKeeper,
         turn: &mut Turn,
     ) {
         for (id, peer) in self.all.iter_mut().enumerate() {

@@ -1,34 +1,51 @@
 //! The curators' decisions as one node holds them. `search::Decisions` knows how they merge.
 //!
-//! Invariant: decisions are in the node's file before they are in force, or are told to a peer.
+//! Invariant: a decision is in the file of some node before it is in force or is told to a peer. So
+//! this node's own edits wait for its disk, and what a peer tells it does not.
+
+use std::time::Instant;
 
 use search::{Decisions, Permission, PolicyEdit};
 
 use super::protocol::Action;
 use super::refusal::{MAX_POLICY_ENTRIES, MAX_POLICY_NAMES, Refusal};
 use super::rounds::{Rounds, Ticket};
-use super::turn::Turn;
+use super::turn::{RETRY, Turn};
 
 pub struct PolicyKeeper {
     /// Stands for this start of the node.
     author: String,
     saved: Decisions,
-    /// Includes `saved`, and is what the next write saves.
+    /// Includes `saved`, and all that peers have told.
+    in_force: Decisions,
+    /// Includes `in_force`, and is what the next write saves.
     wanted: Decisions,
     writing: Option<Decisions>,
     writes: Rounds,
     /// Why the latest write that failed did so.
     failure: String,
+    /// Set while a failed write leaves `saved` behind `in_force`.
+    retry_at: Option<Instant>,
 }
 
 impl PolicyKeeper {
     pub fn new(saved: Decisions, author: String) -> PolicyKeeper {
-        let (wanted, (writing, writes, failure)) = (saved.clone(), Default::default());
-        PolicyKeeper { author, saved, wanted, writing, writes, failure }
+        let (in_force, wanted) = (saved.clone(), saved.clone());
+        let (writing, writes, failure, retry_at) = Default::default();
+        PolicyKeeper { author, saved, in_force, wanted, writing, writes, failure, retry_at }
     }
 
     pub fn saved(&self) -> &Decisions {
         &self.saved
+    }
+
+    pub fn in_force(&self) -> &Decisions {
+        &self.in_force
+    }
+
+    /// Why decisions that are in force cannot be saved, so that a restart would forget them.
+    pub fn failure(&self) -> Option<&String> {
+        self.retry_at.map(|_| &self.failure)
     }
 
     /// Whether a write is due or under way.
@@ -36,11 +53,19 @@ impl PolicyKeeper {
         self.writing.is_some() || self.writes.is_awaited()
     }
 
-    /// Takes in a peer's decisions. They are dropped again if they cannot be saved.
-    pub fn merge(&mut self, theirs: &Decisions) {
+    /// Takes in a peer's decisions.
+    pub fn merge(&mut self, theirs: &Decisions, turn: &mut Turn) {
         if !self.wanted.includes(theirs) {
             self.wanted = self.wanted.merged(theirs);
             self.writes.ask();
+        }
+        self.enforce(theirs, turn);
+    }
+
+    fn enforce(&mut self, decisions: &Decisions, turn: &mut Turn) {
+        if !self.in_force.includes(decisions) {
+            self.in_force = self.in_force.merged(decisions);
+            turn.act(Action::EnforcePolicy(self.in_force.clone()));
         }
     }
 
@@ -67,7 +92,10 @@ impl PolicyKeeper {
     }
 
     pub fn step(&mut self, turn: &mut Turn) {
-        if self.writing.is_none() && self.writes.is_awaited() {
+        if self.writing.is_some() {
+            return;
+        }
+        if self.writes.is_awaited() || self.retry_at.is_some_and(|time| turn.has_reached(time)) {
             self.writes.begin();
             self.writing = Some(self.wanted.clone());
             turn.act(Action::SavePolicy(self.wanted.clone()));
@@ -80,15 +108,18 @@ impl PolicyKeeper {
             Ok(()) => {
                 assert!(written.includes(&self.saved), "no decision is ever forgotten");
                 self.writes.end(true);
-                self.saved = written.clone();
-                turn.act(Action::EnforcePolicy(written));
+                self.enforce(&written, turn);
+                (self.saved, self.retry_at) = (written, None);
             }
             Err(error) => {
-                tracing::error!(%error, "cannot save the lab's new policy, so the old one stays");
+                if self.retry_at.is_none() {
+                    tracing::error!(%error, "cannot save the lab's new policy");
+                }
                 // Edits that wait for the next write were made on top of this one, and fail with it.
                 self.writes.begin();
                 self.writes.end(false);
-                (self.wanted, self.failure) = (self.saved.clone(), error);
+                (self.wanted, self.failure) = (self.in_force.clone(), error);
+                self.retry_at = (!self.saved.includes(&self.in_force)).then(|| turn.after(RETRY));
             }
         }
     }

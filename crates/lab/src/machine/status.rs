@@ -61,4 +61,6 @@ pub struct OperatorReport {
     /// Why the node cannot get the deposits that it lacks.
     pub cannot_catch_up: Option<String>,
     pub cannot_erase: Option<String>,
+    /// Why a restart would forget a part of the policy that is in force.
+    pub cannot_save_policy: Option<String>,
 }

@@ -8,6 +8,7 @@ use search::{Decisions, PolicyVersion};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
+use super::policy::PolicyKeeper;
 
 const RECORDS_PER_MESSAGE: usize = 512;
 
@@ -79,9 +80,10 @@ impl SyncMessage {
         }
     }
 
-    /// Adds the policy's part.
-    pub(super) fn with_policy(mut self, own: &Decisions, theirs: Option<&Summary>) -> SyncMessage {
-        self.summary.policy = own.version().clone();
+    /// Adds the policy's part. The node claims only what it has saved, and passes on all it knows.
+    pub(super) fn with_policy(mut self, keeper: &PolicyKeeper, theirs: Option<&Summary>) -> Self {
+        self.summary.policy = keeper.saved().version().clone();
+        let own = keeper.in_force();
         let is_lacking = theirs.is_some_and(|theirs| !theirs.policy.includes(own.version()));
         self.decisions = is_lacking.then(|| Box::new(own.clone()));
         self

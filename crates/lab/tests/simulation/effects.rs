@@ -26,6 +26,7 @@ impl World {
             }
             Action::EnforcePolicy(decisions) => {
                 running.access.policy = decisions.policy(Permission::Trusted);
+                running.in_force = decisions;
                 self.update_uplink(id);
             }
             Action::Unstage(_) | Action::ReportLoss => {}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use directory::{DirectoryError, Era};
 use net::DualClockInstant;
 use rand::prelude::*;
-use search::{Access, Budgets, Permission};
+use search::{Access, Budgets, Decisions, Permission};
 use spectramesh_lab::machine::*;
 
 use crate::disk::{Disk, PolicyFile};
@@ -25,6 +25,8 @@ pub struct Running {
     /// The index that searches get.
     pub snapshot: IndexContents,
     pub access: Access,
+    /// What the policy in `access` follows from.
+    pub in_force: Decisions,
     pub waiting: BTreeMap<RequestId, Waiter>,
     /// When each longer list of retirements came, by the node's clock.
     retirements: Vec<(Instant, usize)>,
@@ -113,7 +115,7 @@ impl World {
         let boot = Boot {
             peers: node.peers.len(),
             author: format!("{id}-{}", node.run),
-            decisions,
+            decisions: decisions.clone(),
             facts: node.disk.ledger.clone(),
             is_ledger_whole: node.disk.is_ledger_whole,
             files: node.disk.files.keys().copied().collect(),
@@ -124,6 +126,7 @@ impl World {
             status: SearchStatus::default(),
             snapshot,
             access: Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) },
+            in_force: decisions,
             waiting: BTreeMap::new(),
             retirements: Vec::new(),
             last_request: 0,
@@ -171,6 +174,12 @@ impl World {
             running.snapshot = contents.clone();
         }
         let is_routine = matches!(event, Event::Timer | Event::SyncRequested);
+        let heard = match &event {
+            Event::Compared(_, Ok((_, theirs))) | Event::Request(_, Request::Compare(theirs)) => {
+                theirs.decisions.clone()
+            }
+            _ => None,
+        };
         let actions = running.machine.handle(event, now);
         let status = running.machine.status();
         let has_changed = std::mem::replace(&mut running.status, status) != running.status;
@@ -203,6 +212,9 @@ impl World {
             }
             trace!(self, "node {id} -> {}", crate::files::abridge(&action));
             self.perform(id, action);
+        }
+        if let Some((running, heard)) = self.nodes[id].running.as_ref().zip(heard) {
+            assert!(running.in_force.includes(&heard), "a node ignores a decision that it heard");
         }
         if has_changed {
             self.update_uplink(id);

@@ -19,7 +19,7 @@ pub fn take_in(theirs: &SyncMessage, services: &mut Services, turn: &mut Turn) -
         services.reconciler.request();
     }
     if let Some(decisions) = &theirs.decisions {
-        services.policy.merge(decisions);
+        services.policy.merge(decisions, turn);
     }
     merged.agreement
 }
@@ -43,6 +43,6 @@ impl Comparison {
         let is_saved =
             services.saver.outcome(self.saved).filter(|_| !services.policy.is_saving())?;
         let answer = SyncMessage { is_saved, ..std::mem::take(&mut self.answer) };
-        Some(answer.with_policy(services.policy.saved(), Some(&self.theirs)))
+        Some(answer.with_policy(&services.policy, Some(&self.theirs)))
     }
 }

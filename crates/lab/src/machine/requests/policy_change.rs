@@ -74,7 +74,8 @@ impl PolicyChange {
                         return None;
                     }
                     // A stricter decision that this one had not seen outweighs it.
-                    if !self.edit.holds_in(&services.policy.saved().policy(Permission::default())) {
+                    let policy = services.policy.in_force().policy(Permission::default());
+                    if !self.edit.holds_in(&policy) {
                         return Some(Err(Refusal::PolicyConflict));
                     }
                     return Some(Ok(lacking.into_iter().map(|(peer, _)| peer).collect()));

@@ -1,0 +1,87 @@
+//! How a node keeps its lab's policy.
+
+use net::DualClockInstant;
+use search::{Decisions, Permission, PolicyEdit};
+use spectramesh_lab::machine::*;
+
+fn edit(names: impl IntoIterator<Item = String>, given: Option<Permission>) -> PolicyEdit {
+    let researchers = names.into_iter().map(|name| (name.into(), given)).collect();
+    PolicyEdit { researchers, ..PolicyEdit::default() }
+}
+
+/// A node whose peers and directory never answer, and whose disk answers at once.
+struct Node {
+    machine: LabMachine,
+    now: DualClockInstant,
+    disk: Result<(), String>,
+    saved: Decisions,
+    in_force: Decisions,
+}
+
+impl Node {
+    fn start(peers: usize, decisions: Decisions) -> Node {
+        let (saved, in_force, now) =
+            (decisions.clone(), decisions.clone(), DualClockInstant::now());
+        let boot = Boot { peers, decisions, author: "own".into(), ..Boot::default() };
+        Node { machine: LabMachine::new(boot, now), now, disk: Ok(()), saved, in_force }
+    }
+
+    /// Returns the reply, if there is one.
+    fn handle(&mut self, event: Event) -> Option<Result<Response, Refusal>> {
+        let (mut events, mut reply) = (vec![event], None);
+        while let Some(event) = events.pop() {
+            for action in self.machine.handle(event, self.now) {
+                match action {
+                    Action::SavePolicy(decisions) => {
+                        if self.disk.is_ok() {
+                            self.saved = decisions;
+                        }
+                        events.push(Event::PolicySaved(self.disk.clone()));
+                    }
+                    Action::SaveLedger { .. } => events.push(Event::LedgerSaved(Ok(()))),
+                    Action::EnforcePolicy(decisions) => self.in_force = decisions,
+                    Action::Reply(_, outcome) => reply = Some(outcome),
+                    _ => {}
+                }
+            }
+        }
+        reply
+    }
+
+    /// As a peer that has saved `theirs`.
+    fn compare(&mut self, theirs: &Decisions) -> SyncMessage {
+        let mut question = SyncMessage::default();
+        question.summary.policy = theirs.version().clone();
+        question.decisions = Some(Box::new(theirs.clone()));
+        match self.handle(Event::Request(RequestId(0), Request::Compare(question))) {
+            Some(Ok(Response::Compared(answer))) => *answer,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn wait(&mut self, seconds: u64) -> Option<Result<Response, Refusal>> {
+        self.now.monotonic += std::time::Duration::from_secs(seconds);
+        self.handle(Event::Timer)
+    }
+}
+
+#[test]
+fn a_peers_block_that_cannot_be_saved_is_enforced_passed_on_and_saved_later() {
+    let none = Decisions::default();
+    let block = none.edited(&edit(["ada".into()], Some(Permission::Blocked)), "peer");
+    let mut node = Node { disk: Err("the disk is full".into()), ..Node::start(2, none.clone()) };
+    let answer = node.compare(&block);
+    assert_eq!(node.in_force, block);
+    assert_eq!(
+        answer.summary.policy,
+        *none.version(),
+        "the curator would be told that it is saved"
+    );
+    assert_eq!(node.compare(&none).decisions.as_deref(), Some(&block));
+    node.wait(2);
+    assert_eq!(node.machine.report().cannot_save_policy.as_deref(), Some("the disk is full"));
+
+    node.disk = Ok(());
+    node.wait(2);
+    assert_eq!((node.saved, node.machine.report().cannot_save_policy), (block, None));
+}
