@@ -1,20 +1,25 @@
 //! The file in which a node keeps the decisions that make its lab's policy.
+//!
+//! A decision that the file has seen and does not hold counts as replaced, at the node's peers too.
+//! So damage would spread, and a file that fails its checksum is not read at all.
 
-use std::fs;
-use std::io::ErrorKind;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use search::{Decisions, Policy};
 use serde::{Deserialize, Serialize};
 
+use crate::synced_file;
+
 const HEADING: &str = "# Who may search this lab. Change it with `spectramesh policy`.\n\n";
-const FORMAT: i64 = 2;
+const FORMAT: i64 = 3;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredPolicy {
     format: i64,
+    /// Format 2 has none.
+    checksum: Option<String>,
     decisions: Decisions,
 }
 
@@ -41,32 +46,52 @@ impl From<Format1> for Decisions {
     }
 }
 
-fn parse(text: &str) -> anyhow::Result<Decisions> {
+/// Of the decisions and not of the text, whose white space an editor or a backup may change.
+fn checksum_of(decisions: &Decisions) -> anyhow::Result<String> {
+    Ok(blake3::hash(&postcard::to_stdvec(decisions)?).to_hex().to_string())
+}
+
+/// Says too whether the file has a checksum.
+fn parse(text: &str) -> anyhow::Result<(Decisions, bool)> {
     match text.parse::<toml::Table>()?.get("format") {
-        None => Ok(toml::from_str::<Format1>(text)?.into()),
-        Some(toml::Value::Integer(FORMAT)) => Ok(toml::from_str::<StoredPolicy>(text)?.decisions),
+        None => Ok((toml::from_str::<Format1>(text)?.into(), false)),
+        Some(toml::Value::Integer(2 | FORMAT)) => {
+            let StoredPolicy { format, checksum, decisions } = toml::from_str(text)?;
+            let due = (format == FORMAT).then(|| checksum_of(&decisions)).transpose()?;
+            ensure!(
+                checksum == due,
+                "it is damaged, or was changed by hand: its checksum is wrong"
+            );
+            Ok((decisions, due.is_some()))
+        }
         Some(format) => anyhow::bail!("it has format {format}, and this release reads {FORMAT}"),
     }
 }
 
-/// A file that is absent holds no decisions.
+/// A file that is absent holds no decisions. One of an earlier format is given its checksum.
 pub fn read(path: &Path) -> anyhow::Result<Decisions> {
     let failure = || {
         format!(
-            "cannot read the lab's policy in {}; repair the file, or copy it from another node of \
+            "cannot read the lab's policy in {}; restore the file, or copy it from another node of \
              the lab. Without the file, every researcher may search the lab",
             path.display()
         )
     };
-    match fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Decisions::default()),
-        text => parse(&text.with_context(failure)?).with_context(failure),
+    let Some(bytes) = synced_file::read(path).with_context(failure)? else {
+        return Ok(Decisions::default());
+    };
+    let text = str::from_utf8(&bytes).with_context(failure)?;
+    let (decisions, has_checksum) = parse(text).with_context(failure)?;
+    if !has_checksum && let Err(error) = write(path, decisions.clone()) {
+        tracing::warn!(%error, "cannot add a checksum to the lab's policy");
     }
+    Ok(decisions)
 }
 
 /// Durable when it returns.
 pub fn write(path: &Path, decisions: Decisions) -> anyhow::Result<()> {
-    let text = toml::to_string(&StoredPolicy { format: FORMAT, decisions })?;
+    let checksum = Some(checksum_of(&decisions)?);
+    let text = toml::to_string(&StoredPolicy { format: FORMAT, checksum, decisions })?;
     Ok(net::replace_file(path, &format!("{HEADING}{text}"), 0o600)?)
 }
 
@@ -84,7 +109,48 @@ mod tests {
              [policy.researchers]\n{researchers}",
             i64::MAX
         );
-        parse(&text).unwrap()
+        parse(&text).unwrap().0
+    }
+
+    const FORMAT_2: &str = r#"
+        format = 2
+
+        [decisions]
+        everyone = []
+        daily_budget = [{ author = "0a", number = 2, value = 500 }]
+        seen = { 0a = 2 }
+        groups = {}
+
+        [[decisions.researchers.ada]]
+        author = "0a"
+        number = 1
+        value = "blocked"
+
+        [[decisions.researchers.bo]]
+        author = "0a"
+        number = 2
+    "#;
+
+    #[test]
+    fn a_file_of_format_2_gets_a_checksum_and_then_no_damage_changes_its_meaning() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("policy.toml");
+        std::fs::write(&path, FORMAT_2).unwrap();
+        let decisions = read(&path).unwrap();
+        let policy = decisions.policy(Standard);
+        assert_eq!(policy.researchers, [("ada".into(), Blocked)].into());
+        assert_eq!((policy.daily_budget, decisions.names()), (Some(500), 2));
+        assert_eq!(read(&path).unwrap(), decisions);
+
+        let whole = std::fs::read(&path).unwrap();
+        for at in 0..whole.len() {
+            let flipped =
+                |bit| [&whole[..at], &[whole[at] ^ (1u8 << bit)], &whole[at + 1..]].concat();
+            for bytes in (0..7).map(flipped).chain([whole[..at].to_vec()]) {
+                let text = String::from_utf8(bytes).unwrap();
+                assert!(parse(&text).ok().is_none_or(|(read, _)| read == decisions), "{text}");
+            }
+        }
     }
 
     #[test]
