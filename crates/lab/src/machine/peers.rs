@@ -133,7 +133,7 @@ impl Peers {
         &mut self,
         ledger: &Ledger,
         standing: LedgerTrust,
-        own: &PolicyKeeper,
+        policy: &PolicyKeeper,
         turn: &mut Turn,
     ) {
         for (id, peer) in self.all.iter_mut().enumerate() {
@@ -141,7 +141,7 @@ impl Peers {
                 continue;
             }
             let theirs = peer.summary.as_ref();
-            let state = SyncMessage::of(ledger, standing, theirs).with_policy(own, theirs);
+            let state = policy.add_to(SyncMessage::of(ledger, standing, theirs), theirs);
             peer.question = Some(Question {
                 round: self.round,
                 asked_at: turn.now,

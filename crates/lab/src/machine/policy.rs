@@ -10,6 +10,7 @@ use search::{Decisions, Permission, PolicyEdit};
 use super::protocol::Action;
 use super::refusal::{MAX_POLICY_ENTRIES, MAX_POLICY_NAMES, Refusal};
 use super::rounds::{Rounds, Ticket};
+use super::sync_message::{Summary, SyncMessage};
 use super::turn::{RETRY, Turn};
 
 pub struct PolicyKeeper {
@@ -51,6 +52,14 @@ impl PolicyKeeper {
     /// Whether a write is due or under way.
     pub fn is_saving(&self) -> bool {
         self.writing.is_some() || self.writes.is_awaited()
+    }
+
+    /// Adds the policy's part. The node claims only what it has saved, and passes on all it knows.
+    pub fn add_to(&self, mut message: SyncMessage, theirs: Option<&Summary>) -> SyncMessage {
+        message.summary.policy = self.saved.version().clone();
+        let is_lacking = theirs.is_some_and(|it| !it.policy.includes(self.in_force.version()));
+        message.decisions = is_lacking.then(|| Box::new(self.in_force.clone()));
+        message
     }
 
     /// Takes in a peer's decisions.

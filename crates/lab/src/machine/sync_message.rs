@@ -8,7 +8,6 @@ use search::{Decisions, PolicyVersion};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
-use super::policy::PolicyKeeper;
 
 const RECORDS_PER_MESSAGE: usize = 512;
 
@@ -78,14 +77,5 @@ impl SyncMessage {
             decisions: None,
             summary,
         }
-    }
-
-    /// Adds the policy's part. The node claims only what it has saved, and passes on all it knows.
-    pub(super) fn with_policy(mut self, keeper: &PolicyKeeper, theirs: Option<&Summary>) -> Self {
-        self.summary.policy = keeper.saved().version().clone();
-        let own = keeper.in_force();
-        let is_lacking = theirs.is_some_and(|theirs| !theirs.policy.includes(own.version()));
-        self.decisions = is_lacking.then(|| Box::new(own.clone()));
-        self
     }
 }

@@ -43,6 +43,6 @@ impl Comparison {
         let is_saved =
             services.saver.outcome(self.saved).filter(|_| !services.policy.is_saving())?;
         let answer = SyncMessage { is_saved, ..std::mem::take(&mut self.answer) };
-        Some(answer.with_policy(&services.policy, Some(&self.theirs)))
+        Some(services.policy.add_to(answer, Some(&self.theirs)))
     }
 }
