@@ -57,6 +57,10 @@ impl Eras {
         self.ended.insert(std::mem::replace(&mut self.current, era), revision);
     }
 
+    pub fn ended(&self) -> impl Iterator<Item = Era> {
+        self.ended.keys().copied()
+    }
+
     /// Whether the cursor has seen changes of an earlier era that are not in this history.
     pub fn have_lost(&self, cursor: Cursor) -> bool {
         let kept = self.ended.get(&cursor.era).copied().unwrap_or(0);

@@ -85,6 +85,7 @@ pub fn files(bytes: &[u8], folder: &Path) {
 }
 
 pub fn file_seeds() -> Vec<Vec<u8>> {
-    let snapshot = postcard::to_stdvec(&(SnapshotMeta::default(), small_state())).unwrap();
+    let record = (SnapshotMeta::default(), small_state(), storage::Lineage::default());
+    let snapshot = postcard::to_stdvec(&record).unwrap();
     vec![postcard::to_stdvec(&(file::VERSION as u8 - 1, snapshot)).unwrap()]
 }

@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::Core;
 use super::peers::{Lane, PEER_TIMEOUT, PeerReply, PeerRequest, PeerResponse};
 use crate::protocol::TIMEOUT;
+use crate::raft::LogId;
 use crate::state::{Command, LabChange, Outcome};
 use crate::{DirectoryError, Phase};
 
@@ -22,12 +23,19 @@ impl Core {
     pub async fn catch_up(self: &Arc<Core>) -> Result<(), DirectoryError> {
         let caught_up = async {
             let reply = self.ask_leader(Lane::Control, PeerRequest::ReadIndex);
-            let PeerReply::ReadIndex(index) = reply.await? else { return Err(no_majority()) };
-            let mut progress = self.machine.progress();
-            let applied = progress.wait_for(|applied| *applied > index).await;
-            applied.map(drop).map_err(DirectoryError::unavailable)
+            let PeerReply::ReadIndex(id) = reply.await? else { return Err(no_majority()) };
+            self.await_applied(id).await
         };
         timeout(TIMEOUT, caught_up).await.map_err(|_| no_majority())?
+    }
+
+    /// A count is not enough: a replica that was given up may have applied more, of another history.
+    pub async fn await_applied(&self, id: LogId) -> Result<(), DirectoryError> {
+        let _ = self.machine.progress().wait_for(|applied| *applied > id.index).await;
+        let is_applied = self.machine.read().includes(id);
+        is_applied
+            .then_some(())
+            .ok_or_else(|| DirectoryError::unavailable("the replica was given up"))
     }
 
     /// Returns once a majority has the command on disk.
@@ -66,10 +74,10 @@ impl Core {
     }
 
     /// A majority confirms the leadership anew for every read: no lease, so no trust in clocks.
-    pub async fn read_index(&self) -> Result<u64, DirectoryError> {
+    pub async fn read_index(&self) -> Result<LogId, DirectoryError> {
         let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(PEER_TIMEOUT);
         let read = self.instance().raft.get_read_log_id(option).await;
-        Ok(read.map_err(DirectoryError::unavailable)?.0.index())
+        Ok(*read.map_err(DirectoryError::unavailable)?.0.log_id())
     }
 
     pub async fn propose(&self, mut command: Command) -> Outcome {

@@ -7,10 +7,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use super::peers::{Lane, PEER_TIMEOUT, PeerReply, PeerRequest, PeerStatus};
+use super::peers::{Lane, Newcomer, PEER_TIMEOUT, PeerReply, PeerRequest, PeerStatus};
 use super::recovery::{Action, next_action};
 use super::rejoin::REJOIN_TIMEOUT;
-use super::{Core, ReplicaError};
+use super::{Core, RaftInstance, ReplicaError};
 use crate::{DirectoryError, Phase};
 
 const PAUSE_WHEN_SERVING: Duration = Duration::from_millis(500);
@@ -38,17 +38,21 @@ impl Core {
             if let Err(error) = self.check_running().await {
                 return error;
             }
+            let instance = self.instance();
             let peer_statuses = self.poll_peers().await;
             let leader = peer_statuses.iter().flatten().find(|one| one.leading);
             self.notes().found_no_leader = leader.is_none();
             if let Some(leader) = leader {
                 stuck_since = Instant::now();
                 self.notes().lost_slots = None;
-                self.join(leader).await;
+                if let Err(error) = self.join(&instance, leader).await {
+                    return error;
+                }
             } else {
                 let lost_slots = self.lost_slots();
                 let elections_failed = stuck_since.elapsed() > TIME_FOR_ELECTIONS;
                 let action = next_action(&peer_statuses, lost_slots.as_deref(), elections_failed);
+                let action = self.unless_too_few_can_follow(action, &peer_statuses);
                 if action != Action::AwaitElection || peer_statuses.iter().any(Option::is_none) {
                     stuck_since = Instant::now();
                 }
@@ -101,20 +105,45 @@ impl Core {
         peer_statuses
     }
 
-    async fn join(self: &Arc<Core>, leader: &PeerStatus) {
+    /// `instance` is the one that ran before `leader` was found.
+    async fn join(
+        self: &Arc<Core>,
+        instance: &RaftInstance,
+        leader: &PeerStatus,
+    ) -> Result<(), ReplicaError> {
         if !matches!(self.phase(), Phase::Joining | Phase::Leaderless) {
-            return self.wait_for(String::new());
+            self.wait_for(String::new());
+            return Ok(());
+        }
+        let era = leader.history.current;
+        if *instance.era.get_or_init(|| era) != era {
+            return self.retire(instance).await;
         }
         if self.notes().waiting_for != ABANDONED {
             self.wait_for(format!("slot {} to bring it up to date", leader.id.slot()));
         }
-        let request = PeerRequest::Admit(self.instance().id, self.machine.read().state.cursor());
+        let request = {
+            let own = self.machine.read();
+            let (applied, cursor) = (own.meta.last_log_id, own.state.cursor());
+            PeerRequest::Admit(Newcomer { id: instance.id, era, applied, cursor })
+        };
         let time_limit = REJOIN_TIMEOUT + PEER_TIMEOUT;
         match self.ask(leader.id.slot(), Lane::Control, &request, time_limit).await {
             Ok(_) => {}
             Err(DirectoryError::Rewound) => self.wait_for(ABANDONED.to_owned()),
             Err(error) => tracing::info!(%error, "not admitted yet"),
         }
+        Ok(())
+    }
+
+    /// Ends an incarnation whose era the others have left, unless a recovery has just done so.
+    async fn retire(&self, old: &RaftInstance) -> Result<(), ReplicaError> {
+        let _alone = self.restart_lock.lock().await;
+        if self.instance().id == old.id {
+            let _ = old.raft.shutdown().await;
+            self.start_next_instance(None).await?;
+        }
+        Ok(())
     }
 
     fn lost_slots(&self) -> Option<Vec<usize>> {
@@ -144,6 +173,13 @@ fn describe(action: &Action) -> String {
         Action::Refuse => "the operator, since a majority of the disks are empty; restore them, \
                             or see `spectramesh admin recover --help`"
             .into(),
+        Action::Undecided => "the operator, since the disks hold different histories, from before \
+                              and after a restore; empty those from before it"
+            .into(),
+        Action::AwaitEmptying(slots) => format!(
+            "the operator, since the disks of slots {slots:?} have records that were given up in a \
+             restore; empty them, or put the same backup on every replica"
+        ),
         Action::Recover { by } => format!("slot {by}, which has the highest log, to recover"),
     }
 }

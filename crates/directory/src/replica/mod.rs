@@ -5,6 +5,7 @@ mod callers;
 mod check_ins;
 mod compaction;
 mod erasing;
+mod history;
 mod leader;
 mod listener;
 mod membership;
@@ -15,7 +16,7 @@ mod rejoin;
 mod service;
 
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
@@ -30,7 +31,7 @@ use self::peer_service::IncomingSnapshot;
 use self::peers::{Lane, PeerRequest, PeerResponse, Peers};
 use crate::raft::{Incarnation, Types};
 use crate::storage::{self, Driver, Log, Machine};
-use crate::{DirectoryError, Hearing, Phase, ReplicaStatus};
+use crate::{DirectoryError, Era, Hearing, Phase, ReplicaStatus};
 
 /// A follower stands for election after the longer time-out (openraft's lease) plus one drawn
 /// between the two. That is 1.6 to 2.1 s of silence, or six of the longest round trips.
@@ -175,6 +176,9 @@ fn raft_config(snapshot_every: u64) -> openraft::Config {
 struct RaftInstance {
     id: Incarnation,
     raft: openraft::Raft<Types, Driver>,
+    /// Set when it pledges or first asks to be admitted. It never serves another, so a leader of an
+    /// abandoned era cannot reach a member of this one.
+    era: Arc<OnceLock<Era>>,
 }
 
 impl RaftInstance {
@@ -190,6 +194,7 @@ impl RaftInstance {
         Ok(RaftInstance {
             id,
             raft: raft.map_err(|error| ReplicaError::Stopped(error.to_string()))?,
+            era: Arc::default(),
         })
     }
 }
@@ -225,9 +230,10 @@ impl Core {
         read(&self.instance().raft.metrics().borrow_watched())
     }
 
-    async fn start_next_instance(&self) -> Result<Incarnation, ReplicaError> {
+    async fn start_next_instance(&self, era: Option<Era>) -> Result<Incarnation, ReplicaError> {
         let (id, config) = (Incarnation::fresh(self.slot), self.instance().raft.config().clone());
         let next = RaftInstance::begin(id, config, &self.peers, &self.log, &self.machine).await?;
+        era.inspect(|era| _ = next.era.set(*era));
         *self.instance.lock().expect("cloning does not panic") = next;
         Ok(id)
     }

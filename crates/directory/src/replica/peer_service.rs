@@ -42,16 +42,14 @@ impl Core {
             PeerRequest::Raft(target, message) => self.deliver(target, message).await,
             PeerRequest::PeerStatus => Ok(PeerReply::PeerStatus(self.peer_status())),
             PeerRequest::Prepare(promise) => self.promise(promise).await.map(PeerReply::Promised),
-            PeerRequest::Admit(newcomer, cursor) => {
-                self.admit(newcomer, cursor).await.map(|()| PeerReply::Done)
-            }
+            PeerRequest::Admit(newcomer) => self.admit(newcomer).await.map(|()| PeerReply::Done),
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
             PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
         }
     }
 
     async fn deliver(&self, target: Incarnation, message: RaftMessage) -> PeerResponse {
-        let RaftInstance { id, raft } = self.instance();
+        let RaftInstance { id, raft, .. } = self.instance();
         if target != id {
             return Err(DirectoryError::unavailable(format_args!("{target} has ended")));
         }

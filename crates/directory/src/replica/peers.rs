@@ -16,9 +16,10 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
+use super::history::History;
 use crate::raft::{Incarnation, LogId, Snapshot, SnapshotMeta, Types, Vote, weight};
 use crate::state::Command;
-use crate::{Cursor, DirectoryError};
+use crate::{Cursor, DirectoryError, Era};
 use net::rpc::Client;
 
 pub const MAX_PEER_FRAME: usize = 16 << 20;
@@ -39,8 +40,7 @@ pub enum PeerRequest {
     PeerStatus,
     Prepare(Prepare),
     /// To the leader, from here on.
-    /// With how far the newcomer's snapshot has come.
-    Admit(Incarnation, Cursor),
+    Admit(Newcomer),
     ReadIndex,
     Propose(Command),
 }
@@ -70,7 +70,7 @@ pub enum PeerReply {
     Installed(Vote),
     PeerStatus(PeerStatus),
     Promised(Incarnation),
-    ReadIndex(u64),
+    ReadIndex(LogId),
     Number(u32),
 }
 
@@ -81,6 +81,8 @@ pub struct PeerStatus {
     pub leading: bool,
     pub term: u64,
     pub last_log: Option<LogId>,
+    pub applied: Option<LogId>,
+    pub history: History,
     pub holds_commands: bool,
     /// Two sets in the middle of a swap.
     pub voters: Vec<BTreeSet<Incarnation>>,
@@ -90,7 +92,19 @@ pub struct PeerStatus {
 pub struct Prepare {
     pub from: Incarnation,
     pub vote: Vote,
-    pub highest_log: Option<LogId>,
+    /// Where the slot's log ended when the recovery chose among the logs.
+    pub last_log: Option<LogId>,
+    pub era: Era,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Newcomer {
+    pub id: Incarnation,
+    /// The only era that this incarnation will ever be a member in.
+    pub era: Era,
+    /// How far its state has come, in the log and in revisions.
+    pub applied: Option<LogId>,
+    pub cursor: Cursor,
 }
 
 pub type PeerResponse = Result<PeerReply, DirectoryError>;

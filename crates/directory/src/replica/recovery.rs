@@ -1,5 +1,5 @@
 //! Founding the directory, and recovering it when a majority has restarted and nobody is left to
-//! admit anyone. `journal/directory.md` has the argument for why this loses nothing.
+//! admit anyone. `docs/design/directory.md` has the argument for why this loses nothing.
 //!
 //! It is an election in which *every* slot votes. The highest log asks each slot for a promise: to
 //! end its incarnation, store a term above all others, and return as a new one. Having seen them
@@ -17,6 +17,7 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::storage::RaftLogStorage;
 
 use super::Core;
+use super::history::{most_recent, not_outvoted};
 use super::peers::{Lane, PeerReply, PeerRequest, PeerStatus, Prepare};
 use crate::raft::{Entry, Incarnation, LogId, Membership, Vote};
 use crate::state::Command;
@@ -31,6 +32,10 @@ pub enum Action {
     AwaitElection,
     /// More disks are lost than the directory can make up for.
     Refuse,
+    /// Two histories may each have the latest records, and neither has a majority.
+    Undecided,
+    /// These slots have applied what the winner lacks, and the rest are no majority.
+    AwaitEmptying(Vec<usize>),
     Recover {
         by: usize,
     },
@@ -64,21 +69,40 @@ pub fn next_action(
     if is_majority(empty) && present.iter().any(|one| one.holds_commands) && lost_slots.is_none() {
         return Action::Refuse;
     }
-    let highest = present.iter().max_by_key(|one| (one.last_log, Reverse(one.id.slot())));
-    highest.map_or(Action::AwaitSlots(absent), |one| Action::Recover { by: one.id.slot() })
+    // Terms say which log is the later only within one history.
+    let rivals = not_outvoted(&present, peer_statuses.len());
+    let mut finalists = most_recent(&rivals);
+    if finalists.is_empty() && lost_slots.is_some() {
+        finalists = rivals;
+    }
+    let highest = finalists.iter().max_by_key(|one| (one.last_log, Reverse(one.id.slot())));
+    highest.map_or(Action::Undecided, |one| Action::Recover { by: one.id.slot() })
 }
 
 impl Core {
     pub fn peer_status(&self) -> PeerStatus {
         let (id, membership) = self.metrics(|all| (all.id, all.membership_config.clone()));
+        let applied = self.machine.read().meta.last_log_id;
         PeerStatus {
             id,
             leading: self.phase() == Phase::Leading,
             term: self.log.term(),
             last_log: self.log.last_log_id(),
+            applied,
+            history: self.history(),
             holds_commands: self.log.holds_commands(),
             voters: membership.get_joint_config().clone(),
         }
+    }
+
+    /// Only the winner can tell which slots its log continues.
+    pub fn unless_too_few_can_follow(&self, action: Action, all: &[Option<PeerStatus>]) -> Action {
+        let (able, unable): (Vec<_>, Vec<_>) =
+            all.iter().flatten().partition(|one| self.continues(one.applied));
+        if action == (Action::Recover { by: self.slot }) && 2 * able.len() <= all.len() {
+            return Action::AwaitEmptying(unable.iter().map(|one| one.id.slot()).collect());
+        }
+        action
     }
 
     /// Run by the slot with the highest log. Whatever fails here, a later attempt starts afresh.
@@ -88,11 +112,12 @@ impl Core {
     ) -> Result<(), DirectoryError> {
         let present = || peer_statuses.iter().flatten();
         let term = present().map(|one| one.term).max().unwrap_or(0) + 1;
-        let vote = Vote::new(term, Incarnation::of_recovery());
+        let (vote, era) = (Vote::new(term, Incarnation::of_recovery()), Era::fresh());
         let highest_log = peer_statuses[self.slot].as_ref().and_then(|own| own.last_log);
 
         let promises = present().map(|one| async move {
-            let request = PeerRequest::Prepare(Prepare { from: one.id, vote, highest_log });
+            let prepare = Prepare { from: one.id, vote, last_log: one.last_log, era };
+            let request = PeerRequest::Prepare(prepare);
             match self.ask(one.id.slot(), Lane::Control, &request, PREPARE_TIMEOUT).await? {
                 PeerReply::Promised(id) => Ok(id),
                 _ => Err(DirectoryError::unavailable("a pledge was not answered")),
@@ -102,9 +127,9 @@ impl Core {
 
         // Without this look, a slot could have promised, lost the promise with its disk, and gone
         // back to the old members while we waited for the others.
-        try_join_all(promised.iter().map(|id| async move {
-            let same = self.status_of(id.slot()).await.is_some_and(|now| now.id == *id);
-            same.then_some(()).ok_or_else(|| DirectoryError::unavailable("a slot restarted"))
+        let pledged = try_join_all(promised.iter().map(|id| async move {
+            let same = self.status_of(id.slot()).await.filter(|now| now.id == *id);
+            same.ok_or_else(|| DirectoryError::unavailable("a slot restarted"))
         }))
         .await?;
 
@@ -112,12 +137,16 @@ impl Core {
         if !promised.contains(&instance.id) {
             return Err(DirectoryError::unavailable("another recovery overtook this one"));
         }
-        // A slot that was given up keeps a seat, which its replacement will take.
-        let absent = (0..peer_statuses.len()).filter(|slot| peer_statuses[*slot].is_none());
-        let voters = promised.into_iter().chain(absent.map(Incarnation::fresh)).collect();
+        // A slot that was given up, or has applied another history, leaves its seat to a replacement.
+        let seat = |slot| {
+            let own =
+                pledged.iter().find(|one| one.id.slot() == slot && self.continues(one.applied));
+            own.map_or_else(|| Incarnation::fresh(slot), |one| one.id)
+        };
+        let voters = (0..peer_statuses.len()).map(seat).collect();
         // In this order, so that no log has the new members without their era.
         let payloads = [
-            EntryPayload::Normal(Command::BeginEra(Era::fresh())),
+            EntryPayload::Normal(Command::BeginEra(era)),
             EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
         ];
         let entries = (highest_log.map_or(0, |last| last.index + 1)..)
@@ -151,7 +180,7 @@ impl Core {
         let _alone = self.restart_lock.lock().await;
         let outranks_us = || {
             self.log.term() < promise.vote.leader_id.term
-                && self.log.last_log_id() <= promise.highest_log
+                && self.log.last_log_id() == promise.last_log
         };
         let refusal = || {
             DirectoryError::unavailable("the replica's state has changed since this recovery began")
@@ -166,7 +195,8 @@ impl Core {
         if granted {
             self.log.clone().save_vote(&promise.vote).await.map_err(DirectoryError::unavailable)?;
         }
-        let id = self.start_next_instance().await.map_err(DirectoryError::unavailable)?;
+        let next = self.start_next_instance(granted.then_some(promise.era));
+        let id = next.await.map_err(DirectoryError::unavailable)?;
         granted.then_some(id).ok_or_else(refusal)
     }
 }
@@ -185,6 +215,33 @@ mod tests {
     #[test]
     fn the_highest_term_wins_over_the_longest_log() {
         let all = [booted(0, Some((2, 90))), booted(1, Some((3, 40))), booted(2, None)];
+        assert_eq!(next_action(&all, None, false), Action::Recover { by: 1 });
+    }
+
+    /// As [`booted`], after these eras. Each has a command if `is_used`.
+    fn after(slot: usize, term: u64, eras: &[u64], is_used: bool) -> Option<PeerStatus> {
+        let mut status = booted(slot, Some((term, 9)))?;
+        for era in eras {
+            status.history.add(&Command::BeginEra(Era::numbered(*era)));
+            if is_used {
+                status.history.add(&Command::NoteLoss(String::new()));
+            }
+        }
+        Some(status)
+    }
+
+    #[test]
+    fn a_later_era_wins_over_a_higher_term_even_on_one_disk() {
+        let all = [after(0, 9, &[1], true), after(1, 3, &[1, 2], true), after(2, 2, &[1], true)];
+        assert_eq!(next_action(&all, None, false), Action::Recover { by: 1 });
+    }
+
+    #[test]
+    fn two_histories_without_a_majority_take_the_operators_word() {
+        let mut all = [after(0, 9, &[1], true), after(1, 3, &[2], true), after(2, 2, &[], true)];
+        assert_eq!(next_action(&all, None, false), Action::Undecided);
+        assert_eq!(next_action(&all, Some(&[]), false), Action::Recover { by: 0 });
+        all[0] = after(0, 9, &[1], false);
         assert_eq!(next_action(&all, None, false), Action::Recover { by: 1 });
     }
 

@@ -11,8 +11,9 @@ use openraft::{EntryPayload, Precondition};
 use tokio::time::{sleep, timeout};
 
 use super::Core;
+use super::peers::Newcomer;
 use crate::raft::{Incarnation, Membership};
-use crate::{Cursor, DirectoryError, Phase};
+use crate::{DirectoryError, Phase};
 
 /// How long one call works on an admission. The newcomer calls until it is in.
 pub const REJOIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,7 +48,8 @@ fn next_step(current: &Membership, newcomer: Incarnation, has_barrier: bool) -> 
 }
 
 impl Core {
-    pub async fn admit(&self, newcomer: Incarnation, cursor: Cursor) -> Result<(), DirectoryError> {
+    pub async fn admit(&self, newcomer: Newcomer) -> Result<(), DirectoryError> {
+        let Newcomer { id: newcomer, era, applied, cursor } = newcomer;
         if newcomer.slot() >= self.peers.slots() || newcomer.slot() == self.slot {
             let slot = newcomer.slot();
             return Err(DirectoryError::Invalid(format!("slot {slot} cannot be filled from here")));
@@ -55,13 +57,11 @@ impl Core {
         let admitted = async {
             // A leader that has just lost its majority would fill an empty disk with a log that
             // may be stale, and so hide from recovery how many disks were lost.
-            let index = self.read_index().await?;
-            let _ = self.machine.progress().wait_for(|applied| *applied > index).await;
-            // Raft takes a snapshot to be beyond doubt, and would never mend this one.
-            if self.machine.read().state.lacks(cursor) {
+            self.await_applied(self.read_index().await?).await?;
+            if !self.continues(applied) || self.machine.read().state.lacks(cursor) {
                 return Err(DirectoryError::Rewound);
             }
-            while self.phase() == Phase::Leading {
+            while self.phase() == Phase::Leading && self.history().current == era {
                 match self.take_step(newcomer).await {
                     Step::Done => return Ok(()),
                     _ => sleep(LOOK_AGAIN).await,

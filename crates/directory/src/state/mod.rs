@@ -118,6 +118,10 @@ impl State {
         Cursor { era: self.eras.current, revision: self.revision }
     }
 
+    pub(crate) fn eras(&self) -> &Eras {
+        &self.eras
+    }
+
     pub fn erasures(&self) -> u64 {
         self.erasures
     }

@@ -141,6 +141,19 @@ impl Log {
         beyond.map(|(index, _)| *index)
     }
 
+    /// Nothing if the log ends before `index`, or has dropped that entry.
+    pub fn id_at(&self, index: u64) -> Option<LogId> {
+        self.contents().entries.get(&index).map(|entry| entry.log_id)
+    }
+
+    pub fn visit_commands_after(&self, last: Option<LogId>, mut visit: impl FnMut(&Command)) {
+        for (_, entry) in self.contents().entries.range(last.map_or(0, |last| last.index + 1)..) {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                visit(command);
+            }
+        }
+    }
+
     pub fn term(&self) -> u64 {
         self.contents().vote.map_or(0, |vote| vote.leader_id.term)
     }

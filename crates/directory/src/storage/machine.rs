@@ -12,7 +12,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::{OwnedMutexGuard, watch};
 
-use super::file;
+use super::{Lineage, file};
 use crate::raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::state::{State, format1};
 
@@ -21,6 +21,14 @@ pub struct Applied {
     /// How far the log has been applied, and its membership at that point.
     pub meta: SnapshotMeta,
     pub state: State,
+    lineage: Lineage,
+}
+
+impl Applied {
+    /// Whether this very entry is among those applied.
+    pub fn includes(&self, id: LogId) -> bool {
+        id.index < entries_through(self.meta.last_log_id) && self.lineage.agrees_with(id)
+    }
 }
 
 pub struct Machine {
@@ -108,23 +116,25 @@ fn entries_through(last: Option<LogId>) -> u64 {
     last.map_or(0, |last| last.index + 1)
 }
 
-fn encode(Applied { meta, state }: &Applied) -> Vec<u8> {
+fn encode(Applied { meta, state, lineage }: &Applied) -> Vec<u8> {
     let mut bytes = file::header();
-    file::push_record(&mut bytes, &(meta, state));
+    file::push_record(&mut bytes, &(meta, state, lineage));
     bytes
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
-    let record: Option<(SnapshotMeta, State)> = match file::body(bytes)? {
+    let record: Option<(SnapshotMeta, State, Lineage)> = match file::body(bytes)? {
         (1, mut body) => file::take_record::<(_, format1::State)>(&mut body)
-            .map(|(meta, state)| (meta, state.into())),
-        // A zero is the encoding of `None`, here for the key that seals revocations.
-        (2, mut body) => file::take_older_record(&mut body, &[0]),
+            .map(|(meta, state)| (meta, state.into(), Lineage::default())),
+        // A zero encodes `None`, for the key that seals revocations, and an empty lineage.
+        (2, mut body) => file::take_older_record(&mut body, &[0, 0]),
+        (3..=5, mut body) => file::take_older_record(&mut body, &[0]),
         (_, mut body) => file::take_record(&mut body),
     };
-    Ok(record.map(|(meta, mut state)| {
+    Ok(record.map(|(meta, mut state, mut lineage)| {
         state.rebuild_lookups();
-        Applied { meta, state }
+        meta.last_log_id.into_iter().for_each(|last| lineage.extend(last));
+        Applied { meta, state, lineage }
     }))
 }
 
@@ -162,6 +172,7 @@ impl RaftStateMachine<Types> for Driver {
             let log_id = Some(entry.log_id);
             let mut applied = self.machine.write();
             applied.meta.last_log_id = log_id;
+            applied.lineage.extend(entry.log_id);
             let outcome = match entry.payload {
                 EntryPayload::Normal(command) => applied.state.apply(command),
                 EntryPayload::Membership(membership) => {
@@ -189,7 +200,7 @@ impl RaftStateMachine<Types> for Driver {
             let applied = decode(&bytes)?.ok_or_else(|| io::Error::other("damaged snapshot"))?;
             machine.save(&meta, &applied.state, &bytes)?;
             let progress = entries_through(meta.last_log_id);
-            *machine.write() = Applied { meta, state: applied.state };
+            *machine.write() = Applied { meta, ..applied };
             machine.progress.send_replace(progress);
             Ok(())
         })

@@ -1,6 +1,7 @@
 //! A replica's disk: `log` and `snapshot`.
 
 pub mod file;
+mod lineage;
 mod log;
 mod machine;
 #[cfg(test)]
@@ -11,6 +12,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use self::lineage::Lineage;
 pub use self::log::Log;
 pub use self::machine::{Driver, Machine, is_intact};
 

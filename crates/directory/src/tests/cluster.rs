@@ -42,13 +42,16 @@ struct Process {
     id: Box<dyn Fn() -> Incarnation + Send + Sync>,
 }
 
+/// The slot that dials, and the slot that it dials.
+pub type Route = [usize; 2];
+
 pub struct Cluster {
     folder: TempDir,
     authority: Authority,
     pub addresses: Vec<String>,
     /// `routes[from][to]` is a relay that `cuts` can break.
     routes: Vec<Vec<String>>,
-    cuts: watch::Sender<Vec<usize>>,
+    cuts: watch::Sender<Vec<Route>>,
     processes: Vec<Option<Process>>,
     snapshot_every: u64,
 }
@@ -132,7 +135,28 @@ impl Cluster {
 
     /// Cuts each of these slots off from every other replica, and heals the rest.
     pub fn isolate(&self, slots: &[usize]) {
-        self.cuts.send_replace(slots.to_vec());
+        self.cut(|route| route.iter().any(|end| slots.contains(end)));
+    }
+
+    /// Breaks the routes that `is_cut` picks, and heals the rest.
+    pub fn cut(&self, is_cut: impl Fn(&Route) -> bool) {
+        let routes = self.slots().flat_map(|from| self.slots().map(move |to| [from, to]));
+        self.cuts.send_replace(routes.filter(is_cut).collect());
+    }
+
+    pub fn slots(&self) -> std::ops::Range<usize> {
+        0..self.processes.len()
+    }
+
+    /// Kills all of these slots before it starts any, each on the disk given or else on its own.
+    pub async fn restart(&mut self, slots: &[(usize, Option<&Disk>)]) {
+        for (slot, _) in slots {
+            self.kill(*slot).await;
+        }
+        for (slot, disk) in slots {
+            disk.inspect(|disk| self.swap_disk(*slot, disk));
+            self.boot(*slot).await;
+        }
     }
 
     pub fn status(&self, slot: usize) -> ReplicaStatus {
@@ -193,7 +217,7 @@ fn private_addresses(count: usize) -> Vec<String> {
     (7100..).take(count).map(|port| format!("{host}:{port}")).collect()
 }
 
-async fn relay(ends: [usize; 2], target: String, cuts: watch::Receiver<Vec<usize>>) -> String {
+async fn relay(route: Route, target: String, cuts: watch::Receiver<Vec<Route>>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, target) = (listener.local_addr().unwrap().to_string(), Arc::new(target));
     tokio::spawn(async move {
@@ -207,7 +231,7 @@ async fn relay(ends: [usize; 2], target: String, cuts: watch::Receiver<Vec<usize
                 };
                 tokio::select! {
                     biased;
-                    _ = cuts.wait_for(|cut| ends.iter().any(|end| cut.contains(end))) => {}
+                    _ = cuts.wait_for(|cut| cut.contains(&route)) => {}
                     _ = carry => {}
                 }
             });

@@ -1,6 +1,7 @@
 //! Whole directories under faults. They live in the crate so that `trusting` can plant a bug that
 //! no other build contains.
 
+mod abandoned_disks;
 mod cluster;
 mod eras;
 mod erasing;
@@ -9,5 +10,6 @@ mod members;
 mod old_disks;
 mod old_format;
 mod random_faults;
+mod random_restores;
 mod revoked_keys;
 pub mod trusting;

@@ -101,12 +101,15 @@ async fn boot_all(cluster: &mut Cluster, slots: usize) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_acknowledged_deposit_is_lost_and_no_read_is_stale() {
+pub fn seeds() -> Vec<u64> {
     let seeds = std::env::var("DIRECTORY_SEEDS").unwrap_or_else(|_| "0..3".into());
     let (first, end) = seeds.split_once("..").expect("DIRECTORY_SEEDS is a range, such as 10..60");
-    let seeds: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap()).collect();
-    for some in seeds.chunks(12) {
+    (first.parse().unwrap()..end.parse().unwrap()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_acknowledged_deposit_is_lost_and_no_read_is_stale() {
+    for some in seeds().chunks(12) {
         futures::future::join_all(some.iter().copied().map(run)).await;
     }
 }

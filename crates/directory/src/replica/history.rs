@@ -1,0 +1,75 @@
+//! Telling histories apart. A restore begins a second history, and Raft knows of only one: it
+//! compares terms that are not comparable, and takes whatever a replica has applied on trust.
+//! `docs/design/directory.md` has the argument for these rules.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::Core;
+use super::peers::PeerStatus;
+use crate::Era;
+use crate::raft::LogId;
+use crate::state::Command;
+
+/// The eras that a replica's snapshot and log have been through.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    ended: BTreeSet<Era>,
+    pub current: Era,
+    /// The latest that was applied or has a command. A later one has nothing to lose.
+    last_used: Era,
+}
+
+impl History {
+    pub fn add(&mut self, command: &Command) {
+        match command {
+            Command::BeginEra(era) => {
+                self.ended.insert(std::mem::replace(&mut self.current, *era));
+            }
+            _ => self.last_used = self.current,
+        }
+    }
+
+    fn has(&self, era: Era) -> bool {
+        era == self.current || self.ended.contains(&era)
+    }
+}
+
+/// The slots whose logs are not from a history that a majority has left behind. An era that a
+/// majority has is on a good disk, so it was not abandoned.
+pub fn not_outvoted<'a>(present: &[&'a PeerStatus], slots: usize) -> Vec<&'a PeerStatus> {
+    let holders = |era| present.iter().filter(|one| one.history.has(era)).count();
+    let eras =
+        present.iter().flat_map(|one| one.history.ended.iter().chain([&one.history.current]));
+    let agreed: BTreeSet<Era> = eras.copied().filter(|era| 2 * holders(*era) > slots).collect();
+    let has_agreed = |one: &&PeerStatus| agreed.iter().all(|era| one.history.has(*era));
+    present.iter().copied().filter(has_agreed).collect()
+}
+
+/// Those that have every era in which another may have acknowledged something.
+pub fn most_recent<'a>(rivals: &[&'a PeerStatus]) -> Vec<&'a PeerStatus> {
+    let has_all = |one: &&PeerStatus| rivals.iter().all(|of| one.history.has(of.history.last_used));
+    rivals.iter().copied().filter(has_all).collect()
+}
+
+impl Core {
+    pub fn history(&self) -> History {
+        // Held throughout, or entries could pass from the log to the state unseen.
+        let applied = self.machine.read();
+        let (ended, current) =
+            (applied.state.eras().ended().collect(), applied.state.eras().current);
+        let mut history = History { ended, current, last_used: current };
+        self.log.visit_commands_after(applied.meta.last_log_id, |command| history.add(command));
+        history
+    }
+
+    /// Whether this replica's log goes on from all that another has applied. If not, Raft would
+    /// never mend the other's state, so it must not become a member.
+    pub fn continues(&self, applied: Option<LogId>) -> bool {
+        applied.is_none_or(|last| match self.log.id_at(last.index) {
+            Some(own) => own == last,
+            None => self.machine.read().includes(last),
+        })
+    }
+}
