@@ -35,10 +35,11 @@ everything that the predecessor acknowledged. Each step is computed from the cur
 is conditional on it, so a crash in mid-swap leaves nothing to clean up.
 
 **Recovery** (`replica/recovery.rs`) is for when the living members are no majority. It also founds a
-new mesh. The slot with the highest log, by term and then index, does this:
+new mesh. The slot with the highest log, by term and then index, does this
+([after a restore](../docs/design/directory.md#why-a-disk-from-before-a-restore-does-no-harm), eras come first):
 
 1. It picks a term T above every slot's, and asks *all* slots for a pledge. A slot stops Raft, checks that
-   its term is below T and its log no higher, stores T, and returns as a new incarnation.
+   its term is below T and its log unchanged, stores T, and returns as a new incarnation.
 2. It checks that all those incarnations are still alive.
 3. It appends one entry, in term T, that makes them the voters, and stands for election.
 

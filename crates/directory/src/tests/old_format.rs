@@ -46,3 +46,21 @@ fn the_removals_in_a_snapshot_of_the_second_format_are_handed_out() {
         ]
     ));
 }
+
+/// The snapshot holds two deposits of lab 0, of which the first is withdrawn; the log adds a third.
+/// It is the last format whose snapshots do not say which entries they were made from.
+#[tokio::test]
+async fn folders_of_the_fifth_format_recover_together_and_admit_a_replica() {
+    let (log, snapshot) = (include_bytes!("format5/log"), include_bytes!("format5/snapshot"));
+    let disk = Disk([("log", log.to_vec()), ("snapshot", snapshot.to_vec())].into());
+    let mut cluster = Cluster::start(3, 8).await;
+    cluster.restart(&[(0, Some(&disk)), (1, Some(&disk)), (2, Some(&disk))]).await;
+    for seed in 4..=20 {
+        assert_eq!(record(&cluster.lab(0), seed).await, seed);
+    }
+    cluster.healed().await;
+    cluster.restart(&[(2, Some(&disk))]).await;
+    let lab = cluster.lab_through(&[2]);
+    let ledger = persist(|| lab.ledger(0)).await;
+    assert_eq!((ledger.count, ledger.retired), (20, vec![1]));
+}

@@ -1,0 +1,38 @@
+# A2: one disk from before a restore split the directory for good
+
+## How it showed
+
+After a restore, one replica was started on its disk from before it, and was kept out as promised. Then a second replica restarted.
+The three called themselves healthy and held 6, 5 and 2 deposits, and acknowledged numbers changed their content
+(`probes/abandoned_disk_splits_directory.py`).
+
+It was worse than the probe shows. An abandoned disk without any snapshot also won when all three restarted, and every deposit since
+the restore was lost.
+
+## Cause
+
+A recovery took the log with the highest term. A restored directory counts its terms on from the backup's, so the abandoned log usually
+has the highest. The recovery also made every slot a voter, whatever it had applied, and Raft never mends what is applied.
+
+## Fix
+
+A recovery compares the logs' eras before their terms, and seats only the slots whose last applied entry is in the winner's history.
+If two histories have both been used and neither has a majority, it waits for the operator.
+[The design](../../docs/design/directory.md#why-a-disk-from-before-a-restore-does-no-harm) has the rules and the argument.
+
+Two simpler cures fall short. Requiring the winner to contain what every slot has applied does nothing after a restart of all, since a
+replica without a snapshot has then applied nothing. Taking terms from the clock would make safety depend on clocks.
+
+## Tests
+
+In `crates/directory/src/tests/`, these fail without the fix:
+
+- `abandoned_disks.rs`: `an_abandoned_snapshot_does_not_get_in_through_a_recovery`, and the two tests that begin with `an_abandoned_log`.
+- `random_restores.rs`: seeded restores, forced recoveries and old disks, on 3 and 5 replicas.
+
+`replica/recovery.rs` tests the choice among logs, and `old_format.rs` opens a folder of format 5.
+
+## Cost
+
+The directory's files have format 6: a snapshot lists the first entry of each leader, which is about 15 bytes for each election. Older files are converted.
+The replicas' messages have changed, so the wire version is 5. A recovery may now wait for the operator, where it used to guess.
