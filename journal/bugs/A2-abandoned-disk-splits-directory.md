@@ -20,6 +20,9 @@ A recovery compares the logs' eras before their terms, and seats only the slots 
 If two histories have both been used and neither has a majority, it waits for the operator.
 [The design](../../docs/design/directory.md#why-a-disk-from-before-a-restore-does-no-harm) has the rules and the argument.
 
+The first version of the fix overlooked that Raft also takes a log's last membership but one for committed, and the new tests made
+it panic. A replica with such a log now drops what it has not applied before it is admitted.
+
 Two simpler cures fall short. Requiring the winner to contain what every slot has applied does nothing after a restart of all, since a
 replica without a snapshot has then applied nothing. Taking terms from the clock would make safety depend on clocks.
 

@@ -53,7 +53,19 @@ pub fn most_recent<'a>(rivals: &[&'a PeerStatus]) -> Vec<&'a PeerStatus> {
     rivals.iter().copied().filter(has_all).collect()
 }
 
+/// What a replica's Raft takes for committed, and would never let a leader overrule.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Settled {
+    pub applied: Option<LogId>,
+    membership: Option<LogId>,
+}
+
 impl Core {
+    pub fn settled(&self) -> Settled {
+        let applied = self.machine.read().meta.last_log_id;
+        Settled { applied, membership: self.log.membership_before_last() }
+    }
+
     pub fn history(&self) -> History {
         // Held throughout, or entries could pass from the log to the state unseen.
         let applied = self.machine.read();
@@ -64,10 +76,14 @@ impl Core {
         history
     }
 
-    /// Whether this replica's log goes on from all that another has applied. If not, Raft would
-    /// never mend the other's state, so it must not become a member.
-    pub fn continues(&self, applied: Option<LogId>) -> bool {
-        applied.is_none_or(|last| match self.log.id_at(last.index) {
+    /// Whether a replica that has settled this can be brought up to date from this one's log.
+    pub fn can_lead(&self, other: Settled) -> bool {
+        self.continues(other.applied) && self.continues(other.membership)
+    }
+
+    /// Whether this replica's log goes on from that entry.
+    pub fn continues(&self, entry: Option<LogId>) -> bool {
+        entry.is_none_or(|last| match self.log.id_at(last.index) {
             Some(own) => own == last,
             None => self.machine.read().includes(last),
         })

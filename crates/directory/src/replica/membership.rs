@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
 use super::peers::{Lane, Newcomer, PEER_TIMEOUT, PeerReply, PeerRequest, PeerStatus};
@@ -28,6 +29,13 @@ pub struct Notes {
     /// At the last look no slot had a majority behind it, whoever may still send heartbeats.
     pub found_no_leader: bool,
     lost_slots: Option<(Vec<usize>, Instant)>,
+}
+
+/// What becomes of the entries that a replica has not applied.
+#[derive(PartialEq)]
+enum LogFate {
+    Kept,
+    Dropped,
 }
 
 impl Core {
@@ -117,18 +125,17 @@ impl Core {
         }
         let era = leader.history.current;
         if *instance.era.get_or_init(|| era) != era {
-            return self.retire(instance).await;
+            return self.start_over(instance, LogFate::Kept).await;
         }
         if self.notes().waiting_for != ABANDONED {
             self.wait_for(format!("slot {} to bring it up to date", leader.id.slot()));
         }
-        let request = {
-            let own = self.machine.read();
-            let (applied, cursor) = (own.meta.last_log_id, own.state.cursor());
-            PeerRequest::Admit(Newcomer { id: instance.id, era, applied, cursor })
-        };
+        let cursor = self.machine.read().state.cursor();
+        let newcomer = Newcomer { id: instance.id, era, settled: self.settled(), cursor };
+        let request = PeerRequest::Admit(newcomer);
         let time_limit = REJOIN_TIMEOUT + PEER_TIMEOUT;
         match self.ask(leader.id.slot(), Lane::Control, &request, time_limit).await {
+            Ok(PeerReply::DropLog) => self.start_over(instance, LogFate::Dropped).await?,
             Ok(_) => {}
             Err(DirectoryError::Rewound) => self.wait_for(ABANDONED.to_owned()),
             Err(error) => tracing::info!(%error, "not admitted yet"),
@@ -136,11 +143,16 @@ impl Core {
         Ok(())
     }
 
-    /// Ends an incarnation whose era the others have left, unless a recovery has just done so.
-    async fn retire(&self, old: &RaftInstance) -> Result<(), ReplicaError> {
+    /// Ends an incarnation that the leader cannot admit, unless a recovery has just done so.
+    async fn start_over(&self, old: &RaftInstance, log: LogFate) -> Result<(), ReplicaError> {
         let _alone = self.restart_lock.lock().await;
         if self.instance().id == old.id {
             let _ = old.raft.shutdown().await;
+            if log == LogFate::Dropped {
+                tracing::warn!("dropping a log that the other replicas have given up");
+                let applied = self.settled().applied;
+                self.log.clone().truncate_after(applied).await?;
+            }
             self.start_next_instance(None).await?;
         }
         Ok(())

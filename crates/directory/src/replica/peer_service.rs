@@ -42,7 +42,7 @@ impl Core {
             PeerRequest::Raft(target, message) => self.deliver(target, message).await,
             PeerRequest::PeerStatus => Ok(PeerReply::PeerStatus(self.peer_status())),
             PeerRequest::Prepare(promise) => self.promise(promise).await.map(PeerReply::Promised),
-            PeerRequest::Admit(newcomer) => self.admit(newcomer).await.map(|()| PeerReply::Done),
+            PeerRequest::Admit(newcomer) => self.admit(newcomer).await,
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
             PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
         }

@@ -16,7 +16,7 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
-use super::history::History;
+use super::history::{History, Settled};
 use crate::raft::{Incarnation, LogId, Snapshot, SnapshotMeta, Types, Vote, weight};
 use crate::state::Command;
 use crate::{Cursor, DirectoryError, Era};
@@ -72,6 +72,8 @@ pub enum PeerReply {
     Promised(Incarnation),
     ReadIndex(LogId),
     Number(u32),
+    /// The newcomer's state is sound, but the rest of its log is of an abandoned history.
+    DropLog,
 }
 
 /// What a replica tells the others about itself.
@@ -81,7 +83,7 @@ pub struct PeerStatus {
     pub leading: bool,
     pub term: u64,
     pub last_log: Option<LogId>,
-    pub applied: Option<LogId>,
+    pub settled: Settled,
     pub history: History,
     pub holds_commands: bool,
     /// Two sets in the middle of a swap.
@@ -102,8 +104,7 @@ pub struct Newcomer {
     pub id: Incarnation,
     /// The only era that this incarnation will ever be a member in.
     pub era: Era,
-    /// How far its state has come, in the log and in revisions.
-    pub applied: Option<LogId>,
+    pub settled: Settled,
     pub cursor: Cursor,
 }
 

@@ -34,7 +34,7 @@ pub enum Action {
     Refuse,
     /// Two histories may each have the latest records, and neither has a majority.
     Undecided,
-    /// These slots have applied what the winner lacks, and the rest are no majority.
+    /// These slots have settled what the winner lacks, and the rest are no majority.
     AwaitEmptying(Vec<usize>),
     Recover {
         by: usize,
@@ -82,13 +82,12 @@ pub fn next_action(
 impl Core {
     pub fn peer_status(&self) -> PeerStatus {
         let (id, membership) = self.metrics(|all| (all.id, all.membership_config.clone()));
-        let applied = self.machine.read().meta.last_log_id;
         PeerStatus {
             id,
             leading: self.phase() == Phase::Leading,
             term: self.log.term(),
             last_log: self.log.last_log_id(),
-            applied,
+            settled: self.settled(),
             history: self.history(),
             holds_commands: self.log.holds_commands(),
             voters: membership.get_joint_config().clone(),
@@ -98,7 +97,7 @@ impl Core {
     /// Only the winner can tell which slots its log continues.
     pub fn unless_too_few_can_follow(&self, action: Action, all: &[Option<PeerStatus>]) -> Action {
         let (able, unable): (Vec<_>, Vec<_>) =
-            all.iter().flatten().partition(|one| self.continues(one.applied));
+            all.iter().flatten().partition(|one| self.can_lead(one.settled));
         if action == (Action::Recover { by: self.slot }) && 2 * able.len() <= all.len() {
             return Action::AwaitEmptying(unable.iter().map(|one| one.id.slot()).collect());
         }
@@ -137,10 +136,10 @@ impl Core {
         if !promised.contains(&instance.id) {
             return Err(DirectoryError::unavailable("another recovery overtook this one"));
         }
-        // A slot that was given up, or has applied another history, leaves its seat to a replacement.
+        // A slot that was given up, or is of another history, leaves its seat to a replacement.
         let seat = |slot| {
             let own =
-                pledged.iter().find(|one| one.id.slot() == slot && self.continues(one.applied));
+                pledged.iter().find(|one| one.id.slot() == slot && self.can_lead(one.settled));
             own.map_or_else(|| Incarnation::fresh(slot), |one| one.id)
         };
         let voters = (0..peer_statuses.len()).map(seat).collect();

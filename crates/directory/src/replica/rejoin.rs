@@ -11,7 +11,7 @@ use openraft::{EntryPayload, Precondition};
 use tokio::time::{sleep, timeout};
 
 use super::Core;
-use super::peers::Newcomer;
+use super::peers::{Newcomer, PeerReply, PeerResponse};
 use crate::raft::{Incarnation, Membership};
 use crate::{DirectoryError, Phase};
 
@@ -48,8 +48,8 @@ fn next_step(current: &Membership, newcomer: Incarnation, has_barrier: bool) -> 
 }
 
 impl Core {
-    pub async fn admit(&self, newcomer: Newcomer) -> Result<(), DirectoryError> {
-        let Newcomer { id: newcomer, era, applied, cursor } = newcomer;
+    pub async fn admit(&self, newcomer: Newcomer) -> PeerResponse {
+        let Newcomer { id: newcomer, era, settled, cursor } = newcomer;
         if newcomer.slot() >= self.peers.slots() || newcomer.slot() == self.slot {
             let slot = newcomer.slot();
             return Err(DirectoryError::Invalid(format!("slot {slot} cannot be filled from here")));
@@ -58,12 +58,15 @@ impl Core {
             // A leader that has just lost its majority would fill an empty disk with a log that
             // may be stale, and so hide from recovery how many disks were lost.
             self.await_applied(self.read_index().await?).await?;
-            if !self.continues(applied) || self.machine.read().state.lacks(cursor) {
+            if !self.continues(settled.applied) || self.machine.read().state.lacks(cursor) {
                 return Err(DirectoryError::Rewound);
             }
             while self.phase() == Phase::Leading && self.history().current == era {
+                if !self.can_lead(settled) {
+                    return Ok(PeerReply::DropLog);
+                }
                 match self.take_step(newcomer).await {
-                    Step::Done => return Ok(()),
+                    Step::Done => return Ok(PeerReply::Done),
                     _ => sleep(LOOK_AGAIN).await,
                 }
             }

@@ -154,6 +154,14 @@ impl Log {
         }
     }
 
+    /// Raft takes this entry for committed, since a membership changes only once the last has been.
+    pub fn membership_before_last(&self) -> Option<LogId> {
+        let contents = self.contents();
+        let is_membership =
+            |entry: &&Arc<Entry>| matches!(entry.payload, EntryPayload::Membership(_));
+        contents.entries.values().rev().filter(is_membership).nth(1).map(|entry| entry.log_id)
+    }
+
     pub fn term(&self) -> u64 {
         self.contents().vote.map_or(0, |vote| vote.leader_id.term)
     }

@@ -203,6 +203,9 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.slots().for_each(|slot| println!("{:?}", self.status(slot)));
+        }
         self.processes
             .drain(..)
             .flatten()
