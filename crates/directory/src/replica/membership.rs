@@ -21,13 +21,17 @@ const TIME_FOR_ELECTIONS: Duration = Duration::from_secs(8);
 const OVERRIDE_LASTS: Duration = Duration::from_secs(30);
 const ABANDONED: &str = "the operator, since its disk has records that the other replicas gave up when \
                          they went back to a backup; empty its `data_dir`, and start it again";
+const OUT_OF_REACH: &str = "calls from the other replicas, which cannot reach it; check its firewall, \
+                            and its address in their `directory`";
 
 /// What the loop tells operators, and what they tell it.
 #[derive(Default)]
 pub struct Notes {
     pub waiting_for: String,
-    /// At the last look no slot had a majority behind it, whoever may still send heartbeats.
+    /// At the last look no slot of its era had a majority, whoever may still send heartbeats.
     pub found_no_leader: bool,
+    /// It leads, but too few of the others can call it.
+    pub is_out_of_reach: bool,
     lost_slots: Option<(Vec<usize>, Instant)>,
 }
 
@@ -49,7 +53,10 @@ impl Core {
             let instance = self.instance();
             let peer_statuses = self.poll_peers().await;
             let leader = peer_statuses.iter().flatten().find(|one| one.leading);
-            self.notes().found_no_leader = leader.is_none();
+            let is_other_era = |era| instance.era.get().is_some_and(|own| *own != era);
+            self.notes().found_no_leader =
+                leader.is_none_or(|one| is_other_era(one.history.current));
+            self.hand_over_if_out_of_reach(&peer_statuses).await;
             if let Some(leader) = leader {
                 stuck_since = Instant::now();
                 self.notes().lost_slots = None;
@@ -106,7 +113,7 @@ impl Core {
             let Some(peer_status) = answer else { continue };
             let (slot, leading) = (peer_status.id.slot(), peer_status.leading);
             peer_statuses[slot] = Some(peer_status);
-            if leading && !self.shown_phase().is_serving() {
+            if leading && slot != self.slot && !self.shown_phase().is_serving() {
                 break;
             }
         }
@@ -120,7 +127,8 @@ impl Core {
         leader: &PeerStatus,
     ) -> Result<(), ReplicaError> {
         if !matches!(self.phase(), Phase::Joining | Phase::Leaderless) {
-            self.wait_for(String::new());
+            let is_out_of_reach = self.notes().is_out_of_reach;
+            self.wait_for(if is_out_of_reach { OUT_OF_REACH } else { "" }.to_owned());
             return Ok(());
         }
         let era = leader.history.current;

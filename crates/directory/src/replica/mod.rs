@@ -11,6 +11,7 @@ mod listener;
 mod membership;
 mod peer_service;
 pub(crate) mod peers;
+mod reach;
 mod recovery;
 mod rejoin;
 mod service;
@@ -164,6 +165,9 @@ fn raft_config(snapshot_every: u64) -> openraft::Config {
         // A replica that was briefly away catches up from the log, and not from a whole snapshot.
         max_in_snapshot_log_to_keep: snapshot_every / 4,
         replication_lag_threshold: 2 * snapshot_every,
+        // A leader without a majority falls silent for this long at a time. Otherwise a follower that
+        // still hears it would never vote for another. Raft wants at least a lease and an election.
+        quorum_loss_probe_interval: Some(2 * ELECTION_TIMEOUT_MS.1 + 400),
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(false),
@@ -291,6 +295,7 @@ impl Core {
     fn shown_phase(&self) -> Phase {
         match self.phase() {
             Phase::Following if self.notes().found_no_leader => Phase::Leaderless,
+            Phase::Leading if self.notes().is_out_of_reach => Phase::Leaderless,
             phase => phase,
         }
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::future::Future;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use net::{Endpoint, Service};
@@ -31,6 +31,8 @@ const SNAPSHOT_CHUNK: usize = 8 << 20;
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// Long, since a ping may queue behind a snapshot's chunk, and giving up can close the link.
 const PING_TIMEOUT: Duration = Duration::from_secs(60);
+/// A slot that has answered no call for this long is out of reach.
+const LATELY: Duration = Duration::from_secs(2);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ pub struct PeerStatus {
     pub settled: Settled,
     pub history: History,
     pub holds_commands: bool,
+    /// The slots that have lately answered its calls.
+    pub reaches: BTreeSet<usize>,
     /// Two sets in the middle of a swap.
     pub voters: Vec<BTreeSet<Incarnation>>,
 }
@@ -111,9 +115,20 @@ pub struct Newcomer {
 pub type PeerResponse = Result<PeerReply, DirectoryError>;
 type PeerLink = Client<PeerRequest, PeerResponse>;
 
-/// Two connections to each slot, so that a heartbeat never waits behind megabytes of bins.
 #[derive(Clone)]
-pub struct Peers(Arc<[[PeerLink; 2]]>);
+pub struct Peers(Arc<[Route]>);
+
+struct Route {
+    /// Two connections, so that a heartbeat never waits behind megabytes of bins.
+    lanes: [PeerLink; 2],
+    last_answer: Mutex<Option<Instant>>,
+}
+
+impl Route {
+    fn last_answer(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_answer.lock().expect("noting a time does not panic")
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum Lane {
@@ -124,19 +139,28 @@ pub enum Lane {
 impl Peers {
     pub fn new(endpoint: &Endpoint, addresses: &[String]) -> Peers {
         let link = |to: &String| Client::new(endpoint.clone(), to.clone(), Service::Raft, 1 << 20);
-        Peers(addresses.iter().map(|address| [link(address), link(address)]).collect())
+        let route = |to| Route { lanes: [link(to), link(to)], last_answer: Mutex::default() };
+        Peers(addresses.iter().map(route).collect())
     }
 
     pub fn slots(&self) -> usize {
         self.0.len()
     }
 
+    pub fn reached_lately(&self) -> BTreeSet<usize> {
+        let is_recent = |then: Instant| then.elapsed() < LATELY;
+        (0..self.slots())
+            .filter(|slot| self.0[*slot].last_answer().is_some_and(is_recent))
+            .collect()
+    }
+
     /// Never returns. Without it, an election and a first append would each wait for a handshake.
     pub async fn keep_connected(&self, own_slot: usize) {
-        let others = self.0.iter().enumerate().filter(|(slot, _)| *slot != own_slot);
-        let pings = others.flat_map(|(_, lanes)| lanes).map(|link| async move {
+        let others = (0..self.slots()).filter(|slot| *slot != own_slot);
+        let links = others.flat_map(|slot| [(slot, Lane::Control), (slot, Lane::Bulk)]);
+        let pings = links.map(|(slot, lane)| async move {
             loop {
-                let _ = link.call(&PeerRequest::PeerStatus, PING_TIMEOUT).await;
+                let _ = self.call(slot, lane, &PeerRequest::PeerStatus, PING_TIMEOUT).await;
                 tokio::time::sleep(PING_EVERY).await;
             }
         });
@@ -151,8 +175,10 @@ impl Peers {
         request: &PeerRequest,
         time_limit: Duration,
     ) -> PeerResponse {
-        let links = self.0.get(slot).ok_or_else(|| DirectoryError::unavailable("no such slot"))?;
-        links[lane as usize].call(request, time_limit).await?
+        let route = self.0.get(slot).ok_or_else(|| DirectoryError::unavailable("no such slot"))?;
+        let response = route.lanes[lane as usize].call(request, time_limit).await?;
+        *route.last_answer() = Some(Instant::now());
+        response
     }
 }
 

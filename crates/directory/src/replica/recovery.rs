@@ -90,6 +90,7 @@ impl Core {
             settled: self.settled(),
             history: self.history(),
             holds_commands: self.log.holds_commands(),
+            reaches: self.peers.reached_lately(),
             voters: membership.get_joint_config().clone(),
         }
     }

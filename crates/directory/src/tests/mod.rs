@@ -9,6 +9,7 @@ mod limits;
 mod members;
 mod old_disks;
 mod old_format;
+mod partial_cuts;
 mod random_faults;
 mod random_restores;
 mod revoked_keys;

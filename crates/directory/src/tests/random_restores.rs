@@ -99,9 +99,7 @@ impl Trial {
 
     /// Returns the slots that may be kept out afterwards.
     async fn fault(&mut self) -> Vec<usize> {
-        let kind = self.random.random_range(0..10);
-        println!("{}: fault of kind {kind}", self.cluster.data_dir(0).display());
-        match kind {
+        match self.random.random_range(0..10) {
             0 | 1 => restart_leader(&mut self.cluster).await,
             2 => restart_all(&mut self.cluster, None).await,
             3 | 4 => self.restore().await,
