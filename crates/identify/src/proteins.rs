@@ -145,6 +145,9 @@ fn read_fasta(fasta: impl BufRead, mut take: impl FnMut(&str, &[u8])) -> io::Res
     for line in fasta.split(b'\n') {
         let line = line?;
         match line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii() {
+            text if text.contains(&0) => {
+                return Err(io::Error::other("it is damaged: it has zero bytes; copy it again"));
+            }
             [] | [b';' | b'#', ..] => {}
             [b'>', next @ ..] => {
                 let next = String::from_utf8_lossy(next).trim().to_owned();

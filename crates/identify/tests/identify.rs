@@ -190,3 +190,9 @@ fn a_run_that_does_not_fit_its_settings_is_told_which_flag_to_use() {
     assert!(advice(Acquisition { isolation_width: Some(24.0), ..dda }, 0.0, 0.02).contains("DIA"));
     assert!(advice(dda, -11.5, 0.02).contains("--precursor-ppm 32"));
 }
+
+#[test]
+fn a_fasta_file_with_zero_bytes_is_refused() {
+    let sequences = BTreeMap::from([("CCCK".to_owned(), true)]);
+    assert!(Proteins::infer(&b">one\nAAAK\0\0\0\0\0\0CCCK\n"[..], &sequences).is_err());
+}
