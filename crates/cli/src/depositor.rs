@@ -118,6 +118,7 @@ impl Selection {
         let items = passing.annotate(open_seekable(run)?, &path.to_string_lossy())?;
         let mut items = items.with_rules(self.fixed.rules());
         items.try_for_each(|item| out.add(item))?;
+        out.warn_of(items.warnings());
         let (identified, others) = (out.receipt.spectra, items.unidentified());
         ensure!(identified > 0, nothing_passes(name, &summary, max_q));
         println!("{name}: {identified} spectra are identified and {others} are not");
@@ -131,7 +132,8 @@ impl Selection {
     /// Writes the library with its fixed modifications, each entry in its old place.
     fn modify(&self, library: &Path, name: &str, out: &mut Rewritten<'_>) -> anyhow::Result<()> {
         let mut next_index = 0;
-        for item in formats::read_library(open(library)?, name)?.with_rules(self.fixed.rules()) {
+        let mut items = formats::read_library(open(library)?, name)?.with_rules(self.fixed.rules());
+        for item in &mut items {
             if let Ok(LibraryItem::Entry(entry)) = &item {
                 for _ in next_index..entry.index {
                     formats::mgf::write_placeholder(&mut out.mgf)?;
@@ -140,6 +142,7 @@ impl Selection {
             }
             out.add(item)?;
         }
+        out.warn_of(items.warnings());
         ensure!(out.receipt.spectra > 0, "{name} has no entry that can be deposited");
         Ok(())
     }
@@ -159,10 +162,10 @@ impl Prepared {
     pub async fn send(self, lab: &Lab) -> anyhow::Result<DepositReceipt> {
         let Self { file, name, skip_invalid, left_out } = self;
         let saved = lab.deposit(Upload { file: &file, name: &name, skip_invalid }).await?;
-        let Some(DepositReceipt { decoys, skipped, problems, .. }) = left_out else {
+        let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) = left_out else {
             return Ok(saved);
         };
-        Ok(DepositReceipt { decoys, skipped, problems, ..saved })
+        Ok(DepositReceipt { decoys, skipped, problems, warnings, ..saved })
     }
 }
 
@@ -225,6 +228,11 @@ impl<'a> Rewritten<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The lab sees only the MGF, in which these oddities no longer show.
+    fn warn_of(&mut self, warnings: &[Problem]) {
+        self.receipt.warnings.extend(warnings.iter().map(Problem::to_string));
     }
 
     fn finish(mut self) -> anyhow::Result<DepositReceipt> {

@@ -40,6 +40,8 @@ pub struct Batch {
     pub file: usize,
     /// Each spectrum's place among the file's MS2 spectra, from 0.
     pub places: Vec<u32>,
+    /// What mzTab calls each spectrum, where the answers may be written as that.
+    pub native_ids: Vec<String>,
     pub spectra: Vec<QuerySpectrum>,
     /// How much of the run's files had been read when the batch was closed.
     pub bytes_read: u64,

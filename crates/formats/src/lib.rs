@@ -7,7 +7,8 @@
 //! # Invariants
 //!
 //! - A reader ends only at the file's clean end, or right after a [`Problem`] that says why.
-//! - Memory is bounded whatever the file holds: by one line, and by one entry's peaks.
+//! - Memory is bounded whatever the file holds: by one line, by one entry's peaks, and by the
+//!   32 MiB that MSP reads ahead.
 //! - Every spectrum handed out passes `Spectrum::validate`, and every peptide is canonical.
 //! - A library entry's precursor is within 4 Da of its peptide, unless that mass is unknown.
 //!
@@ -54,4 +55,4 @@ pub use peptide::{
 };
 pub use problem::{FileError, Problem};
 pub use reader::{LibraryReader, QueryReader, open, read_library, read_library_in, read_queries};
-pub use record::{LibraryItem, NamedSpectrum, PeptideRules};
+pub use record::{Doubts, LibraryItem, NamedSpectrum, PeptideRules};

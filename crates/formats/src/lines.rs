@@ -4,13 +4,14 @@ use std::io::{self, Cursor, Read};
 
 use crate::input::{self, Input};
 use crate::problem::{Fault, FileError, Finding};
+use crate::record::Doubts;
 
 const BUFFER_BYTES: usize = 128 << 10;
 /// A consensus spectrum's comment lists every sample behind it, and can reach a megabyte.
 const MAX_LINE_BYTES: usize = 8 << 20;
 pub(crate) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
-/// Splits at LF, CRLF or a lone CR.
+/// Splits at LF, CRLF or a lone CR. It goes no further than a zero byte, which may hide any number of lines.
 pub(crate) struct Lines<'a> {
     input: Input<'a>,
     buffer: Vec<u8>,
@@ -23,6 +24,7 @@ pub(crate) struct Lines<'a> {
     after_carriage_return: bool,
     /// Where the last line handed out began.
     last_start: usize,
+    doubts: Doubts,
 }
 
 pub(crate) struct Line<'a> {
@@ -47,7 +49,12 @@ impl<'a> Lines<'a> {
             number: 0,
             after_carriage_return: false,
             last_start: 0,
+            doubts: Doubts::Refuse,
         })
+    }
+
+    pub fn with_doubts(self, doubts: Doubts) -> Self {
+        Self { doubts, ..self }
     }
 
     /// The next line that is not blank.
@@ -56,8 +63,15 @@ impl<'a> Lines<'a> {
         let mut searched = 0;
         loop {
             let start = self.start;
-            let found = memchr::memchr2(b'\n', b'\r', &self.buffer[start + searched..self.end]);
+            let unsearched = &self.buffer[start + searched..self.end];
+            let found = match self.doubts {
+                Doubts::Refuse => memchr::memchr3(b'\n', b'\r', 0, unsearched),
+                Doubts::Ignore => memchr::memchr2(b'\n', b'\r', unsearched),
+            };
             let stop = match (found, &self.ending) {
+                (Some(offset), _) if unsearched[offset] == 0 => {
+                    return Err(Finding::between_entries(Fault::ZeroBytes, Some(self.number + 1)));
+                }
                 (Some(offset), _) => start + searched + offset,
                 (None, Some(Ok(()))) if start < self.end => self.end,
                 (None, Some(Ok(()))) => return Ok(None),

@@ -116,6 +116,21 @@ pub(crate) enum Fault {
         "a residue in the modifications \"{0}\" is not the sequence's, so its position is used"
     )]
     MisspeltResidue(String),
+    #[error(
+        "the modifications \"{0}\" fit whether positions count from 0 or from 1, and no entry near \
+         this one shows which is meant; write them into the name, like PEM[Oxidation]K/2"
+    )]
+    UnknownCounting(String),
+    #[error(
+        "the modifications \"{0}\" fit whether positions count from 0 or from 1, and this file does \
+         both; deposit the libraries that were joined one by one"
+    )]
+    MixedCounting(String),
+    #[error(
+        "the file ends before this entry has all the peaks that it announces, so it seems to be \
+         cut off; copy it again"
+    )]
+    MayBeCut,
     #[error("END IONS is missing before the next BEGIN IONS")]
     Unclosed,
     #[error("\"{0}\" belongs to no entry; the line that starts its entry is missing or damaged")]
@@ -136,6 +151,11 @@ pub(crate) enum Fault {
 
     #[error("the file is truncated: it is cut off here, before its proper end; copy it again")]
     CutOff,
+    #[error(
+        "the file is damaged: it has zero bytes in its text, as a crash or an unfinished download \
+         leaves them; copy it again"
+    )]
+    ZeroBytes,
     #[error("the XML is malformed, so the rest cannot be read: {0}")]
     Xml(String),
     #[error("{0}, which is over the limit, so the rest is not read")]
@@ -146,7 +166,7 @@ pub(crate) enum Fault {
 
 impl Fault {
     fn is_fatal(&self) -> bool {
-        matches!(self, Self::Xml(_) | Self::Excess(_) | Self::Io(_))
+        matches!(self, Self::ZeroBytes | Self::Xml(_) | Self::Excess(_) | Self::Io(_))
     }
 
     pub fn ends_reading(&self) -> bool {

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
-use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
+use crate::record::{Doubts, LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
 use crate::{Format, advice, blib, mgf, msp, mzml, mzspeclib, mzxml};
 
 const MAX_WARNINGS: usize = 100;
@@ -43,8 +43,9 @@ pub fn read_library_in<'a>(
     scratch: &Path,
     source: impl Read + Send + 'a,
     file_name: &str,
+    doubts: Doubts,
 ) -> Result<LibraryReader<'a>, FileError> {
-    Records::open_in(Some(scratch), source, file_name).map(LibraryReader)
+    Records::open_in(Some(scratch), source, file_name, doubts).map(LibraryReader)
 }
 
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
@@ -102,22 +103,23 @@ pub(crate) struct Records<'a> {
 
 impl<'a> Records<'a> {
     pub fn open(source: impl Read + Send + 'a, file: &str) -> Result<Self, FileError> {
-        Self::open_in(None, source, file)
+        Self::open_in(None, source, file, Doubts::Refuse)
     }
 
     fn open_in(
         scratch: Option<&Path>,
         source: impl Read + Send + 'a,
         file: &str,
+        doubts: Doubts,
     ) -> Result<Self, FileError> {
-        let mut lines = Lines::open(source, file)?;
+        let mut lines = Lines::open(source, file)?.with_doubts(doubts);
         let format = Format::detect(&mut lines, file)?;
         let parser: Box<dyn Parser + 'a> = match format {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines.into_input())),
             Format::MzXml => Box::new(mzxml::MzXml::new(lines.into_input())),
             Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch)?),
-            Format::Msp | Format::Sptxt => Box::new(msp::Msp::new(lines, format)),
+            Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format, doubts)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
         let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());

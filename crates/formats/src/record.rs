@@ -18,6 +18,8 @@ pub struct NamedSpectrum {
     pub index: u32,
     /// Its place among the spectra of all MS levels, from 0.
     pub position: u64,
+    /// As mzTab's `spectra_ref` names it: the id of mzML, mzXML's `scan=N`, or else `index=` and its position.
+    pub native_id: String,
     /// The instrument's number for it, if the file or the title gives one.
     pub scan: Option<u64>,
     pub spectrum: Spectrum,
@@ -41,6 +43,15 @@ pub struct PeptideRules {
     /// Takes a peptide whatever its precursor, as version 0.1 did, and refuses the few entries that
     /// it could not read. For restoring its deposits.
     pub any_mass: bool,
+}
+
+/// What becomes of zero bytes in a text, of an MSP file's last entry if it lacks peaks, and of
+/// modifications whose positions can be counted in two ways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubts {
+    Refuse,
+    /// As earlier releases did. For restoring their deposits.
+    Ignore,
 }
 
 /// One format's parser. An `Err` is a fault outside any whole entry.
@@ -70,6 +81,8 @@ pub(crate) struct Record {
     pub fault: Option<(Fault, Option<u64>)>,
     /// Why version 0.1 left out an entry that is now read.
     pub former_fault: Option<Fault>,
+    /// The file ends in its peaks, short of their count. It can be searched, but not deposited.
+    pub may_be_cut: bool,
     /// An oddity that leaves the entry usable.
     pub warning: Option<Fault>,
 }
@@ -130,8 +143,19 @@ impl Record {
     pub fn into_query(mut self, format: Format) -> Result<NamedSpectrum, Finding> {
         let spectrum = self.take_spectrum(format)?;
         let (index, position, scan) = (self.index, self.position_in_file(), self.scan_number());
+        let has_native_ids = matches!(format, Format::MzMl | Format::MzXml);
+        let native_id = self.title.as_ref().filter(|id| has_native_ids && !id.trim().is_empty());
+        let native_id = native_id.cloned().unwrap_or_else(|| format!("index={position}"));
         let id = self.title.unwrap_or_else(|| format!("index={index}"));
-        Ok(NamedSpectrum { id, index, position, scan, spectrum, acquisition: self.acquisition })
+        Ok(NamedSpectrum {
+            id,
+            index,
+            position,
+            native_id,
+            scan,
+            spectrum,
+            acquisition: self.acquisition,
+        })
     }
 
     /// `warn` hears of an entry that is taken although its mass cannot be checked.
@@ -142,6 +166,10 @@ impl Record {
         warn: impl FnOnce(Finding),
     ) -> Result<LibraryItem, Finding> {
         let index = self.index;
+        // A decoy too, since the entries that were to follow it are lost.
+        if self.may_be_cut {
+            return Err(self.finding(Fault::MayBeCut));
+        }
         if self.decoy {
             return Ok(LibraryItem::Decoy { index });
         }

@@ -127,7 +127,7 @@ impl Closing<'_> {
     }
 }
 
-/// Gives the parser only so many bytes for each event, and only ASCII.
+/// Gives the parser only so many bytes for each event, and only ASCII text.
 struct Rationed<'a> {
     input: Input<'a>,
     allowance: usize,
@@ -142,6 +142,9 @@ impl Read for Rationed<'_> {
             let excess = format!("there is an XML element of over {} MiB", MAX_EVENT_BYTES >> 20);
             io::Error::other(Fault::Excess(excess))
         })?;
+        if buffer[..count].contains(&0) {
+            return Err(io::Error::other(Fault::ZeroBytes));
+        }
         // The parser insists on UTF-8, but many files are Latin-1. Nothing that we read needs either.
         if !buffer[..count].is_ascii() {
             buffer[..count]

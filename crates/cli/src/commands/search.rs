@@ -231,6 +231,7 @@ fn read_batches(
                 match entries.next() {
                     Some(Ok(named)) => {
                         batch.places.push(named.index);
+                        batch.native_ids.push(named.native_id);
                         let id = &named.id[..named.id.floor_char_boundary(api::MAX_ID_BYTES)];
                         batch.spectra.push(QuerySpectrum::new(id, named.spectrum));
                     }

@@ -111,6 +111,32 @@ async fn another_labs_disk_is_not_taken_over() {
     assert!(fs::read_to_string(lab.mesh.folder.log(LAB)).unwrap().contains("lab-0007"));
 }
 
+/// Earlier releases read past zero bytes, and took a last entry that lacked peaks.
+#[tokio::test]
+async fn a_damaged_file_that_was_once_taken_can_still_be_restored() {
+    let sound = "Name: PEPK/2\nMW: 235.634\nComment: sound\nNum peaks: 1\n200.1 5\n".repeat(2);
+    for file in [sound.replace("sound", "\0\0"), sound.replace("peaks: 1", "peaks: 2")] {
+        let mut lab = Lab::of_nodes(1).await;
+        let (curator, bytes) = (lab.curator(LAB), file.into_bytes());
+        assert_eq!(curator.post("name=old.msp", bytes.clone()).await.unwrap().status, 400);
+
+        lab.reboot(LAB, |data| {
+            let (library, digest) = (library::Library::open(data).unwrap(), blake3::hash(&bytes));
+            let items = formats::read_library(sound.as_bytes(), "old.msp").unwrap();
+            let entries = items.map(|item| match item {
+                Ok(formats::LibraryItem::Entry(entry)) => Ok(entry),
+                other => Err(other),
+            });
+            library.stage("old.msp", digest.into(), entries).unwrap().unwrap();
+        });
+        curator.await_holding(1).await;
+        lab.reboot(LAB, wipe);
+        assert_eq!(curator.to_restore().await, [1]);
+        let receipt = curator.save("name=old.msp", bytes).await;
+        assert_eq!((receipt.deposit, receipt.spectra, receipt.skipped), (1, 2, 0));
+    }
+}
+
 /// Version 0.1 did not hold a peptide against its precursor.
 #[tokio::test]
 async fn a_deposit_that_would_now_be_refused_can_still_be_restored() {

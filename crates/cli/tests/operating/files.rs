@@ -140,3 +140,37 @@ async fn a_command_ends_quietly_when_nobody_reads_its_output() {
     let complaining = operator.command("inspect absent.mgf").stderr(closed_pipe()).status();
     assert_eq!(complaining.unwrap().code(), Some(141));
 }
+
+#[tokio::test]
+async fn a_file_that_is_rewritten_keeps_its_warnings() {
+    let operator = Operator::of_labs(1).await;
+    let library = "Name: PEPK/2\nPrecursorMZ: 235.634\nNum peaks: 2\n200.1 5\n\n";
+    fs::write(operator.path("short.msp"), library).unwrap();
+    fs::write(operator.path("psms.tsv"), "title\tpeptide\nPEPK/2\tEPPK\n").unwrap();
+    for flags in ["--fixed-modification Oxidation@M", "--identifications psms.tsv --prefiltered"] {
+        let said = operator.run(&format!("deposit short.msp --mesh mesh --lab lab-0000 {flags}"));
+        assert!(said.contains("announces 2 peaks but has 1"), "{said}");
+    }
+}
+
+/// The second scan has the peaks 150 and 244.25.
+const MZXML: &str = r#"<mzXML><msRun><scan num="6" msLevel="1" peaksCount="0"></scan>
+<scan num="7" msLevel="2" peaksCount="2"><precursorMz precursorCharge="2">235.634</precursorMz>
+<peaks precision="32">QxYAAEGkAABDdEAAQqAAAA==</peaks></scan></msRun></mzXML>"#;
+
+#[tokio::test]
+async fn mztab_names_a_spectrum_as_the_format_of_its_run_does() {
+    let operator = Operator::of_labs(1).await;
+    let library = "BEGIN IONS\nTITLE=a\nPEPMASS=235.634\nSEQ=PEPK/2\n244.25 80\nEND IONS\n";
+    fs::write(operator.path("from.mzML.mgf"), library).unwrap();
+    fs::write(operator.path("run"), MZXML).unwrap();
+    operator.run("deposit from.mzML.mgf --mesh mesh --lab lab-0000");
+    let search = async || {
+        operator.run("search --mesh mesh run from.mzML.mgf -o hits.mztab");
+        fs::read_to_string(operator.path("hits.mztab")).unwrap()
+    };
+    let table = eventually("both are found", search, |all| all.matches("\nPSM").count() == 2).await;
+    for reference in ["\tms_run[1]:scan=7\t", "\tms_run[2]:index=0\t"] {
+        assert!(table.contains(reference), "{table}");
+    }
+}

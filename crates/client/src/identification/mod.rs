@@ -44,6 +44,8 @@ pub struct Scan {
     /// Its place among the file's spectra of all MS levels, from 0, and the instrument's number for it.
     pub position: u64,
     pub number: Option<u64>,
+    /// What mzTab calls it.
+    pub native_id: String,
     pub precursor_mz: f64,
     pub acquisition: Acquisition,
 }

@@ -131,7 +131,7 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
         ("charge", &|row| row.psm.target.charge.to_string()),
         ("exp_mass_to_charge", &|row| row.psm.spectrum.scan.precursor_mz.to_string()),
         ("calc_mass_to_charge", &|row| format!("{:.5}", row.psm.target.calculated_mz)),
-        ("spectra_ref", &|row| spectra_ref(run, &row.psm)),
+        ("spectra_ref", &|row| spectra_ref(&row.psm)),
         ("pre", &|row| placed(row, &|at| at.before.to_string())),
         ("post", &|row| placed(row, &|at| at.after.to_string())),
         ("start", &|row| placed(row, &|at| at.start.to_string())),
@@ -156,11 +156,7 @@ fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> {
     table(out, ["\nPSH\t", "PSM\t"], columns, rows)
 }
 
-fn spectra_ref(run: &Identification, psm: &Psm) -> String {
+fn spectra_ref(psm: &Psm) -> String {
     let scan = &psm.spectrum.scan;
-    let name = run.settings.files[scan.file].to_string_lossy().to_lowercase();
-    match name.contains(".mzml") {
-        true => format!("ms_run[{}]:{}", scan.file + 1, or_null(&psm.spectrum.id)),
-        false => format!("ms_run[{}]:index={}", scan.file + 1, scan.place),
-    }
+    format!("ms_run[{}]:{}", scan.file + 1, or_null(&scan.native_id))
 }

@@ -69,17 +69,16 @@ impl Layout for MzTab {
         writeln!(out, "\nPSH\t{}", COLUMNS.join("\t"))
     }
 
-    fn batch(&mut self, run: &Run, batch: &AnsweredBatch, out: &mut dyn Write) -> io::Result<()> {
+    fn batch(&mut self, _: &Run, batch: &AnsweredBatch, out: &mut dyn Write) -> io::Result<()> {
         let answer = &batch.answer;
         let coverage = serde_json::to_string(&answer.coverage)?;
         writeln!(out, "COM\tThe coverage of the rows up to the next comment: {coverage}")?;
         let (status, missing) = (answer.status.as_str(), or_null(&missing_labs(batch)));
-        let has_native_ids = run.file_name(batch.batch.file).to_lowercase().contains(".mzml");
         let ms_run = batch.batch.file + 1;
 
-        for (place, query, result) in batch.results() {
+        for ((_, query, result), native_id) in batch.results().zip(&batch.batch.native_ids) {
             let (id, query_mz) = (or_null(&query.id), query.precursor_mz);
-            let reference = if has_native_ids { id.clone() } else { format!("index={place}") };
+            let reference = or_null(native_id);
             for (hit, rank) in result.hits.iter().zip(1..) {
                 self.rows += 1;
                 let Hit { score, charge, precursor_mz, matched_peaks, deposit, index, .. } = hit;

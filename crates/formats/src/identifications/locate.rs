@@ -60,12 +60,14 @@ pub(super) fn locate(
     let named_runs: HashSet<&str> = rows.iter().filter_map(titled_run).collect();
     let mut present_runs = HashSet::new();
     let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
+    let mut scans_mislead = false;
     for record in records {
         let (names, here) = (names_of(&record), Location::Entry(record.index));
         let run = record.title.as_deref().and_then(run_in);
         present_runs.extend(run.and_then(|run| named_runs.get(run)).copied());
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
             let Some(fit) = fit(&rows[place], &record, &names, exact_precursors) else { continue };
+            scans_mislead |= fit.title && fit.plausible && has_other_scan(&rows[place], &record);
             match &mut best[place] {
                 Some((known, at)) if *known == fit && *at != here => *at = Location::Ambiguous,
                 Some((known, _)) if *known >= fit => {}
@@ -78,8 +80,17 @@ pub(super) fn locate(
         // If the row's own run is in the file, another run's scan does not stand in for it.
         let run_is_present = titled_run(row).is_some_and(|run| present_runs.contains(run));
         found.take_if(|(fit, _)| !fit.plausible || (run_is_present && !fit.title && !fit.run));
+        // A title has shown that the table's numbers are not this run's scans.
+        found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
     }
     keep_surest(&best)
+}
+
+/// A title that is a bare number shows nothing, since it may have been meant as the scan.
+fn has_other_scan(row: &Match, record: &Record) -> bool {
+    let is_other = |name: &Reference| matches!((name, record.scan_number()), (Reference::Scan(named), Some(own)) if *named != own);
+    let is_number = record.title.as_ref().is_some_and(|title| title.parse::<u64>().is_ok());
+    !is_number && row.references.iter().any(is_other)
 }
 
 /// A spectrum goes to the rows that name it most surely. The others spoke of another one.

@@ -149,6 +149,11 @@ impl AnnotatedRun<'_> {
         self.unidentified
     }
 
+    /// The first hundred oddities in entries that were read all the same.
+    pub fn warnings(&self) -> &[Problem] {
+        &self.records.warnings
+    }
+
     fn next_orphan(&mut self) -> Option<Problem> {
         let (row, location) = self.unlocated.pop()?;
         let (spectrum, run) = (excerpt(&row.spectrum), self.records.file.clone());

@@ -86,6 +86,7 @@ struct Declared {
     site: u8,
     /// Of the whole residue or terminal group.
     mass: f64,
+    /// Its signed mass, or its name where the mass would be taken for an isomer's.
     shift: String,
     everywhere: bool,
 }
@@ -112,7 +113,8 @@ impl Search {
             // On top of a fixed modification, the difference is not the whole shift.
             let base = mass - shift.value;
             if (base - unmodified_mass(site)).abs() < 0.2 || base.abs() < 0.2 {
-                let shift = peptide::shift(shift.value, shift.decimals);
+                let named = peptide::other_isomer(&element.text("description")?, shift.value, site);
+                let shift = named.unwrap_or_else(|| peptide::shift(shift.value, shift.decimals));
                 self.modifications.push(Declared { site, mass, shift, everywhere });
             }
         }

@@ -6,7 +6,7 @@ use super::Stop;
 use super::columns::{Columns, Sites, fold, is_match_q_value};
 use super::confidence::Score;
 use super::pin_id::PinId;
-use super::reference::{PercolatorId, references};
+use super::reference::{Numbers, PercolatorId, Reference, references, scan_in};
 use super::runs::run_path;
 use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::{self, Charge};
@@ -106,7 +106,8 @@ impl TableReader<'_> {
             None => {
                 let (run, spectrum) = row.spectrum(&self.run_locations);
                 let run = run.unwrap_or_else(|| self.only_run.clone());
-                (run, spectrum.to_owned(), references(spectrum, columns.spectrum.1))
+                let (spectrum, references) = row.references(spectrum);
+                (run, spectrum.to_owned(), references)
             }
         };
         self.table.add_run(&run)?;
@@ -187,6 +188,28 @@ impl<'a> Row<'a> {
                 (run.map(run_path), named)
             }
         }
+    }
+
+    /// The surest name of the spectrum, and all that may find it. Percolator needs a number for each
+    /// spectrum, but any will do, so an id beside a column of scans may know better.
+    fn references(&self, spectrum: &'a str) -> (&'a str, Vec<Reference>) {
+        let numbers = self.columns.spectrum.1;
+        let mut found = references(spectrum, numbers);
+        let id = self.cell(self.columns.percolator_id).filter(|_| numbers == Numbers::Scans);
+        let Some(id) = id.filter(|&id| id != spectrum) else { return (spectrum, found) };
+        // psm_utils counts its rows there. It is known by the empty flanks of its `.PEPK.`.
+        let peptide = self.cell(Some(self.columns.peptide)).unwrap_or_default();
+        let counts_rows = peptide.starts_with('.') && peptide.ends_with('.');
+        let is_contradicted =
+            scan_in(id).is_some_and(|scan| !found.contains(&Reference::Scan(scan)));
+        if self.columns.is_pin && (counts_rows || is_contradicted) {
+            return (id, references(id, Numbers::Either));
+        }
+        // Other tools count their rows in the id.
+        if id.parse::<u64>().is_err() {
+            found.push(Reference::Title(id.to_owned()));
+        }
+        (spectrum, found)
     }
 
     fn pin_id(&self) -> Option<PinId> {

@@ -18,10 +18,10 @@ use spectra::Entry;
 pub use self::composition::{Composition, PlacedModification};
 pub use self::fixed::{FixedModification, FixedModificationError};
 use self::modification::Modification;
-pub(crate) use self::modification::{mass_of, shift};
+pub(crate) use self::modification::{mass_of, other_isomer, shift};
 pub(crate) use self::notation::alternatives;
 pub(crate) use self::precursor::Mismatch;
-pub(crate) use self::site_list::SiteList;
+pub(crate) use self::site_list::{Origin, SiteList};
 use crate::text::excerpt;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;

@@ -108,6 +108,14 @@ pub(crate) fn mass_of(name: &str) -> Option<f64> {
     from_name(name, Site::Unlocalised.within(b"X")).map(|known| known.mass)
 }
 
+/// The Unimod name that a file gives beside a mass, if the mass alone would get another one.
+pub(crate) fn other_isomer(name: &str, mass: f64, residue: u8) -> Option<String> {
+    let inside = Place { site: Site::Residue(1), residue, at_start: false, at_end: false };
+    let (named, guessed) = (from_name(name.trim(), inside)?, unimod::by_mass(mass, 3, inside)?);
+    let is_other = named.mass == guessed.mass && named.name != guessed.name;
+    (is_other && named.fits(inside)).then(|| named.name.to_owned())
+}
+
 fn identify(text: &str, place: Place) -> Option<Modification> {
     let bare =
         ["U:", "M:", "Obs:"].iter().find_map(|prefix| strip_prefix(text, prefix)).unwrap_or(text);

@@ -8,10 +8,17 @@ use crate::text::{excerpt, leading_integer};
 
 const MAX_LIST_BYTES: usize = 8 * spectra::Entry::MAX_PEPTIDE_BYTES;
 
+/// The position that a list gives to the first residue.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Origin {
+    Zero,
+    One,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum SiteList<'a> {
-    /// `Mods=2/3,T,Phospho/7,C,CAM` or `Mods=2(3,T,Phospho)(7,C,CAM)`, counting from 0.
-    Nist(&'a str),
+    /// `Mods=2/3,T,Phospho/7,C,CAM` or `Mods=2(3,T,Phospho)(7,C,CAM)`.
+    Nist(&'a str, Origin),
     /// The same, where a wrong letter is forgiven if Unimod allows the modification at its position.
     MisspeltNist(&'a str),
     /// `0-UNIMOD:1,13-MOD:00425` in mzTab and PRIDE's MGF. 0 is the N-terminus.
@@ -33,7 +40,7 @@ impl<'a> SiteList<'a> {
     pub(super) fn parse(self, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
         let list = match self {
             Self::Placed(list) => return placed(list, residues),
-            Self::Nist(list)
+            Self::Nist(list, _)
             | Self::MisspeltNist(list)
             | Self::Pride(list)
             | Self::FragPipe(list)
@@ -43,8 +50,8 @@ impl<'a> SiteList<'a> {
         match (self, list.trim()) {
             (_, "" | "0" | "null") => Ok(Vec::new()),
             _ if list.len() > MAX_LIST_BYTES => Err(PeptideError::TooLong),
-            (Self::Nist(_), list) => nist(list, residues, false),
-            (Self::MisspeltNist(_), list) => nist(list, residues, true),
+            (Self::Nist(_, origin), list) => nist(list, residues, Some(origin)),
+            (Self::MisspeltNist(_), list) => nist(list, residues, None),
             // `USER03` is free for any use.
             (Self::Pride(_), list) if !Self::is_prides(list) => Ok(Vec::new()),
             (Self::Pride(_), list) => {
@@ -104,7 +111,8 @@ fn misfit(item: &str) -> PeptideError {
     PeptideError::Site(excerpt(item))
 }
 
-fn nist(list: &str, residues: &[u8], misspelt: bool) -> Result<Vec<Placed>, PeptideError> {
+/// Without an `origin`, the letters may be misspelt.
+fn nist(list: &str, residues: &[u8], origin: Option<Origin>) -> Result<Vec<Placed>, PeptideError> {
     let mut rest = list.trim_start_matches(|letter: char| letter.is_ascii_digit());
     let announced = &list[..list.len() - rest.len()];
     let mut items = Vec::new();
@@ -123,7 +131,6 @@ fn nist(list: &str, residues: &[u8], misspelt: bool) -> Result<Vec<Placed>, Pept
         .map(|item| nist_entry(item).ok_or_else(|| misfit(item)))
         .collect::<Result<_, _>>()?;
 
-    // NIST and SpectraST count from 0, but MS2PIP 4 from 1. The residues' letters tell which.
     let from_zero = |position| match position {
         -1 => Some(Site::NTerminus),
         -2 => Some(Site::CTerminus),
@@ -160,14 +167,16 @@ fn nist(list: &str, residues: &[u8], misspelt: bool) -> Result<Vec<Placed>, Pept
         };
     // Without the letters, only one way of counting may fit.
     let by_place = |allows| [sites_by(&from_zero, Some(allows)), sites_by(&from_one, Some(allows))];
-    let sites = if misspelt {
-        let on_side_chain: Allows = |known, place| known.is_side_chain_of(place.residue, false);
-        let mut readings =
-            [on_side_chain, Known::is_common_at, Known::fits].map(by_place).into_iter();
-        let readings = readings.find(|readings| readings != &[None, None]);
-        readings.and_then(|[zero, one]| if zero == one { zero } else { zero.xor(one) })
-    } else {
-        sites_by(&from_zero, None).or_else(|| sites_by(&from_one, None))
+    let sites = match origin {
+        Some(Origin::Zero) => sites_by(&from_zero, None),
+        Some(Origin::One) => sites_by(&from_one, None),
+        None => {
+            let on_side_chain: Allows = |known, place| known.is_side_chain_of(place.residue, false);
+            let mut readings =
+                [on_side_chain, Known::is_common_at, Known::fits].map(by_place).into_iter();
+            let readings = readings.find(|readings| readings != &[None, None]);
+            readings.and_then(|[zero, one]| if zero == one { zero } else { zero.xor(one) })
+        }
     };
     let sites = sites.ok_or_else(|| misfit(list))?;
 

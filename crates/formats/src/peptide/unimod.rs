@@ -78,6 +78,10 @@ const USUAL: [(&str, &str); 36] = [
     ("Cation:Na", "D E c"),
 ];
 
+/// Each has the very atoms of an artefact or a reagent that Unimod lists earlier, and is far more
+/// often what a search for that mass was after.
+const LIKELIER_ISOMERS: [&str; 5] = ["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"];
+
 #[derive(Debug)]
 pub(super) struct Known {
     pub accession: u32,
@@ -173,7 +177,8 @@ pub(super) fn by_mass(shift: f64, decimals: usize, place: Place) -> Option<&'sta
     let first = UNIMOD.masses.partition_point(|(mass, _)| mass - shift < -tolerance);
     let close = UNIMOD.masses[first..].iter().take_while(|(mass, _)| mass - shift <= tolerance);
     let fitting = close.map(|&(_, index)| &UNIMOD.all[index]).filter(|known| known.fits(place));
-    fitting.min_by(|a, b| miss(a).total_cmp(&miss(b)).then(a.accession.cmp(&b.accession)))
+    let rank = |known: &Known| (!LIKELIER_ISOMERS.contains(&known.name), known.accession);
+    fitting.min_by(|a, b| miss(a).total_cmp(&miss(b)).then(rank(a).cmp(&rank(b))))
 }
 
 /// The likeliest of the usual modifications that has a wanted mass and may sit at one of the places.

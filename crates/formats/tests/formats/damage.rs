@@ -2,10 +2,11 @@
 
 use std::io::{self, Read};
 
-use spectramesh_formats::{FileError, Inspection, read_queries};
+use spectramesh_formats::{FileError, Identifications, Inspection, read_queries};
 
+use crate::more_samples::{MZIDENTML, MZXML, PEPXML};
 use crate::samples::{self, MGF, MSP, MZSPECLIB, gzip};
-use crate::{assert_problem, queries, spectra};
+use crate::{assert_problem, library, queries, spectra};
 
 /// Whether a reader says anything at all about this file.
 fn is_noticed(file: &[u8]) -> bool {
@@ -56,6 +57,39 @@ fn a_cut_between_two_peak_lines_is_a_problem_unless_a_blank_line_closes_the_list
         assert_eq!((found.spectra, found.whole, found.problems.len()), (1, false, 1));
         let found = Inspection::of(format!("{cut}\n").as_bytes(), "file").unwrap();
         assert_eq!((found.spectra, found.whole, found.warnings.len()), (2, true, 1));
+    }
+}
+
+#[test]
+fn an_msp_entry_that_ends_short_with_its_file_is_counted_but_not_deposited() {
+    for file in [MSP.to_owned(), MSP.replace('\n', "\r\n"), MSP.replace("Mods=2/", "DECOY M=")] {
+        let cut = &file[..file.trim_end().rfind('\n').unwrap() + 1];
+        let found = Inspection::of(cut.as_bytes(), "file").unwrap();
+        assert_eq!((found.spectra, found.whole, spectra(cut).len()), (2, true, 2));
+        assert_problem(&library(cut)[1], "seems to be cut off");
+        assert!(library(format!("{cut}\n\n"))[1].is_ok());
+    }
+}
+
+/// The file with a run of zero bytes, for each place where it may begin.
+fn with_holes(file: &str) -> impl Iterator<Item = Vec<u8>> {
+    let holes = (0..file.len()).flat_map(|start| [1, 150].map(|length| start..start + length));
+    holes.map(|hole| {
+        file.bytes().zip(0..).map(|(byte, at)| if hole.contains(&at) { 0 } else { byte }).collect()
+    })
+}
+
+#[test]
+fn zero_bytes_anywhere_in_a_text_are_fatal() {
+    for file in samples::all().iter().map(String::as_str).chain([MZXML]).flat_map(with_holes) {
+        let Ok(items) = read_queries(&file[..], "file") else { continue };
+        let is_fatal = items.last().unwrap().is_err_and(|problem| problem.fatal);
+        assert!(is_fatal, "{}", String::from_utf8_lossy(&file));
+    }
+    let table = "scan\tpeptide\tnote\n".to_owned() + &"7\tPEPK\tsome words\n".repeat(20);
+    for file in [&table, PEPXML, MZIDENTML].into_iter().flat_map(with_holes) {
+        let is_refused = Identifications::read(&file[..], "table", None).is_err();
+        assert!(is_refused, "{}", String::from_utf8_lossy(&file));
     }
 }
 

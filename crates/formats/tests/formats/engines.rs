@@ -108,3 +108,23 @@ other.00007.00007.2,interact.pep.xml,EEK,2,1.0000,
 ";
     assert_eq!(annotate(&table.replace(',', "\t"), MZXML, Some(0.01)), ["1 AAK"]);
 }
+
+#[test]
+fn a_mass_that_isomers_share_gets_the_declared_name_or_else_the_likelier() {
+    for (shift, description, name) in [
+        (70.041865, "", "Butyryl"),
+        (72.021129, "", "Lactylation"),
+        (72.021129, "Oxidation", "Lactylation"),
+        (72.021129, "Carboxyethyl (K)", "Carboxyethyl"),
+        (70.041865, "Crotonaldehyde", "Crotonaldehyde"),
+    ] {
+        let mass = 128.094963 + shift;
+        let declared = format!(
+            r#"<aminoacid_modification aminoacid="K" massdiff="{shift}" mass="{mass:.6}"
+                description="{description}" variable="Y"/><parameter"#
+        );
+        let table = PEPXML.replace("<parameter", &declared);
+        let table = table.replace(r#""3" mass="147.04""#, &format!(r#""4" mass="{mass:.4}""#));
+        assert_eq!(annotate(&table, MZXML, None)[0], format!("0 [Acetyl]-PEMK[{name}]"));
+    }
+}

@@ -72,7 +72,7 @@ fn several_peaks_may_share_a_line() {
 
 #[test]
 fn a_wrong_peak_count_is_a_warning() {
-    let file = MSP.replace("NumPeaks: 2", "NumPeaks: 9");
+    let file = MSP.replace("NumPeaks: 2", "NumPeaks: 9") + "\n";
     let mut reader = read_library(file.as_bytes(), "file").unwrap();
     assert_eq!(reader.by_ref().flatten().count(), 2);
     let [warning] = reader.warnings() else { panic!() };

@@ -3,6 +3,7 @@
 mod acquisition;
 mod advice;
 mod blib;
+mod counting;
 mod damage;
 mod engines;
 mod identifications;

@@ -79,3 +79,37 @@ fn a_run_that_is_declared_twice_gives_only_rows_of_the_very_same_precursor() {
     let searched_twice = pepxml([("run", "PEPK", 500.0), ("run", "PEPK", 500.0)]);
     assert_eq!(annotate(&searched_twice, &run, "run.mgf"), "0 PEPK");
 }
+
+/// A PIN whose `ScanNr` counts its rows from 0.
+fn counted_pin(rows: &[(&str, &str)]) -> String {
+    let row = |((id, peptide), number)| format!("{id}\t1\t{number}\t{peptide}\tP\n");
+    let rows: String = rows.iter().copied().zip(0..).map(row).collect();
+    format!("SpecId\tLabel\tScanNr\tPeptide\tProteins\n{rows}")
+}
+
+#[test]
+fn a_row_counter_in_a_pin_does_not_beat_its_ids() {
+    let run = mgf(&[("run.1.1.2", 500.0), ("run.2.2.2", 500.0)]);
+    for rows in [
+        [("run.1.1.2", ".AAK."), ("run.2.2.2", ".EEK.")],
+        [("run.1.1.2", "K.AAK.A"), ("run.2.2.2", "K.EEK.A")],
+        [("scan=1", "K.AAK.A"), ("scan=2", "K.EEK.A")],
+        [("1", ".AAK."), ("2", ".EEK.")],
+    ] {
+        assert_eq!(annotate(&counted_pin(&rows), &run, "run.mgf"), "0 AAK, 1 EEK", "{rows:?}");
+    }
+}
+
+#[test]
+fn a_row_counter_does_not_stand_in_for_a_title_that_the_run_lacks() {
+    let run = mgf(&[("first\nSCANS=1", 500.0), ("second\nSCANS=2", 500.0)]);
+    let found = annotate(&counted_pin(&[("second", "AAK"), ("lost", "EEK")]), &run, "run.mgf");
+    assert!(found.starts_with("1 AAK, ") && found.contains("has no spectrum"), "{found}");
+}
+
+#[test]
+fn a_row_counter_in_a_pins_ids_does_not_beat_its_scans() {
+    let run = mgf(&[("1\nSCANS=1", 500.0), ("2\nSCANS=0", 500.0)]);
+    let table = counted_pin(&[("1", "AAK"), ("2", "EEK")]);
+    assert_eq!(annotate(&table, &run, "run.mgf"), "0 EEK, 1 AAK");
+}

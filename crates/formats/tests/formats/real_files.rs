@@ -33,6 +33,8 @@ fn every_file_gives_its_count_and_only_its_known_problems() {
         assert_eq!(found.whole, expected.get("truncated_entries").is_none(), "{name}");
         let problems_and_decoys = match name.as_str() {
             "libraries/nist_cho_hcd.msp.gz" | "libraries/metamorpheus.msp" => (1, 0),
+            // Its last entry has 213 of 402 peaks.
+            "libraries/nist_cho_hcd_head.msp" => (1, 0),
             // Two peptides lack their Carbamidomethyl, and one has lost its first methionine.
             "libraries/proteometools_seq.mgf.gz" => (2, 0),
             "libraries/winnow_unimod_seq.mgf.gz" => (1, 0),
@@ -77,7 +79,8 @@ fn every_modification_in_the_libraries_has_a_unimod_name() {
 #[test]
 #[ignore = "needs real spectra: set SPECTRAMESH_DATA and pass --include-ignored"]
 fn one_library_reads_alike_from_msp_and_mzspeclib() {
-    let msp = read("libraries/nist_cho_hcd_head.msp");
+    // The blank line says that the last list is meant to be short, as it is in the other file.
+    let msp = [read("libraries/nist_cho_hcd_head.msp"), b"\n\n".into()].concat();
     let mzspeclib = read("libraries/nist_cho_hcd_head.mzspeclib.txt");
     let essence = |file| {
         let essence = |entry: spectra::Entry| {

@@ -1,7 +1,7 @@
 //! From an uploaded file to a staged deposit. All of this blocks.
 
 use directory::RecordedDeposit;
-use formats::{LibraryItem, LibraryReader, PeptideRules};
+use formats::{Doubts, LibraryItem, LibraryReader, PeptideRules};
 use library::{Library, Manifest};
 use spectra::Entry;
 
@@ -33,14 +33,21 @@ pub fn stage(
     request: DepositRequest,
     recorded: Option<RecordedDeposit>,
 ) -> Result<(Manifest, ParseReport), DepositError> {
-    match stage_by_rules(library, &request, recorded.clone(), PeptideRules::default()) {
-        // Version 0.1 took a peptide whatever its precursor, and its deposits must stay restorable.
-        Err(DepositError::ReadDifferently { .. }) => {
-            let rules = PeptideRules { any_mass: true, ..PeptideRules::default() };
-            stage_by_rules(library, &request, recorded, rules)
+    let read = |doubts, any_mass| {
+        let rules = PeptideRules { any_mass, ..PeptideRules::default() };
+        stage_by_rules(library, &request, recorded.clone(), rules, doubts)
+    };
+    // Earlier releases took more, and their deposits must stay restorable. Version 0.1 even took a
+    // peptide whatever its precursor.
+    let mut staged = read(Doubts::Refuse, false);
+    for any_mass in [false, true] {
+        if let Err(DepositError::ReadDifferently { .. } | DepositError::Unreadable(_)) = staged
+            && recorded.is_some()
+        {
+            staged = read(Doubts::Ignore, any_mass);
         }
-        staged => staged,
     }
+    staged
 }
 
 fn stage_by_rules(
@@ -48,6 +55,7 @@ fn stage_by_rules(
     request: &DepositRequest,
     recorded: Option<RecordedDeposit>,
     rules: PeptideRules,
+    doubts: Doubts,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let DepositRequest { name, skip_invalid, upload } = request;
     let held = match library.verify_and_sync(&upload.digest) {
@@ -56,7 +64,7 @@ fn stage_by_rules(
     };
     let file = upload.file.read().map_err(library::Error::from)?;
     let mut entries = Entries {
-        reader: formats::read_library_in(upload.file.folder(), file, name)
+        reader: formats::read_library_in(upload.file.folder(), file, name, doubts)
             .map_err(|error| DepositError::Unreadable(error.to_string()))?
             .with_rules(rules),
         // Bytes that were taken once are taken again, so nobody need recall the flags of old.

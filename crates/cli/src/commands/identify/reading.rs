@@ -69,6 +69,7 @@ impl RunReader {
                     id,
                     index: place,
                     position,
+                    native_id,
                     scan,
                     spectrum,
                     acquisition,
@@ -78,6 +79,7 @@ impl RunReader {
                         place,
                         position,
                         number: scan,
+                        native_id,
                         precursor_mz: spectrum.precursor_mz,
                         acquisition,
                     });

@@ -1,29 +1,34 @@
 //! NIST's MSP and SpectraST's sptxt: `Name:`, other `Key: value` lines, and a counted list of peaks.
 
+mod counting;
+
+use self::counting::{Counting, Msp, OtherReading};
 use crate::Format;
 use crate::fields::{self, Charge, is, is_comment, split_at, starts_with, unquote};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
-use crate::peptide::{PROTON, Peptide, SiteList};
+use crate::peptide::{Origin, PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
-use crate::record::{Parser, Record};
+use crate::record::{Doubts, Record};
 use crate::text::excerpt;
 
 const NAME: &str = "Name:";
 
-pub(crate) struct Msp<'a> {
+pub(crate) fn parser(lines: Lines<'_>, format: Format, doubts: Doubts) -> Msp<'_> {
+    let is_spectrasts = format == Format::Sptxt;
+    Msp::of(Entries { lines, stray_reported: false, is_spectrasts, doubts })
+}
+
+struct Entries<'a> {
     lines: Lines<'a>,
     /// One lost `Name:` is one problem, not one for each peak.
     stray_reported: bool,
     /// SpectraST never miscounts. MSP excerpts that stop inside their last list are in common use.
-    counts_are_exact: bool,
+    is_spectrasts: bool,
+    doubts: Doubts,
 }
 
-impl<'a> Msp<'a> {
-    pub fn new(lines: Lines<'a>, format: Format) -> Self {
-        Self { lines, stray_reported: false, counts_are_exact: format == Format::Sptxt }
-    }
-
+impl Entries<'_> {
     fn seek_entry(&mut self, index: u32) -> Result<Option<Record>, Finding> {
         while let Some(line) = self.lines.next()? {
             let here = |fault| Finding::between_entries(fault, Some(line.number));
@@ -43,20 +48,19 @@ impl<'a> Msp<'a> {
         }
         Ok(None)
     }
-}
 
-impl Parser for Msp<'_> {
-    fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding> {
+    fn next(&mut self, index: u32) -> Result<Option<(Record, Counting)>, Finding> {
         let Some(mut record) = self.seek_entry(index)? else { return Ok(None) };
-        let mut header = Header::default();
+        let writer = self.is_spectrasts.then_some(Origin::Zero);
+        let mut header = Header { writer, ..Header::default() };
         loop {
             let Some(line) = self.lines.next().map_err(|stop| record.interrupted_by(stop))? else {
                 let (peaks, announced) = (&record.peaks, header.announced_peaks);
-                if peaks.is_cut_off(announced)
-                    || self.counts_are_exact && peaks.breaks_off(announced, &self.lines)
-                {
+                let breaks_off = peaks.breaks_off(announced, &self.lines);
+                if peaks.is_cut_off(announced) || self.is_spectrasts && breaks_off {
                     return Err(record.finding(Fault::CutOff));
                 }
+                record.may_be_cut = breaks_off && self.doubts == Doubts::Refuse;
                 break;
             };
             let (text, number) = (line.text, line.number);
@@ -79,8 +83,8 @@ impl Parser for Msp<'_> {
             };
             record.note(outcome, Some(number));
         }
-        header.finish(&mut record);
-        Ok(Some(record))
+        let counting = header.finish(&mut record);
+        Ok(Some((record, counting)))
     }
 }
 
@@ -96,6 +100,8 @@ struct Header {
     /// Parsed only when needed, so that an unused `MW: N/A` does no harm.
     molecular_weight: Vec<u8>,
     modifications: Option<String>,
+    /// How the tool counts whose mark the entry bears.
+    writer: Option<Origin>,
 }
 
 impl Header {
@@ -116,6 +122,12 @@ impl Header {
             record.charge = record.charge.and(Charge::parse(value)?);
         } else if is(key, "Mods") {
             self.modifications = Some(fields::string(value));
+        } else if is(key, "SpectrumIdentifier") {
+            // MS2PIP 4's mark.
+            self.writer = Some(Origin::One);
+        } else if is(key, "ModString") {
+            // Prosit's and ProteomeTools'.
+            self.writer = Some(Origin::Zero);
         } else if is(key, "USI") {
             record.usi = Some(fields::string(value));
         } else if is_any(&["Remark", "Status", "Spec"]) {
@@ -140,24 +152,40 @@ impl Header {
         outcome
     }
 
-    fn finish(self, record: &mut Record) {
-        if let Some(name) = record.title.clone() {
-            let notation = name.strip_prefix("DECOY_").unwrap_or(&name);
-            record.decoy |= notation.len() < name.len();
-            let listed = self.modifications.as_deref().or_else(|| list_in_name(notation));
-            let listed = listed.unwrap_or_default();
-            let mut peptide = Peptide::with_sites(notation, SiteList::Nist(listed));
-            if let Err(error) = &peptide
-                && let Ok(by_place) = Peptide::with_sites(notation, SiteList::MisspeltNist(listed))
-                && !by_place.has_hidden_mass()
-            {
-                let (text, error) = (excerpt(notation), error.clone());
-                record.former_fault = Some(Fault::Peptide { text, error });
-                record.warning = Some(Fault::MisspeltResidue(excerpt(listed)));
-                peptide = Ok(by_place);
+    fn add_peptide(&self, record: &mut Record) -> Counting {
+        let Some(name) = record.title.clone() else { return Counting::Nothing };
+        let notation = name.strip_prefix("DECOY_").unwrap_or(&name);
+        record.decoy |= notation.len() < name.len();
+        let listed = self.modifications.as_deref().or_else(|| list_in_name(notation));
+        let listed = listed.unwrap_or_default();
+        let counted_from = |origin| Peptide::with_sites(notation, SiteList::Nist(listed, origin));
+        let (from_zero, from_one) =
+            (counted_from(Origin::Zero), listed.contains(',').then(|| counted_from(Origin::One)));
+        let (mut peptide, counting) = match (from_zero, from_one) {
+            (Ok(zero), Some(Ok(from_one))) if zero != from_one => {
+                let writer = self.writer.or(is_nists(notation, listed).then_some(Origin::Zero));
+                let other = OtherReading { from_one, list: listed.to_owned(), writer };
+                (Ok(zero), Counting::Either(Box::new(other)))
             }
-            record.add_peptide(notation, peptide);
+            (Ok(zero), Some(Err(_))) => (Ok(zero), Counting::Only(Origin::Zero)),
+            (Err(_), Some(Ok(one))) => (Ok(one), Counting::Only(Origin::One)),
+            (alike, _) => (alike, Counting::Nothing),
+        };
+        if let Err(error) = &peptide
+            && let Ok(by_place) = Peptide::with_sites(notation, SiteList::MisspeltNist(listed))
+            && !by_place.has_hidden_mass()
+        {
+            let (text, error) = (excerpt(notation), error.clone());
+            record.former_fault = Some(Fault::Peptide { text, error });
+            record.warning = Some(Fault::MisspeltResidue(excerpt(listed)));
+            peptide = Ok(by_place);
         }
+        record.add_peptide(notation, peptide);
+        counting
+    }
+
+    fn finish(self, record: &mut Record) -> Counting {
+        let counting = self.add_peptide(record);
         record.charge = record.charge.or(record.peptide_charge());
         record.precursor_mz = record.precursor_mz.or(self.parent);
         if record.precursor_mz.is_none() {
@@ -167,7 +195,13 @@ impl Header {
             record.note(outcome, None);
         }
         record.warning = record.warning.take().or(record.peaks.miscount(self.announced_peaks));
+        counting
     }
+}
+
+/// Only NIST and SpectraST put their lists in parentheses, or modifications into the name too.
+fn is_nists(name: &str, list: &str) -> bool {
+    name.contains(['[', '(']) || list.trim_start_matches(char::is_numeric).starts_with('(')
 }
 
 /// NIST repeats the modifications in the name: `PEPCK/2_1(3,C,CAM)_46eV`.
