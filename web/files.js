@@ -6,9 +6,10 @@ import { chargesOf, massOf, onlyCharge, peaksOfLines } from "./numbers.js";
 
 const MAX_PRECURSOR_MZ = 40000;
 /** Between entries prose is harmless, but these mean that an entry has lost its first line. */
-const DEBRIS = /^(\d|BEGIN IONS|END IONS)|\0/i;
+const DEBRIS = /^(\d|BEGIN IONS|END IONS)/i;
 /** Ion mobility comes as `1/K0=0.9`, so a digit alone does not make a peak. */
 const FIELD = /^([^\d=][^=]*|\d\/[^=]*)=(.*)$/;
+const COMMENT = /[#;!]|(?<!\S)\//;
 
 export async function* entriesOfFile(blob) {
   const [first, second] = new Uint8Array(await blob.slice(0, 2).arrayBuffer());
@@ -36,7 +37,10 @@ export function spectrumOfPeaks(text, precursor, charge) {
 
 async function* chunksOf(bytes) {
   const reader = bytes.pipeThrough(new TextDecoderStream()).getReader();
-  for (let next = await reader.read(); !next.done; next = await reader.read()) yield next.value;
+  for (let next = await reader.read(); !next.done; next = await reader.read()) {
+    if (next.value.includes("\0")) fail("It has zero bytes in its text, so it is damaged, or is not MGF or mzML.");
+    yield next.value;
+  }
 }
 
 async function* linesOf(chunks) {
@@ -46,6 +50,8 @@ async function* linesOf(chunks) {
     rest = lines.pop();
     yield lines;
   }
+  const last = rest.trim();
+  if (last && "BEGIN IONS".startsWith(last)) fail("The file is cut off at the start of an entry.");
   yield [rest];
 }
 
@@ -54,11 +60,11 @@ async function* mgfEntries(chunks) {
   let entry = null;
   let count = 0;
   let isDebrisReported = false;
-  const finish = (whole, read) => ({ id: whole.fields.TITLE?.at(-1) || `index=${count}`, read });
+  const finish = (whole, read) => ({ id: whole.fields.TITLE?.findLast(Boolean) || `index=${count}`, read });
   for await (const lines of linesOf(chunks)) {
     for (const line of lines.map((untrimmed) => untrimmed.trim())) {
       const field = FIELD.exec(line);
-      if (/^BEGIN IONS(\s|$)/i.test(line)) {
+      if (/^BEGIN IONS([\s\x1a]|$)/i.test(line)) {
         if (entry) {
           yield finish(entry, () => fail("END IONS is missing before the next BEGIN IONS"));
           count++;
@@ -78,6 +84,8 @@ async function* mgfEntries(chunks) {
         else if (key === "CHARGE") sharedCharge = value;
       } else if (entry) {
         entry.peaks.push(line);
+      } else if (count === 0 && /^\d/.test(line)) {
+        continue; // Before the first entry, Mascot takes numbers as a peptide mass fingerprint.
       } else if (DEBRIS.test(line) && !isDebrisReported) {
         isDebrisReported = true;
         yield { id: line.slice(0, 40), read: () => fail("this line belongs to no entry") };
@@ -85,6 +93,7 @@ async function* mgfEntries(chunks) {
     }
   }
   if (entry) throw new Error(`The file is cut off in entry ${count}.`);
+  if (count === 0) fail("It is neither MGF nor mzML.");
 }
 
 function fail(reason) {
@@ -93,7 +102,7 @@ function fail(reason) {
 
 function mgfSpectrum({ fields, peaks, sharedCharge }) {
   // Mascot allows `PEPMASS=m/z intensity charge`. The first such line with an m/z counts.
-  const precursors = (fields.PEPMASS ?? []).map((value) => value.split(/\s+/));
+  const precursors = (fields.PEPMASS ?? []).map((value) => value.split(COMMENT)[0].split(/\s+/));
   const [precursor] = precursors.filter(([mz]) => massOf("PEPMASS", mz) !== 0);
   const inPeptide = /\/(\d+)$/.exec(fields.SEQ?.[0] ?? "")?.[1];
   const stated = [fields.CHARGE?.join(" "), precursor?.[2], inPeptide].map(chargesOf);

@@ -6,6 +6,8 @@ import { linear, positiveIntegers, shortLogged } from "./numpress.js";
 
 const MS_LEVEL = "MS:1000511";
 const SELECTED_ION_MZ = "MS:1000744";
+const OLD_MZ = "MS:1000040";
+const WINDOW_TARGET = "MS:1000827";
 const CHARGE = "MS:1000041";
 const ARRAYS = { mz: "MS:1000514", intensity: "MS:1000515" };
 const UNCOMPRESSED = "MS:1000576";
@@ -23,6 +25,8 @@ const DECODERS = {
 export async function* mzmlEntries(chunks) {
   const groups = new Map();
   let text = "";
+  let count = 0;
+  let hasListEnded = false;
   for await (const chunk of chunks) {
     text += chunk;
     let end = 0;
@@ -31,14 +35,24 @@ export async function* mzmlEntries(chunks) {
       const element = parse(match[0]);
       const id = element.getAttribute("id");
       if (match[1] !== "spectrum") groups.set(id, termsOf(element, groups));
-      else if (termsOf(element, groups).get(MS_LEVEL) === "2") {
-        yield { id, read: () => spectrumOf(element, groups) };
+      else if (isMs2(element, groups)) {
+        yield { id: id ?? `index=${count}`, read: () => spectrumOf(element, groups) };
+        count++;
       }
     }
     text = text.slice(end);
-    if (text.includes("</spectrumList>")) return;
+    hasListEnded ||= text.includes("</spectrumList>");
+    if (hasListEnded && text.includes("</mzML>")) return;
+    // Chromatograms may follow, and need not be kept.
+    if (hasListEnded) text = text.slice(-"</mzML>".length);
   }
-  throw new Error("The file is cut off, or is not mzML: its list of spectra does not end.");
+  throw new Error("The file is cut off, or is not mzML: it lacks its proper end.");
+}
+
+/** Where the file gives no level, a precursor tells. */
+function isMs2(element, groups) {
+  const level = parseFloat(termsOf(element, groups).get(MS_LEVEL));
+  return Number.isNaN(level) ? element.querySelector("precursor") !== null : level === 2;
 }
 
 function parse(text) {
@@ -57,9 +71,13 @@ function termsOf(element, groups) {
 
 async function spectrumOf(element, groups) {
   const ion = termsOf(element.querySelector("selectedIon"), groups);
+  const isolation = termsOf(element.querySelector("precursor")?.querySelector("isolationWindow"), groups);
+  const charges = element.querySelector("selectedIon")?.querySelectorAll(`[accession="${CHARGE}"]`) ?? [];
+  const stated = [ion.get(CHARGE), ...[...charges].map((term) => term.getAttribute("value"))];
   const spectrum = {
-    precursor_mz: massOf("the selected ion m/z", ion.get(SELECTED_ION_MZ)),
-    charge: onlyCharge(chargesOf(ion.get(CHARGE))),
+    precursor_mz: massOf("the selected ion m/z", ion.get(SELECTED_ION_MZ) ?? ion.get(OLD_MZ)) ||
+      massOf("the isolation window's target", isolation.get(WINDOW_TARGET)),
+    charge: onlyCharge(chargesOf(stated.join(" "))),
     mz: [],
     intensity: [],
   };

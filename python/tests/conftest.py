@@ -17,6 +17,8 @@ from playwright.sync_api import sync_playwright
 from pyteomics import mass
 
 BINARY = os.environ.get("SPECTRAMESH_BINARY", str(Path(__file__).parents[2] / "target/debug/spectramesh"))
+ODD_FOLDER = Path(__file__).parents[2] / "testdata/odd-files"
+ODD_FILES = json.loads((ODD_FOLDER / "expected.json").read_text())
 USI = "mzspec:PXD000001:run7:scan:17"
 #: Busy machines must not make answers partial.
 PATIENT = 20_000

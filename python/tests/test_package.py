@@ -5,7 +5,7 @@ import gzip
 import matchms
 import numpy
 import pytest
-from conftest import PATIENT, PEPTIDES, USI, spectrum_of
+from conftest import ODD_FILES, ODD_FOLDER, PATIENT, PEPTIDES, USI, spectrum_of
 from pyteomics import mgf
 
 import spectramesh
@@ -93,6 +93,19 @@ def test_mistakes_are_explained(mesh, client, queries, tmp_path):
     cut.write_text(queries.read_text()[:-10])
     with pytest.raises(spectramesh.SpectrumError, match="cut off"):
         client.search(cut)
+
+
+@pytest.mark.parametrize("name", ODD_FILES)
+def test_an_odd_file_is_read_as_on_the_command_line(name):
+    def describe(it):
+        is_sound = isinstance(it, spectramesh.Spectrum)
+        return [it.id, it.precursor_mz, it.charge, it.mz, it.intensity] if is_sound else "problem"
+
+    try:
+        found = [describe(entry) for entry in spectramesh.spectra.entries_of(ODD_FOLDER / name)]
+    except spectramesh.SpectrumError:
+        found = "unreadable"
+    assert found == ODD_FILES[name]
 
 
 def test_real_files_get_the_same_hits_as_on_the_command_line(mesh, client, real_queries):

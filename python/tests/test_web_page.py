@@ -5,8 +5,8 @@ import re
 import subprocess
 
 import pytest
-from conftest import BINARY, PATIENT, PEPTIDES, USI, spectrum_of
-from playwright.sync_api import expect
+from conftest import BINARY, ODD_FILES, ODD_FOLDER, PATIENT, PEPTIDES, USI, spectrum_of
+from playwright.sync_api import Error, expect
 
 import spectramesh.spectra
 
@@ -140,6 +140,18 @@ def test_the_page_refuses_the_entries_that_the_command_line_refuses_and_no_other
     on_page = [entry["problem"].split(":")[0] for entry in entries_on(page, path) if "problem" in entry]
     assert on_page == [found[1] or found[2] for found in refused]
     assert "e0" in on_page and "e11" not in on_page
+
+
+def test_the_page_reads_the_odd_files_as_the_command_line_does(page):
+    def reading(name):
+        try:
+            spectra = [entry.get("spectrum") for entry in entries_on(page, ODD_FOLDER / name)]
+        except Error as error:
+            assert re.search("cut off|zero bytes|neither MGF", error.message)
+            return "unreadable"
+        return [[it[key] for key in ("id", "precursor_mz", "charge", "mz", "intensity")] if it else "problem" for it in spectra]
+
+    assert {name: reading(name) for name in ODD_FILES} == ODD_FILES
 
 
 def test_pasted_peaks_with_decimal_commas_are_refused(page):

@@ -6,12 +6,16 @@ import gzip
 import io
 import math
 import os
-import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import IO, Any, cast
 
+from . import mgf
 from .errors import SpectrumError
+
+MAX_PRECURSOR_MZ = 40_000
+#: The least number that a 32-bit float rounds to infinity.
+INFINITE_INTENSITY = 2.0**128 - 2.0**103
 
 
 @dataclass(frozen=True)
@@ -32,15 +36,35 @@ def entries_of(source: Any) -> Iterator[Spectrum | SpectrumError]:
         prefix, source = f"{source}, ", _read(source)
     elif isinstance(source, (Mapping, Spectrum)) or hasattr(source, "peaks"):
         source = [source]
-    ms2 = (entry for entry in source if not isinstance(entry, Mapping) or entry.get("ms level", 2) == 2)
-    for place, entry in enumerate(ms2):
+    place = 0
+    for entry in filter(_is_ms2, source):
+        if isinstance(entry, mgf.StrayLine):
+            yield SpectrumError(f"{prefix}before spectrum {place}: {entry}")
+            continue
         try:
             yield _convert(entry, f"index={place}")
         except (TypeError, ValueError) as fault:
             yield SpectrumError(f"{prefix}spectrum {place}: {fault}")
+        place += 1
+
+
+def _is_from_mzml(entry: Any) -> bool:
+    return isinstance(entry, Mapping) and ("ms level" in entry or "defaultArrayLength" in entry)
+
+
+def _is_ms2(entry: Any) -> bool:
+    """Where mzML gives no level, a precursor tells."""
+    if not _is_from_mzml(entry):
+        return True
+    try:
+        return float(entry["ms level"]) == 2
+    except (KeyError, TypeError, ValueError):
+        return bool(entry.get("precursorList", {}).get("precursor"))
 
 
 def _convert(entry: Any, unnamed: str) -> Spectrum:
+    if isinstance(entry, ValueError):
+        raise entry
     if isinstance(entry, Spectrum):
         entry = vars(entry)
     if hasattr(entry, "peaks"):  # matchms
@@ -54,28 +78,32 @@ def _convert(entry: Any, unnamed: str) -> Spectrum:
         name, charge = params.get("title"), params.get("charge")
         precursor = (params.get("pepmass") or [None])[0]
         mz, intensity = entry["m/z array"], entry["intensity array"]
-    elif "ms level" in entry:  # pyteomics, from mzML
+    elif _is_from_mzml(entry):  # pyteomics, from mzML
         if any("numpress" in term.lower() for term in entry):
             raise ValueError("its peaks are packed with numpress; pip install pynumpress")
         first = entry.get("precursorList", {}).get("precursor", [{}])[0]
         ion = first.get("selectedIonList", {}).get("selectedIon", [{}])[0]
-        name, precursor, charge = entry.get("id"), ion.get("selected ion m/z"), ion.get("charge state")
+        target = first.get("isolationWindow", {}).get("isolation window target m/z")
+        name, charge = entry.get("id"), ion.get("charge state")
+        precursor = ion.get("selected ion m/z") or ion.get("m/z") or target
         mz, intensity = entry.get("m/z array", []), entry.get("intensity array", [])
+        if entry.get("defaultArrayLength") and len(mz) == 0:
+            raise ValueError("its m/z array is missing or empty")
     else:
         name, precursor, charge = entry.get("id"), entry.get("precursor_mz"), entry.get("charge")
         mz, intensity = entry.get("mz"), entry.get("intensity")
 
-    if precursor is None or not 0 < float(precursor) < math.inf:
-        raise ValueError("it has no precursor m/z")
-    mz, intensity = _finite(mz), _finite(intensity)
+    if precursor is None or not 0 < float(precursor) <= MAX_PRECURSOR_MZ:
+        raise ValueError(f"it has no precursor m/z above 0 and at most {MAX_PRECURSOR_MZ}")
+    mz, intensity = _finite(mz, math.inf), _finite(intensity, INFINITE_INTENSITY)
     if len(mz) != len(intensity):
         raise ValueError(f"it has {len(mz)} m/z values but {len(intensity)} intensities")
     return Spectrum(float(precursor), mz, intensity, _charge(charge), str(name or unnamed)[:250])
 
 
-def _finite(values: Any) -> list[float]:
+def _finite(values: Any, infinite: float) -> list[float]:
     numbers = [float(value) for value in (values.tolist() if hasattr(values, "tolist") else values)]
-    if not all(map(math.isfinite, numbers)):
+    if not all(abs(number) < infinite for number in numbers):
         raise ValueError("a peak is not a finite number")
     return numbers
 
@@ -85,19 +113,19 @@ def _charge(charge: Any) -> int | None:
     charges = list(charge) if isinstance(charge, (list, tuple)) else [charge or 0]
     if any(int(each) < 0 for each in charges):
         raise ValueError("its charge is negative")
-    return int(charges[0]) or None if len(charges) == 1 else None
+    return int(charges[0]) or None if len(set(charges)) == 1 else None
 
 
-def _read(path: str | os.PathLike[str]) -> Iterator[Mapping[str, Any]]:
+def _read(path: str | os.PathLike[str]) -> Iterator[Mapping[str, Any] | ValueError]:
     with open(path, "rb") as raw:
         file = cast(IO[bytes], gzip.open(raw)) if raw.peek(2).startswith(b"\x1f\x8b") else raw
         try:
-            is_xml = file.read(256).lstrip(b"\xef\xbb\xbf \t\r\n").startswith(b"<")
+            head = file.read(128 << 10).lstrip(b"\xef\xbb\xbf \t\r\n")
             file.seek(0)
-            if is_xml:
+            if head.startswith(b"<") and any(tag in head for tag in (b"<mzML", b"<indexedmzML", b":mzML ")):
                 yield from _mzml(file)
             else:
-                yield from _mgf(io.TextIOWrapper(file, "utf-8-sig", errors="replace"))
+                yield from mgf.entries(io.TextIOWrapper(file, "utf-8", errors="replace"))
         except Exception as fault:
             raise SpectrumError(f"{path} cannot be read to its end: {fault}") from fault
 
@@ -112,32 +140,3 @@ def _mzml(file: IO[bytes]) -> Any:
             return super().decode_data_array(source, compression_type, float if is_numpress else dtype)
 
     return Reader(file, use_index=False)
-
-
-def _mgf(lines: Iterable[str]) -> Iterator[Mapping[str, Any]]:
-    """pyteomics' own reader stops at `CHARGE=2.0+`, and says nothing of an entry that is cut off."""
-    shared: dict[str, str] = {}
-    fields = shared
-    peaks: list[list[str]] = []
-    for line in map(str.strip, lines):
-        if line == "BEGIN IONS":
-            if fields is not shared:
-                raise ValueError("an entry has no END IONS")
-            fields, peaks = {"CHARGE": shared.get("CHARGE", "")}, []
-        elif line == "END IONS" and fields is not shared:
-            sign = -1 if "-" in fields["CHARGE"] else 1
-            yield {
-                "id": fields.get("TITLE"),
-                "precursor_mz": next(iter(fields.get("PEPMASS", "").split()), None),
-                "charge": [sign * int(whole) for whole in re.findall(r"(\d+)(?:\.\d*)?", fields["CHARGE"])],
-                "mz": [peak[0] for peak in peaks],
-                "intensity": [peak[1] for peak in peaks if len(peak) > 1],
-            }
-            fields = shared
-        elif "=" in line and not line[0].isdigit():
-            name, _, value = line.partition("=")
-            fields[name.upper()] = value
-        elif line and line[0] not in "#;!/" and fields is not shared:
-            peaks.append(line.split())
-    if fields is not shared:
-        raise ValueError("its last entry is cut off")

@@ -15,6 +15,7 @@ mod more_samples;
 mod mutations;
 mod mzml;
 mod mzxml;
+mod odd_files;
 mod peptides;
 mod precursors;
 mod real_files;
