@@ -11,8 +11,8 @@
 //! ```
 
 use std::fmt::Display;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use directory::{DirectoryClient, NewLab};
@@ -124,26 +124,15 @@ impl AdminFolder {
         Ok(())
     }
 
-    /// The serial numbers that `what` stands for: one itself, a PEM file, or a node's name.
-    pub fn serials_of(&self, what: &str) -> anyhow::Result<Vec<u64>> {
-        let mut serials = Vec::new();
-        for entry in fs::read_dir(self.path.join("issued")).into_iter().flatten() {
-            let Issued { identity, .. } = read_toml(&entry?.path())?;
-            serials.extend((identity.name == what).then_some(identity.serial));
+    /// The certificates of this name that the folder knows of. A restored folder may lack some.
+    pub(crate) fn certified_as(&self, name: &str) -> anyhow::Result<Vec<Identity>> {
+        let mut all = self.issued()?;
+        all.retain(|identity| identity.name == name);
+        let started_by_up = NetConfig::in_dir(&self.path.join("nodes").join(name)).certificate;
+        if let Ok(pem) = fs::read_to_string(started_by_up) {
+            all.push(Identity::from_pem(&pem)?);
         }
-        let started_by_up = NetConfig::in_dir(&self.path.join("nodes").join(what)).certificate;
-        for file in [Path::new(what), &started_by_up] {
-            if let Ok(pem) = fs::read_to_string(file) {
-                serials.push(Identity::from_pem(&pem)?.serial);
-            }
-        }
-        if serials.is_empty() {
-            let unknown = || {
-                format!("{what} is not the name of a node, a serial number or a certificate file")
-            };
-            serials.push(what.parse().ok().with_context(unknown)?);
-        }
-        Ok(serials)
+        Ok(all)
     }
 
     /// Adds a lab that was certified here to a directory that has forgotten it, so that it can be
@@ -166,11 +155,16 @@ impl AdminFolder {
 
     /// Every lab that has been given a certificate here.
     pub(crate) fn certified_labs(&self) -> anyhow::Result<Vec<(LabId, String)>> {
-        let mut labs = Vec::new();
-        for entry in fs::read_dir(self.path.join("issued")).into_iter().flatten() {
-            labs.extend(read_toml::<Issued>(&entry?.path())?.identity.lab);
-        }
-        Ok(labs)
+        Ok(self.issued()?.into_iter().filter_map(|identity| identity.lab).collect())
+    }
+
+    fn issued(&self) -> anyhow::Result<Vec<Identity>> {
+        let folder = self.path.join("issued");
+        let entries = match fs::read_dir(&folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            read => read.with_context(|| format!("cannot read {}", folder.display()))?,
+        };
+        entries.map(|entry| Ok(read_toml::<Issued>(&entry?.path())?.identity)).collect()
     }
 
     pub(crate) fn note_issued(&self, identity: &Identity, hosts: &[String]) -> net::Result<()> {
@@ -178,11 +172,18 @@ impl AdminFolder {
         write_toml(&self.record("issued", identity.serial), &issued)
     }
 
-    /// The host names on a certificate. A renewal takes them from here and never from the node,
-    /// which could otherwise ask for a gateway's.
-    pub(crate) fn hosts_of(&self, serial: u64) -> anyhow::Result<Vec<String>> {
-        let record = self.record("issued", serial);
-        Ok(if record.exists() { read_toml::<Issued>(&record)?.hosts } else { Vec::new() })
+    /// The host names for a renewal. They never come from the node's request, which could ask for
+    /// a gateway's. A restored folder learns them again from the certificate that was `shown`.
+    pub(crate) fn hosts_of(
+        &self,
+        node: &Identity,
+        shown: &[String],
+    ) -> anyhow::Result<Vec<String>> {
+        let record = self.record("issued", node.serial);
+        if !record.try_exists()? {
+            self.note_issued(node, shown)?;
+        }
+        Ok(read_toml::<Issued>(&record)?.hosts)
     }
 
     pub(crate) fn record(&self, kind: &str, key: impl Display) -> PathBuf {

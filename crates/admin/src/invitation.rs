@@ -82,7 +82,7 @@ impl Invitation {
 
 impl AdminFolder {
     /// `registrar` and `leaves` default to the settings'.
-    pub fn invite(
+    pub async fn invite(
         &self,
         terms: InvitationTerms,
         registrar: Option<String>,
@@ -99,7 +99,7 @@ impl AdminFolder {
         let authority = self.authority()?.lasting_days(terms.days);
         authority.issue(&Identity::lab(&terms.node, LabId(0), &terms.lab), &terms.hosts)?;
 
-        let identity = Identity::node(Role::Guest, &terms.node);
+        let identity = self.new_identity(Role::Guest, &terms.node).await?;
         let (guest, lab) = (authority.issue(&identity, &[])?, terms.lab.clone());
         // Revoking the node by name then withdraws its invitation too.
         self.note_issued(&identity, &[])?;

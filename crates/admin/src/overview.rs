@@ -68,8 +68,8 @@ impl AdminFolder {
         let (statuses, roster, mut last_check_ins) =
             tokio::join!(client.status(), client.roster(), client.last_check_ins());
         let roster = roster.ok();
-        let revoked = roster.as_ref().map_or(&[][..], |roster| &roster.revoked_certificates);
-        last_check_ins.retain(|seen| !revoked.contains(&seen.node.serial));
+        let revoked = roster.as_ref().map(Roster::revoked).unwrap_or_default();
+        last_check_ins.retain(|seen| !revoked.covers(&seen.node));
 
         let directory: Vec<_> =
             self.settings.directory.iter().zip(statuses).map(replica_line).collect();

@@ -50,8 +50,9 @@ pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Resu
         };
         debug_assert_eq!(connection.service(), Service::Enrolment, "net admits no other");
         let (registrar, caller) = (registrar.clone(), connection.peer().clone());
+        let Ok(hosts) = connection.peer_hosts() else { continue };
         let visit = rpc::serve(connection, MAX_MESSAGE, move |application| {
-            registrar.clone().decide(caller.clone(), application)
+            registrar.clone().decide(caller.clone(), hosts.clone(), application)
         });
         tokio::spawn(tokio::time::timeout(LONGEST_VISIT, visit));
     }
@@ -68,10 +69,15 @@ impl Registrar {
         }
     }
 
-    async fn decide(self: Arc<Self>, caller: Identity, application: SignRequest) -> SignReply {
+    async fn decide(
+        self: Arc<Self>,
+        caller: Identity,
+        hosts: Vec<String>,
+        application: SignRequest,
+    ) -> SignReply {
         let certificate = match caller.role {
             Role::Guest => self.admit(&caller, application.request).await,
-            _ => self.renew(&caller, &application.request).await,
+            _ => self.renew(&caller, &hosts, &application.request).await,
         };
         let decision = certificate.map_err(|error| format!("{error:#}"));
         match &decision {
@@ -81,9 +87,14 @@ impl Registrar {
         decision
     }
 
-    async fn renew(&self, caller: &Identity, request: &str) -> anyhow::Result<String> {
+    async fn renew(
+        &self,
+        caller: &Identity,
+        hosts: &[String],
+        request: &str,
+    ) -> anyhow::Result<String> {
         self.roster_for(caller).await?;
-        Ok(self.authority.sign(request, caller, &self.folder.hosts_of(caller.serial)?)?)
+        Ok(self.authority.sign(request, caller, &self.folder.hosts_of(caller, hosts)?)?)
     }
 
     async fn admit(&self, guest: &Identity, request: String) -> anyhow::Result<String> {
@@ -97,17 +108,24 @@ impl Registrar {
             ensure!(earlier.request == request, ALREADY_USED);
             return Ok(earlier.certificate);
         }
+        // A restored folder may have forgotten that.
+        let hash: [u8; 32] = blake3::hash(request.as_bytes()).into();
+        let is_other_use =
+            |(serial, used_for): &(u64, [u8; 32])| *serial == guest.serial && *used_for != hash;
+        ensure!(!roster.used_invitations.iter().any(is_other_use), ALREADY_USED);
         ensure!(!stub.has_expired(), "the invitation has expired; ask for another");
 
         let certified = self.folder.certified_labs()?;
         let lab = seat_for(&stub.terms, &roster, &certified)?;
         let identity = Identity::lab(&stub.terms.node, lab.id, &lab.name);
+        let identity = Identity { generation: guest.generation, ..identity };
         let certificate = self.authority.sign(&request, &identity, &stub.terms.hosts)?;
         // Only now is it a member: every answer would list an invited lab as missing.
         match certified.iter().any(|(id, _)| *id == lab.id) {
             true => self.directory.add_labs(vec![lab]).await?,
             false => self.directory.add_new_lab(lab).await?,
         }
+        self.directory.use_invitation(guest.serial, hash).await?;
         self.folder.note_issued(&identity, &stub.terms.hosts)?;
         stub.redeemed = Some(Redemption { request, certificate: certificate.clone() });
         write_toml(&record, &stub)?;
@@ -117,12 +135,7 @@ impl Registrar {
     /// A fresh read, so that nothing is signed for a caller revoked a moment ago.
     async fn roster_for(&self, caller: &Identity) -> anyhow::Result<Roster> {
         let roster = self.directory.roster().await?;
-        let lab_is_revoked =
-            roster.labs.iter().any(|lab| lab.revoked && Some(lab.id) == caller.lab_id());
-        ensure!(
-            !lab_is_revoked && !roster.revoked_certificates.contains(&caller.serial),
-            "{caller} has been revoked"
-        );
+        ensure!(!roster.revoked().covers(caller), "{caller} has been revoked");
         Ok(roster)
     }
 }

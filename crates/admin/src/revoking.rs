@@ -1,19 +1,52 @@
 //! Revoking keys, and the folder's own record of those that are revoked.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::{fs, io};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use directory::Hearing;
-use net::{Endpoint, Revoked};
+use net::{Endpoint, Identity, Revoked, Role};
 
 use crate::AdminFolder;
 
 impl AdminFolder {
-    pub async fn revoke_certificate(&self, serial: u64) -> anyhow::Result<()> {
-        self.directory().await?.revoke_certificate(serial).await?;
-        self.remember(Revoked { serials: [serial].into(), ..Revoked::default() });
-        Ok(())
+    /// Revokes what `what` stands for: a node's name, a PEM file or a serial number. Returns the
+    /// serial numbers that are known; a name covers its other certificates too.
+    pub async fn revoke_certificates(&self, what: &str) -> anyhow::Result<BTreeSet<u64>> {
+        let directory = self.directory().await?;
+        let mut named = self.certified_as(what)?;
+        let running = directory.last_check_ins().await.into_iter().map(|seen| seen.node);
+        named.extend(running.filter(|node| node.name == what));
+        let serials = serials_of(what, &named)?;
+        let own = self.endpoint()?.identity().clone();
+        ensure!(
+            own.name != what && !serials.contains(&own.serial),
+            "revoking the administrator's own certificate would lock you out of the mesh"
+        );
+
+        let mut revoked = Revoked { serials: serials.clone(), ..Revoked::default() };
+        if let Some(known) = named.iter().map(|node| node.generation).max() {
+            let current = directory.roster().await?.revoked().generation_for(what);
+            let latest = known.max(current).max(self.known_revoked()?.generation_for(what));
+            let below = latest.saturating_add(1);
+            directory.revoke_name(what, below, serials.iter().copied().collect()).await?;
+            revoked.add_name(what.to_owned(), below);
+        } else if let Some(serial) = serials.first() {
+            directory.revoke_certificate(*serial).await?;
+        }
+        self.remember(revoked);
+        Ok(serials)
+    }
+
+    /// A new identity, which no revocation of its name so far covers. It needs no directory, which
+    /// may not exist yet.
+    pub async fn new_identity(&self, role: Role, name: &str) -> anyhow::Result<Identity> {
+        if let Ok(endpoint) = self.endpoint() {
+            self.hear_of_revocations(&endpoint).await;
+        }
+        let generation = self.known_revoked()?.generation_for(name);
+        Ok(Identity { generation, ..Identity::node(role, name) })
     }
 
     /// Has `endpoint` shut out all whom the replicas do, and remembers them for when none answers.
@@ -49,4 +82,17 @@ impl AdminFolder {
     fn revoked_file(&self) -> PathBuf {
         self.path.join("revoked.json")
     }
+}
+
+fn serials_of(what: &str, named: &[Identity]) -> anyhow::Result<BTreeSet<u64>> {
+    let mut serials: BTreeSet<_> = named.iter().map(|node| node.serial).collect();
+    if let Ok(pem) = fs::read_to_string(what) {
+        serials.insert(Identity::from_pem(&pem)?.serial);
+    }
+    if serials.is_empty() {
+        let unknown =
+            || format!("{what} is not the name of a node, a serial number or a certificate file");
+        serials.insert(what.parse().ok().with_context(unknown)?);
+    }
+    Ok(serials)
 }

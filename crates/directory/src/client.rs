@@ -243,6 +243,25 @@ impl DirectoryClient {
         self.administer(Command::RevokeCertificate(serial)).await
     }
 
+    /// Revokes every certificate of this name whose generation is `below` this one, and `serials`.
+    pub async fn revoke_name(
+        &self,
+        name: &str,
+        below: u32,
+        serials: Vec<u64>,
+    ) -> Result<(), DirectoryError> {
+        self.administer(Command::RevokeName { name: name.to_owned(), below, serials }).await
+    }
+
+    /// Records the hash of the `request` for which an invitation was used.
+    pub async fn use_invitation(
+        &self,
+        serial: u64,
+        request: [u8; 32],
+    ) -> Result<(), DirectoryError> {
+        self.administer(Command::UseInvitation { serial, request }).await
+    }
+
     /// Linearizable; for administrators.
     pub async fn roster(&self) -> Result<Roster, DirectoryError> {
         match self.call(Request::Roster).await? {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use net::Identity;
+use net::{Identity, Revoked};
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
@@ -183,6 +183,21 @@ pub struct Roster {
     pub revoked_certificates: Vec<u64>,
     /// The first node to find, since the directory last restarted, that it had lost records.
     pub loss_reported_by: Option<String>,
+    /// For each revoked name, the first generation of certificates that is still good.
+    pub revoked_names: BTreeMap<String, u32>,
+    /// Each one's serial number, and the hash of the request that used it.
+    pub used_invitations: Vec<(u64, [u8; 32])>,
+}
+
+impl Roster {
+    /// The certificates that are revoked, and the labs that are no longer members.
+    pub fn revoked(&self) -> Revoked {
+        Revoked {
+            serials: self.revoked_certificates.iter().copied().collect(),
+            labs: self.labs.iter().filter(|lab| lab.revoked).map(|lab| lab.id).collect(),
+            names: self.revoked_names.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,10 @@ pub enum Revocation {
     Lifted(Exclusion, Vec<Cursor>),
     /// The administrator gave up the lab's deposit of this digest, perhaps while the lab was down.
     Retirement(LabId, [u8; 32]),
+    /// Every certificate of this name whose generation is below the number.
+    Name(String, u32),
+    /// The invitation of this serial number has been used, for the request of this hash.
+    Invitation(u64, [u8; 32]),
 }
 
 /// A removal that the administrator can undo.
@@ -41,7 +45,7 @@ impl Revocation {
     /// Whether nodes of this role are told of it.
     pub(crate) fn concerns(&self, role: Role) -> bool {
         match self {
-            Revocation::Certificate(_) | Revocation::Lab(_) => true,
+            Revocation::Certificate(_) | Revocation::Name(..) | Revocation::Lab(_) => true,
             Revocation::Departure(_) => matches!(role, Role::Gateway | Role::Aggregator),
             _ => role == Role::Gateway,
         }
@@ -51,6 +55,7 @@ impl Revocation {
     pub(crate) fn add_to(&self, revoked: &mut Revoked) {
         match self {
             Revocation::Certificate(serial) => revoked.serials.extend([serial]),
+            Revocation::Name(name, below) => revoked.add_name(name.clone(), *below),
             Revocation::Lab(id) => revoked.labs.extend([id]),
             _ => {}
         }

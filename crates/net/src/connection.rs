@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use tokio::net::TcpStream;
 
+use crate::identity::hosts_of;
 use crate::link::Link;
-use crate::{FrameReceiver, FrameSender, Identity, Service};
+use crate::{FrameReceiver, FrameSender, Identity, Result, Service};
 
 pub struct Connection {
     pub(crate) socket: TcpStream,
@@ -18,6 +19,11 @@ pub struct Connection {
 impl Connection {
     pub fn peer(&self) -> &Identity {
         &self.link.peer
+    }
+
+    /// The host names on the certificate that the peer showed.
+    pub fn peer_hosts(&self) -> Result<Vec<String>> {
+        hosts_of(self.link.session.lock().peer_certificate()?)
     }
 
     pub fn service(&self) -> Service {

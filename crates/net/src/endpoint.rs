@@ -96,7 +96,8 @@ impl Endpoint {
     pub fn reload(&self) -> Result<Identity> {
         let tls = Tls::load(&self.0.config)?;
         let renewed = tls.identity.clone();
-        if (Identity { serial: self.0.identity.serial, ..renewed.clone() }) != self.0.identity {
+        let Identity { serial, generation, .. } = self.0.identity;
+        if (Identity { serial, generation, ..renewed.clone() }) != self.0.identity {
             return Err(NetError::file(&self.0.config.certificate, format!("it is for {renewed}")));
         }
         *self.0.tls.lock() = Arc::new(tls);

@@ -1,7 +1,8 @@
 //! Who a node is, as its certificate says, and whom it may talk to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::IpAddr;
 use std::time::SystemTime;
 
 use rustls::pki_types::CertificateDer;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
+use crate::tls::MESH_HOST;
 use crate::{NetError, Result};
 
 const URI_SCHEME: &str = "spectramesh://";
@@ -58,13 +60,18 @@ pub struct Identity {
     /// The number by which the certificate is revoked: the low half of its X.509 serial number.
     /// A renewal keeps it, so that one revocation covers the old certificate and the new.
     pub serial: u64,
+    /// How often its name had been revoked when it was certified. So revoking a name covers every
+    /// key so far and no later one, without a list of those keys or a clock.
+    #[serde(default)]
+    pub generation: u32,
 }
 
 impl Identity {
     /// Any node but a lab's, with a fresh serial number.
     pub fn node(role: Role, name: impl Into<String>) -> Self {
         // 63 bits, so that the number fits TOML's integers.
-        Self { role, name: name.into(), lab: None, serial: rand::random_range(1..1 << 63) }
+        let serial = rand::random_range(1..1 << 63);
+        Self { role, name: name.into(), lab: None, serial, generation: 0 }
     }
 
     /// One of a lab's nodes, with a fresh serial number.
@@ -96,7 +103,8 @@ impl Identity {
             .ok_or_else(|| NetError::certificate("it names no SpectraMesh node"))
     }
 
-    /// `spectramesh://ROLE/NAME`, followed for a lab's node by `/ID/LAB`.
+    /// `spectramesh://ROLE/NAME`, followed for a lab's node by `/ID/LAB`, and after the first
+    /// generation by `#GENERATION`.
     pub(crate) fn to_uri(&self) -> Result<String> {
         if self.lab.is_some() != (self.role == Role::Lab) {
             return Err(NetError::certificate("a lab's node, and no other, must name its lab"));
@@ -105,10 +113,15 @@ impl Identity {
         if let Some((id, lab_name)) = &self.lab {
             uri += &format!("/{}/{}", id.0, checked_name(lab_name)?);
         }
+        if self.generation > 0 {
+            uri += &format!("#{}", self.generation);
+        }
         Ok(uri)
     }
 
     fn from_uri(uri: &str, serial: u64) -> Option<Self> {
+        let (uri, generation) = uri.split_once('#').unwrap_or((uri, "0"));
+        let generation = generation.parse().ok()?;
         let mut parts = uri.strip_prefix(URI_SCHEME)?.split('/');
         let role = parts.next()?;
         let role = Role::ALL.into_iter().find(|known| known.as_str() == role)?;
@@ -117,7 +130,7 @@ impl Identity {
             Role::Lab => Some((LabId(parts.next()?.parse().ok()?), parts.next()?.to_owned())),
             _ => None,
         };
-        parts.next().is_none().then_some(Self { role, name, lab, serial })
+        parts.next().is_none().then_some(Self { role, name, lab, serial, generation })
     }
 }
 
@@ -130,6 +143,21 @@ impl fmt::Display for Identity {
 pub(crate) fn expiry_of(der: &[u8]) -> Result<SystemTime> {
     let (_, certificate) = X509Certificate::from_der(der).map_err(NetError::certificate)?;
     Ok(certificate.validity().not_after.to_datetime().into())
+}
+
+/// The names and addresses at which the certificate's node may serve HTTPS.
+pub(crate) fn hosts_of(der: &[u8]) -> Result<Vec<String>> {
+    let (_, certificate) = X509Certificate::from_der(der).map_err(NetError::certificate)?;
+    let names = certificate.subject_alternative_name().map_err(NetError::certificate)?;
+    let host = |name: &GeneralName<'_>| match *name {
+        GeneralName::DNSName(host) if host != MESH_HOST => Some(host.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            Some(v4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
+    };
+    Ok(names.iter().flat_map(|extension| &extension.value.general_names).filter_map(host).collect())
 }
 
 fn checked_name(name: &str) -> Result<&str> {
@@ -181,6 +209,9 @@ impl Service {
 pub struct Revoked {
     pub serials: BTreeSet<u64>,
     pub labs: BTreeSet<LabId>,
+    /// For each revoked name, the first [generation](Identity::generation) that is still good.
+    #[serde(default)]
+    pub names: BTreeMap<String, u32>,
 }
 
 impl Revoked {
@@ -188,10 +219,23 @@ impl Revoked {
     pub fn merge(&mut self, more: Revoked) {
         self.serials.extend(more.serials);
         self.labs.extend(more.labs);
+        more.names.into_iter().for_each(|(name, below)| self.add_name(name, below));
+    }
+
+    /// Revokes the name's generations `below` this one.
+    pub fn add_name(&mut self, name: String, below: u32) {
+        let first_good = self.names.entry(name).or_default();
+        *first_good = below.max(*first_good);
+    }
+
+    /// What a new certificate under this name must bear.
+    pub fn generation_for(&self, name: &str) -> u32 {
+        self.names.get(name).copied().unwrap_or(0)
     }
 
     pub fn covers(&self, identity: &Identity) -> bool {
         self.serials.contains(&identity.serial)
+            || identity.generation < self.generation_for(&identity.name)
             || identity.lab_id().is_some_and(|lab| self.labs.contains(&lab))
     }
 }

@@ -65,8 +65,12 @@ impl Session {
     }
 
     pub fn peer(&self) -> Result<Identity> {
+        Identity::from_der(self.peer_certificate()?)
+    }
+
+    pub fn peer_certificate(&self) -> Result<&[u8]> {
         let certificate = self.side.common().peer_certificates().and_then(<[_]>::first);
-        Identity::from_der(certificate.ok_or(NetError::Protocol("it showed no certificate"))?)
+        Ok(certificate.ok_or(NetError::Protocol("it showed no certificate"))?)
     }
 
     pub fn take_control(&mut self) -> Vec<u8> {

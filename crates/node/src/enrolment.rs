@@ -29,7 +29,7 @@ pub async fn apply(
 }
 
 /// Replaces the certificate's file, and uses it for new connections. Open ones are not disturbed.
-async fn renew(endpoint: &Endpoint, registrar: &str) -> anyhow::Result<()> {
+pub async fn renew(endpoint: &Endpoint, registrar: &str) -> anyhow::Result<()> {
     let files = endpoint.config();
     let key = fs::read_to_string(&files.key)
         .with_context(|| format!("cannot read {}", files.key.display()))?;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use admin::{AdminFolder, InvitationTerms, Settings};
-use anyhow::{Context, ensure};
-use net::{Identity, Role};
+use anyhow::Context;
+use net::Role;
 
 use crate::confirmation::Confirmation;
 use crate::logging::Logging;
@@ -81,7 +81,8 @@ enum Task {
     RevokeLab { name: String },
     /// Shut one node out permanently, and cancel any invitation in its name.
     RevokeCertificate {
-        /// The node's name, or its certificate's file or serial number.
+        /// The node's name, which covers all its keys so far, or one certificate's file or serial
+        /// number.
         node: String,
     },
     /// Give up a deposit that cannot be restored. Answers then list it as retired.
@@ -171,7 +172,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 OwnRole::Gateway => Role::Gateway,
                 OwnRole::Admin => Role::Admin,
             };
-            let identity = Identity::node(role, name);
+            let identity = folder()?.new_identity(role, &name).await?;
             folder()?.certify(&identity, &host, &out)?;
             println!("Wrote the keys of {identity} into {}.", out.display());
         }
@@ -183,7 +184,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 () = stop => {}
             }
         }
-        Task::Invite(invite) => invite.write(&folder()?)?,
+        Task::Invite(invite) => invite.write(&folder()?).await?,
         Task::AddResearcher { name, group: groups } => {
             groups.iter().try_for_each(|group| directory::check_name(group))?;
             let token = folder()?.add_researcher(&name).await?;
@@ -223,15 +224,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             println!("Revoked {name}.");
         }
         Task::RevokeCertificate { node } => {
-            let (serials, own) = (folder()?.serials_of(&node)?, folder()?.endpoint()?);
-            ensure!(
-                !serials.contains(&own.identity().serial),
-                "revoking the administrator's own certificate would lock you out of the mesh"
+            let serials = folder()?.revoke_certificates(&node).await?;
+            serials.iter().for_each(|serial| println!("Revoked certificate {serial}."));
+            eprintln!(
+                "To repeat this after a restore, give the serial numbers. A name would also cover \
+                 the keys that the node gets from now on."
             );
-            for serial in serials {
-                folder()?.revoke_certificate(serial).await?;
-                println!("Revoked certificate {serial}.");
-            }
         }
         Task::Retire { lab, deposit, confirmation } => {
             confirmation.ask(&question_before_retiring(&folder()?, &lab, deposit).await?)?;
@@ -278,12 +276,12 @@ fn print_groups(groups: &BTreeMap<String, Vec<String>>, as_json: bool) {
 }
 
 impl Invite {
-    fn write(self, folder: &AdminFolder) -> anyhow::Result<()> {
+    async fn write(self, folder: &AdminFolder) -> anyhow::Result<()> {
         let Invite { lab, node, contact, leaf, host, registrar, days, out } = self;
         let node = node.unwrap_or_else(|| lab.clone());
         let out = out.unwrap_or_else(|| format!("{node}.invitation").into());
         let terms = InvitationTerms { lab, node, contact, hosts: host, days };
-        folder.invite(terms, registrar, leaf)?.save(&out)?;
+        folder.invite(terms, registrar, leaf).await?.save(&out)?;
         println!(
             "Send {} to the lab, privately. It works once, within {days} days:",
             out.display()

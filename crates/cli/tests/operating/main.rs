@@ -4,5 +4,6 @@ mod files;
 mod hostile_labs;
 mod joining;
 mod operator;
+mod restored_folder;
 mod revoking;
 mod watching;

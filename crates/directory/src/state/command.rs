@@ -57,6 +57,18 @@ pub enum Command {
     SetSealKey(SealKey),
     /// What a node has given back, after a replica has checked the seals.
     RevokeAgain(Vec<Revocation>),
+    /// See [`Revocation::Name`]. The name's known `serials` go in the same command, since there may
+    /// be no leader for a moment after it.
+    RevokeName {
+        name: String,
+        below: u32,
+        serials: Vec<u64>,
+    },
+    /// See [`Revocation::Invitation`].
+    UseInvitation {
+        serial: u64,
+        request: [u8; 32],
+    },
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -85,12 +97,14 @@ impl Command {
             }
             Command::RetireDeposit { lab: name, .. }
             | Command::SetSuspended { lab: name, .. }
+            | Command::RevokeName { name, .. }
             | Command::RevokeLab(name)
             | Command::RevokeResearcher(name) => check_name(name),
             Command::AddNewLab(lab) => Command::AddLabs(vec![lab.clone()]).validate(),
-            Command::RevokeCertificate(_) | Command::SetSealKey(_) | Command::RevokeAgain(_) => {
-                Ok(())
-            }
+            Command::RevokeCertificate(_)
+            | Command::UseInvitation { .. }
+            | Command::SetSealKey(_)
+            | Command::RevokeAgain(_) => Ok(()),
             Command::SetGroup { group, researchers, .. } => {
                 require(researchers.len() <= MAX_MEMBERS_AT_ONCE, "too many researchers at once")?;
                 researchers.iter().chain([group]).try_for_each(|name| check_name(name))
@@ -120,6 +134,7 @@ impl Command {
                 Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
                 Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
                 Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
+                Command::RevokeName { serials, .. } => serials.len() * size_of::<u64>(),
                 Command::RevokeAgain(all) => all.len() * 3 * MAX_MEMBER_NAME,
                 _ => 0,
             }
@@ -144,6 +159,8 @@ impl std::fmt::Display for Command {
             Command::SetSuspended { lab, .. } => write!(out, "reinstate lab {lab}"),
             Command::RevokeResearcher(name) => write!(out, "revoke researcher {name}"),
             Command::RevokeCertificate(serial) => write!(out, "revoke certificate {serial}"),
+            Command::RevokeName { name, .. } => write!(out, "revoke the certificates of {name}"),
+            Command::UseInvitation { serial, .. } => write!(out, "use invitation {serial}"),
             Command::SetGroup { group, researchers, is_member } => {
                 let (verb, way) = if *is_member { ("add", "to") } else { ("remove", "from") };
                 write!(out, "{verb} {} researchers {way} group {group}", researchers.len())

@@ -98,6 +98,13 @@ impl State {
             Command::SetSuspended { lab, suspended } => self.set_suspended(&lab, suspended)?,
             Command::RevokeResearcher(name) => self.revoke_researcher(name)?,
             Command::RevokeCertificate(serial) => self.revoke(Revocation::Certificate(serial)),
+            Command::RevokeName { name, below, serials } => {
+                self.revoke(Revocation::Name(name, below));
+                serials.into_iter().for_each(|one| self.revoke(Revocation::Certificate(one)));
+            }
+            Command::UseInvitation { serial, request } => {
+                self.revoke(Revocation::Invitation(serial, request));
+            }
             Command::SetGroup { group, researchers, is_member } => {
                 self.set_group(&group, &researchers, is_member)?;
             }
@@ -148,13 +155,16 @@ impl State {
 
     pub fn roster(&self) -> Roster {
         let revoked_researchers = self.researchers.values().filter(|one| one.revoked).count();
+        let revoked = self.shut_out();
         Roster {
             revision: self.revision,
             labs: self.labs.iter().map(|(id, lab)| lab.summary(*id)).collect(),
             researchers: (self.researchers.len() - revoked_researchers) as u64,
             revoked_researchers: revoked_researchers as u64,
             groups: self.groups(),
-            revoked_certificates: self.shut_out().serials.into_iter().collect(),
+            revoked_certificates: revoked.serials.into_iter().collect(),
+            revoked_names: revoked.names,
+            used_invitations: self.used_invitations(),
             loss_reported_by: self.loss_reported_by.clone(),
         }
     }

@@ -42,6 +42,15 @@ impl RevocationList {
         self.by_revision.range(revisions).map(|(revision, one)| (*revision, one))
     }
 
+    /// The first generation of the name that is not revoked.
+    pub fn generation_for(&self, name: &str) -> u32 {
+        let revoked = |below| Revocation::Name(name.to_owned(), below);
+        match self.revisions.range(revoked(0)..=revoked(u32::MAX)).next_back() {
+            Some((Revocation::Name(_, below), _)) => *below,
+            _ => 0,
+        }
+    }
+
     /// The names of the exclusions of `subject` that have not been lifted.
     pub fn in_force(&self, subject: &Exclusion) -> Vec<Cursor> {
         in_force(&self.revisions, subject)

@@ -38,6 +38,10 @@ impl State {
                 Command::AddNewLab(lab) => added = vec![lab],
                 Command::RevokeLab(name) => revoked.labs.extend(lab_ids.get(&name)),
                 Command::RevokeCertificate(serial) => revoked.serials.extend([serial]),
+                Command::RevokeName { name, below, serials } => {
+                    revoked.add_name(name, below);
+                    revoked.serials.extend(serials);
+                }
                 Command::RevokeAgain(all) => all.iter().for_each(|one| one.add_to(&mut revoked)),
                 _ => {}
             }
@@ -51,7 +55,16 @@ impl State {
     /// Whether [`State::shut_out`] covers it.
     pub fn has_revoked(&self, node: &Identity) -> bool {
         self.holds(&Revocation::Certificate(node.serial))
+            || node.generation < self.revocations.generation_for(&node.name)
             || node.lab_id().is_some_and(|id| self.holds(&Revocation::Lab(id)))
+    }
+
+    pub(super) fn used_invitations(&self) -> Vec<(u64, [u8; 32])> {
+        let used = self.revocations.made_in(..).filter_map(|(_, one)| match one {
+            Revocation::Invitation(serial, request) => Some((*serial, *request)),
+            _ => None,
+        });
+        used.collect()
     }
 
     /// Those of `given` that this directory once made, and has lost.
@@ -130,7 +143,7 @@ impl State {
             return;
         }
         match revocation {
-            Revocation::Certificate(_) => {}
+            Revocation::Certificate(_) | Revocation::Name(..) | Revocation::Invitation(..) => {}
             Revocation::Lab(id) | Revocation::Departure(id) => self.enforce_on_lab(id),
             Revocation::Token(hash) => {
                 let owner = self.researchers.iter().find(|(_, one)| one.token_hash == hash);
