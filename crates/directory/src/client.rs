@@ -9,7 +9,7 @@ use net::{Endpoint, Service};
 use tokio::time::{Instant, sleep};
 
 use crate::protocol::{MAX_PAGE, MAX_REPLY, Reply, Request, Response, TIMEOUT};
-use crate::state::{Command, LabChange, MAX_MEMBERS_AT_ONCE, MAX_NAMES_AT_ONCE};
+use crate::state::{Amendment, Command, LabChange, MAX_MEMBERS_AT_ONCE, MAX_NAMES_AT_ONCE};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, NewDeposit, NewLab,
     NewResearcher, News, NodeStatus, ReplicaStatus, Restoration, Roster, SealedName,
@@ -203,7 +203,7 @@ impl DirectoryClient {
 
     pub async fn add_researchers(&self, all: Vec<NewResearcher>) -> Result<(), DirectoryError> {
         for some in all.chunks(MAX_MEMBERS_AT_ONCE) {
-            self.administer(Command::AddResearchers(some.to_vec())).await?;
+            self.amend(Amendment::AddResearchers(some.to_vec())).await?;
         }
         Ok(())
     }
@@ -218,11 +218,11 @@ impl DirectoryClient {
     }
 
     pub async fn set_suspended(&self, lab: &str, suspended: bool) -> Result<(), DirectoryError> {
-        self.administer(Command::SetSuspended { lab: lab.to_owned(), suspended }).await
+        self.amend(Amendment::SetSuspended { lab: lab.to_owned(), suspended }).await
     }
 
     pub async fn revoke_researcher(&self, name: &str) -> Result<(), DirectoryError> {
-        self.administer(Command::RevokeResearcher(name.to_owned())).await
+        self.amend(Amendment::RevokeResearcher(name.to_owned())).await
     }
 
     /// Puts researchers in a group, or takes them out of it.
@@ -234,7 +234,7 @@ impl DirectoryClient {
     ) -> Result<(), DirectoryError> {
         for some in researchers.chunks(MAX_MEMBERS_AT_ONCE) {
             let (group, researchers) = (group.to_owned(), some.to_vec());
-            self.administer(Command::SetGroup { group, researchers, is_member }).await?;
+            self.amend(Amendment::SetGroup { group, researchers, is_member }).await?;
         }
         Ok(())
     }
@@ -297,6 +297,21 @@ impl DirectoryClient {
 
     async fn administer(&self, command: Command) -> Result<(), DirectoryError> {
         self.call(Request::Administer(command)).await.map(drop)
+    }
+
+    /// A removal whose sender is still waiting for it is no late copy, so it reads again.
+    async fn amend(&self, amendment: Amendment) -> Result<(), DirectoryError> {
+        let started = Instant::now();
+        loop {
+            let Reply::Cursor(read) = self.call(Request::Cursor).await? else {
+                return Err(out_of_turn());
+            };
+            let may_repeat = amendment.is_removal() && started.elapsed() < GIVE_UP;
+            match self.administer(Command::Amend { read, amendment: amendment.clone() }).await {
+                Err(DirectoryError::Overtaken) if may_repeat => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn ask_all(&self, request: Request) -> Vec<Response> {

@@ -26,6 +26,11 @@ pub enum DirectoryError {
     Left,
     #[error("no researcher is named {0}")]
     UnknownResearcher(String),
+    #[error(
+        "another command changed the same member while this one was on its way; repeat this one \
+         if you still want it"
+    )]
+    Overtaken,
 }
 
 impl DirectoryError {

@@ -36,6 +36,7 @@ pub enum Request {
     ForceRecovery { lost_slots: Vec<usize> },
     GiveBack(Vec<SealedRevocation>),
     Revoked,
+    Cursor,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +50,7 @@ pub enum Reply {
     Roster(Roster),
     Status(ReplicaStatus),
     Revoked { all: Revoked, is_current: bool },
+    Cursor(Cursor),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

@@ -63,6 +63,11 @@ impl Core {
                 self.catch_up().await?;
                 Ok(Reply::Roster(self.machine.read().state.roster()))
             }
+            Request::Cursor => {
+                require_admin(caller, "administer the mesh")?;
+                self.catch_up().await?;
+                Ok(Reply::Cursor(self.machine.read().state.cursor()))
+            }
             Request::Status => Ok(Reply::Status(self.status())),
             Request::Revoked => Ok(self.list_revoked()),
             Request::ForceRecovery { lost_slots } => {

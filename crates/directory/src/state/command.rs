@@ -3,9 +3,11 @@
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use super::LabChange;
+use super::{Amendment, LabChange};
 use crate::revocation::SealKey;
-use crate::{DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, SealedName};
+use crate::{
+    Cursor, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, SealedName,
+};
 
 /// Labs or researchers in one command.
 pub const MAX_MEMBERS_AT_ONCE: usize = 1000;
@@ -69,6 +71,11 @@ pub enum Command {
         serial: u64,
         request: [u8; 32],
     },
+    /// How clients send the commands that an [`Amendment`] can be.
+    Amend {
+        read: Cursor,
+        amendment: Amendment,
+    },
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -79,6 +86,7 @@ impl Command {
     pub fn validate(&self) -> Result<(), DirectoryError> {
         match self {
             Command::ForLab { change, .. } => change.validate(),
+            Command::Amend { amendment, .. } => amendment.to_command().validate(),
             Command::RecordDeposit { .. } | Command::BeginEra(_) => {
                 Err(DirectoryError::Forbidden(self.to_string()))
             }
@@ -131,6 +139,7 @@ impl Command {
             + match self {
                 Command::RecordDeposit { deposit, .. } => deposit.bins.serialized_size(),
                 Command::ForLab { change, .. } => change.weight(),
+                Command::Amend { amendment, .. } => amendment.to_command().weight(),
                 Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
                 Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
                 Command::SetGroup { researchers, .. } => researchers.len() * MAX_MEMBER_NAME,
@@ -146,6 +155,7 @@ impl std::fmt::Display for Command {
         match self {
             Command::RecordDeposit { lab, .. } => write!(out, "record a deposit of lab {}", lab.0),
             Command::ForLab { lab, .. } => write!(out, "change the records of lab {}", lab.0),
+            Command::Amend { amendment, .. } => amendment.to_command().fmt(out),
             Command::BeginEra(_) => write!(out, "begin an era"),
             Command::SetSealKey(_) => write!(out, "set the key that seals revocations"),
             Command::RevokeAgain(all) => write!(out, "record {} revocations again", all.len()),

@@ -1,5 +1,6 @@
 //! The replicated state: commands in, records out. No I/O and no clock.
 
+mod amendment;
 mod command;
 mod delta;
 pub mod format1;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
+pub use self::amendment::Amendment;
 use self::command::require;
 pub use self::command::{Command, ENTRY_BYTES, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
 use self::lab::Lab;
@@ -105,6 +107,10 @@ impl State {
             Command::UseInvitation { serial, request } => {
                 self.revoke(Revocation::Invitation(serial, request));
             }
+            Command::Amend { read, amendment } if self.has_overtaken(read, &amendment) => {
+                return Err(DirectoryError::Overtaken);
+            }
+            Command::Amend { amendment, .. } => return self.apply(amendment.to_command()),
             Command::SetGroup { group, researchers, is_member } => {
                 self.set_group(&group, &researchers, is_member)?;
             }

@@ -113,3 +113,42 @@ fn no_node_can_make_up_a_revocation() {
     let foreign = SealKey::fresh().seal(&altered.revocation);
     assert_eq!(restored.lost_among(vec![altered, foreign]), []);
 }
+
+#[test]
+fn a_late_copy_of_a_command_never_reverses_a_later_command() {
+    let (lab, group) = (|| "lab-0".to_owned(), || "core".to_owned());
+    let suspend = |suspended| Amendment::SetSuspended { lab: lab(), suspended };
+    let join = |is_member| Amendment::SetGroup {
+        group: group(),
+        researchers: vec!["ada".into()],
+        is_member,
+    };
+    let token = |token| {
+        Amendment::AddResearchers(vec![NewResearcher { name: "ada".into(), token_hash: token }])
+    };
+    for (early, later) in [
+        (join(true), join(false)),
+        (join(false), join(true)),
+        (suspend(false), suspend(true)),
+        (suspend(true), suspend(false)),
+        (Amendment::RevokeResearcher("ada".into()), token([2; 32])),
+        (token([1; 32]), token([2; 32])),
+    ] {
+        let sent = |state: &State, amendment| Command::Amend { read: state.cursor(), amendment };
+        let before = backup();
+        let early = sent(&before, early);
+        let repeated = after(&before, [early.clone(), early.clone()]);
+        let mut state = after(&repeated, [sent(&repeated, later)]);
+        let reversed = state.clone();
+        assert_eq!(state.apply(early.clone()), Err(DirectoryError::Overtaken), "{early}");
+        assert_eq!(state, reversed);
+    }
+}
+
+#[test]
+fn a_command_is_not_refused_for_a_change_to_something_else() {
+    let before = backup();
+    let amendment = Amendment::SetSuspended { lab: "lab-0".into(), suspended: false };
+    let others = [add_lab(1), set_suspended(1, true), set_member(false)];
+    after(&after(&before, others), [Command::Amend { read: before.cursor(), amendment }]);
+}

@@ -1,0 +1,76 @@
+//! The administrator's changes that a later one can reverse.
+//!
+//! A copy of a command may be held up on its way, and reach the log after the command has succeeded
+//! through another replica and has been reversed. So each goes with the cursor that its sender had
+//! read, and is refused if the opposite has been done since.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Command, State};
+use crate::{Cursor, Exclusion, NewResearcher, Revocation};
+
+/// Logs hold this type: add variants at the end, and change no field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Amendment {
+    SetGroup { group: String, researchers: Vec<String>, is_member: bool },
+    SetSuspended { lab: String, suspended: bool },
+    AddResearchers(Vec<NewResearcher>),
+    RevokeResearcher(String),
+}
+
+impl Amendment {
+    /// Whether it takes something away and gives nothing.
+    pub fn is_removal(&self) -> bool {
+        matches!(
+            self,
+            Amendment::SetGroup { is_member: false, .. }
+                | Amendment::SetSuspended { suspended: true, .. }
+                | Amendment::RevokeResearcher(_)
+        )
+    }
+
+    pub(super) fn to_command(&self) -> Command {
+        match self.clone() {
+            Amendment::SetGroup { group, researchers, is_member } => {
+                Command::SetGroup { group, researchers, is_member }
+            }
+            Amendment::SetSuspended { lab, suspended } => Command::SetSuspended { lab, suspended },
+            Amendment::AddResearchers(all) => Command::AddResearchers(all),
+            Amendment::RevokeResearcher(name) => Command::RevokeResearcher(name),
+        }
+    }
+}
+
+impl State {
+    /// Whether it would reverse something that was done after `read`. Its own first copy is no such
+    /// thing, so it may be applied twice.
+    pub(super) fn has_overtaken(&self, read: Cursor, amendment: &Amendment) -> bool {
+        let later = || self.revocations.made_in((Excluded(read.revision), Unbounded));
+        let is_reversed = |is_subject: &dyn Fn(&Exclusion) -> bool| {
+            later().any(|(_, revocation)| match revocation {
+                Revocation::Excluded(subject, _) => !amendment.is_removal() && is_subject(subject),
+                Revocation::Lifted(subject, _) => amendment.is_removal() && is_subject(subject),
+                _ => false,
+            })
+        };
+        let changed = |name: &str| {
+            self.researchers.get(name).filter(|researcher| researcher.revision > read.revision)
+        };
+        self.lacks(read)
+            || match amendment {
+                Amendment::SetGroup { group: own, researchers, .. } => is_reversed(&|subject| {
+                    matches!(subject, Exclusion::FromGroup { researcher, group }
+                        if group == own && researchers.contains(researcher))
+                }),
+                Amendment::SetSuspended { lab, .. } => is_reversed(&|subject| {
+                    self.lab_ids.get(lab).is_some_and(|id| *subject == Exclusion::Suspension(*id))
+                }),
+                Amendment::AddResearchers(all) => all.iter().any(|new| {
+                    changed(&new.name).is_some_and(|now| now.token_hash != new.token_hash)
+                }),
+                Amendment::RevokeResearcher(name) => changed(name).is_some_and(|now| !now.revoked),
+            }
+    }
+}
