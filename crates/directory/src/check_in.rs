@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use net::{Endpoint, Role};
+use tokio::time::Instant;
 
 use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus};
 
 /// A revocation ends the wait at once. This only says how often an idle node wakes, and how long a
-/// stalled replica can go unnoticed.
+/// stalled replica can go unnoticed. Giving one up takes 2 s more, and a node must get past two of
+/// five within the 10 s that a revocation may take.
 const WAIT: Duration = Duration::from_secs(2);
-const WAIT_AT_A_LAB: Duration = Duration::from_secs(20);
+const WAIT_AT_A_LAB: Duration = Duration::from_secs(4);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 pub async fn forever(
@@ -34,18 +36,21 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
     on_reply: impl Fn(&News),
 ) {
     let wait = if endpoint.identity().role == Role::Lab { WAIT_AT_A_LAB } else { WAIT };
-    let mut cursor = None::<Cursor>;
+    let (mut cursor, mut has_failed) = (None::<Cursor>, false);
     let jitter = |time: Duration| time.mul_f64(rand::random_range(0.5..1.0));
     loop {
         let report = report();
         // So that the end of a problem is soon told.
         let wait = if report.problem.is_some() { WAIT } else { wait };
-        // The first reply is not waited for, since the directory may lack something.
-        let wait = if cursor.is_some() { jitter(wait) } else { Duration::ZERO };
+        // The first reply is not waited for, since the directory may lack something. Nor is that
+        // of the next replica after a failure, which may be stalled too.
+        let wait = if cursor.is_some() && !has_failed { jitter(wait) } else { Duration::ZERO };
+        let began = Instant::now();
         let outcome = tokio::select! {
             outcome = directory.check_in(report, cursor.unwrap_or_default(), wait) => outcome,
             () = report_changed() => continue,
         };
+        has_failed = outcome.is_err();
         match outcome {
             Ok(heard) => {
                 on_reply(&heard);
@@ -64,7 +69,7 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
                     tokio::time::sleep(jitter(PAUSE_AFTER_FAILURE)).await;
                 }
             }
-            Err(_) => tokio::time::sleep(jitter(PAUSE_AFTER_FAILURE)).await,
+            Err(_) => tokio::time::sleep_until(began + jitter(PAUSE_AFTER_FAILURE)).await,
         }
     }
 }

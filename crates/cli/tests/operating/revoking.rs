@@ -1,3 +1,6 @@
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use crate::operator::*;
 
 #[tokio::test]
@@ -73,4 +76,21 @@ async fn the_administrator_calls_no_revoked_replica() {
     std::fs::remove_file(operator.path("mesh/revoked.json")).unwrap();
     let says_so = |trouble: &String| trouble.contains("directory-2 has been revoked");
     eventually("the other replicas tell of it", trouble, says_so).await;
+}
+
+#[tokio::test]
+async fn a_request_whose_body_is_held_back_ends_with_its_token() {
+    let operator = Operator::of_labs(1).await;
+    let (file, mut status) = (&operator.mesh.file, [0; 12]);
+    let researcher = &file.researchers[0];
+    let mut request = TcpStream::connect(file.gateways[0].trim_start_matches("http://")).unwrap();
+    let head = "POST /v1/search HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\nExpect: 100-continue";
+    write!(request, "{head}\r\nAuthorization: Bearer {}\r\n\r\n", researcher.token).unwrap();
+    let mut go_on = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    request.read_exact(&mut go_on).unwrap();
+    assert!(go_on.starts_with(b"HTTP/1.1 100"), "the token is good at first");
+
+    operator.run(&format!("admin revoke-researcher {}", researcher.name));
+    request.read_exact(&mut status).unwrap();
+    assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 401");
 }

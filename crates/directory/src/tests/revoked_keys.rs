@@ -1,8 +1,11 @@
 //! A revoked key gets nowhere, even at a node that has only just started.
 
-use net::{Identity, NetError, Role, Service};
+use std::time::Duration;
+
+use net::{Identity, NetError, Role, Service, rpc};
 
 use super::cluster::*;
+use crate::protocol::{MAX_REPLY, Reply, Request};
 use crate::*;
 
 /// Waits until the replica has the keys' revocation in its state, and so in its log.
@@ -85,4 +88,30 @@ async fn a_node_that_was_down_neither_accepts_nor_dials_a_peer_that_was_revoked_
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let cut_off = start(&[silent.local_addr().unwrap().to_string()]);
     cut_off.dial(&address, Service::Search).await.unwrap();
+}
+
+/// A replica that freezes is given up 2 s after the wait that the lab has asked of it.
+#[tokio::test]
+async fn a_lab_would_get_past_two_frozen_replicas_within_ten_seconds() {
+    let cluster = Cluster::start(1, 1000).await;
+    let replica = cluster.endpoint(&Identity::node(Role::Directory, "stand-in"));
+    let mut listener = replica.listen("127.0.0.1:0").await.unwrap();
+    let (lab, folder) = (cluster.endpoint(&lab_identity(0)), tempfile::tempdir().unwrap());
+    let held = HeldRevocations::open(folder.path(), &lab, &[]).unwrap();
+    let directory = DirectoryClient::new(lab.clone(), vec![listener.local_addr().to_string()]);
+    tokio::spawn(check_in::forever(lab, directory, held, NodeStatus::default));
+
+    let (asked, mut waits) = tokio::sync::mpsc::unbounded_channel();
+    let mut news = Some(Reply::News(News::default()));
+    tokio::spawn(rpc::serve(listener.accept().await, MAX_REPLY, move |request| {
+        if let Request::CheckIn { wait, .. } = request {
+            let _ = asked.send(wait);
+        }
+        std::future::ready(news.take().ok_or(DirectoryError::unavailable("it has frozen")))
+    }));
+    let mut unheard_for = waits.recv().await.unwrap();
+    for _ in 0..2 {
+        unheard_for += waits.recv().await.unwrap() + Duration::from_secs(2);
+    }
+    assert!(unheard_for <= Duration::from_secs(8), "the third replica needs time too");
 }

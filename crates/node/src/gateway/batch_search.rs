@@ -114,7 +114,7 @@ async fn ask_labs(
     let answer =
         async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
     match room {
-        Some(room) => CancelOnDrop::new(gateway, id, room).wait(answer, &caller.headers).await,
+        Some(room) => CancelOnDrop::new(gateway, id, room).wait(answer).await,
         None => answer.await,
     }
 }

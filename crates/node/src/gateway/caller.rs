@@ -1,7 +1,7 @@
 //! What all of a researcher's requests share: the token, and memory from the body to the answer.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use api::Problem;
 use axum::Extension;
@@ -18,12 +18,12 @@ use super::fair_share::Claim;
 use super::resource_shares::{self, out_of_memory};
 use super::{Gateway, request_body};
 
+const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(500);
 static TOO_LATE_RESPONSE: LazyLock<Response<String>> = LazyLock::new(|| too_late().to_http());
 
 /// Who sent a request, and what it holds.
 pub(super) struct Caller {
     pub researcher: Arc<str>,
-    pub headers: HeaderMap,
     pub arrival: Instant,
     /// That of its batch, once it has been admitted.
     pub priority: Priority,
@@ -33,7 +33,7 @@ pub(super) struct Caller {
     disconnect: CancellationToken,
 }
 
-/// Checks the token, and runs `answer` for as long as the request keeps its claims.
+/// Runs `answer` for as long as the token is good and the request keeps its claims.
 pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>(
     gateway: &Gateway,
     request: Request,
@@ -47,16 +47,28 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
     let caller = Caller {
         memory: gateway.shares.memory.claim(&researcher, &taken_back),
         taken_back: taken_back.clone(),
-        headers: head.headers,
         researcher,
         arrival,
         priority: Priority::default(),
         disconnect,
     };
-    taken_back
-        .run_until_cancelled(answer(caller, body))
-        .await
-        .ok_or_else(resource_shares::taken_back)?
+    tokio::select! {
+        biased;
+        problem = revocation(gateway, &head.headers) => Err(problem),
+        outcome = taken_back.run_until_cancelled(answer(caller, body)) => {
+            outcome.ok_or_else(resource_shares::taken_back)?
+        }
+    }
+}
+
+/// Ready once the token no longer works. A body may take a minute to come, and so may a search.
+async fn revocation(gateway: &Gateway, headers: &HeaderMap) -> Problem {
+    loop {
+        tokio::time::sleep(CHECK_TOKEN_EVERY).await;
+        if let Err(problem) = authenticate(gateway, headers) {
+            return problem;
+        }
+    }
 }
 
 impl Caller {

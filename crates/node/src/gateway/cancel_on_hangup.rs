@@ -4,20 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::Problem;
-use axum::http::HeaderMap;
 use search::{Answer, BatchId};
 use tokio::time::sleep;
 
 use super::Gateway;
-use super::caller::authenticate;
 use super::fair_share::Claim;
 
-const CHECK_TOKEN_EVERY: Duration = Duration::from_millis(500);
 /// A cancelled batch keeps its room while its labs may still be at work. Otherwise a client could
 /// start any number of batches a second by hanging up on each.
 const CANCELLATION_TIME: Duration = Duration::from_secs(1);
 
-/// Dropping this cancels the batch. The server drops a request whose client has hung up.
+/// Dropping this cancels the batch. A request is dropped when its client has hung up, or its token
+/// has been revoked.
 pub(super) struct CancelOnDrop {
     gateway: Arc<Gateway>,
     id: BatchId,
@@ -30,24 +28,11 @@ impl CancelOnDrop {
         CancelOnDrop { gateway: gateway.clone(), id, room: Some(room) }
     }
 
-    /// Waits for `answer`, unless the token in `headers` is revoked first.
     pub async fn wait(
         mut self,
         answer: impl Future<Output = Result<Answer, Problem>>,
-        headers: &HeaderMap,
     ) -> Result<Answer, Problem> {
-        let revocation = async {
-            loop {
-                sleep(CHECK_TOKEN_EVERY).await;
-                if let Err(problem) = authenticate(&self.gateway, headers) {
-                    return problem;
-                }
-            }
-        };
-        let answer = tokio::select! {
-            answer = answer => answer?,
-            problem = revocation => return Err(problem),
-        };
+        let answer = answer.await?;
         self.room = None;
         Ok(answer)
     }
