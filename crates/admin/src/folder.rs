@@ -16,7 +16,7 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use directory::{DirectoryClient, NewLab};
-use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, Role};
+use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, NetError, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
@@ -99,14 +99,17 @@ impl AdminFolder {
 
     /// The administrator needs no registrar, so long as the authority's key is at hand.
     pub(crate) fn keep_current(&self, endpoint: &Endpoint) -> anyhow::Result<()> {
-        if node::enrolment::is_due(endpoint.expires())
+        // An earlier release may have left one that is not valid yet.
+        if (node::enrolment::is_due(endpoint.expires()) || !endpoint.is_valid())
             && let Ok(authority) = self.authority()
         {
             let files = endpoint.config();
             let request = CertificateRequest::for_key(&fs::read_to_string(&files.key)?)?.request;
             let certificate = authority.sign(&request, endpoint.identity(), &[])?;
-            net::replace_file(&files.certificate, &certificate, 0o644)?;
-            endpoint.reload()?;
+            match endpoint.install(&certificate) {
+                Err(NetError::Certificate(reason)) => tracing::warn!(reason, "cannot renew"),
+                outcome => outcome?,
+            }
         }
         Ok(())
     }

@@ -13,17 +13,21 @@ use time::{Duration, OffsetDateTime};
 
 use crate::config::AUTHORITY_FILE;
 use crate::file::replace_file;
+use crate::identity::{der_of, validity_of};
 use crate::tls::MESH_HOST;
 use crate::{Identity, NetConfig, NetError, Result};
 
 const AUTHORITY_LIFE: Duration = Duration::days(20 * 365);
 const CERTIFICATE_LIFE: Duration = Duration::days(365);
-/// A machine whose clock is behind must still accept a new certificate.
+/// A machine whose clock is behind must still accept the certificates of a new mesh.
 const BACKDATING: Duration = Duration::days(7);
 
 pub struct Authority {
     certificate: String,
     issuer: Issuer<'static, KeyPair>,
+    /// All its certificates start when it does, so a signer whose clock is ahead makes none that
+    /// is not valid yet.
+    starts: OffsetDateTime,
     life: Duration,
 }
 
@@ -46,12 +50,16 @@ impl Authority {
     pub const KEY_FILE: &str = "authority.key";
 
     pub fn generate() -> Result<Self> {
-        let mut params = params_for("SpectraMesh authority", AUTHORITY_LIFE);
+        Self::starting(OffsetDateTime::now_utc() - BACKDATING)
+    }
+
+    fn starting(starts: OffsetDateTime) -> Result<Self> {
+        let mut params = params_for("SpectraMesh authority", starts, AUTHORITY_LIFE);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key()?;
         let certificate = params.self_signed(&key)?.pem();
-        Ok(Self { certificate, issuer: Issuer::new(params, key), life: CERTIFICATE_LIFE })
+        Ok(Self { certificate, issuer: Issuer::new(params, key), starts, life: CERTIFICATE_LIFE })
     }
 
     pub fn load(dir: &Path) -> Result<Self> {
@@ -63,6 +71,7 @@ impl Authority {
         let key = KeyPair::from_pem(&read(Self::KEY_FILE)?)?;
         Ok(Self {
             issuer: Issuer::from_ca_cert_pem(&certificate, key)?,
+            starts: validity_of(&der_of(&certificate)?)?.start.into(),
             certificate,
             life: CERTIFICATE_LIFE,
         })
@@ -105,7 +114,7 @@ impl Authority {
         identity: &Identity,
         hosts: &[String],
     ) -> Result<String> {
-        let mut params = params_for(&identity.name, self.life);
+        let mut params = params_for(&identity.name, self.starts, self.life);
         // X.509 wants each serial number used once, and a renewal keeps the identity's.
         let unique = u128::from(rand::random_range(1u64 << 56..1 << 63)) << 64;
         params.serial_number =
@@ -149,11 +158,59 @@ fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
-fn params_for(common_name: &str, life: Duration) -> CertificateParams {
+fn params_for(common_name: &str, starts: OffsetDateTime, life: Duration) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, common_name);
-    let now = OffsetDateTime::now_utc();
-    (params.not_before, params.not_after) = (now - BACKDATING, now + life);
+    (params.not_before, params.not_after) = (starts, OffsetDateTime::now_utc() + life);
     params
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+    use crate::{Endpoint, Role};
+
+    #[test]
+    fn a_certificate_is_valid_by_a_clock_that_is_far_behind_its_signers() {
+        let (folder, now) = (tempfile::tempdir().unwrap(), OffsetDateTime::now_utc());
+        Authority::starting(now - Duration::days(700)).unwrap().save(folder.path()).unwrap();
+        let admin = Identity::node(Role::Admin, "admin");
+        let issued = Authority::load(folder.path()).unwrap().issue(&admin, &[]).unwrap();
+        let validity = validity_of(&der_of(&issued.certificate).unwrap()).unwrap();
+        assert!(validity.contains(&SystemTime::from(now - Duration::days(365))));
+    }
+
+    #[test]
+    fn a_renewal_that_is_worse_than_the_certificate_in_use_is_not_installed() {
+        let (folder, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+        let leaf = Identity::node(Role::Aggregator, "leaf");
+        let own = authority.issue(&leaf, &[]).unwrap();
+        let endpoint = Endpoint::new(&own.save(folder.path()).unwrap()).unwrap();
+        let request = CertificateRequest::for_key(&own.key).unwrap().request;
+        let sign = |authority: &Authority| authority.sign(&request, &leaf, &[]).unwrap();
+        let installed = || fs::read_to_string(&endpoint.config().certificate).unwrap();
+
+        let (good, for_another_key) = (sign(&authority), authority.issue(&leaf, &[]).unwrap());
+        let of_another = authority.sign(&request, &Identity::node(Role::Gateway, "leaf"), &[]);
+        let short = authority.lasting_days(1);
+        let ends_sooner = sign(&short);
+        let starts = OffsetDateTime::now_utc() + Duration::days(30);
+        let from_the_future = sign(&Authority { starts, ..short.lasting_days(400) });
+        let foreign = sign(&Authority::generate().unwrap());
+        for bad in [
+            from_the_future,
+            ends_sooner,
+            foreign,
+            for_another_key.certificate,
+            of_another.unwrap(),
+        ] {
+            assert!(endpoint.install(&bad).is_err());
+            assert_eq!(installed(), own.certificate);
+        }
+        endpoint.install(&good).unwrap();
+        assert_eq!(installed(), good);
+    }
 }

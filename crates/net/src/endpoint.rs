@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
 use crate::handshake::{Hello, Secured, Welcome};
+use crate::identity::der_of;
 use crate::link::{Link, LinkEnd};
 use crate::session::Session;
 use crate::tls::Tls;
@@ -102,6 +103,27 @@ impl Endpoint {
         }
         *self.0.tls.lock() = Arc::new(tls);
         Ok(renewed)
+    }
+
+    /// Whether the certificate in use is good now, by this machine's clock.
+    pub fn is_valid(&self) -> bool {
+        self.tls().verify().is_ok()
+    }
+
+    /// Puts a renewal in the place of the certificate's file and reloads, unless it is worse than
+    /// the one in use. A node whose certificate is not accepted could never ask for another.
+    pub fn install(&self, renewal: &str) -> Result<()> {
+        let (old, new) = (self.tls(), Tls::with_chain(&self.0.config, vec![der_of(renewal)?])?);
+        new.verify()
+            .map_err(|error| NetError::certificate(format!("{error}; check the clocks")))?;
+        if new.identity != old.identity {
+            return Err(NetError::certificate(format!("the renewal is for {}", new.identity)));
+        }
+        if new.expires < old.expires && self.is_valid() {
+            return Err(NetError::certificate("the renewal ends before the certificate in use"));
+        }
+        crate::replace_file(&self.0.config.certificate, renewal, 0o644)?;
+        self.reload().map(drop)
     }
 
     /// Turns these peers away too from now on, and breaks every connection with one of them.

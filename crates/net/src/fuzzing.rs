@@ -49,7 +49,7 @@ pub fn tls_seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn certificates(bytes: &[u8]) {
-    let _ = (Identity::from_der(bytes), identity::expiry_of(bytes));
+    let _ = (Identity::from_der(bytes), identity::validity_of(bytes), identity::hosts_of(bytes));
     let text = String::from_utf8_lossy(bytes);
     let _ = (Identity::from_pem(&text), CertificateRequest::for_key(&text));
     let _ = AUTHORITY.sign(&text, &node(), &[]);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::SystemTime;
 
 use rustls::pki_types::CertificateDer;
@@ -85,8 +86,7 @@ impl Identity {
 
     /// What a PEM certificate claims. Its signature is not checked here.
     pub fn from_pem(certificate: &str) -> Result<Self> {
-        let der = CertificateDer::from_pem_slice(certificate.as_bytes());
-        Self::from_der(&der.map_err(NetError::certificate)?)
+        Self::from_der(&der_of(certificate)?)
     }
 
     pub(crate) fn from_der(der: &[u8]) -> Result<Self> {
@@ -140,9 +140,14 @@ impl fmt::Display for Identity {
     }
 }
 
-pub(crate) fn expiry_of(der: &[u8]) -> Result<SystemTime> {
+pub(crate) fn der_of(pem: &str) -> Result<CertificateDer<'static>> {
+    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(NetError::certificate)
+}
+
+pub(crate) fn validity_of(der: &[u8]) -> Result<Range<SystemTime>> {
     let (_, certificate) = X509Certificate::from_der(der).map_err(NetError::certificate)?;
-    Ok(certificate.validity().not_after.to_datetime().into())
+    let validity = certificate.validity();
+    Ok(validity.not_before.to_datetime().into()..validity.not_after.to_datetime().into())
 }
 
 /// The names and addresses at which the certificate's node may serve HTTPS.

@@ -7,11 +7,12 @@ use std::time::SystemTime;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::identity::expiry_of;
+use crate::identity::validity_of;
 use crate::{Identity, NetConfig, NetError, Result};
 
 /// Every node's certificate carries this name. Nodes are told apart by their identity, so they
@@ -23,20 +24,32 @@ pub(crate) struct Tls {
     pub expires: SystemTime,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    certificate: CertificateDer<'static>,
+    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 impl Tls {
     pub fn load(config: &NetConfig) -> Result<Self> {
+        Self::with_chain(config, read_certificates(&config.certificate)?)
+    }
+
+    /// Whether a peer with this machine's clock would accept the certificate now.
+    pub fn verify(&self) -> Result<()> {
+        self.verifier.verify_client_cert(&self.certificate, &[], UnixTime::now())?;
+        Ok(())
+    }
+
+    /// `chain` takes the place of the certificate's file, and is not empty.
+    pub fn with_chain(config: &NetConfig, chain: Vec<CertificateDer<'static>>) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         for authority in read_certificates(&config.authority)? {
             roots.add(authority).map_err(|error| NetError::file(&config.authority, error))?;
         }
         let roots = Arc::new(roots);
-        let chain = read_certificates(&config.certificate)?;
         let key = read_key(&config.key)?;
         let identity = Identity::from_der(&chain[0])
             .map_err(|error| NetError::file(&config.certificate, error))?;
-        let expires = expiry_of(&chain[0])?;
+        let (certificate, expires) = (chain[0].clone(), validity_of(&chain[0])?.end);
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..provider()
@@ -55,12 +68,13 @@ impl Tls {
             .map_err(NetError::certificate)?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
 
-        Ok(Self { identity, expires, client: Arc::new(client), server: Arc::new(server) })
+        let (client, server) = (Arc::new(client), Arc::new(server));
+        Ok(Self { identity, expires, client, server, certificate, verifier })
     }
 }
 

@@ -35,9 +35,7 @@ pub async fn renew(endpoint: &Endpoint, registrar: &str) -> anyhow::Result<()> {
         .with_context(|| format!("cannot read {}", files.key.display()))?;
     let certificate =
         apply(endpoint, registrar, CertificateRequest::for_key(&key)?.request).await?;
-    net::replace_file(&files.certificate, &certificate, 0o644)?;
-    endpoint.reload()?;
-    Ok(())
+    Ok(endpoint.install(&certificate)?)
 }
 
 pub fn is_due(expires: SystemTime) -> bool {
