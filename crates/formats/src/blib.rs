@@ -10,7 +10,7 @@ use std::path::Path;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, OptionalExtension, Row};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row};
 use tempfile::{TempDir, TempPath};
 
 use crate::fields::{self, Charge};
@@ -62,7 +62,8 @@ impl Blib {
     pub fn open(input: Input<'_>, file: &str, scratch: Option<&Path>) -> Result<Self, FileError> {
         let no_room = |error| {
             let folder = scratch.map_or("the folder that TMPDIR names", |_| "a temporary file");
-            FileError::unreadable(file, format!("it cannot be copied to {folder}: {error}"))
+            let reason = format!("it cannot be copied to {folder}: {error}");
+            FileError::Disk { file: file.to_owned(), reason }
         };
         let (copy, database, location) = empty_database(scratch).map_err(no_room)?;
         copy_whole(input, &copy).map_err(|fault| FileError::unreadable(file, fault))?;
@@ -151,7 +152,14 @@ impl Parser for Blib {
 }
 
 fn damaged(error: rusqlite::Error) -> Fault {
-    Fault::Io(format!("the SQLite database is damaged, or is not a blib library ({error})"))
+    match error.sqlite_error_code() {
+        Some(ErrorCode::DiskFull | ErrorCode::SystemIoFailure | ErrorCode::CannotOpen) => {
+            Fault::Disk(format!("its temporary copy cannot be used: {error}"))
+        }
+        _ => {
+            Fault::Io(format!("the SQLite database is damaged, or is not a blib library ({error})"))
+        }
+    }
 }
 
 /// The header gives the size of a page and the number of pages, so any cut is caught.

@@ -79,7 +79,7 @@ impl Format {
             return Ok(format);
         }
         match lines.failure() {
-            Some(fault) => Err(FileError::Unreadable { file, reason: fault.to_string() }),
+            Some(fault) => Err(FileError::unreadable(&file, fault.clone())),
             None => Err(FileError::unknown_format(&file, first_text(lines.peek()))),
         }
     }

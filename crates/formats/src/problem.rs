@@ -13,6 +13,9 @@ pub(crate) const MAX_PEAKS: usize = 1_000_000;
 pub enum FileError {
     #[error("{file}: {reason}")]
     Unreadable { file: String, reason: String },
+    /// A disk or a share has failed, so the file itself may be sound.
+    #[error("{file}: {reason}")]
+    Disk { file: String, reason: String },
     #[error("{file}: the file is empty")]
     Empty { file: String },
     #[error("{file}: this is not MGF, mzML, mzXML, MSP, sptxt, mzSpecLib text or blib; {advice}")]
@@ -35,8 +38,13 @@ impl FileError {
         Self::UnknownFormat { file: file.to_owned(), advice, identifications }
     }
 
-    pub(crate) fn unreadable(file: &str, reason: impl fmt::Display) -> Self {
-        Self::Unreadable { file: file.to_owned(), reason: reason.to_string() }
+    pub(crate) fn unreadable(file: &str, fault: Fault) -> Self {
+        let (file, reason) = (file.to_owned(), fault.to_string());
+        if fault.is_of_disk() {
+            Self::Disk { file, reason }
+        } else {
+            Self::Unreadable { file, reason }
+        }
     }
 }
 
@@ -55,6 +63,8 @@ pub struct Problem {
     pub fatal: bool,
     /// The file ends early. Every entry before this point was whole, and none follows.
     pub cut_off: bool,
+    /// It is `fatal` because a disk or a share has failed, so the file itself may be sound.
+    pub of_disk: bool,
 }
 
 impl fmt::Display for Problem {
@@ -162,11 +172,20 @@ pub(crate) enum Fault {
     Excess(String),
     #[error("reading failed: {0}")]
     Io(String),
+    #[error("{0}")]
+    Disk(String),
 }
 
 impl Fault {
     fn is_fatal(&self) -> bool {
-        matches!(self, Self::ZeroBytes | Self::Xml(_) | Self::Excess(_) | Self::Io(_))
+        matches!(
+            self,
+            Self::ZeroBytes | Self::Xml(_) | Self::Excess(_) | Self::Io(_) | Self::Disk(_)
+        )
+    }
+
+    pub fn is_of_disk(&self) -> bool {
+        matches!(self, Self::Disk(_))
     }
 
     pub fn ends_reading(&self) -> bool {
@@ -176,7 +195,10 @@ impl Fault {
     /// Recovers a fault that had to travel through `Read` as an I/O error.
     pub fn from_io(error: &io::Error) -> Self {
         let carried = error.get_ref().and_then(|inner| inner.downcast_ref::<Self>());
-        carried.cloned().unwrap_or_else(|| Self::Io(error.to_string()))
+        carried.cloned().unwrap_or_else(|| match error.raw_os_error() {
+            Some(_) => Self::Disk(format!("reading failed: {error}")),
+            None => Self::Io(error.to_string()),
+        })
     }
 }
 
@@ -202,6 +224,7 @@ impl Finding {
             line: self.line,
             message: self.fault.to_string(),
             fatal: self.fault.is_fatal(),
+            of_disk: self.fault.is_of_disk(),
             cut_off: self.fault == Fault::CutOff,
         }
     }

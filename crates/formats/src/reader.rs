@@ -18,7 +18,7 @@ pub fn open(path: &Path) -> Result<File, FileError> {
         return Err(FileError::Folder { file, advice: advice::for_folder(path) });
     }
     File::open(path)
-        .map_err(|error| FileError::unreadable(&file, format!("cannot read it: {error}")))
+        .map_err(|error| FileError::Disk { file, reason: format!("cannot read it: {error}") })
 }
 
 /// Streams a file's MS2 spectra. `file_name` serves only in messages.

@@ -1,6 +1,7 @@
 //! A lab of one node whose disk is old, empty, corrupt or full.
 
 use std::fs;
+use std::io::Write;
 use std::process::Stdio;
 
 use crate::lab::*;
@@ -82,14 +83,7 @@ async fn a_full_disk_refuses_deposits_and_keeps_the_lab_searchable() {
 
     // With a file size limit of zero, every write fails as on a full disk.
     lab.mesh.kill(LAB);
-    let mut node = tokio::process::Command::new("sh")
-        .args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh"])
-        .args(&lab.mesh.node(LAB).unwrap().argv)
-        .stdout(Stdio::null())
-        .stderr(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
+    let mut node = start_with_room_for(&lab, 0);
     curator.await_holding(1).await;
     assert!(curator.is_refused(2).await.contains("disk"));
     lab.await_covered(&[1]).await;
@@ -98,6 +92,32 @@ async fn a_full_disk_refuses_deposits_and_keeps_the_lab_searchable() {
     lab.mesh.restart(LAB).unwrap();
     assert_eq!(curator.deposit(3).await, 2);
     lab.await_covered(&[1, 3]).await;
+}
+
+#[tokio::test]
+async fn a_blib_library_is_not_blamed_if_there_is_no_room_to_unpack_it() {
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    lab.mesh.kill(LAB);
+    let _node = start_with_room_for(&lab, 1000);
+    curator.deposit(1).await;
+
+    let mut blib = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    blib.write_all(&[b"SQLite format 3\0", &[0; 2 << 20][..]].concat()).unwrap();
+    let reply = curator.post("name=a.blib.gz", blib.finish().unwrap()).await.unwrap();
+    assert_eq!(reply.status, 503, "{}", problem(&reply));
+}
+
+/// No file of the node can grow beyond so many blocks.
+fn start_with_room_for(lab: &Lab, blocks: u32) -> tokio::process::Child {
+    tokio::process::Command::new("sh")
+        .args(["-c", &format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$@\""), "sh"])
+        .args(&lab.mesh.node(LAB).unwrap().argv)
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap()
 }
 
 #[tokio::test]

@@ -32,17 +32,24 @@ use crate::text::excerpt;
 use crate::xml::Elements;
 
 /// Why a file of identifications is refused. None is used in part, since q-values may depend on all of it.
-struct Stop(String);
+enum Stop {
+    Faulty(String),
+    Disk(String),
+}
 
 impl From<String> for Stop {
     fn from(reason: String) -> Self {
-        Self(reason)
+        Self::Faulty(reason)
     }
 }
 
 impl From<Fault> for Stop {
     fn from(fault: Fault) -> Self {
-        Self(fault.to_string())
+        if fault.is_of_disk() {
+            Self::Disk(fault.to_string())
+        } else {
+            Self::Faulty(fault.to_string())
+        }
     }
 }
 
@@ -71,7 +78,8 @@ impl Identifications {
         let file = file_name.to_owned();
         match read_table(Lines::open(source, file_name)?, file_name, max_q) {
             Ok(table) => Ok(Self { file, table }),
-            Err(Stop(reason)) => Err(FileError::Identifications { file, reason }),
+            Err(Stop::Faulty(reason)) => Err(FileError::Identifications { file, reason }),
+            Err(Stop::Disk(reason)) => Err(FileError::Disk { file, reason }),
         }
     }
 
@@ -90,8 +98,15 @@ impl Identifications {
         let rows = self.table.into_run(run_path);
         let RunRows { matches, is_declared_twice } =
             rows.map_err(|reason| FileError::Identifications { file: self.file.clone(), reason })?;
-        let records = Records::open(&mut run, run_name)?.flatten();
+        // The second pass meets every fault of the file again, but not one of the disk.
+        let mut of_disk = None;
+        let records = Records::open(&mut run, run_name)?.filter_map(|record| {
+            record.map_err(|finding| of_disk = Some(finding.fault).filter(Fault::is_of_disk)).ok()
+        });
         let locations = locate(&matches, records, is_declared_twice);
+        if let Some(fault) = of_disk {
+            return Err(FileError::unreadable(run_name, fault));
+        }
         run.rewind().map_err(|error| FileError::unreadable(run_name, Fault::from_io(&error)))?;
 
         let (mut located, mut unlocated) = (HashMap::<u32, Vec<Match>>::new(), Vec::new());
@@ -108,6 +123,10 @@ impl Identifications {
 }
 
 fn read_table(mut lines: Lines<'_>, name: &str, max_q: Option<f64>) -> Result<Table, Stop> {
+    lines.peek();
+    if let Some(fault) = lines.failure().filter(|fault| fault.is_of_disk()) {
+        return Err(fault.clone().into());
+    }
     let head = first_text(lines.peek());
     let has_root = |root| head.starts_with(b"<") && contains(head, root);
     let mut table = Table::new("tsv", max_q);

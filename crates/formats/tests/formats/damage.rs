@@ -166,3 +166,52 @@ fn what_is_no_spectrum_file_is_refused() {
         assert!(matches!(read_queries(file, "file"), Err(FileError::UnknownFormat { .. })));
     }
 }
+
+/// A disk that fails once, when it is asked for the byte at `fails_at`.
+struct FailingDisk {
+    file: io::Cursor<String>,
+    fails_at: Option<u64>,
+}
+
+impl FailingDisk {
+    fn after(sound: &str, rest: &str) -> Self {
+        Self { file: io::Cursor::new(format!("{sound}{rest}")), fails_at: Some(sound.len() as u64) }
+    }
+}
+
+impl Read for FailingDisk {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        const EIO: i32 = 5;
+        match self.fails_at.take_if(|at| *at == self.file.position()) {
+            Some(_) => Err(io::Error::from_raw_os_error(EIO)),
+            None => self.file.by_ref().take(1).read(buffer),
+        }
+    }
+}
+
+impl io::Seek for FailingDisk {
+    fn seek(&mut self, to: io::SeekFrom) -> io::Result<u64> {
+        self.file.seek(to)
+    }
+}
+
+#[test]
+fn an_error_of_the_disk_is_not_blamed_on_the_file() {
+    for file in samples::all() {
+        let at_once = read_queries(FailingDisk::after("", &file), "file");
+        assert!(matches!(at_once, Err(FileError::Disk { .. })));
+        let last = read_queries(FailingDisk::after(&file, ""), "file").unwrap().last().unwrap();
+        assert!(last.unwrap_err().of_disk);
+    }
+    let table = Identifications::read(FailingDisk::after("scan\tpep", "tide\n"), "file", None);
+    assert!(matches!(table, Err(FileError::Disk { .. })));
+}
+
+#[test]
+fn an_error_of_the_disk_in_the_first_pass_over_a_run_makes_no_row_an_orphan() {
+    let scan = |scan| format!("BEGIN IONS\nSCANS={scan}\nPEPMASS=235.634\n200 5\nEND IONS\n");
+    let table = "scan\tpeptide\tcharge\n1\tPEPK\t2\n2\tPEPK\t2\n";
+    let table = Identifications::read(table.as_bytes(), "run.tsv", None).unwrap();
+    let run = table.annotate(FailingDisk::after(&scan(1), &scan(2)), "run.mgf");
+    assert!(matches!(run, Err(FileError::Disk { .. })));
+}

@@ -9,6 +9,8 @@ use crate::machine::Refusal;
 pub enum DepositError {
     #[error("{0}")]
     Unreadable(String),
+    #[error("this node's disk has failed or is full, so send the file again later ({0})")]
+    Disk(String),
     #[error(
         "{0}. Nothing was deposited: correct the file, or leave such entries out with \
          --skip-invalid (skip_invalid=true)"
@@ -53,7 +55,7 @@ impl From<DepositError> for Problem {
             | DepositError::Empty { .. }
             | DepositError::Library(library::Error::Inadmissible(_)) => StatusCode::BAD_REQUEST,
             DepositError::ReadDifferently { .. } => StatusCode::CONFLICT,
-            DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,
+            DepositError::Disk(_) | DepositError::Library(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Problem::new(status, error.to_string())
     }

@@ -1,7 +1,7 @@
 //! From an uploaded file to a staged deposit. All of this blocks.
 
 use directory::RecordedDeposit;
-use formats::{Doubts, LibraryItem, LibraryReader, PeptideRules};
+use formats::{Doubts, FileError, LibraryItem, LibraryReader, PeptideRules};
 use library::{Library, Manifest};
 use spectra::Entry;
 
@@ -65,7 +65,10 @@ fn stage_by_rules(
     let file = upload.file.read().map_err(library::Error::from)?;
     let mut entries = Entries {
         reader: formats::read_library_in(upload.file.folder(), file, name, doubts)
-            .map_err(|error| DepositError::Unreadable(error.to_string()))?
+            .map_err(|error| match error {
+                FileError::Disk { reason, .. } => DepositError::Disk(reason),
+                faulty => DepositError::Unreadable(faulty.to_string()),
+            })?
             .with_rules(rules),
         // Bytes that were taken once are taken again, so nobody need recall the flags of old.
         skip_invalid: *skip_invalid || recorded.is_some() || held.is_some(),
@@ -111,6 +114,9 @@ impl Iterator for Entries {
                     return Some(Ok(entry));
                 }
                 Ok(LibraryItem::Decoy { .. }) => self.report.decoys += 1,
+                Err(problem) if problem.of_disk => {
+                    return Some(Err(DepositError::Disk(problem.message)));
+                }
                 Err(problem) if problem.fatal => {
                     return Some(Err(DepositError::Unreadable(problem.to_string())));
                 }
