@@ -12,6 +12,9 @@ use node::enrolment;
 use crate::registrar::ALREADY_USED;
 use crate::{Invitation, Token};
 
+/// The curators' token lies in this file from when it is made until it has been shown.
+const UNSHOWN_TOKEN: &str = "unshown.token";
+
 /// Where the lab's node is to live.
 pub struct Placement {
     /// For the key, the certificate and `node.toml`.
@@ -27,9 +30,16 @@ pub struct Joined {
     pub outcome: JoinOutcome,
 }
 
+impl Joined {
+    /// Erases the copy from which a `join` that was cut short would show the token again.
+    pub fn token_was_shown(&self) -> io::Result<()> {
+        fs::remove_file(self.config.with_file_name(UNSHOWN_TOKEN))
+    }
+}
+
 /// What `join` found in the folder, and so what it did.
 pub enum JoinOutcome {
-    /// With the token of its curators.
+    /// With the token of its curators. Show it, and then call [`Joined::token_was_shown`].
     New(Token),
     /// The node had joined on an earlier invitation. It has a new key, and keeps all else.
     NewKey,
@@ -48,12 +58,14 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     let application = Application::in_dir(&dir, guest.identity().serial);
     if config.exists() {
         let outcome = join_again(&invitation, &guest, &application, &config).await?;
+        let outcome = unshown_token(&dir)?.map_or(outcome, JoinOutcome::New);
         return Ok(Joined { config, outcome });
     }
     check_reachable(&invitation, &placement.lab.http_listen)?;
     let credentials = application.submit(&invitation, &guest).await?;
 
     let token = Token::generate();
+    net::replace_file(&dir.join(UNSHOWN_TOKEN), &token.secret, 0o600)?;
     let lab = LabConfig {
         leaves: invitation.leaves,
         curator_token_hashes: vec![token.hash_in_hex()],
@@ -73,6 +85,15 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     crate::folder::write_toml(&config, &table)?;
     application.finish()?;
     Ok(Joined { config, outcome: JoinOutcome::New(token) })
+}
+
+fn unshown_token(dir: &Path) -> anyhow::Result<Option<Token>> {
+    let path = dir.join(UNSHOWN_TOKEN);
+    match fs::read_to_string(&path) {
+        Ok(secret) => Ok(Some(Token::of(secret))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
 }
 
 /// Off loopback the node serves HTTPS, and no curator accepts a certificate that names no host.

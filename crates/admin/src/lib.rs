@@ -23,7 +23,10 @@ pub struct Token {
 
 impl Token {
     pub fn generate() -> Token {
-        let secret = blake3::Hash::from(rand::random::<[u8; 32]>()).to_string();
+        Token::of(blake3::Hash::from(rand::random::<[u8; 32]>()).to_string())
+    }
+
+    fn of(secret: String) -> Token {
         Token { hash: directory::token_hash(&secret), secret }
     }
 

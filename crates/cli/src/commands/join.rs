@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use admin::{Invitation, JoinOutcome, Joined, Placement};
+use admin::{Invitation, JoinOutcome, Placement};
 use node::config::{LabConfig, NodeConfig};
 
 use crate::logging::Logging;
@@ -49,18 +49,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let placement = Placement { dir: arguments.dir, data_dir: arguments.data_dir, lab };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let Joined { config, outcome } = runtime.block_on(admin::join(invitation, placement))?;
+    let joined = runtime.block_on(admin::join(invitation, placement))?;
     drop(runtime);
 
-    let path = config.display();
-    match outcome {
-        JoinOutcome::New(token) => println!(
-            "{name} is a member. Its node's configuration is {path}.\n\
+    let path = joined.config.display();
+    match &joined.outcome {
+        JoinOutcome::New(token) => {
+            println!(
+                "{name} is a member. Its node's configuration is {path}.\n\
              Every researcher of the mesh may make standard searches of it; `spectramesh policy` \
              changes that.\n\
              Its curators deposit with this token, which is shown only now:\n{}",
-            token.secret
-        ),
+                token.secret
+            );
+            joined.token_was_shown()?;
+        }
         JoinOutcome::NewKey => println!(
             "{name} is a member again, with a new key. Its deposits, its curators' tokens and \
              {path} are as they were. If its node is running, restart it."
@@ -72,7 +75,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     if !arguments.no_start {
         arguments.logging.start();
-        node::run(&NodeConfig::load(&config)?, None, || mimalloc::collect(true))?;
+        node::run(&NodeConfig::load(&joined.config)?, None, || mimalloc::collect(true))?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -147,3 +147,22 @@ async fn an_invitation_is_not_spent_on_a_node_that_no_curator_could_reach() {
     fs::write(path, text.replace("version = 2", "version = 1").replace("hosts = []", "")).unwrap();
     operator.run(&join("moor", "127.0.0.1:7500"));
 }
+
+#[tokio::test]
+async fn a_join_that_ends_before_it_shows_the_token_shows_it_the_next_time() {
+    let operator = Operator::of_labs(1).await;
+    let (address, listen) = (free_address(), free_address());
+    let _registrar = operator.registrar(&address, 365).await;
+    operator.run(&format!("admin invite hill --registrar {address}"));
+    let join = format!("join hill.invitation --dir hill --listen {listen} --no-start");
+    let closed_pipe = std::io::pipe().unwrap().1;
+    assert!(!operator.command(&join).stdout(closed_pipe).status().unwrap().success());
+    assert!(operator.path("hill/node.toml").exists());
+
+    let token = operator.run(&join);
+    assert_eq!(token.len(), 64, "{token}");
+    assert!(!operator.any_file_holds("hill", &token));
+    assert!(operator.run(&join).contains("nothing was changed"));
+    let _lab = operator.start("hill", "node --config hill/node.toml");
+    operator.run(&format!("lab deposits --url http://{listen} --token {token}"));
+}
