@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use api::{SearchAnswer, SearchRequest, Status};
+use api::{NodeRole, SearchAnswer, SearchRequest, Status};
 
 use crate::fixture::{Federation, TIMEOUT, hits, library, request, spectrum};
 
@@ -52,4 +52,17 @@ async fn options_choose_the_labs_and_the_range_of_their_deposits() {
     let token = &file.researchers[0].token;
     let reply = federation.http.post(&url, token, body.unwrap().into(), TIMEOUT).await.unwrap();
     assert_eq!(reply.status, 400);
+}
+
+#[tokio::test]
+async fn a_gateway_that_cannot_read_the_directory_calls_no_name_wrong() {
+    let federation = Federation::of_labs(1).await;
+    let file = &federation.mesh.file;
+    for replica in file.nodes.iter().filter(|node| node.role == NodeRole::Directory) {
+        federation.mesh.pause(&replica.name);
+    }
+    let after = Some(BTreeMap::from([("just-joined".to_owned(), 1)]));
+    let named =
+        SearchRequest { after, deadline_ms: Some(1000), ..request(spectrum(500.0, &PEAKS)) };
+    assert!(federation.search(&named).await.is_err(), "it is refused, for the client to move on");
 }

@@ -63,11 +63,11 @@ pub(super) async fn search(
 ) -> Result<Searched, Problem> {
     let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
+    selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
 
     let batch = {
         let directory_cache = gateway.directory_cache.read();
         let require_lease = !directory_cache.is_fresh();
-        selection::check(&selection, &directory_cache.view)?;
         let groups = directory_cache.groups_of(&caller.researcher);
         let (researcher, batch) = ((*caller.researcher).into(), rand::random());
         let params = BatchParams {

@@ -15,8 +15,8 @@ use search::{EraId, Member, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
+use super::directory_reads::POLL;
 
-const POLL: Duration = Duration::from_millis(500);
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.
 const FRESH_FOR: Duration = Duration::from_secs(8);
 /// New counts wait this long before batches are pinned to them, so that each lab has heard its
@@ -34,6 +34,8 @@ pub struct DirectoryCache {
     groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
     /// Researchers whom the directory has not named since it went back.
     unlisted: HashSet<Arc<str>>,
+    /// The labs that have been read, and are not yet in the view.
+    arriving: HashSet<String>,
 }
 
 impl DirectoryCache {
@@ -49,6 +51,10 @@ impl DirectoryCache {
     /// The view is halfway to expiring, or beyond.
     pub fn is_ageing(&self) -> bool {
         self.as_of.is_some_and(|timestamp| timestamp.age() >= FRESH_FOR / 2)
+    }
+
+    pub fn has_heard_of(&self, lab: &str) -> bool {
+        self.view.knows(lab) || self.arriving.contains(lab)
     }
 
     pub fn researcher(&self, token: &str) -> Option<Arc<str>> {
@@ -91,6 +97,9 @@ impl DirectoryCache {
             .filter_map(|id| roster.iter().find(|member| member.id == id))
             .map(|member| (member.clone(), true));
         let labs = delta.labs.into_iter().map(|lab| {
+            if !self.view.knows(&lab.name) {
+                self.arriving.insert(lab.name.clone());
+            }
             self.view.add_bins(lab.id, &lab.new_bins);
             let is_suspended = lab.suspended || held.excludes(&Exclusion::Suspension(lab.id));
             self.view.set_suspended(lab.id, is_suspended);
@@ -164,7 +173,7 @@ pub(super) async fn follow(
             return;
         }
         if as_of.is_some() {
-            tokio::time::sleep_until((asked_at.monotonic + POLL).into()).await;
+            gateway.directory_reads.pause_after(asked_at.monotonic).await;
         }
     }
 }
@@ -178,6 +187,7 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
             directory_cache.view.doubt_all();
         }
         for (member, is_revoked) in members {
+            directory_cache.arriving.remove(&*member.name);
             if is_revoked {
                 directory_cache.view.remove_member(member);
             } else {

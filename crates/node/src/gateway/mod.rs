@@ -6,6 +6,7 @@ mod caller;
 mod cancel_on_hangup;
 mod deadline;
 mod directory_cache;
+mod directory_reads;
 mod fair_share;
 mod identify_endpoints;
 mod lease_refresh;
@@ -34,6 +35,7 @@ use parking_lot::RwLock;
 use search::wire::MAX_FRAME_BYTES;
 
 use self::directory_cache::DirectoryCache;
+use self::directory_reads::DirectoryReads;
 use self::resource_shares::ResourceShares;
 use self::top_hit_counts::TopHitCounts;
 use self::waiters::Waiters;
@@ -45,6 +47,7 @@ const STRIPES: usize = 8;
 
 struct Gateway {
     directory_cache: RwLock<DirectoryCache>,
+    directory_reads: DirectoryReads,
     driver: Arc<Driver<Waiters>>,
     shares: ResourceShares,
     top_hit_counts: TopHitCounts,
@@ -66,6 +69,7 @@ pub async fn run(
     }
     let gateway = Arc::new(Gateway {
         directory_cache: RwLock::default(),
+        directory_reads: DirectoryReads::default(),
         driver: Driver::start(Waiters::new(&node.tuning)),
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
         top_hit_counts: TopHitCounts::default(),

@@ -1,7 +1,12 @@
 //! The options of a search that name labs.
 
+use std::time::Instant;
+
 use api::{Problem, SearchRequest};
-use search::{Selection, View};
+use search::Selection;
+use tokio::time::timeout_at;
+
+use super::Gateway;
 
 /// Moves those options out of the request.
 pub fn take(request: &mut SearchRequest) -> Selection {
@@ -15,12 +20,29 @@ pub fn take(request: &mut SearchRequest) -> Selection {
 
 /// A misspelt name would silently search a lab that was to be left out, or the reverse. A lab that
 /// has left the mesh may still be named, so that earlier answers and scripts stay usable.
-pub fn check(selection: &Selection, view: &View) -> Result<(), Problem> {
-    match selection.names().find(|(_, lab)| !view.knows(lab)) {
-        None => Ok(()),
-        Some((option, lab)) => Err(Problem::bad_request(format!(
+///
+/// The name may be of a lab that has just joined, and come from another gateway's answer. So only a
+/// read of the directory that began after the request's `arrival` can show that it is wrong.
+pub async fn check(
+    gateway: &Gateway,
+    selection: &Selection,
+    arrival: Instant,
+    cut_off: Instant,
+) -> Result<(), Problem> {
+    let unknown = {
+        let directory_cache = gateway.directory_cache.read();
+        selection.names().find(|(_, lab)| !directory_cache.view.knows(lab))
+    };
+    let Some((option, lab)) = unknown else { return Ok(()) };
+    let read = timeout_at(cut_off.into(), gateway.directory_reads.begun_after(arrival)).await;
+    if read.is_ok() && !gateway.directory_cache.read().has_heard_of(lab) {
+        return Err(Problem::bad_request(format!(
             "{option} names {lab:.64}, but the mesh has no lab of that name; the coverage of any \
              answer lists the names"
-        ))),
+        )));
     }
+    Err(Problem::unavailable(format!(
+        "{option} names {lab:.64}, which this gateway does not know yet; check the spelling, and \
+         try again or use another gateway"
+    )))
 }
