@@ -15,6 +15,7 @@ use formats::{
 use tokio::runtime::Runtime;
 
 use crate::connection::Connection;
+use crate::output::{say, warn};
 
 #[derive(clap::Args)]
 pub struct LabChoice {
@@ -28,7 +29,7 @@ pub struct LabChoice {
 impl LabChoice {
     pub fn connect(&self) -> anyhow::Result<(Runtime, Lab)> {
         let mut credentials = self.connection.to_lab(self.lab.as_deref())?;
-        credentials.on_retry = Arc::new(|reason| eprintln!("trying again: {reason}"));
+        credentials.on_retry = Arc::new(|reason| warn(format_args!("trying again: {reason}")));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok((runtime, Lab::new(credentials)?))
     }
@@ -121,10 +122,10 @@ impl Selection {
         out.warn_of(items.warnings());
         let (identified, others) = (out.receipt.spectra, items.unidentified());
         ensure!(identified > 0, nothing_passes(name, &summary, max_q));
-        println!("{name}: {identified} spectra are identified and {others} are not");
+        say(format_args!("{name}: {identified} spectra are identified and {others} are not"));
         if let Some(max_q) = max_q {
             let (table, confidence) = (table.display(), summary.confidence);
-            println!("  by {table} at a q-value of {max_q}; q-values are {confidence}");
+            say(format_args!("  by {table} at a q-value of {max_q}; q-values are {confidence}"));
         }
         Ok(())
     }
@@ -250,19 +251,15 @@ pub fn blames_the_file(error: &anyhow::Error) -> bool {
     }
 }
 
-pub fn announce(path: &Path, receipt: &DepositReceipt) {
+/// A receipt in words.
+pub fn describe(path: &Path, receipt: &DepositReceipt) -> String {
     let DepositReceipt { lab, deposit, spectra, decoys, skipped, .. } = receipt;
-    println!("{}: saved at {lab} as deposit {deposit}, with {spectra} spectra", path.display());
-    if *decoys > 0 {
-        println!("  {decoys} decoys were left out");
-    }
-    if *skipped > 0 {
-        println!("  {skipped} faulty entries were left out");
-    }
-    for problem in &receipt.problems {
-        println!("  {}", printable(problem));
-    }
-    for warning in &receipt.warnings {
-        println!("  warning: {}", printable(warning));
-    }
+    let file = path.display();
+    let mut lines =
+        vec![format!("{file}: saved at {lab} as deposit {deposit}, with {spectra} spectra")];
+    lines.extend((*decoys > 0).then(|| format!("{decoys} decoys were left out")));
+    lines.extend((*skipped > 0).then(|| format!("{skipped} faulty entries were left out")));
+    lines.extend(receipt.problems.iter().map(|problem| printable(problem).into_owned()));
+    lines.extend(receipt.warnings.iter().map(|it| format!("warning: {}", printable(it))));
+    lines.join("\n  ")
 }

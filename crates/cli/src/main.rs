@@ -3,7 +3,6 @@
 //! `main` starts no runtime and no thread pool. Thousands of labs may share a machine, so each
 //! command starts only the threads that it needs.
 
-mod closed_pipe;
 mod commands;
 mod confirmation;
 mod connection;
@@ -11,6 +10,7 @@ mod depositor;
 mod earlier_search;
 mod lab_selection;
 mod logging;
+mod output;
 mod tolerances;
 
 use std::process::ExitCode;
@@ -31,7 +31,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    closed_pipe::exit_quietly();
+    output::exit_when_printing_fails();
     Arguments::parse().command.run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         if std::env::args_os().any(|argument| argument == "--json") {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use serde_json::json;
 
-use crate::depositor::{LabChoice, Selection, announce, blames_the_file};
+use crate::depositor::{LabChoice, Selection, blames_the_file, describe};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,7 +35,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
         match prepared.and_then(|prepared| runtime.block_on(prepared.send(&lab))) {
             Ok(receipt) => {
-                announce(file, &receipt);
+                println!("{}", describe(file, &receipt));
                 let mut described = json!(receipt);
                 described["file"] = json!(name);
                 saved.push(described);

@@ -41,7 +41,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // Saying that no lab holds it would be taken for an answer about the peptide that was meant.
     let is_misspelt = answer.labs.is_empty() && !answer.warnings.is_empty() && !falls_short;
     if json {
-        println!("{}", serde_json::to_string_pretty(&answer)?);
+        println!("{}", serde_json::to_string(&answer)?);
     } else if !is_misspelt {
         print!("{}", describe(&answer)?);
     }

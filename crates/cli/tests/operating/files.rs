@@ -174,3 +174,23 @@ async fn mztab_names_a_spectrum_as_the_format_of_its_run_does() {
         assert!(table.contains(reference), "{table}");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_command_whose_output_cannot_grow_fails_in_the_usual_way() {
+    let operator = Operator::of_labs(1).await;
+    operator.write_run();
+    for line in ["deposit run.mgf --lab lab-0000", "lookup PEPK", "search run.mgf --json"] {
+        let mut command = operator.command(&format!("{line} --mesh mesh"));
+        let output = command.stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(complaint.contains("No space left") && !complaint.contains("panic"), "{complaint}");
+        assert_eq!(output.status.code(), Some(1), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn the_last_line_of_a_lookup_in_json_is_the_whole_answer() {
+    let last_line = Operator::of_labs(1).await.run("lookup PEPK --json --mesh mesh");
+    assert_eq!(serde_json::from_str::<api::LookupAnswer>(&last_line).unwrap().peptide, "PEPK");
+}

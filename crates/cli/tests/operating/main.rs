@@ -6,4 +6,5 @@ mod joining;
 mod operator;
 mod restored_folder;
 mod revoking;
+mod watched_folder;
 mod watching;

@@ -1,9 +1,11 @@
 //! What each file in the folder is, once it has stopped changing.
 
 use std::collections::BTreeMap;
+use std::fs::Metadata;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use formats::{FileError, Format, Identifications, Summary};
 
@@ -25,14 +27,37 @@ const TABLE_ENDINGS: [&str; 10] = [
     ".pout",
 ];
 
-/// A file's length and time of change.
-pub type Stamp = (u64, SystemTime);
+/// How long a file that could not be read is left alone.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(5);
+
+/// What differs once a file has been written to. A copying tool may set the length and the time of
+/// modification in advance, but not the time of the last change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stamp {
+    length: u64,
+    modified: (i64, i64),
+    changed: (i64, i64),
+}
+
+impl Stamp {
+    /// All but an ordinary file get the same stamp, so a subfolder is named once however it changes.
+    pub fn of(path: &Path) -> Stamp {
+        let file = path.metadata().ok().filter(Metadata::is_file);
+        file.map_or_else(Stamp::default, |file| Stamp {
+            length: file.len(),
+            modified: (file.mtime(), file.mtime_nsec()),
+            changed: (file.ctime(), file.ctime_nsec()),
+        })
+    }
+}
 
 pub enum Content {
     /// It may still be growing.
     Unsettled,
     Spectra(Format),
     Identifications(Summary),
+    /// With the error of its disk, which may pass.
+    Unreadable(String),
     /// With the reason why it is left.
     Other(String),
 }
@@ -40,7 +65,8 @@ pub enum Content {
 pub struct File {
     pub stamp: Stamp,
     pub content: Content,
-    unchanged_since: Instant,
+    /// `None` once its content is known.
+    examine_at: Option<Instant>,
 }
 
 pub struct Folder {
@@ -58,30 +84,20 @@ impl Folder {
         let mut stamps = BTreeMap::new();
         for entry in folder.read_dir()? {
             let path = entry?.path();
-            if plain_name(&path).starts_with(FILE_PREFIX) {
-                continue;
+            if !plain_name(&path).starts_with(FILE_PREFIX) {
+                stamps.insert(path.clone(), Stamp::of(&path));
             }
-            // It may have been renamed since it was listed, or be a link that leads nowhere.
-            let Ok(metadata) = path.metadata().or_else(|_| path.symlink_metadata()) else {
-                continue;
-            };
-            // A subfolder is named once, however its files change.
-            let stamp = (metadata.len(), metadata.modified()?);
-            stamps
-                .insert(path, if metadata.is_file() { stamp } else { (0, SystemTime::UNIX_EPOCH) });
         }
         self.files.retain(|path, file| stamps.get(path) == Some(&file.stamp));
         for (path, stamp) in stamps {
-            let new = File { stamp, content: Content::Unsettled, unchanged_since: now };
+            let examine_at = now.checked_add(self.settle);
+            let new = File { stamp, content: Content::Unsettled, examine_at };
             let file = self.files.entry(path.clone()).or_insert(new);
-            if matches!(file.content, Content::Unsettled)
-                && now - file.unchanged_since >= self.settle
-            {
-                file.content = examine(&path, self.max_q).unwrap_or_else(|error| {
-                    let message = error.to_string();
-                    let reason = message.strip_prefix(&format!("{}: ", path.display()));
-                    Content::Other(reason.unwrap_or(&message).to_owned())
-                });
+            if file.examine_at.is_some_and(|due| due <= now) {
+                file.content =
+                    examine(&path, self.max_q).unwrap_or_else(|error| left_for(&path, &error));
+                let is_unknown = matches!(file.content, Content::Unreadable(_));
+                file.examine_at = is_unknown.then(|| now + PAUSE_AFTER_ERROR);
             }
         }
         Ok(())
@@ -103,12 +119,21 @@ pub fn is_named_like_a_table(path: &Path) -> bool {
     has_ending(path, &TABLE_ENDINGS) && !has_ending(path, &SPECTRA_ENDINGS)
 }
 
+fn left_for(path: &Path, error: &FileError) -> Content {
+    let message = error.to_string();
+    let reason = message.strip_prefix(&format!("{}: ", path.display())).unwrap_or(&message);
+    match error {
+        FileError::Disk { .. } => Content::Unreadable(format!("{reason}; it will be tried again")),
+        _ => Content::Other(reason.to_owned()),
+    }
+}
+
 fn examine(path: &Path, max_q: Option<f64>) -> Result<Content, FileError> {
     let name = path.display().to_string();
     if plain_name(path).starts_with('.') {
         return Ok(Content::Other("it is hidden".into()));
     }
-    if !path.is_file() && !path.is_dir() {
+    if path.exists() && !path.is_file() && !path.is_dir() {
         return Ok(Content::Other("it is not an ordinary file".into()));
     }
     let file = formats::open(path)?;
@@ -142,5 +167,21 @@ mod tests {
         assert!(!is_settled(0));
         std::fs::write(&path, "BEGIN IONS\nEND IONS\n").unwrap();
         assert_eq!([9, 18, 19, 20].map(is_settled), [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_file_that_could_not_be_read_is_examined_again() {
+        let place = tempfile::tempdir().unwrap();
+        let (path, start) = (place.path().join("a.mgf"), Instant::now());
+        std::os::unix::fs::symlink("on a share that is away", &path).unwrap();
+        let mut folder = Folder::new(Duration::ZERO, None);
+        folder.look(place.path(), start).unwrap();
+        assert!(matches!(folder.files[&path].content, Content::Unreadable(_)));
+
+        // As after an error of the disk, the stamp is as it was.
+        std::fs::write(place.path().join("on a share that is away"), "BEGIN IONS\n").unwrap();
+        folder.files.get_mut(&path).unwrap().stamp = Stamp::of(&path);
+        folder.look(place.path(), start + PAUSE_AFTER_ERROR).unwrap();
+        assert!(matches!(folder.files[&path].content, Content::Spectra(Format::Mgf)));
     }
 }

@@ -3,27 +3,36 @@
 //! It polls, because instruments write to network shares, where change notices are not reliable.
 //! After a restart it sends everything again, which adds nothing, but for runs that were withdrawn.
 
+mod agenda;
 mod folder;
 mod pairing;
+mod sending;
+mod source;
 mod state;
 
-use std::collections::{HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::collections::HashMap;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use api::DepositReceipt;
+use api::DepositList;
 use client::Lab;
 use client::report::printable;
+use tokio::runtime::Runtime;
 
+use self::agenda::Agenda;
 use self::folder::Folder;
 use self::pairing::{Candidate, Step};
-use self::state::{FILE_PREFIX, RunIdentity, State};
-use crate::depositor::{LabChoice, Selection, announce, blames_the_file};
+use self::sending::{Failure, Outcome};
+use self::source::run_of;
+use self::state::{FILE_PREFIX, State};
+use crate::depositor::{LabChoice, Selection, describe};
+use crate::output::{say, warn};
 
-const WITHDRAWN: &str = "a deposit of a run with this name or these bytes was withdrawn. To \
-                         publish it all the same, use `spectramesh deposit`.";
+/// The pause between two looks at the folder, and for how long the plan of one look is followed.
+const POLL: Duration = Duration::from_secs(1);
+const TO_PUBLISH: &str = "To publish it all the same, use `spectramesh deposit`.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,8 +42,8 @@ pub struct Arguments {
     /// For how long a file must stay unchanged before it counts as finished.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     settle: u64,
-    /// Where to remember what was deposited, so that a withdrawn run is not deposited again; by
-    /// default a hidden file in FOLDER.
+    /// Where to remember what was deposited, so that no run is deposited twice or after it was
+    /// withdrawn; by default a hidden file in FOLDER.
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     #[command(flatten)]
@@ -47,7 +56,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { folder: path, settle, state, selection, lab } = arguments;
     let max_q = selection.max_q()?;
     let (runtime, lab) = lab.connect()?;
-    let list = runtime.block_on(lab.deposits())?;
+    let list = runtime.block_on(await_lab(&lab))?;
     let name = printable(&list.lab);
     let mut folder = Folder::new(Duration::from_secs(settle), max_q);
     let look = |folder: &mut Folder| {
@@ -59,97 +68,94 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut state =
         State::open(state.unwrap_or_else(|| path.join(format!("{FILE_PREFIX}{name}"))))?;
     state.note_withdrawals(&list)?;
-    println!("Watching {} for {name}. Stop with Ctrl-C.", path.display());
+    say(format_args!("Watching {} for {name}. Stop with Ctrl-C.", path.display()));
 
-    let mut history = History::default();
+    let (agenda, sources) = Default::default();
+    let mut watcher = Watcher { runtime, lab, selection, state, agenda, sources };
     loop {
-        for step in history.news(pairing::plan(&folder.files, &history.sources)) {
-            match &step {
-                Step::Leave { file, reason, .. } => {
-                    println!("{}", printable(&format!("{} is left: {reason}", file.display())));
-                }
-                Step::Deposit(candidate) => {
-                    let (spectra, file) = (&candidate.spectra, candidate.spectra.display());
-                    match runtime.block_on(deposit(candidate, &selection, &lab, &mut state)) {
-                        Ok(receipt) => {
-                            match receipt {
-                                Some(receipt) => announce(spectra, &receipt),
-                                None => println!("{file} is left: {WITHDRAWN}"),
-                            }
-                            history.sources.insert(run_of(spectra), candidate.clone());
-                        }
-                        Err(Failure::OfTheFile(error)) => eprintln!(
-                            "error: {error:#}\n{file} is left until it changes. Correct the file, \
-                             and it will be tried again."
-                        ),
-                        Err(Failure::Passing(error)) => {
-                            eprintln!("error: {error:#}\n{file} will be tried again.");
-                            break;
-                        }
-                    }
-                }
-            }
-            history.done.insert(step);
+        if watcher.follow_plan(&folder) {
+            std::thread::sleep(POLL);
         }
-        std::thread::sleep(Duration::from_secs(1));
         if let Err(error) = look(&mut folder) {
-            eprintln!("error: {error:#}");
+            warn(format_args!("error: {error:#}"));
         }
     }
 }
 
-enum Failure {
-    OfTheFile(anyhow::Error),
-    /// Of the lab or of the state's file, so the same step is taken again.
-    Passing(anyhow::Error),
-}
-
-impl From<anyhow::Error> for Failure {
-    fn from(error: anyhow::Error) -> Self {
-        if blames_the_file(&error) { Self::OfTheFile(error) } else { Self::Passing(error) }
+/// After a power cut, the lab may well start later than this command. A wrong token still ends it.
+async fn await_lab(lab: &Lab) -> Result<DepositList, client::Error> {
+    loop {
+        match lab.deposits().await {
+            Err(client::Error::GaveUp { last, .. }) => {
+                warn(format_args!("still waiting for the lab: {last}"));
+                tokio::time::sleep(POLL).await;
+            }
+            answered => return answered,
+        }
     }
 }
 
-/// Gives no receipt, and sends nothing, if an earlier deposit of the run was withdrawn.
-async fn deposit(
-    Candidate { spectra, identifications, .. }: &Candidate,
-    selection: &Selection,
-    lab: &Lab,
-    state: &mut State,
-) -> Result<Option<DepositReceipt>, Failure> {
-    let run = RunIdentity::of(spectra)?;
-    let prepared = selection.prepare(spectra, identifications.as_deref())?;
-    let digest = state::digest_of(spectra, &prepared.file)?;
-    // The very same bytes need no check, because the lab would refuse them.
-    if state.was_sent_otherwise(&run, &digest) {
-        let list =
-            lab.confirmed_deposits().await.map_err(|error| Failure::Passing(error.into()))?;
-        state.note_withdrawals(&list).map_err(Failure::Passing)?;
-    }
-    state.note_sending(&run, &digest).map_err(Failure::Passing)?;
-    if state.is_withdrawn(&run) {
-        return Ok(None);
-    }
-    Ok(Some(prepared.send(lab).await?))
-}
-
-fn run_of(spectra: &Path) -> String {
-    formats::run_stem(&spectra.to_string_lossy())
-}
-
-#[derive(Default)]
-struct History {
-    /// A step holds its files' stamps, so it is taken again when they change.
-    done: HashSet<Step>,
+struct Watcher {
+    runtime: Runtime,
+    lab: Lab,
+    selection: Selection,
+    state: State,
+    agenda: Agenda,
     /// The files from which each run was deposited.
     sources: HashMap<String, Candidate>,
 }
 
-impl History {
-    fn news(&mut self, mut plan: Vec<Step>) -> Vec<Step> {
-        let current: HashSet<&Step> = plan.iter().collect();
-        self.done.retain(|step| current.contains(step));
-        plan.retain(|step| !self.done.contains(step));
-        plan
+impl Watcher {
+    /// Returns whether to pause before the next look, which it need not if the plan has grown old.
+    fn follow_plan(&mut self, folder: &Folder) -> bool {
+        let plan = pairing::plan(&folder.files, &self.sources);
+        let planned_at = Instant::now();
+        for step in self.agenda.due(plan, planned_at) {
+            match &step {
+                Step::Leave { file, reason, .. } => {
+                    say(printable(&format!("{} is left: {reason}", file.display())));
+                }
+                Step::Deposit(candidate) if self.deposit(candidate) => {}
+                Step::Deposit(_) => {
+                    self.agenda.postpone(step, Instant::now());
+                    return true;
+                }
+            }
+            self.agenda.finish(step);
+            if planned_at.elapsed() > POLL {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Says how it went, and returns whether the candidate is dealt with.
+    fn deposit(&mut self, candidate: &Candidate) -> bool {
+        let (spectra, file) = (&candidate.spectra, candidate.spectra.display());
+        let sending = sending::deposit(candidate, &self.selection, &self.lab, &mut self.state);
+        match self.runtime.block_on(sending) {
+            Ok(Outcome::Saved(receipt)) => {
+                say(describe(spectra, &receipt));
+                self.sources.insert(run_of(spectra), candidate.clone());
+            }
+            Ok(Outcome::Withdrawn) => say(format_args!(
+                "{file} is left: a deposit of a run with this name or these bytes was withdrawn. \
+                 {TO_PUBLISH}"
+            )),
+            Ok(Outcome::Repeated(number)) => say(format_args!(
+                "{file} is left: its run is deposit {number} already, which was made with other \
+                 files or flags. {TO_PUBLISH}"
+            )),
+            Ok(Outcome::Changed) => return false,
+            Err(Failure::OfTheFile(error)) => warn(format_args!(
+                "error: {error:#}\n{file} is left until it changes. Correct the file, and it will \
+                 be tried again."
+            )),
+            Err(Failure::Passing(error)) => {
+                warn(format_args!("error: {error:#}\n{file} will be tried again."));
+                return false;
+            }
+        }
+        true
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use formats::{Format, Summary};
 
 use super::folder::{Content, File, Stamp, is_named_like_a_table, plain_name};
-use super::run_of;
+use super::source::run_of;
 
 /// In order of preference, where a run is there in several.
 const RUN_FORMATS: [Format; 3] = [Format::MzMl, Format::MzXml, Format::Mgf];
@@ -22,6 +22,14 @@ pub struct Candidate {
     stamps: Vec<Stamp>,
 }
 
+impl Candidate {
+    /// Whether its files are still as they were when they had settled.
+    pub fn is_unchanged(&self) -> bool {
+        let files = [&self.spectra].into_iter().chain(&self.identifications);
+        files.map(|file| Stamp::of(file)).eq(self.stamps.iter().copied())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
     Deposit(Candidate),
@@ -29,7 +37,7 @@ pub enum Step {
 }
 
 /// Every settled file is in a step, unless its run is deposited or waits for a growing file.
-/// `sources` has the files from which runs were deposited, so that none is deposited in two ways.
+/// `sources` has the files from which runs were deposited, which are preferred to any others.
 pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate>) -> Vec<Step> {
     let mut runs: BTreeMap<String, Run<'_>> = BTreeMap::new();
     for (path, file) in files {
@@ -45,7 +53,10 @@ pub fn plan(files: &BTreeMap<PathBuf, File>, sources: &HashMap<String, Candidate
             Content::Spectra(format) if RUN_FORMATS.contains(format) => {}
             Content::Spectra(_) => plan.deposit(path, None),
             Content::Other(reason) => plan.leave(path, reason.clone()),
-            Content::Unsettled => {
+            Content::Unsettled | Content::Unreadable(_) => {
+                if let Content::Unreadable(reason) = &file.content {
+                    plan.leave(path, reason.clone());
+                }
                 let name = run_in_name(path, &runs).filter(|_| is_named_like_a_table(path));
                 name.and_then(|name| runs.get_mut(&name))
                     .into_iter()

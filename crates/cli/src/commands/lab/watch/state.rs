@@ -1,4 +1,5 @@
-//! Which deposits `watch` made of which runs, so that it never brings a withdrawn run back.
+//! Which deposits `watch` made of which runs, so that it deposits no run twice, and never brings
+//! a withdrawn run back.
 //!
 //! A lab refuses the bytes of a withdrawn deposit, but the same run gives other bytes with another
 //! table or other flags, and the lab erases all that could link the two. So the link is kept here.
@@ -7,43 +8,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use api::DepositList;
 use serde::{Deserialize, Serialize};
 
-const VERSION: u32 = 1;
+use super::source::{Digest, Source};
+
+/// Version 1 had no `sources`.
+const VERSION: u32 = 2;
 /// Followed by the lab's name, it is the name of the file in the watched folder.
 pub const FILE_PREFIX: &str = ".spectramesh-watch-";
-
-/// In hexadecimal.
-pub type Digest = String;
-
-/// The digest by which a lab would know the file.
-pub fn digest_of(path: &Path, file: &File) -> anyhow::Result<Digest> {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update_reader(file).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(hasher.finalize().to_string())
-}
-
-/// A run is known by the digest of its name, which outlasts a change to its file or its format, and
-/// by that of its file, which outlasts a new name.
-pub struct RunIdentity([Digest; 2]);
-
-impl RunIdentity {
-    pub fn of(spectra: &Path) -> anyhow::Result<Self> {
-        let name = blake3::hash(super::run_of(spectra).as_bytes()).to_string();
-        Ok(Self([name, digest_of(spectra, &formats::open(spectra)?)?]))
-    }
-}
 
 /// It only ever grows.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct RunDigests {
     version: u32,
-    /// The deposits that were made ready to send, under each of their run's two digests.
+    /// The deposits that were made ready to send, under each digest of their run's identity.
     sent: BTreeMap<Digest, BTreeSet<Digest>>,
+    /// What each of those deposits was made of.
+    #[serde(default)]
+    sources: BTreeMap<Digest, BTreeSet<Source>>,
     /// Kept, because a lab that goes back to a backup may forget them.
     withdrawn: BTreeSet<Digest>,
 }
@@ -63,20 +49,46 @@ impl State {
     }
 
     /// Whether the run was ever sent as another deposit than this one.
-    pub fn was_sent_otherwise(&self, run: &RunIdentity, deposit: &Digest) -> bool {
+    pub fn was_sent_otherwise(&self, run: &Source, deposit: &Digest) -> bool {
         self.deposits_of(run).any(|sent| sent != deposit)
     }
 
     /// Whether any deposit of the run is known to be withdrawn.
-    pub fn is_withdrawn(&self, run: &RunIdentity) -> bool {
+    pub fn is_withdrawn(&self, run: &Source) -> bool {
         self.deposits_of(run).any(|sent| self.contents.withdrawn.contains(sent))
     }
 
+    /// The number under which the lab has the run already, if that is not as this very `deposit`.
+    /// Only the lab's list can tell, since what was sent may have been refused, or saved without a
+    /// receipt.
+    pub fn deposited_otherwise(
+        &self,
+        run: &Source,
+        deposit: &Digest,
+        list: &DepositList,
+    ) -> Option<u32> {
+        let sent: BTreeSet<_> = self.deposits_of(run).collect();
+        let has_same_bytes = |earlier: &Digest| {
+            self.contents.sent.get(&run.spectra.bytes).is_some_and(|all| all.contains(earlier))
+        };
+        let is_repeated = |earlier: &Digest| match self.contents.sources.get(earlier) {
+            Some(sources) => sources.iter().any(|source| run.repeats(source)),
+            None => has_same_bytes(earlier),
+        };
+        let mut held = list.deposits.iter().filter(|record| !record.retired);
+        if held.clone().any(|record| record.digest == *deposit) {
+            return None;
+        }
+        let earlier = held.find(|it| sent.contains(&it.digest) && is_repeated(&it.digest));
+        earlier.map(|record| record.deposit)
+    }
+
     /// Must succeed before the deposit is sent, since it may be saved without a receipt.
-    pub fn note_sending(&mut self, run: &RunIdentity, deposit: &Digest) -> anyhow::Result<()> {
-        for digest in &run.0 {
+    pub fn note_sending(&mut self, run: &Source, deposit: &Digest) -> anyhow::Result<()> {
+        for digest in run.identity() {
             self.contents.sent.entry(digest.clone()).or_default().insert(deposit.clone());
         }
+        self.contents.sources.entry(deposit.clone()).or_default().insert(run.clone());
         self.save()
     }
 
@@ -86,8 +98,8 @@ impl State {
         self.save()
     }
 
-    fn deposits_of(&self, run: &RunIdentity) -> impl Iterator<Item = &Digest> {
-        run.0.iter().filter_map(|digest| self.contents.sent.get(digest)).flatten()
+    fn deposits_of(&self, run: &Source) -> impl Iterator<Item = &Digest> {
+        run.identity().into_iter().filter_map(|digest| self.contents.sent.get(digest)).flatten()
     }
 
     /// Merges with the file, which may have been deleted or restored from a backup meanwhile.
@@ -96,6 +108,13 @@ impl State {
         let stored = self.read().with_context(|| format!("cannot read the state in {path}"))?;
         for (run, deposits) in &stored.sent {
             self.contents.sent.entry(run.clone()).or_default().extend(deposits.iter().cloned());
+        }
+        for (deposit, sources) in &stored.sources {
+            self.contents
+                .sources
+                .entry(deposit.clone())
+                .or_default()
+                .extend(sources.iter().cloned());
         }
         self.contents.withdrawn.extend(stored.withdrawn.iter().cloned());
         if self.contents == stored {
@@ -111,7 +130,7 @@ impl State {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(RunDigests::default()),
             bytes => serde_json::from_slice(&bytes?)?,
         };
-        ensure!(stored.version == VERSION, "another release of spectramesh wrote it");
+        ensure!((1..=VERSION).contains(&stored.version), "another release of spectramesh wrote it");
         Ok(stored)
     }
 
@@ -132,13 +151,14 @@ impl State {
 mod tests {
     use api::DepositRecord;
 
+    use super::super::source::tests::source;
     use super::*;
 
     #[test]
     fn a_withdrawal_outlasts_the_labs_record_of_it_and_an_older_file() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("state");
-        let run = |name: &str| RunIdentity([name.into(), format!("bytes of {name}")]);
+        let run = |name: &str| source(&format!("{name}.mgf={name}"));
         let mut state = State::open(path.clone()).unwrap();
         let backup = fs::read(&path).unwrap();
         state.note_sending(&run("a"), &"1".into()).unwrap();
@@ -154,5 +174,23 @@ mod tests {
 
         fs::write(&path, "{").unwrap();
         assert!(State::open(path).is_err(), "a damaged file must not pass for an empty one");
+    }
+
+    #[test]
+    fn a_file_of_version_1_still_knows_its_runs() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state");
+        let (kept, withdrawn) = (source("a.mgf=a a.tsv=rows"), source("b.mgf=b"));
+        let sent = serde_json::json!({&kept.spectra.bytes: ["1"], &withdrawn.run: ["2"]});
+        fs::write(&path, format!(r#"{{"version": 1, "sent": {sent}, "withdrawn": ["2"]}}"#))
+            .unwrap();
+        let state = State::open(path).unwrap();
+        assert!(state.is_withdrawn(&withdrawn));
+
+        let record = DepositRecord { deposit: 7, digest: "1".into(), ..Default::default() };
+        let list = DepositList { deposits: vec![record], ..Default::default() };
+        let earlier = |deposit: &str, list| state.deposited_otherwise(&kept, &deposit.into(), list);
+        assert_eq!([earlier("1", &list), earlier("3", &list)], [None, Some(7)]);
+        assert_eq!(earlier("3", &DepositList::default()), None, "it never arrived");
     }
 }

@@ -1,0 +1,122 @@
+//! Depositing one run: whole, only once, and not after it was withdrawn.
+
+use std::io::{self, Seek};
+
+use anyhow::Context;
+use api::DepositReceipt;
+use client::Lab;
+use formats::{FileError, Problem};
+
+use super::pairing::Candidate;
+use super::source::{Source, digest_of};
+use super::state::State;
+use crate::depositor::{Prepared, Selection, blames_the_file};
+
+pub enum Outcome {
+    Saved(DepositReceipt),
+    /// An earlier deposit of the run was withdrawn.
+    Withdrawn,
+    /// The lab has the run already, as the deposit with this number.
+    Repeated(u32),
+    /// One of its files is being written again.
+    Changed,
+}
+
+pub enum Failure {
+    OfTheFile(anyhow::Error),
+    /// Of the lab or of this machine, so the same step is taken again.
+    Passing(anyhow::Error),
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        let is_of_disk = error.chain().any(|cause| {
+            cause.is::<io::Error>()
+                || matches!(cause.downcast_ref(), Some(FileError::Disk { .. }))
+                || cause.downcast_ref::<Problem>().is_some_and(|problem| problem.of_disk)
+        });
+        match blames_the_file(&error) && !is_of_disk {
+            true => Self::OfTheFile(error),
+            false => Self::Passing(error),
+        }
+    }
+}
+
+pub async fn deposit(
+    candidate: &Candidate,
+    selection: &Selection,
+    lab: &Lab,
+    state: &mut State,
+) -> Result<Outcome, Failure> {
+    let read = candidate.is_unchanged().then(|| read(candidate, selection));
+    let Some(read) = read.filter(|_| candidate.is_unchanged()) else {
+        return Ok(Outcome::Changed);
+    };
+    let (run, prepared) = read?;
+    let digest = digest_of(&candidate.spectra, &prepared.file)?;
+    let mut earlier = None;
+    // The very same bytes need no check, because the lab would know them.
+    if state.was_sent_otherwise(&run, &digest) {
+        let list =
+            lab.confirmed_deposits().await.map_err(|error| Failure::Passing(error.into()))?;
+        state.note_withdrawals(&list).map_err(Failure::Passing)?;
+        earlier = state.deposited_otherwise(&run, &digest, &list);
+    }
+    state.note_sending(&run, &digest).map_err(Failure::Passing)?;
+    Ok(match earlier {
+        _ if state.is_withdrawn(&run) => Outcome::Withdrawn,
+        Some(number) => Outcome::Repeated(number),
+        None => Outcome::Saved(prepared.send(lab).await?),
+    })
+}
+
+/// Nothing is read from the folder after this, however long the lab makes the upload wait.
+fn read(candidate: &Candidate, selection: &Selection) -> anyhow::Result<(Source, Prepared)> {
+    let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
+    let mut prepared = selection.prepare(spectra, table)?;
+    // A run with a table has been rewritten into a temporary file already.
+    if table.is_none() {
+        let mut copy = || {
+            let mut copy = tempfile::tempfile()?;
+            io::copy(&mut prepared.file, &mut copy)?;
+            copy.rewind().map(|()| copy)
+        };
+        prepared.file = copy().with_context(|| {
+            format!("cannot copy {} to the folder that TMPDIR names", spectra.display())
+        })?;
+    }
+    Ok((Source::of(spectra, table)?, prepared))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+    use std::time::{Duration, Instant};
+
+    use clap::{Args, FromArgMatches};
+
+    use super::super::folder::Folder;
+    use super::super::pairing::{Step, plan};
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_that_has_changed_since_the_plan_was_made_is_not_sent() {
+        let place = tempfile::tempdir().unwrap();
+        let path = place.path().join("a.mgf");
+        std::fs::write(&path, "BEGIN IONS\nEND IONS\n".repeat(2)).unwrap();
+        let mut folder = Folder::new(Duration::ZERO, None);
+        folder.look(place.path(), Instant::now()).unwrap();
+        let [Step::Deposit(candidate)] = &plan(&folder.files, &HashMap::new())[..] else {
+            panic!()
+        };
+        std::fs::write(&path, "BEGIN IONS\nEND IONS\n").unwrap();
+
+        let no_flags = Selection::augment_args(clap::Command::new("watch")).get_matches_from([""]);
+        let selection = Selection::from_arg_matches(&no_flags).unwrap();
+        let mut nobody = client::Credentials::new(vec!["http://127.0.0.1:1".to_owned()], "token");
+        nobody.time_limit = Duration::ZERO;
+        let mut state = State::open(place.path().join("state")).unwrap();
+        let outcome = deposit(candidate, &selection, &Lab::new(nobody).unwrap(), &mut state).await;
+        assert!(matches!(outcome, Ok(Outcome::Changed)));
+    }
+}

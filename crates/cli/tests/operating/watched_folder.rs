@@ -1,0 +1,135 @@
+//! `lab watch` runs unattended, and must end up with each run exactly once, and whole.
+
+use std::fs;
+use std::process::Stdio;
+
+use api::DepositList;
+
+use crate::operator::*;
+
+const LAB: &str = "--mesh mesh --lab lab-0000";
+
+fn watch() -> String {
+    format!("lab watch new --settle 0 --retry-for 0 {LAB}")
+}
+
+fn run(scans: std::ops::Range<u32>) -> String {
+    let spectrum = |scan| {
+        format!("BEGIN IONS\nSCANS={scan}\nPEPMASS=235.634\nCHARGE=2+\n200.{scan} 5\nEND IONS\n")
+    };
+    scans.map(spectrum).collect()
+}
+
+fn library(scans: std::ops::Range<u32>) -> String {
+    run(scans).replace("CHARGE", "SEQ=PEPK\nCHARGE")
+}
+
+fn table(scans: std::ops::Range<u32>) -> String {
+    let rows = String::from_iter(scans.map(|scan| format!("{scan}\tPEPK\t0\n")));
+    format!("scan\tpeptide\tq-value\n{rows}")
+}
+
+/// The file appears in one step, so that it need not settle.
+fn put(operator: &Operator, name: &str, text: String) {
+    fs::create_dir_all(operator.path("new")).unwrap();
+    fs::write(operator.path("draft"), text).unwrap();
+    fs::rename(operator.path("draft"), operator.path("new").join(name)).unwrap();
+}
+
+/// Waits until the last deposit is of this file, and gives each as `NAME:SPECTRA`.
+async fn deposits_through(operator: &Operator, last: &str) -> String {
+    let list = async || {
+        let list = operator.run(&format!("lab deposits --json {LAB}"));
+        let DepositList { deposits, .. } = serde_json::from_str(&list).unwrap();
+        let watched = deposits.iter().skip(1).map(|it| format!("{}:{}", it.name, it.spectra));
+        Vec::from_iter(watched).join(" ")
+    };
+    eventually(last, list, |all| all.contains(last)).await
+}
+
+#[tokio::test]
+async fn a_file_that_is_written_again_while_its_upload_waits_is_not_sent_in_part() {
+    let mut operator = Operator::of_labs(1).await;
+    fs::create_dir(operator.path("new")).unwrap();
+    let _watch =
+        operator.start("watch", &format!("lab watch new --settle 0 --retry-for 600 {LAB}"));
+    operator.await_text("watch.out", "Watching").await;
+    operator.mesh.kill("lab-0000");
+    put(&operator, "a.mgf", library(1..4));
+    operator.await_text("watch.log", "trying again").await;
+
+    fs::write(operator.path("new/a.mgf"), library(1..2)).unwrap();
+    fs::remove_file(operator.path("new/a.mgf")).unwrap();
+    operator.mesh.restart("lab-0000").unwrap();
+    assert_eq!(deposits_through(&operator, "a.mgf").await, "a.mgf:3");
+}
+
+#[tokio::test]
+async fn a_run_is_deposited_once_whichever_of_its_tables_remain() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "run7.mgf", run(1..5));
+    put(&operator, "run7.comet.txt", table(1..4));
+    put(&operator, "run7.tsv", table(1..3));
+    let watcher = operator.start("watch", &watch());
+    operator.await_text("watch.out", "run7.mgf: saved").await;
+    fs::remove_file(operator.path("new/run7.comet.txt")).unwrap();
+    put(&operator, "y.mgf", library(5..6));
+    assert_eq!(deposits_through(&operator, "y.mgf").await, "run7.mgf:3 y.mgf:1");
+
+    drop(watcher);
+    put(&operator, "run7.better.tsv", table(1..5));
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "run7.mgf:3 y.mgf:1 z.mgf:1");
+    operator.await_text("watch.out", "its run is deposit 2 already").await;
+}
+
+#[tokio::test]
+async fn a_run_that_was_refused_for_want_of_a_table_is_deposited_with_it() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "run7.mgf", run(1..5));
+    let _watch = operator.start("watch", &watch());
+    operator.await_text("watch.log", "is left until it changes").await;
+    put(&operator, "run7.tsv", table(1..3));
+    assert_eq!(deposits_through(&operator, "run7.mgf").await, "run7.mgf:2");
+}
+
+#[tokio::test]
+async fn a_run_is_deposited_once_a_fault_of_this_machine_has_passed() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "run7.mgf", run(1..5));
+    put(&operator, "run7.tsv", table(1..3));
+    let (mut command, log) = (operator.command(&watch()), fs::File::create(operator.path("log")));
+    command.env("TMPDIR", operator.path("tmp")).stdout(Stdio::null()).stderr(log.unwrap());
+    let _watch = Background(command.spawn().unwrap());
+    let said = operator.await_text("log", "tried again").await;
+    assert!(said.contains("temporary file") && !said.contains("until it changes"), "{said}");
+    fs::create_dir(operator.path("tmp")).unwrap();
+    assert_eq!(deposits_through(&operator, "run7.mgf").await, "run7.mgf:2");
+}
+
+#[tokio::test]
+async fn it_waits_for_a_lab_that_is_down_when_it_starts() {
+    let mut operator = Operator::of_labs(1).await;
+    put(&operator, "a.mgf", library(1..3));
+    operator.mesh.kill("lab-0000");
+    let mut watcher = operator.start("watch", &watch());
+    let said = operator.await_text("watch.log", "could not be reached").await;
+    assert!(!said.contains("gave up") && watcher.0.try_wait().unwrap().is_none(), "{said}");
+    operator.mesh.restart("lab-0000").unwrap();
+    assert_eq!(deposits_through(&operator, "a.mgf").await, "a.mgf:2");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn it_goes_on_when_its_log_cannot_grow() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "a.mgf", run(1..3));
+    put(&operator, "b.mgf", run(3..6));
+    put(&operator, "b.tsv", table(3..5));
+    put(&operator, "c.mgf", library(6..7));
+    let full = || fs::File::create("/dev/full").unwrap();
+    let watcher = operator.command(&watch()).stdout(full()).stderr(full()).spawn();
+    let _watcher = Background(watcher.unwrap());
+    assert_eq!(deposits_through(&operator, "c.mgf").await, "b.mgf:2 c.mgf:1");
+}

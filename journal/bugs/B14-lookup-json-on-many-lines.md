@@ -1,0 +1,21 @@
+# B14: `lookup --json` did not end with one JSON object
+
+## How it showed
+
+Its last line was `}` (`probes/lookup_json_is_not_one_line.py`).
+
+## Cause
+
+It printed indented JSON.
+
+## Fix
+
+It prints one line. No other command indents its output.
+
+## Tests
+
+`the_last_line_of_a_lookup_in_json_is_the_whole_answer` in `operating/files.rs`.
+
+## Cost
+
+None.
