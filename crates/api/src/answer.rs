@@ -111,6 +111,31 @@ impl Coverage {
         self.covered.contains_key(lab) || self.missing.contains_key(lab)
     }
 
+    /// Whether `lab` has left the mesh or is suspended, so that nobody's search covers it.
+    pub fn has_taken_out(&self, lab: &str) -> bool {
+        let has_left = !self.lists(lab) && !self.stale_members;
+        has_left || self.missing.get(lab).is_some_and(|why| why == Self::SUSPENDED)
+    }
+
+    /// Whether `lab` does not let this researcher search it at all.
+    pub fn denies_access(&self, lab: &str) -> bool {
+        self.declined.iter().any(|it| it.cause == DeclineCause::Access && it.labs.contains(lab))
+    }
+
+    /// Whether some lab is covered at fewer deposits than it had in an `earlier` answer.
+    pub fn is_short_of(&self, earlier: &BTreeMap<String, u32>) -> bool {
+        earlier.iter().any(|(lab, then)| self.covered.get(lab).is_some_and(|now| now < then))
+    }
+
+    /// Those of `labs` that may be members but are not covered, so that this does not tell which
+    /// deposits they have retired. Each has its reason.
+    pub fn silent_about(&self, labs: &BTreeSet<String>) -> BTreeMap<String, String> {
+        let is_silent =
+            |lab: &&String| !self.covered.contains_key(*lab) && !self.has_taken_out(lab);
+        let reason = |lab| self.missing.get(lab).map_or("unlisted", String::as_str).to_owned();
+        labs.iter().filter(is_silent).map(|lab| (lab.clone(), reason(lab))).collect()
+    }
+
     /// Whether `later` lists as retired a deposit of `lab` that was searched for this answer.
     pub fn has_lost_deposits(&self, lab: &str, later: &Coverage) -> bool {
         let was_searched = |deposit: &u32| {

@@ -1,5 +1,6 @@
 //! Searching a whole run: several batches in flight, their answers in order.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -94,6 +95,25 @@ impl Gateways {
             }
         });
         started.buffered(MAX_OPEN_BATCHES).map(|joined| joined.expect("a search does not panic"))
+    }
+
+    /// The current coverage. If the plan wants a complete run, it waits for those of `labs` that
+    /// may come back.
+    pub async fn await_coverage_of(
+        &self,
+        labs: &BTreeSet<String>,
+        plan: &RunPlan,
+    ) -> Result<Coverage, Error> {
+        let end = Instant::now() + plan.complete_within.unwrap_or_default();
+        loop {
+            let now = self.current_coverage(plan.options.deadline_ms).await?;
+            let mut silent = now.silent_about(labs).into_iter();
+            match silent.find(|(_, reason)| reason != Coverage::DECLINED) {
+                Some((lab, _)) if Instant::now() < end => self.tell(&format!("waiting for {lab}")),
+                _ => return Ok(now),
+            }
+            tokio::time::sleep(SHORTEST_PAUSE).await;
+        }
     }
 }
 

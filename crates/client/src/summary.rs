@@ -27,6 +27,10 @@ pub struct RunSummary {
     /// The labs that retired a deposit which some batch had searched.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub retired_meanwhile: BTreeSet<String>,
+    /// The labs that were searched, but were missing at the end of an identification, when it
+    /// checked for withdrawals. Each has its reason, and any of them makes the run partial.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unchecked_labs: BTreeMap<String, String>,
     /// Lab to the most deposits that any batch covered.
     #[serde(skip)]
     most_covered: BTreeMap<String, u32>,
@@ -45,6 +49,7 @@ impl Default for RunSummary {
             missed_spectra: BTreeMap::new(),
             contacts: BTreeMap::new(),
             retired_meanwhile: BTreeSet::new(),
+            unchecked_labs: BTreeMap::new(),
             most_covered: BTreeMap::new(),
             spectra: 0,
             spectra_with_hits: 0,
@@ -54,6 +59,11 @@ impl Default for RunSummary {
 }
 
 impl RunSummary {
+    /// Whether nothing is missing or in doubt but what the researcher left out.
+    pub fn has_all_wanted(&self) -> bool {
+        self.coverage.has_all_wanted() && self.unchecked_labs.is_empty()
+    }
+
     pub fn add(&mut self, answer: &SearchAnswer) {
         let (run, batch) = (&mut self.coverage, &answer.coverage);
         self.uneven_coverage |=
@@ -143,6 +153,20 @@ impl fmt::Display for RunSummary {
             };
             writeln!(out, "  {lab} has retired its deposits {deposits:?}, {effect}")?;
         }
+        for (lab, reason) in &self.unchecked_labs {
+            writeln!(
+                out,
+                "  {lab} was missing at the end ({}), so its matches may be from deposits that it \
+                 has withdrawn since.",
+                printable(reason)
+            )?;
+        }
+        if self.uneven_coverage {
+            writeln!(
+                out,
+                "  The coverage is uneven: not all spectra were searched against the same deposits."
+            )?;
+        }
         if *stale_members {
             writeln!(
                 out,
@@ -181,7 +205,7 @@ mod tests {
             json!({"covered": {"a": 2, "joined": 0, "left": 0}, "missing": {"b": "stalled"}})
         );
         assert!(summary.to_string().contains("b is missing for 1 of 3 spectra: stalled"));
-        assert!(summary.uneven_coverage);
+        assert!(summary.uneven_coverage && summary.to_string().contains("uneven"));
     }
 
     #[test]

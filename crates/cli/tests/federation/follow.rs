@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use api::SearchLog;
+use api::{NodeRole, SearchLog};
 use spectra::{Entry, Spectrum};
 use testbed::mesh::MeshOptions;
 use testbed::oracle::Deposit;
@@ -118,4 +118,40 @@ async fn a_rival_in_an_old_deposit_counts_until_it_is_withdrawn() {
         if matches.is_empty() { Err("none".to_owned()) } else { Ok(matches) }
     });
     assert_eq!(matches.await, [format!("{swapped} lab-0000")]);
+}
+
+#[tokio::test]
+async fn a_round_through_a_gateway_that_may_lack_a_member_is_not_complete() {
+    let federation = start(MeshOptions { labs: 1, ..Default::default() }).await;
+    let nodes = federation.mesh.file.nodes.iter();
+    for replica in nodes.filter(|node| node.role == NodeRole::Directory) {
+        federation.mesh.pause(&replica.name);
+    }
+    let is_stale = async || match federation.search(&request(spectrum(900.0, &[]))).await? {
+        answer if answer.coverage.stale_members => Ok(()),
+        _ => Err("it is fresh".to_owned()),
+    };
+    eventually("a stale list of members", is_stale).await;
+    let line = format!("follow wanted.mgf --once --url {}", federation.mesh.file.gateways[0]);
+    let mut follow = Command::new(BINARY);
+    follow.args(line.split(' ')).current_dir(federation.mesh.folder.path());
+    follow.env("SPECTRAMESH_TOKEN", &federation.mesh.file.researchers[0].token);
+    let output = follow.output().await.unwrap();
+    assert_eq!(output.status.code(), Some(3));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("any lab that has joined"));
+}
+
+#[tokio::test]
+async fn it_goes_on_when_the_mesh_has_forgotten_a_lab_that_it_searched() {
+    let federation = start(MeshOptions { labs: 1, ..Default::default() }).await;
+    federation.deposit(0, library(WANTED[0], "first")).await;
+    await_counts(&federation, &[1]).await;
+    assert_eq!(round(&federation).await.1.len(), 1);
+    let state = federation.mesh.folder.path().join("wanted.mgf.follow.json");
+    let with_another_lab = std::fs::read_to_string(&state).unwrap().replace("lab-0000", "gone");
+    std::fs::write(state, with_another_lab).unwrap();
+
+    federation.deposit(0, library(WANTED[1], "first")).await;
+    await_counts(&federation, &[2]).await;
+    assert_eq!(round(&federation).await, (0, vec![format!("{} lab-0000", WANTED[1])]));
 }

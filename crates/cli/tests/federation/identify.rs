@@ -176,6 +176,42 @@ async fn a_resumed_run_keeps_no_match_from_a_withdrawn_deposit() {
 }
 
 #[tokio::test]
+async fn a_resumed_run_is_partial_if_a_lab_that_it_searched_cannot_be_checked() {
+    let federation =
+        Federation::with(MeshOptions { labs: 1, guarded: true, ..Default::default() }).await;
+    let work = tempfile::tempdir().unwrap();
+    let (mesh, work) = (federation.mesh.folder.path(), work.path());
+    let held = spectrum(500.0, &[200.0, 300.0]);
+    write_run(work, &held, 1);
+    federation.deposit(0, library("FIRSTK", held.clone()).to_mgf()).await;
+    federation.search_through(&request(held.clone()), &[1]).await;
+    let exit_code = async |line: &str| spectramesh(mesh, work, line).await.status.code().unwrap();
+
+    // A file that cannot be written ends the run after its last batch.
+    let identify = "identify run.mgf -o out --require-complete --deadline-ms 30000";
+    fs::create_dir_all(work.join("out/psms.tsv")).unwrap();
+    assert_eq!(exit_code(identify).await, 1);
+    fs::remove_dir(work.join("out/psms.tsv")).unwrap();
+    assert_eq!(exit_code("withdraw 1 --lab lab-0000 --yes").await, 0);
+    assert_eq!(exit_code("policy block researcher-0000 --lab lab-0000").await, 0);
+    eventually("the block", async || {
+        let coverage = federation.search(&request(spectrum(900.0, &[]))).await?.coverage;
+        coverage.denies_access("lab-0000").then_some(()).ok_or(format!("{coverage:?}"))
+    })
+    .await;
+
+    assert_eq!(exit_code(identify).await, 3);
+    let read = |file| fs::read_to_string(work.join("out").join(file)).unwrap();
+    let summary: serde_json::Value = serde_json::from_str(&read("summary.json")).unwrap();
+    assert_eq!(summary["status"], "partial");
+    assert_eq!(summary["unchecked_labs"]["lab-0000"], "declined");
+    assert_eq!(rows(&work.join("out/psms.tsv"))[0]["status"], "partial");
+    for report in ["report.html", "results.mztab"] {
+        assert!(read(report).contains("lab-0000 was missing at the end"), "{report}");
+    }
+}
+
+#[tokio::test]
 async fn as_of_repeats_a_search_or_an_identification_with_its_options() {
     let federation = Federation::of_labs(1).await;
     let work = tempfile::tempdir().unwrap();

@@ -20,6 +20,8 @@ pub struct Checkpoint {
     file: File,
     /// Where in the file each batch is.
     lines: BTreeMap<BatchKey, Range<u64>>,
+    /// The batches before this place are from an earlier try.
+    resumed_at: u64,
     is_removed: bool,
 }
 
@@ -57,7 +59,7 @@ impl Checkpoint {
         if end == 0 {
             file.write_all(head.as_bytes())?;
         }
-        Ok(Checkpoint { path, file, lines, is_removed: false })
+        Ok(Checkpoint { path, file, lines, resumed_at: end, is_removed: false })
     }
 
     pub fn done(&self) -> BTreeSet<BatchKey> {
@@ -93,11 +95,24 @@ impl Checkpoint {
             }
         }
         let mut outdated = Vec::new();
-        for (key, batch) in self.lines.keys().zip(self.batches()) {
-            outdated.extend(is_outdated(&batch?.search.coverage, &now).then_some(*key));
+        for ((key, place), batch) in self.lines.iter().zip(self.batches()) {
+            let searched = batch?.search.coverage;
+            // Within one try, a lower count is only that of a gateway which lags.
+            let was_restored = place.start < self.resumed_at && now.is_short_of(&searched.covered);
+            outdated.extend((was_restored || is_outdated(&searched, &now)).then_some(*key));
         }
         self.lines.retain(|key, _| outdated.binary_search(key).is_err());
         Ok(outdated.len())
+    }
+
+    /// The labs of which some batch has searched a deposit.
+    pub fn searched_labs(&self) -> io::Result<BTreeSet<String>> {
+        let mut labs = BTreeSet::new();
+        for batch in self.batches() {
+            let covered = batch?.search.coverage.covered.into_iter();
+            labs.extend(covered.filter(|(_, deposits)| *deposits > 0).map(|(lab, _)| lab));
+        }
+        Ok(labs)
     }
 
     /// In the order of the run's files.
@@ -125,11 +140,7 @@ impl Drop for Checkpoint {
 }
 
 fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
-    batch.covered.keys().any(|lab| {
-        let has_left = !now.lists(lab) && !now.stale_members;
-        let is_suspended = now.missing.get(lab).is_some_and(|why| why == Coverage::SUSPENDED);
-        has_left || is_suspended || batch.has_lost_deposits(lab, now)
-    })
+    batch.covered.keys().any(|lab| now.has_taken_out(lab) || batch.has_lost_deposits(lab, now))
 }
 
 fn parse(line: &[u8]) -> serde_json::Result<(BatchKey, IdentifyAnswer)> {
@@ -142,16 +153,18 @@ mod tests {
 
     use super::*;
 
+    fn answer(deposits: u32) -> IdentifyAnswer {
+        let coverage = json!({"covered": {"hill": deposits}, "missing": {}});
+        let answer =
+            json!({"status": "complete", "coverage": coverage, "results": [], "assessments": []});
+        serde_json::from_value(answer).unwrap()
+    }
+
     #[test]
     fn a_torn_batch_is_searched_again_and_another_search_starts_afresh() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(Checkpoint::FILE_NAME);
         let open = |search: &str| Checkpoint::open(folder.path(), &json!(search), |_| true);
-        let answer = |deposits: u32| {
-            let coverage = json!({"covered": {"hill": deposits}, "missing": {}});
-            let answer = json!({"status": "complete", "coverage": coverage, "results": [], "assessments": []});
-            serde_json::from_value::<IdentifyAnswer>(answer).unwrap()
-        };
         let mut first = open("run").unwrap();
         first.add((0, 100), answer(1)).unwrap();
         first.add((0, 0), answer(2)).unwrap();
@@ -167,6 +180,19 @@ mod tests {
 
         assert!(open("other run").unwrap().done().is_empty());
         assert!(!path.exists());
+    }
+
+    #[test]
+    fn a_resumed_run_forgets_a_batch_whose_deposits_a_restore_has_lost() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Checkpoint::open(folder.path(), &json!("run"), |_| true).unwrap();
+        let mut first = open();
+        first.add((0, 0), answer(3)).unwrap();
+        first.add((0, 100), answer(1)).unwrap();
+        drop(first);
+        let mut second = open();
+        assert_eq!(second.forget_outdated(answer(1).search.coverage).unwrap(), 1);
+        assert_eq!(second.done(), [(0, 100)].into());
     }
 
     #[test]

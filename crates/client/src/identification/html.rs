@@ -36,7 +36,7 @@ pub(super) fn write(run: &Identification, out: &mut dyn Write) -> io::Result<()>
         writeln!(out, r#"<p class="warning">{}"#, escape(warning))?;
     }
     plots(run, out)?;
-    let class = if run.summary.coverage.has_all_wanted() { "" } else { "warning" };
+    let class = if run.summary.has_all_wanted() { "" } else { "warning" };
     let coverage = escape(&run.summary.to_string());
     writeln!(out, r#"<h2>Coverage</h2><pre class="{class}">{coverage}</pre>"#)?;
     writeln!(out, "<details><summary>Each lab</summary>")?;

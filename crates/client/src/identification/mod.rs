@@ -12,7 +12,7 @@ use std::fs;
 use std::io::{self, BufRead, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, SearchRequest, Verdict};
+use api::{Assessment, Hit, IdentifyAnswer, PeptideMatch, QValues, SearchRequest, Status, Verdict};
 use atomic_write_file::AtomicWriteFile;
 use formats::{Acquisition, Composition};
 use identify::{Occurrence, Proteins, peptide_key};
@@ -59,6 +59,9 @@ struct AssessedScan {
     q_values: QValues,
     /// How many of the wanted labs its batch lacked.
     labs_missing: usize,
+    /// Those of its batch.
+    status: Status,
+    stale_members: bool,
 }
 
 /// A spectrum with its best match, whether that is to be believed or not.
@@ -109,26 +112,42 @@ pub struct Identification {
 }
 
 impl Identification {
-    /// `batches` hold one result for each of `scans`, in their order.
+    /// `batches` hold one result for each of `scans`, in their order. `unchecked_labs` is as in
+    /// [`RunSummary`].
     pub fn new(
         settings: Settings,
         scans: Vec<Scan>,
         batches: impl Iterator<Item = io::Result<IdentifyAnswer>>,
+        unchecked_labs: BTreeMap<String, String>,
     ) -> io::Result<Identification> {
         let (mut summary, mut spectra) = (RunSummary::default(), Vec::new());
         let (expected, mut scans) = (scans.len(), scans.into_iter());
         for batch in batches {
-            let IdentifyAnswer { search, assessments } = batch?;
+            let IdentifyAnswer { mut search, assessments } = batch?;
+            if unchecked_labs.keys().any(|lab| search.coverage.covered.contains_key(lab)) {
+                search.status = Status::Partial;
+            }
             summary.add(&search);
+            let (status, stale_members) = (search.status, search.coverage.stale_members);
             let labs_missing = search.coverage.wanted_but_missing().count();
             let results = search.results.into_iter().zip(assessments);
             for ((result, assessment), scan) in results.zip(&mut scans) {
                 let peptide = assessment.target.as_ref().map(|target| &target.peptide);
                 let hit = result.hits.into_iter().find(|hit| Some(&hit.peptide) == peptide);
                 let (id, q_values) = (result.id, QValues::NONE);
-                spectra.push(AssessedScan { scan, id, assessment, hit, q_values, labs_missing });
+                spectra.push(AssessedScan {
+                    scan,
+                    id,
+                    assessment,
+                    hit,
+                    q_values,
+                    labs_missing,
+                    status,
+                    stale_members,
+                });
             }
         }
+        summary.unchecked_labs = unchecked_labs;
         if summary.spectra != expected {
             return Err(io::Error::other(
                 "it does not fit the files; pass --restart to search them from the beginning",

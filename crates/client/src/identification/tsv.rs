@@ -64,6 +64,9 @@ pub(super) fn psms(run: &Identification, out: &mut dyn Write) -> io::Result<()> 
         ("usi", &|psm| labs_cell(psm.hit.usi.as_deref().unwrap_or_default())),
         ("contact", &|psm| labs_cell(contact(&psm.hit.lab))),
         ("missing_lab_count", &|psm| psm.spectrum.labs_missing.to_string()),
+        ("status", &|psm| psm.spectrum.status.as_str().to_owned()),
+        ("stale_members", &|psm| psm.spectrum.stale_members.to_string()),
+        ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
     ];
     table(out, ["", ""], columns, run.psms())
 }
@@ -85,6 +88,8 @@ pub(super) fn peptides(run: &Identification, out: &mut dyn Write) -> io::Result<
         ("mass_error_ppm", &|it| format!("{:.2}", it.best().target.mass_error_ppm)),
         ("proteins", &|it| labs_cell(&run.proteins_of(&it.best().target.peptide).join(";"))),
         ("labs", &|it| labs_cell(&it.labs())),
+        ("status", &|_| run.summary.status.as_str().to_owned()),
+        ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
     ];
     table(out, ["", ""], columns, run.peptides())
 }
@@ -128,6 +133,8 @@ pub(super) fn proteins(run: &Identification, out: &mut dyn Write) -> io::Result<
             peptides.dedup();
             labs_cell(&peptides.join(";"))
         }),
+        ("status", &|_| run.summary.status.as_str().to_owned()),
+        ("uneven_coverage", &|_| run.summary.uneven_coverage.to_string()),
     ];
     table(out, ["", ""], columns, groups(run))
 }

@@ -9,16 +9,20 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use api::{IdentifyAnswer, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchRequest, Verdict};
+use api::{
+    Coverage, IdentifyAnswer, MAX_IDENTIFY_SPECTRA, QuerySpectrum, SearchAnswer, SearchRequest,
+    Verdict,
+};
 use client::{Batch, Gateways, printable};
 use serde::Serialize;
 use serde_json::json;
 use spectra::SearchOptions;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::state::{Progress, State};
+use self::state::State;
 use super::search::INCOMPLETE;
 use crate::connection::Connection;
+use crate::output::warn;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -128,7 +132,7 @@ impl Follower {
         let mut last_notice = String::new();
         loop {
             let (notice, is_complete) = match self.round(batches).await {
-                Ok(missing) => (describe_coverage(&missing), missing.is_empty()),
+                Ok(lacked) => (describe_coverage(&lacked), lacked.has_all_wanted()),
                 Err(error) => match error.downcast_ref() {
                     Some(client::Error::GaveUp { last, .. }) if pause.is_some() => {
                         (format!("No gateway answers, and nothing is lost by that: {last}"), false)
@@ -137,7 +141,7 @@ impl Follower {
                 },
             };
             if notice != last_notice {
-                eprintln!("{notice}");
+                warn(&notice);
                 last_notice = notice;
             }
             match pause {
@@ -148,27 +152,25 @@ impl Follower {
         }
     }
 
-    /// Returns the labs that some batch lacked, with their reasons.
+    /// Returns what some batch lacked.
     async fn round(
         &mut self,
         batches: &[(String, Vec<QuerySpectrum>)],
-    ) -> anyhow::Result<BTreeMap<String, String>> {
-        let (mut missing, mut is_unsaved) = (BTreeMap::new(), false);
+    ) -> anyhow::Result<Coverage> {
+        let (mut lacked, mut is_unsaved) = (Coverage::default(), false);
         for (key, spectra) in batches {
-            let progress = self.state.batches.entry(key.clone()).or_default();
             let mut request = SearchRequest {
                 spectra: identify::with_decoys(spectra.clone()),
                 ..self.request.clone()
             };
-            let mut answer = loop {
-                request.after = Some(progress.searched.clone());
-                let answer = self.gateways.search(&request).await?;
-                if !progress.is_outdated(&answer.coverage) {
-                    break answer;
-                }
-                (*progress, is_unsaved) = (Progress::default(), true);
-            };
-            missing.extend(answer.coverage.missing.clone());
+            let mut answer = self.search_new_deposits(key, &mut request).await?;
+            lacked.missing.extend(answer.coverage.missing.clone());
+            lacked.stale_members |= answer.coverage.stale_members;
+            let progress = self.state.batches.entry(key.clone()).or_default();
+            // A gateway may forget the name of a lab that has left, and another lab may take it.
+            let labs = progress.searched.len();
+            progress.searched.retain(|lab, _| !answer.coverage.has_taken_out(lab));
+            is_unsaved |= progress.searched.len() < labs;
             if progress.is_behind(&answer.coverage) {
                 progress.merge(&mut answer, &request);
                 let assessed = identify::assess_batch(spectra, answer, &self.options);
@@ -181,7 +183,30 @@ impl Follower {
         if is_unsaved {
             self.state.save(&self.state_path)?;
         }
-        Ok(missing)
+        Ok(lacked)
+    }
+
+    /// Searches all deposits instead, if what is remembered of the batch no longer holds.
+    async fn search_new_deposits(
+        &mut self,
+        key: &str,
+        request: &mut SearchRequest,
+    ) -> anyhow::Result<SearchAnswer> {
+        if let Some(progress) = self.state.batches.get(key) {
+            request.after = Some(progress.searched.clone());
+            match self.gateways.search(request).await {
+                Ok(answer) if !progress.is_outdated(&answer.coverage) => return Ok(answer),
+                Ok(_) => {}
+                // The mesh may no longer know a lab that `after` names.
+                Err(client::Error::Rejected(problem)) if problem.status == 400 => {}
+                Err(error) => return Err(error.into()),
+            }
+            // At once, because a count that has fallen may have risen again by the next round.
+            self.state.batches.remove(key);
+            self.state.save(&self.state_path)?;
+        }
+        request.after = Some(BTreeMap::new());
+        Ok(self.gateways.search(request).await?)
     }
 
     /// Prints the confident matches that are new, and says whether there were any.
@@ -224,13 +249,18 @@ impl Follower {
     }
 }
 
-fn describe_coverage(missing: &BTreeMap<String, String>) -> String {
+fn describe_coverage(Coverage { missing, stale_members, .. }: &Coverage) -> String {
     const MOST_NAMED: usize = 10;
-    if missing.is_empty() {
+    let named = missing.iter().take(MOST_NAMED).map(|(lab, reason)| format!("{lab} ({reason})"));
+    let mut labs = Vec::from_iter(named);
+    labs.extend(
+        (missing.len() > MOST_NAMED).then(|| format!("{} more", missing.len() - MOST_NAMED)),
+    );
+    if *stale_members {
+        labs.push("any lab that has joined since the gateway last read the directory".to_owned());
+    }
+    if labs.is_empty() {
         return "Every lab's deposits have been searched.".to_owned();
     }
-    let named = missing.iter().take(MOST_NAMED).map(|(lab, reason)| format!("{lab} ({reason})"));
-    let more = missing.len().saturating_sub(MOST_NAMED);
-    let labs = Vec::from_iter(named.chain((more > 0).then(|| format!("and {more} more"))));
     format!("Missing, and searched as soon as they answer again: {}.", labs.join(", "))
 }

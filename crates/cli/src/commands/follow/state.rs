@@ -53,13 +53,16 @@ impl State {
 }
 
 impl Progress {
-    /// Whether a remembered hit has been withdrawn, or its lab has left. It may have hidden others.
+    /// Whether a remembered hit would be in no search from the start, where it may have hidden
+    /// others, or a lab's numbers may have been given to other deposits.
     pub fn is_outdated(&self, coverage: &Coverage) -> bool {
-        let has_left = |lab| !coverage.lists(lab) && !coverage.stale_members;
+        let is_out = |lab| coverage.has_taken_out(lab) || coverage.denies_access(lab);
         let is_retired = |hit: &Hit| {
             coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
         };
-        self.hits.iter().flatten().any(|hit| is_retired(hit) || has_left(&hit.lab))
+        // A gateway that lags looks the same as a restore, and only costs a search.
+        coverage.is_short_of(&self.searched)
+            || self.hits.iter().flatten().any(|hit| is_retired(hit) || is_out(&hit.lab))
     }
 
     pub fn is_behind(&self, coverage: &Coverage) -> bool {
@@ -69,15 +72,48 @@ impl Progress {
     /// Takes in the answer about the deposits after `searched`, and gives it the best peptides
     /// of old and new together.
     pub fn merge(&mut self, answer: &mut SearchAnswer, request: &SearchRequest) {
-        for (lab, &count) in &answer.coverage.covered {
-            let searched = self.searched.entry(lab.clone()).or_default();
-            // Another gateway may be a moment behind the last one.
-            *searched = count.max(*searched);
-        }
+        self.searched.extend(answer.coverage.covered.clone());
         self.hits.resize(answer.results.len(), Vec::new());
         for (hits, result) in self.hits.iter_mut().zip(&mut answer.results) {
             client::merge_hits(hits, std::mem::take(&mut result.hits), request);
             result.hits.clone_from(hits);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// Two deposits of each lab were searched, and hill has the only hit.
+    fn is_outdated(covered: Value, missing: Value, declined: Value) -> bool {
+        let hit = json!({"score": 0.9, "peptide": "PEPK", "charge": 2, "precursor_mz": 235.6,
+            "matched_peaks": 4, "lab": "hill", "deposit": 1, "index": 0});
+        let progress = json!({"searched": {"hill": 2, "dale": 2}, "hits": [[hit]]});
+        let now = json!({"covered": covered, "missing": missing, "declined": declined});
+        let progress: Progress = serde_json::from_value(progress).unwrap();
+        progress.is_outdated(&serde_json::from_value(now).unwrap())
+    }
+
+    #[test]
+    fn a_rival_counts_while_its_lab_is_away_but_not_once_it_is_out_of_searches() {
+        let without_hill = |reason, cause: Option<&str>| {
+            let declined =
+                cause.map(|cause| json!({"cause": cause, "detail": "", "labs": ["hill"]}));
+            is_outdated(json!({"dale": 2}), json!({"hill": reason}), json!(declined.as_slice()))
+        };
+        assert!(!without_hill("stalled", None));
+        assert!(!without_hill("declined", Some("budget")));
+        assert!(without_hill("declined", Some("access")));
+        assert!(without_hill("suspended", None));
+    }
+
+    #[test]
+    fn a_count_that_falls_starts_the_search_again() {
+        let with_dale_at =
+            |count| is_outdated(json!({"hill": 2, "dale": count}), json!({}), json!([]));
+        assert_eq!([1, 2, 3].map(with_dale_at), [true, false, false]);
     }
 }

@@ -2,6 +2,7 @@
 
 mod reading;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, BufRead};
 use std::path::PathBuf;
@@ -26,6 +27,7 @@ use crate::lab_selection::LabSelection;
 use crate::tolerances::Tolerances;
 
 const DEFAULT_DEADLINE_MS: i64 = 5000;
+const UNREADABLE: &str = "cannot read the results";
 /// The pauses before batches are searched again because something was taken away meanwhile. The
 /// second is for a gateway that had not heard of it yet.
 const PAUSES_BEFORE_REPEATING: [Duration; 2] = [Duration::ZERO, Duration::from_secs(10)];
@@ -173,12 +175,12 @@ fn identify_into_folder(
             .with_context(cannot_write)?;
     }
     let mut checkpoint = Checkpoint::open(folder, search, is_kept).with_context(cannot_write)?;
-    let RunReader { scans, skipped, .. } =
+    let (RunReader { scans, skipped, .. }, unchecked_labs) =
         search_until_current(arguments, &settings, &credentials, &mut checkpoint)?;
     ensure!(!scans.is_empty(), "there is no MS2 spectrum to search");
 
     let (request, fdr) = (settings.request.clone(), settings.fdr);
-    let mut run = Identification::new(settings, scans, checkpoint.batches())
+    let mut run = Identification::new(settings, scans, checkpoint.batches(), unchecked_labs)
         .with_context(|| format!("cannot use {}", folder.join(Checkpoint::FILE_NAME).display()))?;
     run.summary.skipped = skipped;
     if let Some(fasta) = fasta {
@@ -189,7 +191,7 @@ fn identify_into_folder(
         earlier.warn_of_differences(&request, &run.summary.coverage);
     }
     sum_up(arguments, &run, fdr);
-    if falls_short(&run.summary.coverage) {
+    if arguments.require_complete && !run.summary.has_all_wanted() {
         eprintln!(
             "error: some labs are still missing. The same command asks again for just the batches \
              that lack one, and --exclude-labs searches without a lab."
@@ -202,12 +204,14 @@ fn identify_into_folder(
 
 /// Searches until the checkpoint has every batch, and none that rests on a retired deposit or on a
 /// lab that has gone. Either may have happened before the run was resumed, or during it.
+///
+/// Also returns the labs for which that could not be checked.
 fn search_until_current(
     arguments: &Arguments,
     settings: &Settings,
     credentials: &Credentials,
     checkpoint: &mut Checkpoint,
-) -> anyhow::Result<RunReader> {
+) -> anyhow::Result<(RunReader, BTreeMap<String, String>)> {
     if let done @ 1.. = checkpoint.done().len() {
         eprintln!(
             "Resuming: {done} batches were searched before. --restart would search them again."
@@ -218,9 +222,10 @@ fn search_until_current(
     loop {
         let (reader, now) =
             search_files(arguments, settings, credentials.clone(), checkpoint, pause)?;
-        let outdated = checkpoint.forget_outdated(now).context("cannot read the results")?;
+        let unchecked_labs = now.silent_about(&checkpoint.searched_labs().context(UNREADABLE)?);
+        let outdated = checkpoint.forget_outdated(now).context(UNREADABLE)?;
         if outdated == 0 {
-            return Ok(reader);
+            return Ok((reader, unchecked_labs));
         }
         pause = pauses.next().context("deposits keep being withdrawn while the run is searched")?;
         eprintln!(
@@ -271,7 +276,8 @@ fn search_files(
                 progress.set_position(batch.bytes_read);
                 progress.set_prefix(spectra.to_string());
             }
-            anyhow::Ok(gateways.current_coverage(plan.options.deadline_ms).await?)
+            let searched = checkpoint.searched_labs().context(UNREADABLE)?;
+            anyhow::Ok(gateways.await_coverage_of(&searched, &plan).await?)
         };
         let now = runtime.block_on(async {
             tokio::select! {
