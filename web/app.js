@@ -1,5 +1,6 @@
 // The page's controls: getting spectra in, searching them in batches, and choosing among them.
 
+import { isUneven } from "./coverage.js";
 import { byId, counted, grouped } from "./dom.js";
 import { entriesOfFile, spectrumOfPeaks } from "./files.js";
 import { aboutMesh, qValuesOf, search } from "./gateway.js";
@@ -95,7 +96,9 @@ async function searchAll(isWanted) {
       list.results.push({ spectrum, hits, assessment, answer, options, token });
     }
     list.draw();
-    byId("progress").textContent = `${grouped(list.results.length)} of ${grouped(spectra.length)} searched`;
+    byId("progress").textContent = `${grouped(list.results.length)} of ${grouped(spectra.length)} searched` +
+      (list.results.some((result) => result.answer.status !== "complete") ? ", with partial coverage" : "") +
+      (isUneven(list.results) ? ", not all against the same deposits" : "");
     if (first === 0) list.chooseBest();
   }
 

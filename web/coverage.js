@@ -6,6 +6,12 @@ import { byId, counted, grouped, html } from "./dom.js";
 const MOST_NAMED = 48;
 const MOST_CONTACTS = 10;
 
+/** Whether the results' batches did not all search the same deposits. */
+export function isUneven(results) {
+  const answers = [...new Set(results.map((result) => result.answer))];
+  return new Set(answers.map(({ coverage }) => JSON.stringify([coverage.covered, coverage.retired]))).size > 1;
+}
+
 export function showCoverage(answer, hits) {
   const { covered, missing } = answer.coverage;
   const withHits = new Set(hits.map((hit) => hit.lab));

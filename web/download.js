@@ -1,5 +1,6 @@
 // Saving the list of spectra as TSV, and the plot as SVG.
 
+import { isUneven } from "./coverage.js";
 import { html, svg } from "./dom.js";
 import { bestHitOf, isConfident } from "./verdict.js";
 
@@ -27,6 +28,8 @@ const COLUMNS = {
   deposit: (result) => bestHitOf(result)?.deposit,
   index: (result) => bestHitOf(result)?.index,
   labs_missing: (result) => Object.keys(result.answer.coverage.missing).join(","),
+  status: (result) => result.answer.status,
+  stale_members: (result) => result.answer.coverage.stale_members ?? false,
 };
 
 function cellOf(value) {
@@ -34,9 +37,12 @@ function cellOf(value) {
   return text.startsWith('"') ? `"${text.replaceAll('"', '""')}"` : text;
 }
 
-export function downloadTable(results) {
-  const rows = results.map((result) => Object.values(COLUMNS).map((fill) => cellOf(fill(result))));
-  const lines = [Object.keys(COLUMNS), ...rows].map((cells) => `${cells.join("\t")}\n`);
+/** `results` are those to be saved, and `run` has all. */
+export function downloadTable(results, run) {
+  const uneven = isUneven(run);
+  const columns = { ...COLUMNS, uneven_coverage: () => uneven };
+  const rows = results.map((result) => Object.values(columns).map((fill) => cellOf(fill(result))));
+  const lines = [Object.keys(columns), ...rows].map((cells) => `${cells.join("\t")}\n`);
   save("spectramesh.tsv", "text/tab-separated-values", lines);
 }
 

@@ -27,7 +27,7 @@ export class SpectrumList {
     this.#onChoice = onChoice;
     byId("list-controls").oninput = () => this.draw();
     byId("list-controls").onsubmit = (event) => event.preventDefault();
-    byId("download-table").onclick = () => downloadTable(this.#shown());
+    byId("download-table").onclick = () => downloadTable(this.#shown(), this.results);
   }
 
   clear() {

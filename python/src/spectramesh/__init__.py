@@ -2,7 +2,7 @@
 
 from .answer import Answer, Coverage, Hit, Result
 from .client import Client
-from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable
+from .errors import MeshError, PartialAnswerWarning, Rejected, SpectrumError, Unavailable, UnevenCoverageWarning
 from .identification import Identifications, Match
 from .lookup import Lookup
 from .spectra import Spectrum
@@ -22,4 +22,5 @@ __all__ = [
     "Spectrum",
     "SpectrumError",
     "Unavailable",
+    "UnevenCoverageWarning",
 ]

@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     import pandas
 
+COVERAGE_COLUMNS = ["status", "labs_missing", "stale_members", "uneven_coverage"]
+
 
 @dataclass(frozen=True)
 class Coverage:
@@ -25,6 +27,11 @@ class Coverage:
     declined: Mapping[str, str] = field(default_factory=dict)
     #: The gateway had not heard from the directory lately, so a new lab may be unlisted.
     stale_members: bool = False
+    #: The batches of a run did not all search the same deposits, so a hit may be from one that `covered` does not
+    #: count. Each result has its own, exact coverage.
+    uneven: bool = False
+    #: Lab to those of its `retired` deposits that some batch had searched by then, and may have hits from.
+    retired_meanwhile: Mapping[str, Sequence[int]] = field(default_factory=dict)
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Coverage:
@@ -52,7 +59,10 @@ class Coverage:
             for lab, deposits in batch.retired.items():
                 retired[lab] = sorted({*retired.get(lab, ()), *deposits})
         stale = any(batch.stale_members for batch in batches)
-        return cls(all(batch.complete for batch in batches), covered, missing, retired, declined, stale)
+        uneven = any((batch.covered, batch.retired) != (batches[0].covered, batches[0].retired) for batch in batches)
+        meanwhile = {lab: late for lab, deposits in retired.items() if (late := _searched(batches, lab, deposits))}
+        complete = all(batch.complete for batch in batches)
+        return cls(complete, covered, missing, retired, declined, stale, uneven, meanwhile)
 
     @property
     def has_all_wanted(self) -> bool:
@@ -69,9 +79,29 @@ class Coverage:
         text = f"{self.status}: {len(self.covered)} of {labs} labs covered"
         if missing:
             text += f"; missing {missing}"
+        if self.stale_members:
+            text += "; the directory was out of reach, so a lab that has just joined may not be listed"
+        if self.uneven:
+            text += "; uneven, since not all spectra were searched against the same deposits"
+        for lab, deposits in self.retired_meanwhile.items():
+            text += f"; {lab} has retired its deposits {list(deposits)} after some spectra were searched against them"
         for lab, why in list(self.declined.items())[:3]:
             text += f"\n{lab}: {why}"
         return text
+
+    def _columns(self, run: Coverage) -> dict[str, Any]:
+        """What a row of a table says about its batch, and about the `run`."""
+        cells = [self.status, ",".join(self.missing), self.stale_members, run.uneven]
+        return dict(zip(COVERAGE_COLUMNS, cells))
+
+
+def _searched(batches: Sequence[Coverage], lab: str, deposits: Sequence[int]) -> list[int]:
+    """Those of a lab's deposits that some batch has searched."""
+    searched: set[int] = set()
+    for batch in batches:
+        unretired = set(deposits).difference(batch.retired.get(lab, ()))
+        searched.update(deposit for deposit in unretired if deposit <= batch.covered.get(lab, 0))
+    return sorted(searched)
 
 
 @dataclass(frozen=True)
@@ -109,7 +139,7 @@ class Answer:
     """A result for each spectrum, in their order."""
 
     results: Sequence[Result]
-    #: What holds for all of the results.
+    #: What all of the results cover. Unless it is `uneven`, each of them covers exactly this.
     coverage: Coverage
     #: What was wrong with the spectra that `skip_invalid` left out.
     skipped: Sequence[str]
@@ -148,11 +178,10 @@ class Answer:
 
         rows = []
         for result in self.results:
-            coverage = result.coverage
-            query = {"id": result.id, "status": coverage.status, "labs_missing": ",".join(coverage.missing)}
+            query = {"id": result.id, **result.coverage._columns(self.coverage)}
             hits = [{"rank": rank, **vars(hit)} for rank, hit in enumerate(result.hits, 1)]
             rows += [query | hit for hit in hits or [{}]]
-        columns = ["id", "rank", *(column.name for column in fields(Hit)), "status", "labs_missing"]
+        columns = ["id", "rank", *(column.name for column in fields(Hit)), *COVERAGE_COLUMNS]
         integers = dict.fromkeys(["rank", "charge", "matched_peaks", "deposit", "index"], "Int64")
         frame = pandas.DataFrame(rows, columns=columns).astype(integers)
         frame.attrs["coverage"] = asdict(self.coverage)

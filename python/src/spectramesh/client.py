@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from .answer import Answer
-from .errors import PartialAnswerWarning, SpectrumError
+from .errors import PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
 from .identification import Identifications
 from .lookup import Lookup
@@ -175,6 +175,8 @@ class Client:
         answer = Answer._of(answers, skipped, given)
         if not answer.coverage.has_all_wanted:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
+        elif answer.coverage.uneven:
+            warnings.warn(str(answer.coverage), UnevenCoverageWarning, stacklevel=3)
         return answer, answers
 
 

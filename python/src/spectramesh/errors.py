@@ -23,3 +23,7 @@ class Unavailable(MeshError):
 
 class PartialAnswerWarning(UserWarning):
     """Some labs were not searched."""
+
+
+class UnevenCoverageWarning(UserWarning):
+    """Deposits were added or retired during a run, so not all of its spectra were searched against the same."""

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass, fields
 from typing import TYPE_CHECKING, Any, Literal
 
-from .answer import Answer, Coverage, Hit
+from .answer import COVERAGE_COLUMNS, Answer, Coverage, Hit
 
 if TYPE_CHECKING:
     import pandas
@@ -90,9 +90,9 @@ class Identifications:
         of_hit = ["lab", "deposit", "index", "usi", "contact"]
         rows = [
             [*(getattr(each, name) for name in own), *(getattr(each.hit, name) for name in of_hit)]
-            + [",".join(each.coverage.missing)]
+            + [*each.coverage._columns(self.coverage).values()]
             for each in self
         ]
-        frame = pandas.DataFrame(rows, columns=[*own, *of_hit, "labs_missing"])
+        frame = pandas.DataFrame(rows, columns=[*own, *of_hit, *COVERAGE_COLUMNS])
         frame.attrs["coverage"] = asdict(self.coverage)
         return frame

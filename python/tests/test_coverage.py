@@ -1,0 +1,85 @@
+"""No output calls a run complete, or even, that was not. The gateway's answers are altered to stage that."""
+
+import itertools
+
+import pandas
+import pytest
+from conftest import PATIENT, mgf_entry, spectrum_of
+from playwright.sync_api import expect
+
+import spectramesh
+from spectramesh.gateways import Gateways
+
+SPECTRUM = spectrum_of("LVNELTEFAK", "query")
+
+
+def retire_the_first_deposit(answer):
+    answer["coverage"]["retired"] = {"lab-0000": [1]}
+
+
+def add_a_deposit(answer):
+    answer["coverage"]["covered"]["lab-0000"] += 1
+
+
+def lose_the_directory(answer):
+    answer["status"], answer["coverage"]["stale_members"] = "partial", True
+
+
+@pytest.fixture
+def identify(mesh, monkeypatch):
+    """Identifies two batches, and has `change` alter the answer to the second."""
+
+    def with_change(change):
+        post, calls = Gateways.post, itertools.count()
+
+        def altered(*arguments):
+            answer = post(*arguments)
+            if next(calls) == 1:
+                change(answer)
+            return answer
+
+        monkeypatch.setattr(Gateways, "post", altered)
+        return spectramesh.Client(mesh.url, mesh.token, parallel=1).identify([SPECTRUM] * 101, deadline_ms=PATIENT)
+
+    return with_change
+
+
+@pytest.mark.parametrize("change, retired", [(add_a_deposit, {}), (retire_the_first_deposit, {"lab-0000": [1]})])
+def test_a_change_during_a_run_is_marked_and_warned_of(identify, change, retired):
+    with pytest.warns(UserWarning, match="uneven"):
+        found = identify(change)
+    assert found.coverage.uneven and found.coverage.retired_meanwhile == retired
+    assert found.to_pandas().uneven_coverage.all() and found.answer.to_pandas().uneven_coverage.all()
+    assert not found[0].coverage.uneven
+
+
+def test_every_row_shows_that_a_member_may_be_unlisted(identify):
+    with pytest.warns(spectramesh.PartialAnswerWarning, match="directory"):
+        frame = identify(lose_the_directory).to_pandas()
+    assert list(zip(frame.status, frame.stale_members)) == [("complete", False)] * 100 + [("partial", True)]
+    assert not frame.uneven_coverage.any()
+
+
+def test_the_page_and_its_table_show_partial_and_uneven_coverage(mesh, browser, tmp_path):
+    (tmp_path / "run.mgf").write_text("".join(mgf_entry(SPECTRUM, TITLE=n) for n in range(101)))
+
+    def altered(route):
+        answer = route.fetch().json()
+        if len(answer["results"]) == 1:
+            add_a_deposit(answer)
+            lose_the_directory(answer)
+        route.fulfill(json=answer)
+
+    page = browser.new_page(viewport={"width": 1440, "height": 900})
+    page.route("**/v1/identify", altered)
+    page.goto(f"{mesh.url}/#token={mesh.token}")
+    page.locator("[name=deadline_ms]").evaluate(f"field => field.value = {PATIENT}")
+    page.set_input_files("#file", tmp_path / "run.mgf")
+    words = "101 of 101 searched, with partial coverage, not all against the same deposits"
+    expect(page.locator("#progress")).to_have_text(words, timeout=4 * PATIENT)
+    with page.expect_download() as table:
+        page.click("#download-table")
+    saved = pandas.read_csv(table.value.path(), sep="\t").set_index("id")
+    assert list(saved.index[saved.stale_members]) == list(saved.index[saved.status == "partial"]) == [100]
+    assert saved.uneven_coverage.all()
+    page.close()
