@@ -27,7 +27,8 @@ import data
 import load
 import planted
 import verdict
-from faults import EPISODES, Faults
+from episodes import EPISODES, Episodes
+from history import History
 from mesh import Mesh
 from wire import Record
 
@@ -93,7 +94,7 @@ def run(options):
         record = Record(folder, "log-faults")
         record.note_thread_errors()
         record.note("mesh", layout=mesh.layout, seed=options.seed, wan=options.wan)
-        faults = Faults(mesh, record, shared, options.seed, 0)
+        faults = Episodes(mesh, record, shared, options.seed, 0)
         if not faults.wait(60, lambda: all(mesh.health(name)["status"] == 200 for name in mesh.nodes)):
             raise RuntimeError("the mesh did not become healthy")
         if not all(mesh.has_odds(name) for name in mesh.nodes):
@@ -163,7 +164,7 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     if not options.judge:
         run(options)
-    history = verdict.History(options.dir / "record")
+    history = History(options.dir / "record")
     summary = verdict.judge(history, options.dir / "violations.txt")
     summary["planted"], summary["caught"] = planted.plant(history)
     print(json.dumps(summary))
