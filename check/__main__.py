@@ -24,15 +24,37 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import curators
 import data
+import inspector
 import load
 import planted
 import verdict
-from episodes import EPISODES, Episodes
+from episodes import DRAWN
 from history import History
 from mesh import Mesh
+from scenes import STAGED, Scenes
 from wire import Record
 
 SHARES = [0.25, 0.7, 0.9]
+# Each part takes about 300 s, and together they play every episode.
+PARTS = {
+    1: ["storm", "restore", "gateways_only", "slow_then_paused", "blackout", "revocations", "second_process", "frozen_gateway", "hostile_clients", "given_up"],
+    2: ["outage", "lost_reply", "one_of_each", "surge", "faulty_minority", "abandoned_disk", "power_cuts", "hostile_lab", "failing_unlinks"],
+    3: ["labs_only", "bad_disks", "split", "retired_again", "mass_pause", "hurried_gateway", "firewall", "clocks", "leaving"],
+}
+assert sorted(sum(PARTS.values(), [])) == sorted({*DRAWN, *STAGED})
+
+
+def episodes(options):
+    """All that were asked for by name or by part, and then more until the time is up. A lab leaves only once, and last."""
+    rng, until = random.Random(f"episodes {options.seed}"), time.time() + options.seconds
+    named = options.only or PARTS.get(options.part, [])
+    pack = [name for name in named or DRAWN + STAGED if name != "leaving"]
+    deck, owed = [], len(pack) if named else 0
+    while owed > 0 or pack and time.time() < until:
+        deck, owed = deck or rng.sample(pack, len(pack)), owed - 1
+        yield deck.pop(), rng.choice(options.share or SHARES)
+    if "leaving" in named:
+        yield "leaving", rng.choice(options.share or SHARES)
 
 
 def find_limit(shared):
@@ -65,10 +87,9 @@ def close(mesh, faults, record, shared, options):
     faults.blackout()
     faults.await_health()
     time.sleep(12)
-    for lab, about in mesh.layout["labs"].items():
-        for name in about["nodes"]:
-            faults.operator.listing(lab, name, final=True)
-            record.note("final", lab=lab, node=name, health=mesh.health(name), files=[path.stem for path in Path(mesh.nodes[name]["data_dir"], "log").iterdir()])
+    for lab, nodes in faults.labs.items():
+        if nodes[0] not in faults.departed:
+            faults.look_at_last(lab)
     client = load.Client(mesh.layout, shared, options.dir / "record", options.seed, "sweep")
     names = [f"{options.seed}.{client.labs[slot // 2]}.{slot % 2}.{number}" for slot, sent in enumerate(shared.sent) for number in range(sent + 1)]
     for first in range(0, len(names), 200):
@@ -82,45 +103,48 @@ def run(options):
     cores, folder = sorted(os.sched_getaffinity(0)), options.dir / "record"
     split = options.mesh_cores or max(1, len(cores) // 2)
     folder.mkdir(parents=True)
-    flags = ["--wan", options.wan, "--fan-out", str(options.fan_out), "--directory-replicas", "3", *options.flags]
+    flags = ["--wan", options.wan, "--fan-out", str(options.fan_out), "--directory-replicas", str(options.replicas), *options.flags]
     mesh, workers = Mesh(os.path.abspath(os.environ.get("SPECTRAMESH", "target/release/spectramesh")), options.dir, options.labs, cores[:split], flags), []
     raw = multiprocessing.RawValue
-    shared = SimpleNamespace(seed=options.seed, stop=raw("b"), done=raw("b"), rate=raw("d"), hurried=raw("d", 6), large=raw("d", 0.3), target=raw("i", -1),
+    shared = SimpleNamespace(seed=options.seed, stop=raw("b"), done=raw("b"), rate=raw("d"), hurried=raw("d", 6), large=raw("d", 0.3), target=raw("i", -1), leaver=raw("i", -1),
                              offered=multiprocessing.Value("q"), good=multiprocessing.Value("q"), sent=multiprocessing.RawArray("i", 2 * options.labs))
     try:
         os.sched_setaffinity(0, cores[split:] or cores)
-        mesh.arrange()
+        mesh.arrange(options.tls)
         data.pool_texts(), data.queries()
         record = Record(folder, "log-faults")
         record.note_thread_errors()
         record.note("mesh", layout=mesh.layout, seed=options.seed, wan=options.wan)
-        faults = Episodes(mesh, record, shared, options.seed, 0)
+        faults = Scenes(mesh, record, shared, options.seed, 0)
         if not faults.wait(60, lambda: all(mesh.health(name)["status"] == 200 for name in mesh.nodes)):
             raise RuntimeError("the mesh did not become healthy")
         if not all(mesh.has_odds(name) for name in mesh.nodes):
             raise RuntimeError("disk.c was not loaded, so no disk would fail")
         for place, (lab, about) in enumerate(mesh.layout["labs"].items()):
             size = options.large_lab if place == 2 and options.large_lab else options.spectra_per_lab
-            if not faults.wait(10, lambda: faults.operator.send(lab, about["nodes"][0], f"{options.seed}.{lab}.bulk{size}", "new", timeout=300)["status"] in (200, 201)):
+            send = lambda: faults.operator.send(lab, about["nodes"][0], f"{options.seed}.{lab}.bulk{size}", "new", timeout=300)
+            if not (receipt := faults.wait(10, lambda: (outcome := send())["status"] in (200, 201) and outcome["body"])):
                 raise RuntimeError(f"{lab} did not take its first deposit")
+            faults.intruders.digests[lab] = receipt["digest"]
         time.sleep(6)
         jobs = [(load.main_load, mesh.layout, shared, folder, options.seed, number, 2) for number in range(2)]
         jobs += [(load.side_load, mesh.layout, shared, folder, options.seed), (curators.curate, mesh.layout, shared, folder, options.seed, options.deposits_per_s)]
+        jobs += [(inspector.inspect, mesh.layout, shared, folder, {name: mesh.nodes[name]["data_dir"] for name in mesh.named("lab")})]
         workers = [multiprocessing.Process(target=job[0], args=job[1:], daemon=True) for job in jobs + [(load.watchdog, shared, folder, core) for core in cores]]
         record.note("load", share=9, pressed=True)
         for worker in workers:
             worker.start()
         for name in mesh.nodes:
             threading.Thread(target=watch_health, args=(mesh, record, shared, name), daemon=True).start()
+        _, revoke = faults.intruders.enter()
+        revoke()  # These keys are tried throughout every episode.
         faults.limit = options.rate or find_limit(shared)
         record.note("limit", batches_per_s=faults.limit)
         print(f"the mesh carries {faults.limit:.0f} batches a second", flush=True)
         faults.load(SHARES[0])
         time.sleep(6)
-        rng, deck, until = random.Random(f"episodes {options.seed}"), [], time.time() + options.seconds
-        while time.time() < until:
-            deck = deck or rng.sample(options.only or EPISODES, len(options.only or EPISODES))
-            faults.play(deck.pop(), rng.choice(options.share or SHARES))
+        for episode, share in episodes(options):
+            faults.play(episode, share)
         faults.load(SHARES[0])
         time.sleep(4)
         shared.stop.value = True
@@ -145,7 +169,10 @@ def run(options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--seconds", type=float, default=300, help="of faults and the calms between them")
+    parser.add_argument("--seconds", type=float, help="of faults and the calms between them; by default 300, or just enough for --part or --only")
+    parser.add_argument("--part", type=int, choices=PARTS, help="play this third of the episodes")
+    parser.add_argument("--replicas", type=int, choices=[3, 5], default=3, help="of the directory")
+    parser.add_argument("--tls", action="store_true", help="one of the gateways speaks HTTPS")
     parser.add_argument("--dir", type=Path, help="keep the mesh and the record here; by default they are kept only after a violation")
     parser.add_argument("--judge", action="store_true", help="only judge the record in --dir")
     parser.add_argument("--wan", default="lan")
@@ -157,9 +184,10 @@ def main():
     parser.add_argument("--mesh-cores", type=int, help="the nodes get this many of the cores, by default half, and the clients the others")
     parser.add_argument("--rate", type=float, help="the mesh's limit in batches a second; by default it is measured")
     parser.add_argument("--share", type=float, action="append", help=f"of the limit, drawn for each episode; by default {SHARES}")
-    parser.add_argument("--only", action="append", choices=sorted(set(EPISODES)), help="play only these episodes")
+    parser.add_argument("--only", action="append", choices=sorted({*DRAWN, *STAGED}), help="play only these episodes, each at least once")
     parser.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
     options = parser.parse_args()
+    options.seconds = options.seconds or (0 if options.part or options.only else 300)
     is_scratch, options.dir = not options.dir, (options.dir or Path(tempfile.mkdtemp(prefix="check-"))).resolve()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     if not options.judge:

@@ -6,19 +6,24 @@ from history import FRESH, NEVER, RECOVERY, VIEW
 from lab_rules import is_problem
 
 STALL_NOTICE = 1.5  # Half a second is promised, from when a lab is first asked.
+HANDSHAKE = 0.1  # What a gateway takes beyond this to answer the first bytes of TLS counts against the deadline.
 REASONS = {"stalled", "unreachable", "deadline", "overloaded", "behind", "damaged", "unproven", "invalid", "declined", "excluded", "suspended"}
 
 
 def on_time(h, ask):
     sent, got, deadline, gateway = ask.get("sent", ask["began"]), ask["got"], ask["deadline_ms"] / 1000, ask["gateway"]
-    if ask["status"] == 200 and got > sent + deadline and not ask.get("reader"):
-        state = "a gateway that was " + "/".join(sorted({fault["kind"] for fault in h.faults(sent, got) if gateway in fault["nodes"]}) or ["left alone"])
+    held = max(0, ask.get("handshake", 0) - HANDSHAKE)
+    is_late = ask["status"] == 200 and got > sent - held + deadline and not ask.get("reader")
+    state = is_late and "a gateway that was " + "/".join(sorted({fault["kind"] for fault in h.faults(sent - held, got) if gateway in fault["nodes"]}) or ["left alone"])
+    if is_late and got <= sent + deadline:
+        yield "TIM-1", f"a late answer after a slow handshake with {state}", got, f"{held:.2f} s in the handshake, and {got - sent:.2f} s more of {deadline}"
+    elif is_late:
         yield "TIM-1", f"a late answer from {state}", got, (f"{(got - sent - deadline) * 1000:.1f} ms after a deadline of {ask['deadline_ms']} ms; {ask['length']} bytes, of which "
                                                            f"the first came at {(ask['first'] - sent) * 1000:.1f} ms; sending took {(sent - ask['wrote']) * 1000:.1f} ms")
     if ask["status"] != 200:
         own = [fault for fault in h.faults(ask["began"] - 1, got) if gateway in fault["nodes"]]
         # One that was paused just after its start may not have opened its port yet.
-        stops = [fault["start"] - 1 for fault in own if fault["kind"] in ("pause", "stutter", "throttle")]
+        stops = [fault["start"] - 1 for fault in own if fault["kind"] in ("pause", "stutter", "throttle", "freeze")]
         since = min([ask["began"] - 4] + stops) if ask.get("error") == "ConnectionRefusedError" else ask["began"] - 1
         is_dropped = ask["status"] is None and not (ask.get("reader") and ask["received"] and ask["error"] != "silent")
         if is_dropped and not any(fault.get("restarts") and gateway in fault["nodes"] for fault in h.faults(since, got)):
@@ -41,14 +46,18 @@ def on_time(h, ask):
 def coverage(h, ask):
     began, got, scope, about = ask["began"], ask["got"], ask["scope"], ask["body"]["coverage"]
     covered, missing, retired, is_stale = about["covered"], about["missing"], about.get("retired", {}), about.get("stale_members", False)
-    if sorted([*covered, *missing]) != sorted(h.labs) or not REASONS.issuperset(missing.values()):
+    members = [lab for lab in h.labs if lab in covered or lab in missing or got < h.leaving.get(lab, NEVER)]
+    for lab in members:
+        if h.left.get(lab, NEVER) + FRESH < began and (lab in covered or not is_stale):
+            yield "REM-7", f"a lab that has left was {missing.get(lab, 'covered')}", got, f"{lab}, {began - h.left[lab]:.1f} s after it left; stale_members {is_stale}"
+    if sorted([*covered, *missing]) != sorted(members) or not REASONS.issuperset(missing.values()):
         yield "COV-1", "the labs are not listed exactly", got, str(about)
     if ask["body"]["status"] != ("partial" if missing or is_stale else "complete"):
         yield "COV-2", "the wrong status", got, f"{ask['body']['status']} with {missing}"
     if not is_stale and any(start + VIEW < began and got < end for start, end in h.no_majority + [
             fault["firm"] for fault in h.faults(began, began) if fault["kind"] in ("blind", "cut", "split") and ask["gateway"] in fault["nodes"]]):
         yield "FRE-2", "an old view passed for fresh", got, ask["body"]["status"]
-    for lab in h.labs:
+    for lab in members:
         is_out = lab not in scope.get("labs", [lab]) or lab in scope.get("exclude_labs", ()) or lab not in scope.get("as_of", [lab])
         if is_out != (missing.get(lab) == "excluded") and missing.get(lab) != "suspended":
             yield "COV-4", "excluded wrongly", got, f"{lab}: {missing.get(lab, 'covered')} with {scope}"
@@ -63,6 +72,9 @@ def coverage(h, ask):
         listed, removed = set(retired.get(lab, ())), h.removed_in_order[lab]
         if back := [number for _, number in removed[:bisect_left(removed, (began - FRESH, 0))] if number not in listed and scope.get("after", {}).get(lab, 0) < number <= count]:
             yield "REM-2", "a removed deposit was searched", got, f"{lab}'s {back[:9]}, removed {began - h.removed[lab][back[0]]:.1f} s before; stale_members {is_stale}"
+        if not is_stale and (back := [number for number, (since, until) in h.unconfirmed[lab].items()
+                                      if since + FRESH < began and got < until and number not in listed and scope.get("after", {}).get(lab, 0) < number <= count]):
+            yield "REM-2", "a withdrawal that lacked only a second node had no effect", got, f"{lab}'s {back[:9]}"
         if wrong := [number for number in listed if h.removal_sent[lab].get(number, NEVER) > got]:
             yield "COV-3", "a sound deposit was called retired", got, f"{lab}'s {wrong[:9]}"
     suspended = set()
@@ -115,7 +127,7 @@ def exact(h, ask):
 def owed(h, ask, tally):
     """A lab is healthy unless faults touched all its nodes in the batch or the 5 s before."""
     sent, got, deadline, gateway = ask.get("sent", ask["began"]), ask["got"], ask["deadline_ms"] / 1000, ask["gateway"]
-    missing = {lab: reason for lab, reason in ask["body"]["coverage"]["missing"].items() if reason not in ("excluded", "declined", "suspended")}
+    missing = {lab: reason for lab, reason in ask["body"]["coverage"]["missing"].items() if reason not in ("excluded", "declined", "suspended") and got < h.leaving.get(lab, NEVER)}
     if ask["stream"] == "sweep" and missing:
         yield "LIV-6", "an answer at rest is partial", got, str(missing)
     near = h.faults(sent - RECOVERY, got) if missing else []

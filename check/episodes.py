@@ -27,11 +27,15 @@ class Episodes(Faults):
         if self.rng.random() < 0.5:
             self.go_back(self.own(), 8)
 
-    def go_back(self, rng, seconds):
+    def back_up_directory(self, rng):
         self.old_directory = self.mesh.folder / "backup"
         self.copy(self.mesh.nodes[rng.choice(self.replicas)]["data_dir"], self.old_directory)
+        return self.old_directory
+
+    def go_back(self, rng, seconds):
+        backup = self.back_up_directory(rng)
         time.sleep(rng.uniform(1, seconds))
-        self.restore_directory(self.old_directory, rng)
+        self.restore_directory(backup, rng)
 
     def gateways_only(self):
         """Gateways are stopped and restarted with batches under way, some of which wait for a slow lab."""
@@ -39,14 +43,14 @@ class Episodes(Faults):
         self.streams(18, self.a_gateway(), lambda rng: (rng.choice(["term", "term", "pause", "stutter"]), [rng.choice(self.gateways)]))
 
     def one_of_each(self):
-        """One aggregator, one replica, and one node of each replicated lab. No answer may lack a lab for that."""
-        victims = [self.rng.choice(self.aggregators), self.rng.choice(self.replicas)] + [self.rng.choice(nodes) for nodes in self.labs.values() if len(nodes) > 1 and self.rng.random() < 0.5]
+        """One aggregator, a minority of the replicas, and one node of each replicated lab. No answer may lack a lab for that."""
+        victims = [self.rng.choice(self.aggregators), *self.rng.sample(self.replicas, self.minority)] + [self.rng.choice(nodes) for nodes in self.labs.values() if len(nodes) > 1 and self.rng.random() < 0.5]
         self.streams(16, *[lambda rng, victim=victim: (rng.choice(PLAIN), [victim]) for victim in victims])
 
     def outage(self):
         """The directory is gone for longer than a view lasts, or only the gateways cannot reach it."""
         kind = self.rng.choice(["kill", "pause", "cut", "blind"])
-        self.spawn(self.strike, kind, self.gateways if kind == "blind" else self.rng.sample(self.replicas, self.rng.choice([2, 3])), 20, self.own())
+        self.spawn(self.strike, kind, self.gateways if kind == "blind" else self.a_majority(self.rng), 20, self.own())
         self.streams(20, self.a_lab(among=self.rng.sample(list(self.labs), 4)), self.a_lab(among=self.rng.sample(list(self.labs), 2)), *[self.an_aggregator(1)] * self.rng.randint(0, 1))
 
     def split(self):
@@ -58,7 +62,7 @@ class Episodes(Faults):
         else:
             kinds += ["old", "snapshot"]
         for hold in rng.choice([[22], [12, 12], [3, 2, 5, 11]]):
-            side = [rng.choice(self.gateways), *rng.sample(self.replicas, rng.randint(0, 1)), *[name for nodes in self.labs.values() for name in rng.sample(nodes, rng.choice([0, 1, 1, len(nodes) - 1]))]]
+            side = [rng.choice(self.gateways), *rng.sample(self.replicas, rng.randint(0, self.minority)), *[name for nodes in self.labs.values() for name in rng.sample(nodes, rng.choice([0, 1, 1, len(nodes) - 1]))]]
             twin = rng.choice("01")
             side += [name for name in self.aggregators if name.endswith(twin)]
             rest = [name for name in self.mesh.nodes if name not in side]
@@ -70,8 +74,7 @@ class Episodes(Faults):
         """The directory goes back, with deposits and withdrawals in flight, and labs fail around that. No lab's disk is spoilt meanwhile."""
         rng, backup = self.own(), self.mesh.folder / "backup"
         if not self.old_directory or rng.random() < 0.7:
-            self.copy(self.mesh.nodes[rng.choice(self.replicas)]["data_dir"], backup)
-        self.old_directory = backup
+            self.back_up_directory(rng)
         labs = rng.sample(list(self.labs), 2)
         resend = [again for lab in labs if (again := self.retire(lab, rng)())]
         time.sleep(3)
@@ -88,17 +91,16 @@ class Episodes(Faults):
 
     def lost_reply(self):
         """Labs stop hearing the directory amid deposits. It then dies or goes back, and the waiting replies are destroyed."""
-        rng, backup = self.own(), self.mesh.folder / "backup"
+        rng = self.own()
         nodes = [name for lab in rng.sample(list(self.labs), 6) for name in self.labs[lab]]
-        self.copy(self.mesh.nodes[rng.choice(self.replicas)]["data_dir"], backup)
-        self.old_directory = backup
+        backup = self.back_up_directory(rng)
         time.sleep(1)
         with self.cut("deaf", nodes, [(rng.choice([self.replicas, self.replicas + self.aggregators]), nodes)]):
             time.sleep(rng.choice([1, 2.5]))
             if rng.random() < 0.5:
                 self.spawn(self.restore_directory, backup, rng)
             else:
-                self.spawn(self.strike, "kill", rng.sample(self.replicas, rng.choice([2, 3])), 16, rng)
+                self.spawn(self.strike, "kill", self.a_majority(rng), 16, rng)
             time.sleep(0.1)
             self.strike(rng.choice(["reset", "reset", "kill"]), nodes, 0.1, rng)
 
@@ -176,5 +178,5 @@ class Episodes(Faults):
         print(f"{episode} at {share:.0%} of the limit, {ended - began:.0f} s", flush=True)
 
 
-EPISODES = ["storm", "storm", "storm", "labs_only", "labs_only", "one_of_each", "outage", "outage", "restore", "restore", "lost_reply", "split", "split", "bad_disks", "bad_disks", "gateways_only",
-            "retired_again", "mass_pause", "slow_then_paused", "hurried_gateway", "surge", "blackout"]
+DRAWN = ["storm", "storm", "storm", "labs_only", "labs_only", "one_of_each", "outage", "outage", "restore", "restore", "lost_reply", "split", "split", "bad_disks", "bad_disks", "gateways_only",
+         "retired_again", "mass_pause", "slow_then_paused", "hurried_gateway", "surge", "blackout"]

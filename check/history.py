@@ -7,6 +7,7 @@ from oracle import Oracle
 from wire import events
 
 FRESH, RECOVERY, VIEW, NEVER = 10, 5, 8, float("inf")
+STOPS = ("kill", "term", "pause", "power_cut", "freeze")
 LIGHT = 0.3  # Up to this share of the limit, nothing may be refused or shed for want of CPU.
 
 
@@ -40,7 +41,7 @@ class History:
         self.layout, self.zero = self.of("mesh")[0]["layout"], self.of("mesh")[0]["at"]
         self.labs, self.roles = {lab: set(about["nodes"]) for lab, about in self.layout["labs"].items()}, self.layout["roles"]
         self.replicas = {name for name, role in self.roles.items() if role == "directory"}
-        self.first_sent = {}
+        self.minority, self.first_sent = len(self.replicas) // 2, {}
         for each in sorted(self.of("deposit"), key=lambda each: -each["began"]):
             self.first_sent[each["name"]] = each["began"]
         self.receipts = sorted((each for each in self.of("deposit") if each["status"] in (200, 201)), key=lambda each: each["got"])
@@ -75,7 +76,10 @@ class History:
             for second in range(int(fault["start"]), int(fault["end"]) + 1):
                 self.by_second[second].append(fault)
         self.loads = [each["at"] for each in self.of("load")]
+        self.leaving = {each["lab"]: each["began"] for each in reversed(self.of("departure"))}
+        self.left = {each["lab"]: each["got"] for each in self.of("departure") if each["status"] in (200, 204)}
         self.find_outages()
+        self.find_unconfirmed()
 
     def well_again(self, node, since):
         """When /healthz next gave 200, looking from half a second after `since`."""
@@ -84,12 +88,12 @@ class History:
         return since if not now or said[now - 1]["status"] == 200 else next((each["at"] for each in said[now:] if each["status"] == 200), since + 60)
 
     def find_outages(self):
-        """A replica counts as down until its /healthz gives 200. The directory may lack a majority while two are down."""
+        """A replica counts as down until its /healthz gives 200. The directory may lack a majority while more than a minority are down."""
         self.troubles = merged((fault["start"], self.well_again(node, fault["end"]) + 1, (node, fault))
                                for fault in self.of("fault") for node in self.replicas & set(fault["nodes"]))
-        self.outages = [(start, end) for start, end, hit in self.troubles if len({node for node, _ in hit}) > 1]
-        self.no_majority = [fault["firm"] for fault in self.of("fault") if fault["firm"] and len(self.replicas & set(fault["nodes"])) > 1
-                            and fault["kind"] in ("kill", "term", "pause", "restore", "cut")]
+        self.outages = [(start, end) for start, end, hit in self.troubles if len({node for node, _ in hit}) > self.minority]
+        self.no_majority = [fault["firm"] for fault in self.of("fault") if fault["firm"] and len(self.replicas & set(fault["nodes"])) > self.minority
+                            and fault["kind"] in (*STOPS, "restore", "cut")]
         # Around an outage, a lab can vouch if one node of one or two, or two of three, had no fault. A lone node need only not restart.
         self.unsure = {}
         for lab, nodes in self.labs.items():
@@ -100,6 +104,22 @@ class History:
                           and (len(nodes) > 1 or fault.get("restarts"))]
                 self.unsure[lab, gateway] = [(start, end) for start, end, parts in merged(spans) if "outage" in parts
                                              and len(nodes - {node for part in parts if part != "outage" for node in part["nodes"]}) < max(1, len(nodes) - 1)]
+
+    def is_alone(self, lab, node, start, end):
+        """Whether the node has peers, and surely reached none of them from `start` to `end`."""
+        firm = [fault for fault in self.faults(start, start) if fault["firm"] and fault["firm"][0] < start and end < fault["firm"][1]]
+        is_lost = lambda peer: any(fault["kind"] in STOPS and peer in fault["nodes"] or (node, peer) in fault.get("peer_links", ()) for fault in firm)
+        return len(self.labs[lab]) > 1 and all(map(is_lost, self.labs[lab] - {node}))
+
+    def find_unconfirmed(self):
+        """Withdrawals that a sound node refused only for want of a peer. They take effect all the same, until the directory next has a fault."""
+        self.unconfirmed = defaultdict(dict)
+        for each in self.of("withdrawal"):
+            lab, node, got = each["lab"], each["node"], each["got"]
+            if each["status"] == 503 and each["why"] == "withdraw" and self.is_alone(lab, node, each["began"], got):
+                since = min(fault["start"] for fault in self.faults(got, got) if self.labs[lab] & set(fault["nodes"])) - RECOVERY
+                if not any(node in fault["nodes"] for fault in self.faults(since, got + FRESH)):
+                    self.unconfirmed[lab].setdefault(each["number"], (got, min((start for start, end, _ in self.troubles if since < end), default=NEVER)))
 
     def faults(self, start, end):
         found = {id(fault): fault for second in range(int(start), int(end) + 1) for fault in self.by_second.get(second, ())}
@@ -120,7 +140,7 @@ class History:
         """The lab's faults, if they and all that led up to them only made its disks full, slow or failing. Searches must go on."""
         spans = [(fault["start"], fault["end"] + RECOVERY, fault) for fault in self.faults(start - 90, end) if self.labs[lab] & set(fault["nodes"])]
         since, _, chain = merged(spans)[-1]
-        return all(fault["kind"] in ("full", "slow_disk", "failing_disk") for fault in chain) and not self.in_outage(since - RECOVERY, end) and chain
+        return all(fault["kind"] in ("full", "slow_disk", "failing_disk", "failing_unlink") for fault in chain) and not self.in_outage(since - RECOVERY, end) and chain
 
     def permissions(self, lab, researcher, start, end):
         """Every permission that may have been in force at some moment from `start` to `end`."""

@@ -1,6 +1,6 @@
 """The rules for deposits, withdrawals and nodes."""
 import data
-from history import NEVER, RECOVERY
+from history import NEVER, RECOVERY, STOPS
 
 DIRECTORY_RECOVERY = 10  # "Recovery takes seconds." This and the next are our reading of the documents' words.
 DEPOSIT_WAIT = 10  # "Deposits may wait a few seconds for a new leader."
@@ -32,10 +32,12 @@ def receipts(h):
             yield "SAV-5", "201 for a file that had a receipt", at, f"{name} at {each['node']}"
         if any(start < h.first_sent[name] and at < end for start, end in h.no_majority):
             yield "SAV-3", "a receipt without a majority", at, name
-        out = {node for fault in h.faults(at, at) if fault["kind"] in ("kill", "term", "pause", "full") and fault["firm"]
+        out = {node for fault in h.faults(at, at) if fault["kind"] in (*STOPS, "full") and fault["firm"]
                and fault["firm"][0] < h.first_sent[name] and at < fault["firm"][1] for node in fault["nodes"]}
         if len(h.labs[lab] - out) < min(2, len(h.labs[lab])):
             yield "SAV-2", "a receipt with too few disks", at, f"{name}, while {out & h.labs[lab]} could not store it"
+        elif h.is_alone(lab, each["node"], h.first_sent[name], at):
+            yield "SAV-2", "a receipt from a node that reached no peer", at, f"{name} at {each['node']}"
         if h.removed[lab].get(each["body"]["deposit"], NEVER) < each["began"]:
             yield "REM-3", f"a receipt for a {each['why']} file", at, (f"{each['node']} gave {each['status']} for {name}, deposit {each['body']['deposit']}, "
                                                                        f"sent {each['began'] - h.removed[lab][each['body']['deposit']]:.2f} s after its removal was confirmed")

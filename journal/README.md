@@ -66,6 +66,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [fuzzing.md](fuzzing.md) | Fourteen fuzz targets, and what they found |
 | [audit.md](audit.md) | What an independent audit found |
 | [review.md](review.md) | What an independent review found |
+| [promise-check.md](promise-check.md) | Every promise, checked against what clients got while nodes failed |
 
 | Records of runs | |
 |---|---|
