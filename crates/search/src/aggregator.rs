@@ -87,9 +87,12 @@ impl Aggregator {
         match message {
             Down::Timestamp { micros, .. } => {
                 parent.queue_delay.note_timestamp(micros, now);
-                let pong = backlog.map(|backlog| [Up::Pong(micros), Up::Backlog(backlog)]);
-                parent.outbox.extend(pong.into_iter().flatten());
+                if let Some(backlog) = backlog {
+                    parent.outbox.extend([Up::Pong(micros), Up::Backlog(backlog)]);
+                    parent.outbox.extend(parent.queue_delay.report(now));
+                }
             }
+            Down::ClockSlipped => parent.queue_delay = QueueDelay::default(),
             Down::PeaksFetch(number, fetch) => self.fetch_peaks(id, number, fetch, now),
             Down::CatchUpHint(hint) => {
                 self.labs.children.hint_catch_up(&hint, now);

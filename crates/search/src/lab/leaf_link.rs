@@ -104,8 +104,12 @@ impl LeafLink {
             match message {
                 Down::Timestamp { micros, is_ping } => {
                     self.queue_delay.note_timestamp(micros, now);
-                    actions.replies.extend(is_ping.then_some(Up::Pong(micros)));
+                    if is_ping {
+                        actions.replies.push(Up::Pong(micros));
+                        actions.replies.extend(self.queue_delay.report(now));
+                    }
                 }
+                Down::ClockSlipped => self.queue_delay = QueueDelay::default(),
                 Down::CatchUpHint(catch_up_hint) if catch_up_hint.lab == self.lab => {
                     actions.catch_up_hint = Some(catch_up_hint);
                 }

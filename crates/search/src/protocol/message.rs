@@ -31,6 +31,8 @@ pub enum Down {
     Cancel(u64),
     /// From a leaf to a lab, for its metrics: what the leaf has shed since it last said so.
     Shed(ShedCounts),
+    /// A frame did not wait for as long as [`Up::Waited`] said, so earlier timestamps mean nothing.
+    ClockSlipped,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +72,11 @@ pub enum Up {
     Peaks(u64, PeaksReply),
     /// From an aggregator, after each pong.
     Backlog(Backlog),
+    /// The frame with this timestamp seems to have waited for so long.
+    Waited {
+        timestamp: u64,
+        micros: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

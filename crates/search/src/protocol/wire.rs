@@ -13,7 +13,7 @@ use crate::{
     Target, Up, Work,
 };
 
-const VERSION: u8 = 11;
+const VERSION: u8 = 12;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
@@ -63,6 +63,7 @@ enum WireDown<BatchParams, Targets, PeaksFetch> {
     CatchUpHint(CatchUpHint),
     Cancel(u64),
     Shed(ShedCounts),
+    ClockSlipped,
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -97,6 +98,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             Down::CatchUpHint(catch_up_hint) => WireDown::CatchUpHint(catch_up_hint.clone()),
             Down::Cancel(id) => WireDown::Cancel(*id),
             Down::Shed(counts) => WireDown::Shed(*counts),
+            Down::ClockSlipped => WireDown::ClockSlipped,
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -136,6 +138,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             WireDown::CatchUpHint(catch_up_hint) => Down::CatchUpHint(catch_up_hint),
             WireDown::Cancel(id) => Down::Cancel(id),
             WireDown::Shed(counts) => Down::Shed(counts),
+            WireDown::ClockSlipped => Down::ClockSlipped,
         });
     }
     Ok(messages)

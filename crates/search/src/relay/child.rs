@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 
 use super::fanout::Fanout;
+use crate::protocol::queue_delay::SlipDetector;
 use crate::tuning::{earlier, ms};
 use crate::{Down, QuerySubset, Request, Route, Target, Tuning};
 
@@ -61,6 +62,7 @@ pub(crate) struct Child<Link> {
     outstanding: VecDeque<Outstanding>,
     /// With the time of the latest pong.
     round_trip: Option<(Duration, Instant)>,
+    slips: SlipDetector,
     pub last_heard: Instant,
     /// Frames are stamped with the time since this.
     connected: Instant,
@@ -85,6 +87,7 @@ impl<Link> Child<Link> {
             load: 0,
             outstanding: VecDeque::new(),
             round_trip: None,
+            slips: SlipDetector::default(),
             last_heard: now,
             connected: now,
             ping_every,
@@ -105,15 +108,27 @@ impl<Link> Child<Link> {
     /// Returns how much longer than the round trip the pong took. Queues and losses only ever add
     /// to a sample, so the estimate falls at once and rises slowly.
     pub fn handle_pong(&mut self, timestamp: u64, now: Instant) -> Duration {
-        let sample = (now - self.connected).saturating_sub(Duration::from_micros(timestamp));
+        let sample = self.time_since(timestamp, now);
+        self.slips.note_round_trip(sample, now);
         let highest = self.round_trip.map(|(known, then)| known + (now - then) / ROUND_TRIP_RISE);
-        let estimate = sample.min(highest.unwrap_or(sample));
+        let estimate = sample.min(self.slips.plausible_trip(highest.unwrap_or(sample)));
         self.round_trip = Some((estimate, now));
         if now < self.connected + SETTLING {
             self.next_ping = self.next_ping.min(now + SETTLING_PING);
             self.send_at = earlier(self.send_at, Some(now + SETTLING_PING));
         }
         sample - estimate
+    }
+
+    /// The child says that a frame waited. If it cannot have, one of the two clocks has slipped.
+    pub fn handle_wait(&mut self, timestamp: u64, waited: Duration, now: Instant) {
+        if self.slips.has_slipped(waited, self.time_since(timestamp, now)) {
+            self.post(Down::ClockSlipped, now);
+        }
+    }
+
+    fn time_since(&self, timestamp: u64, now: Instant) -> Duration {
+        (now - self.connected).saturating_sub(Duration::from_micros(timestamp))
     }
 
     /// Queues a request for some of a fan-out's labs, to leave at `sent`.

@@ -119,6 +119,9 @@ impl<T: Tier> Relay<T> {
                 let lag = child.handle_pong(timestamp, now);
                 T::handle_pong(&mut child.link, lag, now);
             }
+            Up::Waited { timestamp, micros } => {
+                child.handle_wait(timestamp, Duration::from_micros(micros), now)
+            }
             Up::Peaks(number, peaks_reply) => self.pass_back(id, number, peaks_reply),
             Up::Reply(reply) => self.handle_reply(id, reply, now)?,
             Up::Routes { routes, .. } if !T::may_offer(&child.link, &routes) => {
