@@ -28,6 +28,7 @@ pub use gateway::coordinator::{BatchId, Coordinator};
 pub use gateway::pending_batch::Answer;
 pub use gateway::selection::Selection;
 pub use gateway::view::{Batch, Member, Roster, View};
+pub use gateway::witnesses::{ClockMarks, ClockQuery, Testimony};
 pub use lab::access::{
     Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, Usage,
     UsageOfFormat1,
@@ -45,8 +46,8 @@ pub use protocol::era::EraId;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
 pub use protocol::hits::Hits;
 pub use protocol::message::{
-    BatchParams, Decline, Down, GuardedSearches, MAX_LABS, Outcome, Pin, Reason, Reply, Request,
-    Route, ShedCounts, Target, Up, Work,
+    BatchParams, ClockReading, Decline, Down, GuardedSearches, MAX_LABS, MachineId, Outcome, Pin,
+    Reason, Reply, Request, Route, ShedCounts, Target, Up, Work,
 };
 pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
 pub use protocol::queue_delay::QueueDelay;

@@ -1,4 +1,4 @@
-use api::NodeRole;
+use api::{NodeRole, SearchRequest};
 
 use crate::fixture::{Federation, eventually, hits, library, request, spectrum};
 
@@ -28,4 +28,21 @@ async fn the_first_search_without_a_directory_covers_a_deposit_that_the_view_lac
     assert!(answer.coverage.stale_members);
     assert!(answer.coverage.covered.values().eq(&[0, 1]), "{:?}", answer.coverage);
     assert_eq!(hits(&answer), [("PEPTIDEK", "lab-0001")]);
+}
+
+/// For all that it can tell by itself, its machine was frozen, and the lab has the spectrum by now.
+#[tokio::test]
+async fn a_gateway_that_hears_no_other_clock_rules_no_lab_out() {
+    let federation = Federation::of_labs(1).await;
+    federation.deposit(0, library("HEAVYK", spectrum(900.0, &[210.1, 320.2])).to_mgf()).await;
+    let light = request(spectrum(500.0, &[210.1, 320.2]));
+    federation.search_through(&light, &[1]).await;
+
+    let nodes = federation.mesh.file.nodes.iter();
+    nodes
+        .filter(|node| node.role == NodeRole::Aggregator)
+        .for_each(|node| federation.mesh.pause(&node.name));
+    let light = SearchRequest { deadline_ms: Some(3000), ..light };
+    let answer = eventually("an answer", async || federation.search(&light).await).await;
+    assert!(answer.coverage.covered.is_empty(), "{:?}", answer.coverage);
 }

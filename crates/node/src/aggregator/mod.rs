@@ -15,6 +15,7 @@ use search::{Aggregator, ParentNode, Route};
 use self::labs::LabLinks;
 use crate::config::{AggregatorConfig, NodeConfig};
 use crate::driver::Driver;
+use crate::machine_id;
 
 pub async fn run(
     node: &NodeConfig,
@@ -24,7 +25,7 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
     let mut listener = endpoint.listen(&config.listen).await?;
-    let driver = Driver::start(Aggregator::new(node.tuning.clone()));
+    let driver = Driver::start(Aggregator::new(node.tuning.clone()).on_machine(machine_id::own()));
     let own = Arc::new(AggregatorStatus {
         driver: driver.clone(),
         is_top_tier: config.parents.is_empty(),

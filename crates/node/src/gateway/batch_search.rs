@@ -1,10 +1,10 @@
 //! The one search behind every endpoint: a prepared batch goes in, and the labs' answer comes out.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use api::{Problem, SearchRequest};
-use search::{Answer, Batch, BatchParams, PackedBatch, Selection, Work};
+use search::{Answer, Batch, BatchParams, ClockMarks, PackedBatch, Selection, Work};
 use spectra::{Query, SearchOptions};
 
 use super::caller::Caller;
@@ -15,6 +15,8 @@ use super::{Gateway, lease_refresh, selection};
 
 /// What a lab takes in an answer's coverage.
 const USUAL_LAB_BYTES: usize = 20;
+/// A witness whose reply takes longer could confirm nothing.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A request, with its spectra prepared and packed.
 pub(super) struct Search {
@@ -65,9 +67,11 @@ pub(super) async fn search(
     refuse_after(deadline.last_start(0))?;
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
 
-    let batch = {
+    let (batch, clock_marks) = {
         let directory_cache = gateway.directory_cache.read();
-        let require_lease = !directory_cache.is_fresh();
+        let clock_marks =
+            gateway.can_rely_on(&directory_cache).then(|| directory_cache.clock_marks.clone());
+        let require_lease = clock_marks.is_none();
         let groups = directory_cache.groups_of(&caller.researcher);
         let (researcher, batch) = ((*caller.researcher).into(), rand::random());
         let params = BatchParams {
@@ -80,15 +84,17 @@ pub(super) async fn search(
             work,
             ..BatchParams::default()
         };
-        directory_cache.view.route(params, packed, &selection)
+        (directory_cache.view.route(params, packed, &selection), clock_marks)
     };
     // A researcher who narrows a search also chooses which lab wins it.
     let is_even_contest = selection == Selection::default();
     // It can be as large as the body, whose memory is about to be given back.
     drop(selection);
-    let is_stale = batch.params.require_lease;
     caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
-    let answer = ask_labs(gateway, caller, batch, cut_off).await?;
+    let (answer, is_stale) = match clock_marks {
+        Some(marks) => ask_with_witness(gateway, caller, batch, marks, cut_off).await?,
+        None => (ask_labs(gateway, caller, batch, cut_off).await?, true),
+    };
     lease_refresh::follow_up(gateway, &answer);
     if is_even_contest {
         gateway.top_hit_counts.note(&answer);
@@ -100,6 +106,28 @@ fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
     let hits = batch.packed.len() * usize::from(batch.params.options.k);
     let id_bytes: usize = ids.iter().map(String::len).sum();
     hits * USUAL_HIT_BYTES + id_bytes + batch.roster.len() * USUAL_LAB_BYTES
+}
+
+/// Asks the labs while a witness confirms that the view is fresh. If none does, the view counts as
+/// stale, which is returned too, and the labs are asked again to vouch for their pins.
+async fn ask_with_witness(
+    gateway: &Arc<Gateway>,
+    caller: &Caller,
+    batch: Batch,
+    marks: Arc<ClockMarks>,
+    cut_off: Instant,
+) -> Result<(Answer, bool), Problem> {
+    let batch = if marks.labs_must_vouch { batch.requiring_lease() } else { batch };
+    let (confirmation, give_up) = gateway.driver.handle(|waiters, now| {
+        let patience = (cut_off.saturating_duration_since(now) / 2).min(WITNESS_TIMEOUT);
+        (waiters.confirm(marks, now), now + patience)
+    });
+    let answer = ask_labs(gateway, caller, batch.clone(), cut_off).await?;
+    match tokio::time::timeout_at(give_up.into(), confirmation).await {
+        Ok(Ok(())) => Ok((answer, false)),
+        _ if batch.params.require_lease => Ok((answer, true)),
+        _ => Ok((ask_labs(gateway, caller, batch.requiring_lease(), cut_off).await?, true)),
+    }
 }
 
 async fn ask_labs(

@@ -1,8 +1,9 @@
-//! Following the directory, and knowing how old that knowledge is without trusting any clock but
-//! this machine's own stopwatch.
+//! Following the directory, and knowing how old that knowledge is without comparing two machines'
+//! times of day.
 //!
 //! The time is noted *before* a linearizable read, so the read holds every deposit acknowledged
-//! before that time, however long the reply took and however long this node was paused.
+//! before that time, however long the reply took and however long this node was paused. In case the
+//! stopwatch itself stands still, the aggregators' are noted too, as [`ClockMarks`].
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use compact_str::CompactString;
 use directory::{Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
 use net::{DualClockInstant, Endpoint};
-use search::{EraId, Member, View};
+use search::{ClockMarks, EraId, Member, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
@@ -29,6 +30,8 @@ pub struct DirectoryCache {
     /// How often the directory was found to have gone back.
     pub rewinds: u64,
     as_of: Option<DualClockInstant>,
+    /// Of the same moment.
+    pub clock_marks: Arc<ClockMarks>,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
     groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
@@ -114,6 +117,14 @@ impl DirectoryCache {
     }
 }
 
+impl Gateway {
+    /// Whether a batch may start on the view. It must still have a witness confirm it.
+    pub(super) fn can_rely_on(&self, directory_cache: &DirectoryCache) -> bool {
+        directory_cache.is_fresh()
+            && self.driver.handle(|waiters, _| waiters.can_confirm(&directory_cache.clock_marks))
+    }
+}
+
 /// One page of changes, on its way into the view.
 struct Settling {
     due: Instant,
@@ -121,7 +132,7 @@ struct Settling {
     /// Each with whether it has been revoked.
     members: Vec<(Member, bool)>,
     /// Set on the last page of a read.
-    as_of: Option<DualClockInstant>,
+    as_of: Option<(DualClockInstant, Arc<ClockMarks>)>,
     /// Set on the first page after the directory went back.
     starts_over: bool,
 }
@@ -138,6 +149,7 @@ pub(super) async fn follow(
     let (mut cursor, mut starts_over, mut has_warned) = (Cursor::default(), false, false);
     loop {
         let asked_at = DualClockInstant::now();
+        let clock_marks = gateway.driver.handle(|waiters, now| waiters.mark_clocks(now));
         let delta = match held.changes_since(&directory, cursor).await {
             Ok(delta) => delta,
             Err(DirectoryError::Rewound) => {
@@ -161,18 +173,17 @@ pub(super) async fn follow(
         (cursor, has_warned) = (delta.cursor, false);
 
         held.merge(&delta.revocations);
-        let as_of = delta.complete.then_some(asked_at);
-        let (members, is_fresh) = {
-            let mut directory_cache = gateway.directory_cache.write();
-            (directory_cache.learn(delta, &held), directory_cache.is_fresh())
-        };
-        let due = Instant::now() + if is_fresh { SETTLE } else { Duration::ZERO };
+        let is_complete = delta.complete;
+        let as_of = is_complete.then_some((asked_at, clock_marks));
+        let members = gateway.directory_cache.write().learn(delta, &held);
+        let is_in_use = gateway.can_rely_on(&gateway.directory_cache.read());
+        let due = Instant::now() + if is_in_use { SETTLE } else { Duration::ZERO };
         let starts_over = std::mem::take(&mut starts_over);
         let era = EraId(cursor.era.number());
         if queue.send(Settling { due, era, members, as_of, starts_over }).await.is_err() {
             return;
         }
-        if as_of.is_some() {
+        if is_complete {
             gateway.directory_reads.pause_after(asked_at.monotonic).await;
         }
     }
@@ -194,8 +205,8 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
                 directory_cache.view.set_member(member);
             }
         }
-        if as_of.is_some() {
-            directory_cache.as_of = as_of;
+        if let Some((as_of, clock_marks)) = as_of {
+            (directory_cache.as_of, directory_cache.clock_marks) = (Some(as_of), clock_marks);
             directory_cache.view.forget_leased();
         }
     }

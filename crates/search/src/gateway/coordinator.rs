@@ -10,18 +10,22 @@ use spectra::LabId;
 
 use super::pending_batch::PendingBatch;
 use super::wave::{FirstWave, NEAR};
+use super::witnesses::Witnesses;
 use crate::overload::admission::Admission;
 use crate::relay::upper_tier::UpperTier;
 use crate::relay::{Relay, RelayOutput};
 use crate::tuning::earlier;
 use crate::{
-    AdmissionError, Answer, Backlog, Batch, CatchUpHint, ChildId, ChildKind, Command, ParentNode,
-    PeaksFetch, PeaksReply, Priority, Request, Route, Tuning, Up, relative_cost,
+    AdmissionError, Answer, Backlog, Batch, CatchUpHint, ChildId, ChildKind, ClockMarks,
+    ClockQuery, Command, Down, MachineId, ParentNode, PeaksFetch, PeaksReply, Priority, Request,
+    Route, Testimony, Tuning, Up, relative_cost,
 };
 
 const HINT_EVERY: Duration = Duration::from_secs(1);
 /// First waves go to the same labs for this long. Those that meet in a tick then share a frame.
 const TURN_LENGTH: Duration = Duration::from_millis(250);
+/// One more than a region has, so that a fault of its aggregators delays no batch.
+const WITNESSES_OF_A_BATCH: usize = 3;
 /// Bounds memory, however quick the labs.
 const MAX_BATCHES: usize = 20_000;
 
@@ -33,6 +37,7 @@ pub struct BatchId(u64);
 pub struct Coordinator {
     admission: Admission,
     relay: Relay<UpperTier>,
+    witnesses: Witnesses,
     tuning: Tuning,
     pending_batches: FxHashMap<BatchId, PendingBatch>,
     /// An alarm may outlive its pending batch.
@@ -55,6 +60,7 @@ impl Coordinator {
             admission: Admission::default(),
             // The pending batch merges last, so its relay has no reason to hold anything back.
             relay: Relay::new(UpperTier::Gateway, tuning.clone()),
+            witnesses: Witnesses::default(),
             tuning,
             pending_batches,
             alarms,
@@ -66,6 +72,32 @@ impl Coordinator {
             peaks_replies,
             next_hints: FxHashMap::default(),
         }
+    }
+
+    /// Says which aggregators share its clocks.
+    pub fn on_machine(mut self, machine: MachineId) -> Coordinator {
+        self.witnesses.own_machine = machine;
+        self
+    }
+
+    /// To be called before each read of the directory, whose view keeps the marks.
+    pub fn mark_clocks(&mut self, now: Instant) -> ClockMarks {
+        let links: Vec<ChildId> = self.relay.children.by_id.keys().copied().collect();
+        self.query_clocks(&links, now);
+        self.witnesses.marks(now)
+    }
+
+    /// To be called for each batch that relies on a view. It asks the nearest witnesses.
+    pub fn call_witnesses(&mut self, marks: &ClockMarks, now: Instant) -> ClockQuery {
+        let mut witnesses = self.witnesses.of(marks, now);
+        witnesses.sort_by_key(|&(is_silent, link)| (is_silent, self.round_trip(link)));
+        let nearest = witnesses.iter().take(WITNESSES_OF_A_BATCH).map(|&(_, link)| link);
+        self.query_clocks(&Vec::from_iter(nearest), now)
+    }
+
+    /// Whether the view with these marks was as young at `query` as this machine's clocks say.
+    pub fn testimony(&self, marks: &ClockMarks, query: ClockQuery) -> Testimony {
+        self.witnesses.testimony(marks, query)
     }
 
     /// The priority of a researcher's next batch, unless the mesh is too full for it.
@@ -146,6 +178,14 @@ impl Coordinator {
         self.admission.admitted_share()
     }
 
+    fn query_clocks(&mut self, links: &[ChildId], now: Instant) -> ClockQuery {
+        let query = self.witnesses.ask(links, now);
+        for &link in links {
+            self.relay.children.post(link, Down::ClockQuery(query.0), now);
+        }
+        query
+    }
+
     fn ask(&mut self, request: Request, now: Instant) {
         let fanout = self.fresh_id();
         self.relay.start(fanout, request, now);
@@ -199,11 +239,15 @@ impl ParentNode for Coordinator {
     }
 
     fn remove_child(&mut self, id: ChildId, now: Instant) {
+        self.witnesses.forget(id);
         self.relay.remove_child(id, now);
     }
 
     fn handle_child_message(&mut self, id: ChildId, message: Up, now: Instant) {
-        self.relay.handle_child_message(id, message, now);
+        match message {
+            Up::Clock(reading) if self.relay.has_child(id) => self.witnesses.hear(id, reading, now),
+            _ => self.relay.handle_child_message(id, message, now),
+        }
     }
 
     fn routes(&self) -> Vec<Route> {

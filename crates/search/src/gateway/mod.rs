@@ -5,3 +5,4 @@ pub(crate) mod pending_batch;
 pub(crate) mod selection;
 pub(crate) mod view;
 mod wave;
+pub(crate) mod witnesses;

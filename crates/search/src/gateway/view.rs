@@ -35,6 +35,7 @@ pub type Roster = Arc<Vec<Member>>;
 
 /// A batch, pinned to a view. Each member is in one of its three lists, which are in order of
 /// ordinal.
+#[derive(Clone)]
 pub struct Batch {
     pub params: Arc<BatchParams>,
     pub packed: Arc<PackedBatch>,
@@ -47,6 +48,13 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// The same batch, once its view is in doubt: every lab is asked, and must vouch for its pin.
+    pub fn requiring_lease(mut self) -> Batch {
+        Arc::make_mut(&mut self.params).require_lease = true;
+        self.also_ask(|_| true);
+        self
+    }
+
     /// Asks those of the labs that were ruled out for which `must_ask` holds.
     pub(crate) fn also_ask(&mut self, must_ask: impl Fn(LabId) -> bool) {
         let before = self.targets.len();

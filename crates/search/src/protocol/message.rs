@@ -33,6 +33,8 @@ pub enum Down {
     Shed(ShedCounts),
     /// A frame did not wait for as long as [`Up::Waited`] said, so earlier timestamps mean nothing.
     ClockSlipped,
+    /// From a gateway: asks for an [`Up::Clock`], with a number that it repeats.
+    ClockQuery(u64),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +79,19 @@ pub enum Up {
         timestamp: u64,
         micros: u64,
     },
+    Clock(ClockReading),
+}
+
+/// Processes of one machine share their clocks, and are frozen together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineId(pub u64);
+
+/// An aggregator's stopwatch, which began with the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub query: u64,
+    pub micros: u64,
+    pub machine: MachineId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

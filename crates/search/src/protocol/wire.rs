@@ -64,6 +64,7 @@ enum WireDown<BatchParams, Targets, PeaksFetch> {
     Cancel(u64),
     Shed(ShedCounts),
     ClockSlipped,
+    ClockQuery(u64),
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -99,6 +100,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             Down::Cancel(id) => WireDown::Cancel(*id),
             Down::Shed(counts) => WireDown::Shed(*counts),
             Down::ClockSlipped => WireDown::ClockSlipped,
+            Down::ClockQuery(query) => WireDown::ClockQuery(*query),
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -139,6 +141,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             WireDown::Cancel(id) => Down::Cancel(id),
             WireDown::Shed(counts) => Down::Shed(counts),
             WireDown::ClockSlipped => Down::ClockSlipped,
+            WireDown::ClockQuery(query) => Down::ClockQuery(query),
         });
     }
     Ok(messages)

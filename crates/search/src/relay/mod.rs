@@ -133,7 +133,7 @@ impl<T: Tier> Relay<T> {
                 self.children.set_routes(id, routes);
                 self.outputs.push(RelayOutput::RoutesChanged);
             }
-            Up::Outline { .. } | Up::Backlog(_) => {
+            Up::Outline { .. } | Up::Backlog(_) | Up::Clock(_) => {
                 self.tier.handle_other(&mut child.link, message)?
             }
         }
