@@ -11,12 +11,15 @@ const MIN_FIRST_HITS: u64 = 100;
 const MIN_SUSPECT_SHARE: f64 = 0.2;
 /// As odds, so that a lab with a third of the spectra can be implausible too.
 const MIN_SUSPECT_ODDS_RATIO: f64 = 10.0;
+/// A lab's size is its own word, so it is believed only up to this many times the next largest.
+const MAX_BELIEVED_LEAD: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct Conduct {
     first_hits: BTreeMap<LabId, u64>,
     all_first_hits: u64,
     all_spectra: u64,
+    most_believed_spectra: u64,
     offences: BTreeMap<LabId, BTreeSet<Offence>>,
 }
 
@@ -26,8 +29,15 @@ impl Conduct {
         labs: &[LabSummary],
         witnesses: impl Iterator<Item = &'a LastCheckIn>,
     ) -> Conduct {
-        let all_spectra = labs.iter().filter(|lab| !lab.revoked).map(|lab| lab.spectra).sum();
-        let mut conduct = Conduct { all_spectra, ..Conduct::default() };
+        let mut sizes =
+            Vec::from_iter(labs.iter().filter(|lab| !lab.revoked).map(|lab| lab.spectra));
+        sizes.sort_unstable();
+        let next_largest = sizes.iter().rev().nth(1).filter(|&&spectra| spectra > 0);
+        let mut conduct = Conduct {
+            all_spectra: sizes.iter().sum(),
+            most_believed_spectra: next_largest.map_or(u64::MAX, |next| next * MAX_BELIEVED_LEAD),
+            ..Conduct::default()
+        };
         for LastCheckIn { report, .. } in witnesses {
             for &(lab, count) in &report.first_hits {
                 *conduct.first_hits.entry(lab).or_default() += count;
@@ -46,11 +56,16 @@ impl Conduct {
     }
 
     pub fn warnings(&self, lab: &LabSummary) -> Vec<String> {
-        let held = lab.spectra as f64 / self.all_spectra.max(1) as f64;
+        let believed = lab.spectra.min(self.most_believed_spectra);
+        let doubted = lab.spectra - believed;
+        let held = believed as f64 / self.all_spectra.saturating_sub(doubted).max(1) as f64;
         let share = self.first_hit_share(lab.id).filter(|&share| is_implausible(share, held));
         let implausible = share.map(|share| {
-            let (share, held) = (100.0 * share, 100.0 * held);
-            format!("it has an implausible {share:.0}% of the first hits, with {held:.1}% of the spectra")
+            let size = match doubted {
+                0 => format!("with {:.1}% of the spectra", 100.0 * held),
+                _ => format!("unless it really holds the {} spectra that it claims", lab.spectra),
+            };
+            format!("it has an implausible {:.0}% of the first hits, {size}", 100.0 * share)
         });
         let offences =
             self.offences.get(&lab.id).into_iter().flatten().map(|offence| match offence {
@@ -69,7 +84,33 @@ fn is_implausible(won: f64, held: f64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::is_implausible;
+    use super::*;
+
+    #[test]
+    fn a_lab_cannot_excuse_its_first_hits_by_claiming_a_size() {
+        let warnings = |sizes: &[u64]| {
+            let summary = |(&spectra, id)| LabSummary {
+                id: LabId(id),
+                name: String::new(),
+                contact: String::new(),
+                suspended: false,
+                deposits: 1,
+                retired: 0,
+                spectra,
+                is_confirmed: true,
+                revoked: false,
+                has_left: false,
+            };
+            let labs = Vec::from_iter(sizes.iter().zip(0..).map(summary));
+            let mut conduct = Conduct::of(&labs, [].into_iter());
+            (conduct.first_hits, conduct.all_first_hits) = ([(LabId(0), 950)].into(), 1000);
+            conduct.warnings(&labs[0]).concat()
+        };
+        assert!(warnings(&[4_000_000_000, 1000, 1000, 1000]).contains("that it claims"));
+        for honest in [&[3000, 1000][..], &[1000], &[1000, 0]] {
+            assert_eq!(warnings(honest), "");
+        }
+    }
 
     #[test]
     fn a_share_is_implausible_only_if_it_is_large_and_far_beyond_the_labs_size() {

@@ -81,7 +81,7 @@ impl AdminFolder {
             && nodes.iter().all(|line| line.trouble.is_none())
             && labs.as_ref().is_some_and(|labs| labs.iter().all(|line| line.trouble.is_none()));
         let found_by = roster.as_ref().and_then(|roster| roster.loss_reported_by.as_ref());
-        let warning = found_by.map(|node| format!("{node} found that {}.", directory::WENT_BACK));
+        let warning = found_by.map(|finder| directory::loss_warning(finder));
         let researchers = roster.map(|roster| roster.researchers);
         Ok(Overview { healthy, directory, nodes, labs, researchers, warning })
     }

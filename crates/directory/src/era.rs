@@ -14,6 +14,22 @@ pub const WENT_BACK: &str = "the directory has gone back, as it does when restor
     until they have. Revocations are given back by the nodes that heard of them. The administrator \
     must repeat every `spectramesh admin` command given since the backup";
 
+/// How the finder of a loss is named, if that is a lab which has only its word for it. No node's name
+/// has a space.
+pub(crate) const ON_THE_WORD_OF: &str = "the lab ";
+
+/// What the administrator is told. A lab may be the only one to see a true loss, and may also lie.
+pub fn loss_warning(finder: &str) -> String {
+    if !finder.starts_with(ON_THE_WORD_OF) {
+        return format!("{finder} found that {WENT_BACK}.");
+    }
+    format!(
+        "{finder} says that the directory went back, but gave no proof, and no gateway or aggregator \
+         has seen a loss. If the directory was restored from a backup, repeat every `spectramesh \
+         admin` command given since the backup. If it was not, the fault lies with that lab."
+    )
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era(u64);
 

@@ -23,7 +23,7 @@ mod storage;
 mod tests;
 
 pub use client::DirectoryClient;
-pub use era::{Cursor, Era, WENT_BACK};
+pub use era::{Cursor, Era, WENT_BACK, loss_warning};
 pub use error::DirectoryError;
 pub use hearing::Hearing;
 pub use held::HeldRevocations;

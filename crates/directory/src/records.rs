@@ -182,6 +182,7 @@ pub struct Roster {
     pub groups: BTreeMap<String, Vec<String>>,
     pub revoked_certificates: Vec<u64>,
     /// The first node to find, since the directory last restarted, that it had lost records.
+    /// [`crate::loss_warning`] puts it into words.
     pub loss_reported_by: Option<String>,
     /// For each revoked name, the first generation of certificates that is still good.
     pub revoked_names: BTreeMap<String, u32>,

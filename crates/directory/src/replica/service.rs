@@ -6,6 +6,7 @@ use net::{Identity, Role};
 use spectra::LabId;
 
 use super::Core;
+use crate::era::{ON_THE_WORD_OF, loss_warning};
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
 use crate::revocation::SealKey;
 use crate::state::{Command, LabChange};
@@ -25,7 +26,13 @@ impl Core {
             }
             Request::Rejoin => self.rejoin(caller).await.map(|()| Reply::Done),
             Request::GiveBack(given) => self.take_back(caller, given).await.map(|()| Reply::Done),
-            Request::ReportLoss => self.note_loss(caller).await.map(|()| Reply::Done),
+            Request::ReportLoss => {
+                let finder = match &caller.lab {
+                    Some((_, lab)) => format!("{ON_THE_WORD_OF}{lab}"),
+                    None => caller.name.clone(),
+                };
+                self.note_loss(finder).await.map(|()| Reply::Done)
+            }
             Request::DepositPage { after } => {
                 let lab = lab_of(caller)?;
                 self.require_ready()?;
@@ -129,16 +136,16 @@ impl Core {
         if !lost.is_empty() {
             tracing::warn!(by = %caller.name, count = lost.len(), "lost revocations are given back");
             self.write(Command::RevokeAgain(lost)).await?;
-            self.note_loss(caller).await?;
+            self.note_loss(caller.name.clone()).await?;
         }
         Ok(())
     }
 
-    async fn note_loss(self: &Arc<Core>, caller: &Identity) -> Result<(), DirectoryError> {
+    async fn note_loss(self: &Arc<Core>, finder: String) -> Result<(), DirectoryError> {
         self.catch_up().await?;
-        if !self.machine.read().state.is_loss_reported() {
-            tracing::error!(found_by = %caller.name, "{}", crate::WENT_BACK);
-            self.write(Command::NoteLoss(caller.name.clone())).await?;
+        if self.machine.read().state.is_loss_news(&finder) {
+            tracing::error!("{}", loss_warning(&finder));
+            self.write(Command::NoteLoss(finder)).await?;
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ pub use self::command::{Command, ENTRY_BYTES, MAX_MEMBERS_AT_ONCE, Outcome, chec
 use self::lab::Lab;
 pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE};
 use self::revocation_list::RevocationList;
-use crate::era::Eras;
+use crate::era::{Eras, ON_THE_WORD_OF};
 use crate::revocation::SealKey;
 use crate::{
     Cursor, DepositPage, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, Roster,
@@ -86,7 +86,11 @@ impl State {
             }
             Command::ForLab { lab, era, change } => return self.apply_for_lab(lab, era, change),
             Command::BeginEra(era) => self.begin_era(era),
-            Command::NoteLoss(node) => drop(self.loss_reported_by.get_or_insert(node)),
+            Command::NoteLoss(finder) => {
+                if self.is_loss_news(&finder) {
+                    self.loss_reported_by = Some(finder);
+                }
+            }
             Command::AddNewLab(lab) => {
                 let (id, is_new) = (lab.id, !self.labs.contains_key(&lab.id));
                 self.add_lab(lab)?;
@@ -139,8 +143,12 @@ impl State {
         self.erasures
     }
 
-    pub fn is_loss_reported(&self) -> bool {
-        self.loss_reported_by.is_some()
+    /// Only the first report counts, unless that was a lab's word and this one is better.
+    pub fn is_loss_news(&self, finder: &str) -> bool {
+        let is_unproven = |finder: &str| finder.starts_with(ON_THE_WORD_OF);
+        self.loss_reported_by
+            .as_ref()
+            .is_none_or(|first| is_unproven(first) && !is_unproven(finder))
     }
 
     /// Spares the log what the state already holds: returns the deposit's number if it has one,

@@ -120,3 +120,19 @@ async fn a_revoked_token_wakes_no_lab() {
     let revoked = first_news.revocations.into_iter().map(|sealed| sealed.revocation);
     assert_eq!(revoked.collect::<Vec<_>>(), [Revocation::Certificate(7)]);
 }
+
+#[tokio::test]
+async fn a_labs_report_of_a_loss_is_only_its_word_and_hides_no_better_one() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (lab, admin) = (cluster.lab(0), cluster.admin());
+    let gateway = cluster.client(&Identity::node(Role::Gateway, "gateway"));
+    let warning_after = async |node: &DirectoryClient| {
+        persist(|| node.report_loss()).await;
+        loss_warning(&persist(|| admin.roster()).await.loss_reported_by.unwrap())
+    };
+    let claim = warning_after(&lab).await;
+    assert!(claim.contains("lab-0 says") && !claim.contains(WENT_BACK), "{claim}");
+    for node in [&gateway, &lab] {
+        assert_eq!(warning_after(node).await, format!("gateway found that {WENT_BACK}."));
+    }
+}
