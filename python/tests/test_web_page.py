@@ -147,7 +147,7 @@ def test_the_page_reads_the_odd_files_as_the_command_line_does(page):
         try:
             spectra = [entry.get("spectrum") for entry in entries_on(page, ODD_FOLDER / name)]
         except Error as error:
-            assert re.search("cut off|zero bytes|neither MGF", error.message)
+            assert re.search("cut off|zero bytes|neither MGF|Malformed XML", error.message)
             return "unreadable"
         return [[it[key] for key in ("id", "precursor_mz", "charge", "mz", "intensity")] if it else "problem" for it in spectra]
 

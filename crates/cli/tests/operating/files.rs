@@ -153,15 +153,23 @@ async fn a_file_that_is_rewritten_keeps_its_warnings() {
     }
 }
 
-/// The second scan has the peaks 150 and 244.25.
+/// The second scan has the peaks of `IONS`.
 const MZXML: &str = r#"<mzXML><msRun><scan num="6" msLevel="1" peaksCount="0"></scan>
-<scan num="7" msLevel="2" peaksCount="2"><precursorMz precursorCharge="2">235.634</precursorMz>
-<peaks precision="32">QxYAAEGkAABDdEAAQqAAAA==</peaks></scan></msRun></mzXML>"#;
+<scan num="7" msLevel="2" peaksCount="14"><precursorMz precursorCharge="2">582.319</precursorMz>
+<peaks precision="32">Q1Uo9kJIAABDWiZmQkgAAEOjmZpCSAAAQ7acKUJIAABD5CAAQkgAAEP3IUhCSAAARA5VH0JIAABEFNPXQkgAAEQnmFJCSAAARDEY9kJIAABER9rhQkgAAERRXClCSAAARG3euEJIAABEg1GaQkgAAA==</peaks>
+</scan></msRun></mzXML>"#;
+/// Of `LVNELTEFAK`.
+const IONS: [f64; 14] = [
+    213.16, 218.15, 327.2, 365.22, 456.25, 494.26, 569.33, 595.31, 670.38, 708.39, 799.42, 837.44,
+    951.48, 1050.55,
+];
 
 #[tokio::test]
 async fn mztab_names_a_spectrum_as_the_format_of_its_run_does() {
     let operator = Operator::of_labs(1).await;
-    let library = "BEGIN IONS\nTITLE=a\nPEPMASS=235.634\nSEQ=PEPK/2\n244.25 80\nEND IONS\n";
+    let peaks = IONS.map(|mz| format!("{mz} 50\n")).concat();
+    let library =
+        format!("BEGIN IONS\nTITLE=a\nPEPMASS=582.319\nSEQ=LVNELTEFAK/2\n{peaks}END IONS\n");
     fs::write(operator.path("from.mzML.mgf"), library).unwrap();
     fs::write(operator.path("run"), MZXML).unwrap();
     operator.run("deposit from.mzML.mgf --mesh mesh --lab lab-0000");
@@ -170,8 +178,13 @@ async fn mztab_names_a_spectrum_as_the_format_of_its_run_does() {
         fs::read_to_string(operator.path("hits.mztab")).unwrap()
     };
     let table = eventually("both are found", search, |all| all.matches("\nPSM").count() == 2).await;
-    for reference in ["\tms_run[1]:scan=7\t", "\tms_run[2]:index=0\t"] {
-        assert!(table.contains(reference), "{table}");
+    operator.run(
+        "identify --mesh mesh run from.mzML.mgf -o out --require-complete --deadline-ms 30000",
+    );
+    for table in [table, fs::read_to_string(operator.path("out/results.mztab")).unwrap()] {
+        for reference in ["\tms_run[1]:scan=7\t", "\tms_run[2]:index=0\t"] {
+            assert!(table.contains(reference), "{table}");
+        }
     }
 }
 
