@@ -141,6 +141,7 @@ impl Replica {
         };
         let outcome = tokio::select! {
             error = core.run_membership() => Err(error),
+            error = core.log.failure() => Err(ReplicaError::Stopped(error.to_string())),
             () = core.listen(listener) => Ok(()),
             () = core.spread_revocations() => Ok(()),
             () = core.erase_names() => Ok(()),

@@ -203,6 +203,12 @@ impl Log {
         written.await.map_err(|_| writer_stopped())?
     }
 
+    /// Ready once a write has failed, even one that Raft does not wait for.
+    pub async fn failure(&self) -> io::Error {
+        self.jobs.closed().await;
+        writer_stopped()
+    }
+
     fn contents(&self) -> MutexGuard<'_, RaftLogState> {
         self.contents.lock().expect("nothing panics while it holds the log")
     }
@@ -255,7 +261,8 @@ impl Writer {
                 let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
                 (job.done)(result.as_ref().copied().map_err(copy));
             }
-            if result.is_err() {
+            if let Err(error) = result {
+                tracing::error!(%error, "cannot write the directory's log");
                 return;
             }
         }
