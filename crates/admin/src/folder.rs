@@ -17,9 +17,10 @@ use std::{fs, io};
 use anyhow::{Context, ensure};
 use directory::{DirectoryClient, NewLab};
 use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, NetError, Role};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
+
+use crate::files::{is_present, read_text, read_toml, write_toml};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,7 +62,7 @@ impl AdminFolder {
         );
         let folder = AdminFolder { path: path.to_owned(), settings };
         ensure!(
-            !folder.authority_dir().exists(),
+            !is_present(&folder.authority_dir())?,
             "{} already holds a mesh; give --mesh a new folder",
             path.display()
         );
@@ -101,7 +102,8 @@ impl AdminFolder {
     pub(crate) fn keep_current(&self, endpoint: &Endpoint) -> anyhow::Result<()> {
         // An earlier release may have left one that is not valid yet.
         if (node::enrolment::is_due(endpoint.expires()) || !endpoint.is_valid())
-            && let Ok(authority) = self.authority()
+            && let Ok(authority) =
+                self.authority().inspect_err(|error| tracing::warn!(%error, "cannot renew"))
         {
             let files = endpoint.config();
             let request = CertificateRequest::for_key(&fs::read_to_string(&files.key)?)?.request;
@@ -117,7 +119,7 @@ impl AdminFolder {
     /// Writes a key and a certificate for one of the administrator's own nodes into `out`.
     pub fn certify(&self, identity: &Identity, hosts: &[String], out: &Path) -> anyhow::Result<()> {
         ensure!(
-            !NetConfig::in_dir(out).key.exists(),
+            !is_present(&NetConfig::in_dir(out).key)?,
             "{} already holds a key; give --out a new folder",
             out.display()
         );
@@ -131,11 +133,13 @@ impl AdminFolder {
     pub(crate) fn certified_as(&self, name: &str) -> anyhow::Result<Vec<Identity>> {
         let mut all = self.issued()?;
         all.retain(|identity| identity.name == name);
-        let started_by_up = NetConfig::in_dir(&self.path.join("nodes").join(name)).certificate;
-        if let Ok(pem) = fs::read_to_string(started_by_up) {
-            all.push(Identity::from_pem(&pem)?);
-        }
+        all.extend(self.started_by_up(name)?);
         Ok(all)
+    }
+
+    fn started_by_up(&self, node: &str) -> anyhow::Result<Option<Identity>> {
+        let file = NetConfig::in_dir(&self.path.join("nodes").join(node)).certificate;
+        is_present(&file)?.then(|| Ok(Identity::from_pem(&read_text(&file)?)?)).transpose()
     }
 
     /// Adds a lab that was certified here to a directory that has forgotten it, so that it can be
@@ -146,10 +150,7 @@ impl AdminFolder {
             return Ok(());
         }
         let mut certified = self.certified_labs()?;
-        let started_by_up = NetConfig::in_dir(&self.path.join("nodes").join(name)).certificate;
-        if let Ok(pem) = fs::read_to_string(started_by_up) {
-            certified.extend(Identity::from_pem(&pem)?.lab);
-        }
+        certified.extend(self.started_by_up(name)?.and_then(|node| node.lab));
         if let Some((id, name)) = certified.into_iter().find(|(_, lab)| lab == name) {
             directory.add_labs(vec![NewLab { id, name, contact: String::new() }]).await?;
         }
@@ -183,7 +184,7 @@ impl AdminFolder {
         shown: &[String],
     ) -> anyhow::Result<Vec<String>> {
         let record = self.record("issued", node.serial);
-        if !record.try_exists()? {
+        if !is_present(&record)? {
             self.note_issued(node, shown)?;
         }
         Ok(read_toml::<Issued>(&record)?.hosts)
@@ -198,11 +199,41 @@ impl AdminFolder {
     }
 }
 
-pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let failure = || format!("cannot read {}", path.display());
-    toml::from_str(&fs::read_to_string(path).with_context(failure)?).with_context(failure)
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> net::Result<()> {
-    net::replace_file(path, &toml::to_string_pretty(value).expect("records are plain data"), 0o600)
+    /// Not even root can read a link to itself.
+    fn make_unreadable(path: &Path) {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(path, path).unwrap();
+    }
+
+    fn new_folder() -> (tempfile::TempDir, AdminFolder) {
+        let (dir, directory) = (tempfile::tempdir().unwrap(), vec![String::new(); 3]);
+        let settings = Settings { directory, registrar: None, leaves: Vec::new() };
+        let folder = AdminFolder::found(dir.path(), settings).unwrap();
+        (dir, folder)
+    }
+
+    #[test]
+    fn a_key_that_cannot_be_read_is_not_replaced() {
+        let (dir, folder) = new_folder();
+        let out = dir.path().join("gateway");
+        make_unreadable(&NetConfig::in_dir(&out).key);
+        folder.certify(&Identity::node(Role::Gateway, "gateway"), &[], &out).unwrap_err();
+        assert!(NetConfig::in_dir(&out).key.is_symlink());
+    }
+
+    #[test]
+    fn a_certificate_that_cannot_be_read_is_not_left_out() {
+        let (dir, folder) = new_folder();
+        let file = NetConfig::in_dir(&dir.path().join("nodes/gateway")).certificate;
+        assert!(folder.certified_as("gateway").unwrap().is_empty());
+        make_unreadable(&file);
+        folder.certified_as("gateway").unwrap_err();
+        // An administrator may give a file in place of a name.
+        let some_file = dir.path().join(Settings::FILE);
+        assert!(folder.certified_as(some_file.to_str().unwrap()).unwrap().is_empty());
+    }
 }

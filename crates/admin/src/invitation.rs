@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
 use crate::AdminFolder;
-use crate::folder::{read_toml, write_toml};
+use crate::files::{read_toml, write_toml};
 
 /// Version 1 had no `hosts`.
 const VERSION: u32 = 2;

@@ -9,6 +9,7 @@ use net::{CertificateRequest, Credentials, Endpoint, NetConfig};
 use node::config::{LabConfig, NodeConfig, RoleConfig};
 use node::enrolment;
 
+use crate::files::{is_present, write_toml};
 use crate::registrar::ALREADY_USED;
 use crate::{Invitation, Token};
 
@@ -56,7 +57,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     let guest_dir = tempfile::tempdir_in(&dir)?;
     let guest = Endpoint::new(&invitation.guest.save(guest_dir.path())?)?;
     let application = Application::in_dir(&dir, guest.identity().serial);
-    if config.exists() {
+    if is_present(&config)? {
         let outcome = join_again(&invitation, &guest, &application, &config).await?;
         let outcome = unshown_token(&dir)?.map_or(outcome, JoinOutcome::New);
         return Ok(Joined { config, outcome });
@@ -82,7 +83,7 @@ pub async fn join(invitation: Invitation, placement: Placement) -> anyhow::Resul
     // Without the tuning, so that the lab gets the defaults of whichever release it runs.
     let mut table = toml::Table::try_from(node)?;
     table.remove("tuning");
-    crate::folder::write_toml(&config, &table)?;
+    write_toml(&config, &table)?;
     application.finish()?;
     Ok(Joined { config, outcome: JoinOutcome::New(token) })
 }
@@ -120,12 +121,12 @@ async fn join_again(
 ) -> anyhow::Result<JoinOutcome> {
     let NodeConfig { net: files, role, .. } = NodeConfig::load(config)?;
     // A try that was cut short has passed this check, and may have left half a pair of files.
-    if !application.key.exists() {
+    if !is_present(&application.key)? {
         let is_same_mesh = fs::read_to_string(&files.authority)? == invitation.guest.authority;
         let lab = Endpoint::new(&files)?.identity().lab.clone();
         let is_same = is_same_mesh && lab.is_some_and(|(_, name)| name == invitation.lab);
         ensure!(is_same, "{} belongs to another node; choose a new --dir", config.display());
-        if application.request.exists() {
+        if is_present(&application.request)? {
             return Ok(JoinOutcome::Repeated);
         }
         if let RoleConfig::Lab(lab) = &role {
@@ -168,22 +169,23 @@ impl Application {
         guest: &Endpoint,
     ) -> anyhow::Result<Credentials> {
         let key_in_place = NetConfig::in_dir(self.key.parent().expect("it is in a folder")).key;
-        if !self.request.exists() {
+        if !is_present(&self.request)? {
             let CertificateRequest { request, key } = CertificateRequest::generate()?;
             net::replace_file(&self.key, &key, 0o600)?;
             net::replace_file(&self.request, &request, 0o644)?;
         }
-        let key = fs::read_to_string(if self.key.exists() { &self.key } else { &key_in_place })?;
+        let key =
+            fs::read_to_string(if is_present(&self.key)? { &self.key } else { &key_in_place })?;
         let request = fs::read_to_string(&self.request)?;
         let certificate = enrolment::apply(guest, &invitation.registrar, request).await?;
         Ok(Credentials { authority: invitation.guest.authority.clone(), certificate, key })
     }
 
-    fn finish(&self) -> io::Result<()> {
-        if self.key.exists() { fs::remove_file(&self.key) } else { Ok(()) }
+    fn finish(&self) -> anyhow::Result<()> {
+        if is_present(&self.key)? { Ok(fs::remove_file(&self.key)?) } else { Ok(()) }
     }
 
-    fn abandon(&self) -> io::Result<()> {
+    fn abandon(&self) -> anyhow::Result<()> {
         fs::remove_file(&self.request)?;
         self.finish()
     }

@@ -1,6 +1,7 @@
 //! Running a mesh: its authority, invitations and the registrar that honours them, and its status.
 
 mod conduct;
+mod files;
 mod folder;
 mod invitation;
 mod join;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{anyhow, ensure};
 use directory::{DirectoryClient, Hearing, NewLab, Roster};
 use net::enrolment::{MAX_MESSAGE, SignReply, SignRequest};
 use net::{Authority, Endpoint, Identity, Role, Service, rpc};
@@ -12,7 +12,7 @@ use spectra::LabId;
 use tokio::sync::Mutex;
 
 use crate::AdminFolder;
-use crate::folder::{read_toml, write_toml};
+use crate::files::{is_present, read_toml, write_toml};
 use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
 
 const CHECK_OWN_CERTIFICATE: Duration = Duration::from_secs(3600);
@@ -101,9 +101,15 @@ impl Registrar {
         let _alone = self.joining.lock().await;
         let roster = self.roster_for(guest).await?;
         let record = self.folder.record("invitations", guest.serial);
-        let mut stub: InvitationRecord = read_toml(&record).ok().context(
-            "the invitation is unknown to this registrar; ask the mesh's administrator for another",
-        )?;
+        ensure!(
+            is_present(&record)?,
+            "the invitation is unknown to this registrar; ask the mesh's administrator for another"
+        );
+        // The guest is sent the error, and the parser's would quote the file.
+        let mut stub: InvitationRecord = read_toml(&record).map_err(|error| {
+            tracing::error!(error = format!("{error:#}"), "cannot read an invitation's record");
+            anyhow!("it cannot read its record of the invitation; tell the mesh's administrator")
+        })?;
         if let Some(earlier) = stub.redeemed {
             ensure!(earlier.request == request, ALREADY_USED);
             return Ok(earlier.certificate);

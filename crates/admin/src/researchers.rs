@@ -3,6 +3,7 @@
 
 use directory::{DirectoryError, NewResearcher};
 
+use crate::files::is_present;
 use crate::{AdminFolder, Token};
 
 impl AdminFolder {
@@ -19,7 +20,7 @@ impl AdminFolder {
     /// Afterwards no token works under this name.
     pub async fn revoke_researcher(&self, name: &str) -> anyhow::Result<()> {
         match self.directory().await?.revoke_researcher(name).await {
-            Err(DirectoryError::UnknownResearcher(_)) if self.has_added(name) => Ok(()),
+            Err(DirectoryError::UnknownResearcher(_)) if self.has_added(name)? => Ok(()),
             outcome => Ok(outcome?),
         }
     }
@@ -29,7 +30,7 @@ impl AdminFolder {
         let (directory, mut names) = (self.directory().await?, names.to_vec());
         loop {
             match directory.set_group(group, &names, false).await {
-                Err(DirectoryError::UnknownResearcher(name)) if self.has_added(&name) => {
+                Err(DirectoryError::UnknownResearcher(name)) if self.has_added(&name)? => {
                     names.retain(|other| *other != name);
                 }
                 outcome => return Ok(outcome?),
@@ -37,7 +38,7 @@ impl AdminFolder {
         }
     }
 
-    fn has_added(&self, name: &str) -> bool {
-        self.record("researchers", name).exists()
+    fn has_added(&self, name: &str) -> anyhow::Result<bool> {
+        is_present(&self.record("researchers", name))
     }
 }
