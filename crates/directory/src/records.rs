@@ -233,7 +233,7 @@ pub struct ReplicaStatus {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
-    /// Has not caught up since it started; it neither votes nor answers.
+    /// Has not caught up since it started, and neither votes nor answers; or has fallen far behind.
     #[default]
     Joining,
     /// A member that has not lately heard from a leader with a majority.

@@ -1,34 +1,78 @@
-//! Bounds the log by its bytes. Raft counts only entries, and one can be 200 times another's size.
+//! When the log is shortened. Raft's own policy is off, for two reasons. It counts only entries, and
+//! one can be 200 times another's size. And it drops the entries that follow a snapshot while that is
+//! still on its way to a replica, which then needs the next snapshot, for ever.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
 use super::Core;
+use crate::raft::Incarnation;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Well above a usual entry, so that the count decides while no member sends large ones.
 const BYTES_PER_ENTRY: usize = 6_000;
+/// A straggler that makes no progress for this long is forgotten. No single message may take longer.
+const PATIENCE: Duration = Duration::from_secs(65);
 
-pub fn most_log_bytes(snapshot_every: u64) -> usize {
-    (snapshot_every as usize).saturating_mul(BYTES_PER_ENTRY)
+/// The replicas that were sent a snapshot and have not caught up since: the last entry that each
+/// has or is being sent, and when it last made progress.
+#[derive(Default)]
+pub struct Stragglers(Mutex<BTreeMap<Incarnation, (u64, Instant)>>);
+
+impl Stragglers {
+    pub fn keep_log_after(&self, id: Incarnation, index: u64) {
+        self.all().insert(id, (index, Instant::now()));
+    }
+
+    pub fn advance(&self, id: Incarnation, index: u64, has_caught_up: bool) {
+        let mut all = self.all();
+        if all.remove(&id).is_some() && !has_caught_up {
+            all.insert(id, (index, Instant::now()));
+        }
+    }
+
+    fn last_index_that_all_have(&self) -> u64 {
+        let mut all = self.all();
+        all.retain(|_, (_, progressed)| progressed.elapsed() < PATIENCE);
+        all.values().map(|(index, _)| *index).min().unwrap_or(u64::MAX)
+    }
+
+    fn all(&self) -> MutexGuard<'_, BTreeMap<Incarnation, (u64, Instant)>> {
+        self.0.lock().expect("noting an index does not panic")
+    }
 }
 
 impl Core {
-    /// Keeps the later half of a full log, for a replica that was briefly away. Never returns.
+    /// Never returns.
     pub async fn compact_log(&self) {
         loop {
-            sleep(LOOK_EVERY).await;
-            if self.log.last_index_beyond(self.most_log_bytes).is_some()
-                && let Some(last) = self.log.last_index_beyond(self.most_log_bytes / 2)
-            {
-                let raft = self.instance().raft;
-                if self.metrics(|metrics| metrics.snapshot.is_none_or(|end| end.index < last)) {
+            let raft = self.instance().raft;
+            let snapshot = self.metrics(|metrics| metrics.snapshot);
+            // A replica that was briefly away catches up from the log, and not from a whole snapshot.
+            let by_count = snapshot.and_then(|end| end.index.checked_sub(self.snapshot_every / 4));
+            let stragglers_have = self.network.stragglers.last_index_that_all_have();
+            let by_count = by_count.map(|last| last.min(stragglers_have));
+            if let Some(last) = by_count.max(self.last_index_of_older_half()) {
+                if snapshot.is_none_or(|end| end.index < last) {
                     let _ = raft.trigger().snapshot().await;
                 }
                 // Raft purges only what a finished snapshot holds. The next round does the rest.
                 let _ = raft.trigger().purge_log(last).await;
             }
+            let wait = raft.wait(Some(LOOK_EVERY));
+            let next_snapshot = wait.metrics(|metrics| metrics.snapshot != snapshot, "a snapshot");
+            let _ = tokio::join!(next_snapshot, sleep(LOOK_EVERY / 50));
         }
+    }
+
+    /// Nothing unless the log is full. That limit holds even against a straggler.
+    fn last_index_of_older_half(&self) -> Option<u64> {
+        let most_bytes = (self.snapshot_every as usize).saturating_mul(BYTES_PER_ENTRY);
+        self.log
+            .last_index_beyond(most_bytes)
+            .and_then(|_| self.log.last_index_beyond(most_bytes / 2))
     }
 }

@@ -8,10 +8,12 @@ use futures::stream::FuturesUnordered;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
+use super::lag::Lag;
 use super::peers::{Lane, Newcomer, PEER_TIMEOUT, PeerReply, PeerRequest, PeerStatus};
 use super::recovery::{Action, next_action};
 use super::rejoin::REJOIN_TIMEOUT;
 use super::{Core, RaftInstance, ReplicaError};
+use crate::raft::LogId;
 use crate::{DirectoryError, Phase};
 
 const PAUSE_WHEN_SERVING: Duration = Duration::from_millis(500);
@@ -32,6 +34,7 @@ pub struct Notes {
     pub found_no_leader: bool,
     /// It leads, but too few of the others can call it.
     pub is_out_of_reach: bool,
+    pub lag: Lag,
     lost_slots: Option<(Vec<usize>, Instant)>,
 }
 
@@ -60,6 +63,7 @@ impl Core {
             if let Some(leader) = leader {
                 stuck_since = Instant::now();
                 self.notes().lost_slots = None;
+                self.note_lag(leader);
                 if let Err(error) = self.join(&instance, leader).await {
                     return error;
                 }
@@ -126,9 +130,14 @@ impl Core {
         instance: &RaftInstance,
         leader: &PeerStatus,
     ) -> Result<(), ReplicaError> {
+        let update = format!("slot {} to bring it up to date", leader.id.slot());
         if !matches!(self.phase(), Phase::Joining | Phase::Leaderless) {
-            let is_out_of_reach = self.notes().is_out_of_reach;
-            self.wait_for(if is_out_of_reach { OUT_OF_REACH } else { "" }.to_owned());
+            let what = match &*self.notes() {
+                Notes { is_out_of_reach: true, .. } => OUT_OF_REACH.to_owned(),
+                Notes { lag, .. } if lag.is_behind => update,
+                _ => String::new(),
+            };
+            self.wait_for(what);
             return Ok(());
         }
         let era = leader.history.current;
@@ -136,7 +145,7 @@ impl Core {
             return self.start_over(instance, LogFate::Kept).await;
         }
         if self.notes().waiting_for != ABANDONED {
-            self.wait_for(format!("slot {} to bring it up to date", leader.id.slot()));
+            self.wait_for(update);
         }
         let cursor = self.machine.read().state.cursor();
         let newcomer = Newcomer { id: instance.id, era, settled: self.settled(), cursor };
@@ -164,6 +173,12 @@ impl Core {
             self.start_next_instance(None).await?;
         }
         Ok(())
+    }
+
+    fn note_lag(&self, leader: &PeerStatus) {
+        let index = |last: Option<LogId>| last.map_or(0, |last| last.index);
+        let own = index(self.machine.read().meta.last_log_id);
+        self.notes().lag.observe(own, index(leader.settled.applied), Instant::now().into());
     }
 
     fn lost_slots(&self) -> Option<Vec<usize>> {

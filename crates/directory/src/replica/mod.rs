@@ -6,9 +6,11 @@ mod check_ins;
 mod compaction;
 mod erasing;
 mod history;
+mod lag;
 mod leader;
 mod listener;
 mod membership;
+pub(crate) mod network;
 mod peer_service;
 pub(crate) mod peers;
 mod reach;
@@ -28,6 +30,7 @@ use tokio::sync::Semaphore;
 
 use self::check_ins::CheckIns;
 use self::membership::Notes;
+use self::network::Network;
 use self::peer_service::IncomingSnapshot;
 use self::peers::{Lane, PeerRequest, PeerResponse, Peers};
 use crate::raft::{Incarnation, Types};
@@ -96,15 +99,18 @@ impl Replica {
         Hearing::new(&endpoint, &config.replicas).before_serving();
         let listener = endpoint.listen(&config.listen).await?;
         let peers = Peers::new(&endpoint, &config.replicas);
+        let network =
+            Network { peers: peers.clone(), machine: machine.clone(), stragglers: Arc::default() };
         let raft_config = Arc::new(raft_config(config.snapshot_every));
         let id = Incarnation::fresh(config.slot);
         #[cfg(test)]
         let id = crate::tests::trusting::identity_from_disk(data_dir).unwrap_or(id);
-        let instance = RaftInstance::begin(id, raft_config, &peers, &log, &machine).await?;
+        let instance = RaftInstance::begin(id, raft_config, &network, &log).await?;
         let core = Core {
             slot: config.slot,
             endpoint,
-            most_log_bytes: compaction::most_log_bytes(config.snapshot_every),
+            snapshot_every: config.snapshot_every,
+            network,
             peers,
             log,
             machine,
@@ -163,8 +169,8 @@ fn raft_config(snapshot_every: u64) -> openraft::Config {
         heartbeat_interval: HEARTBEAT_MS,
         max_payload_entries: 4096,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_every),
-        // A replica that was briefly away catches up from the log, and not from a whole snapshot.
-        max_in_snapshot_log_to_keep: snapshot_every / 4,
+        // `compaction` decides.
+        max_in_snapshot_log_to_keep: u64::MAX,
         replication_lag_threshold: 2 * snapshot_every,
         // A leader without a majority falls silent for this long at a time. Otherwise a follower that
         // still hears it would never vote for another. Raft wants at least a lease and an election.
@@ -190,12 +196,11 @@ impl RaftInstance {
     async fn begin(
         id: Incarnation,
         config: Arc<openraft::Config>,
-        peers: &Peers,
+        network: &Network,
         log: &Log,
-        machine: &Arc<Machine>,
     ) -> Result<RaftInstance, ReplicaError> {
-        let driver = machine.driver().await;
-        let raft = openraft::Raft::new(id, config, peers.clone(), log.clone(), driver).await;
+        let driver = network.machine.driver().await;
+        let raft = openraft::Raft::new(id, config, network.clone(), log.clone(), driver).await;
         Ok(RaftInstance {
             id,
             raft: raft.map_err(|error| ReplicaError::Stopped(error.to_string()))?,
@@ -207,7 +212,8 @@ impl RaftInstance {
 struct Core {
     slot: usize,
     endpoint: Endpoint,
-    most_log_bytes: usize,
+    snapshot_every: u64,
+    network: Network,
     peers: Peers,
     log: Log,
     machine: Arc<Machine>,
@@ -237,7 +243,7 @@ impl Core {
 
     async fn start_next_instance(&self, era: Option<Era>) -> Result<Incarnation, ReplicaError> {
         let (id, config) = (Incarnation::fresh(self.slot), self.instance().raft.config().clone());
-        let next = RaftInstance::begin(id, config, &self.peers, &self.log, &self.machine).await?;
+        let next = RaftInstance::begin(id, config, &self.network, &self.log).await?;
         era.inspect(|era| _ = next.era.set(*era));
         *self.instance.lock().expect("cloning does not panic") = next;
         Ok(id)
@@ -296,6 +302,7 @@ impl Core {
     fn shown_phase(&self) -> Phase {
         match self.phase() {
             Phase::Following if self.notes().found_no_leader => Phase::Leaderless,
+            Phase::Following if self.notes().lag.is_behind => Phase::Joining,
             Phase::Leading if self.notes().is_out_of_reach => Phase::Leaderless,
             phase => phase,
         }

@@ -86,6 +86,12 @@ impl Machine {
         self.erasures_saved.load(Relaxed)
     }
 
+    /// Replaces a damaged file from memory. Raft does not mind finding a later snapshot than it made.
+    pub fn rewrite_snapshot(&self) -> io::Result<()> {
+        let applied = self.read().clone();
+        self.save(&applied.meta, &applied.state, &encode(&applied))
+    }
+
     /// Waits until the last Raft instance has let go, for two must never apply entries at once.
     pub async fn driver(self: &Arc<Machine>) -> Driver {
         Driver { machine: self.clone(), _exclusive: self.driver.clone().lock_owned().await }

@@ -11,11 +11,11 @@ use std::time::Duration;
 use net::{Authority, Endpoint, Identity, Role};
 use spectra::{Bins, LabId};
 use tempfile::TempDir;
-use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::relay::{Inlet, Route, relay};
 use crate::raft::Incarnation;
 use crate::*;
 
@@ -42,15 +42,13 @@ struct Process {
     id: Box<dyn Fn() -> Incarnation + Send + Sync>,
 }
 
-/// The slot that dials, and the slot that it dials.
-pub type Route = [usize; 2];
-
 pub struct Cluster {
     folder: TempDir,
     authority: Authority,
     pub addresses: Vec<String>,
     /// `routes[from][to]` is a relay that `cuts` can break.
-    routes: Vec<Vec<String>>,
+    pub routes: Vec<Vec<String>>,
+    pub inlets: Vec<Arc<Inlet>>,
     cuts: watch::Sender<Vec<Route>>,
     processes: Vec<Option<Process>>,
     snapshot_every: u64,
@@ -61,10 +59,12 @@ impl Cluster {
     pub async fn start(slots: usize, snapshot_every: u64) -> Cluster {
         let addresses = private_addresses(slots);
         let cuts = watch::Sender::new(Vec::new());
+        let inlets: Vec<Arc<Inlet>> = (0..slots).map(|_| Arc::default()).collect();
         let mut routes = vec![Vec::new(); slots];
         for (from, row) in routes.iter_mut().enumerate() {
             for (to, address) in addresses.iter().enumerate() {
-                row.push(relay([from, to], address.clone(), cuts.subscribe()).await);
+                let (address, inlet) = (address.clone(), inlets[to].clone());
+                row.push(relay([from, to], address, inlet, cuts.subscribe()).await);
             }
         }
         let mut cluster = Cluster {
@@ -72,6 +72,7 @@ impl Cluster {
             authority: Authority::generate().unwrap(),
             addresses,
             routes,
+            inlets,
             cuts,
             processes: (0..slots).map(|_| None).collect(),
             snapshot_every,
@@ -218,29 +219,6 @@ impl Drop for Cluster {
 fn private_addresses(count: usize) -> Vec<String> {
     let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
     (7100..).take(count).map(|port| format!("{host}:{port}")).collect()
-}
-
-async fn relay(route: Route, target: String, cuts: watch::Receiver<Vec<Route>>) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, target) = (listener.local_addr().unwrap().to_string(), Arc::new(target));
-    tokio::spawn(async move {
-        while let Ok((mut near, _)) = listener.accept().await {
-            let (target, mut cuts) = (target.clone(), cuts.clone());
-            tokio::spawn(async move {
-                let carry = async {
-                    let mut far = TcpStream::connect(target.as_str()).await?;
-                    near.set_nodelay(true).and(far.set_nodelay(true))?;
-                    tokio::io::copy_bidirectional(&mut near, &mut far).await
-                };
-                tokio::select! {
-                    biased;
-                    _ = cuts.wait_for(|cut| cut.contains(&route)) => {}
-                    _ = carry => {}
-                }
-            });
-        }
-    });
-    address
 }
 
 pub async fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {

@@ -2,6 +2,7 @@
 //! no other build contains.
 
 mod abandoned_disks;
+mod catching_up;
 mod cluster;
 mod eras;
 mod erasing;
@@ -12,5 +13,6 @@ mod old_format;
 mod partial_cuts;
 mod random_faults;
 mod random_restores;
+mod relay;
 mod revoked_keys;
 pub mod trusting;
