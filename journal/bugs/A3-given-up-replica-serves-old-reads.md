@@ -23,7 +23,8 @@ names. A replica takes a new name before it joins another era. These are rules 1
 ## Tests
 
 `a_replica_that_was_given_up_stays_out_though_only_its_log_is_longer` in `crates/directory/src/tests/abandoned_disks.rs`, and
-`random_restores.rs` beside it. Both fail without the fix. The two further ways have no test of their own.
+`random_restores.rs` beside it. Both fail without the fix. The first also checks that the replica takes a new name.
+`a_replica_that_was_given_up_answers_no_read_before_it_has_noticed` fails without the rule for reads.
 
 ## Cost
 

@@ -111,11 +111,32 @@ async fn a_replica_that_was_given_up_stays_out_though_only_its_log_is_longer() {
     let has_noticed = || (!cluster.status(2).phase.is_serving()).then_some(());
     eventually("it misses the others", has_noticed).await;
 
+    let old_name = cluster.id(2);
     cluster.isolate(&[]);
     assert_eq!(kept_out(&cluster).await, [2]);
+    assert_ne!(cluster.id(2), old_name, "an abandoned leader could still reach it");
     assert_eq!(record(&cluster.lab(0), 2).await, 2);
     assert!(cluster.lab_through(&[2]).ledger(0).await.is_err());
 
     cluster.restart(&[(2, Some(&Disk::default()))]).await;
     assert_ledger(&cluster.lab_through(&[2]), [1, 2]).await;
+}
+
+/// It still follows its old leader, whose slot now leads the restored directory.
+#[tokio::test]
+async fn a_replica_that_was_given_up_answers_no_read_before_it_has_noticed() {
+    let (mut cluster, backup) = backed_up(RARELY).await;
+    for _ in 0..3 {
+        restart_leader(&mut cluster).await;
+    }
+    let leader = cluster.healed().await;
+    let [emptied, given_up] = [1, 2].map(|step| (leader + step) % 3);
+    cluster.isolate(&[given_up]);
+    cluster.restart(&[(leader, Some(&backup)), (emptied, Some(&Disk::default()))]).await;
+    let admin = cluster.admin();
+    persist(|| admin.force_recovery(vec![given_up])).await;
+    assert_eq!(record(&cluster.lab_through(&[leader]), 2).await, 2);
+
+    cluster.isolate(&[]);
+    assert!(cluster.lab_through(&[given_up]).ledger(0).await.is_err());
 }
