@@ -17,13 +17,15 @@ the endpoint holds back every connection, dialled or accepted, that is not with 
 and ports are still bound as early as before.
 
 The question needs no majority. It is over when a majority has answered and one of them is in touch with a leader, when all have answered or
-failed, or after 2.5 s. An answer that comes later still counts. A lab also checks in before it waits for its peers.
+failed, or after 2.5 s. An answer that comes later still counts. The answers are saved beside the node's sealed revocations.
+A lab also checks in before it waits for its peers.
 
 A node that can reach no replica still starts with what it knows, as the promises about an outage of the directory require.
 
 ## Tests
 
-`a_node_that_was_down_neither_accepts_nor_dials_a_peer_that_was_revoked_meanwhile` in `directory/src/tests/revoked_keys.rs`.
+`a_node_that_was_down_neither_accepts_nor_dials_a_peer_that_was_revoked_meanwhile` and
+`what_a_node_heard_without_a_check_in_holds_when_it_restarts` in `directory/src/tests/revoked_keys.rs`.
 
 ## Cost
 

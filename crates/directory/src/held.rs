@@ -21,6 +21,8 @@ pub struct HeldRevocations {
     endpoint: Endpoint,
     path: PathBuf,
     contents: Mutex<KnownSeals>,
+    /// Held while the file is replaced.
+    saving: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -39,15 +41,31 @@ impl HeldRevocations {
     ) -> io::Result<Arc<HeldRevocations>> {
         let path = data_dir.join("revocations");
         let bytes = file::read_if_present(&path)?;
-        let seals = file::take_record(&mut file::body(&bytes)?.1);
+        let mut records = file::body(&bytes)?.1;
+        let seals = file::take_record(&mut records);
+        // What replicas said at earlier starts. It has no seals, and so is never given back.
+        let heard: Revoked = file::take_record(&mut records).unwrap_or_default();
         if seals.is_none() && !bytes.is_empty() {
             tracing::warn!("ignoring the node's damaged copy of the revocations");
         }
         let contents = KnownSeals { seals: seals.unwrap_or_default(), is_unsaved: false };
         endpoint.shut_out(contents.shut_out());
+        endpoint.shut_out(heard);
+        let known = endpoint.revoked();
         Hearing::new(endpoint, replicas).before_serving();
         let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
-        Ok(Arc::new(HeldRevocations { endpoint, path, contents }))
+        let held = Arc::new(HeldRevocations { endpoint, path, contents, saving: Mutex::default() });
+        tokio::spawn(held.clone().save_if_more_than(known));
+        Ok(held)
+    }
+
+    /// Without a majority there is no check-in, which would bring the same with seals.
+    async fn save_if_more_than(self: Arc<Self>, known: Revoked) {
+        self.endpoint.released().await;
+        if self.endpoint.revoked() != known {
+            self.contents().is_unsaved = true;
+            self.save().await;
+        }
     }
 
     /// Takes in what the directory says. It reaches the disk at the node's next check-in.
@@ -116,8 +134,10 @@ impl HeldRevocations {
         }
         let held = self.clone();
         let saving = tokio::task::spawn_blocking(move || {
+            let _alone = held.saving.lock();
             let mut bytes = file::header();
             file::push_record(&mut bytes, &held.contents().seals);
+            file::push_record(&mut bytes, &held.endpoint.revoked());
             if let Err(error) = file::replace(&held.path, &bytes) {
                 tracing::warn!(%error, "cannot save the node's copy of the revocations");
                 held.contents().is_unsaved = true;

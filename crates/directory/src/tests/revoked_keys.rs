@@ -90,6 +90,20 @@ async fn a_node_that_was_down_neither_accepts_nor_dials_a_peer_that_was_revoked_
     cut_off.dial(&address, Service::Search).await.unwrap();
 }
 
+#[tokio::test]
+async fn what_a_node_heard_without_a_check_in_holds_when_it_restarts() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (stolen, folder) = (Identity::node(Role::Gateway, "stolen"), tempfile::tempdir().unwrap());
+    revoke(&cluster, 0, &[&stolen]).await;
+    let leaf = || cluster.endpoint(&Identity::node(Role::Aggregator, "leaf"));
+    HeldRevocations::open(folder.path(), &leaf(), &cluster.addresses).unwrap();
+    eventually("it is saved", || folder.path().join("revocations").metadata().ok()).await;
+
+    let cut_off = leaf();
+    HeldRevocations::open(folder.path(), &cut_off, &[]).unwrap();
+    assert!(cut_off.has_shut_out(&stolen));
+}
+
 /// A replica that freezes is given up 2 s after the wait that the lab has asked of it.
 #[tokio::test]
 async fn a_lab_would_get_past_two_frozen_replicas_within_ten_seconds() {
