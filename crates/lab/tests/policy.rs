@@ -85,3 +85,29 @@ fn a_peers_block_that_cannot_be_saved_is_enforced_passed_on_and_saved_later() {
     node.wait(2);
     assert_eq!((node.saved, node.machine.report().cannot_save_policy), (block, None));
 }
+
+#[test]
+fn names_that_were_removed_long_ago_leave_room_for_a_block() {
+    let guests = (0..30_000).map(|number| format!("guest-{number}"));
+    let full = Decisions::default().edited(&edit(guests, None), "earlier");
+    let mut node = Node::start(0, full);
+    let block = Request::ChangePolicy(edit(["ada".into()], Some(Permission::Blocked)));
+    let reply = node.handle(Event::Request(RequestId(0), block));
+    assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+    assert_eq!((node.saved.names(), node.in_force.names()), (1, 1));
+}
+
+#[test]
+fn a_removal_is_forgotten_only_when_it_has_nothing_left_to_outweigh() {
+    let [trust, remove] = [Some(Permission::Trusted), None].map(|it| edit(["ada".into()], it));
+    let before = Decisions::default().edited(&trust, "a");
+    let (own, unaware) = (before.edited(&remove, "a"), before.edited(&trust, "b"));
+    for (peer, names_left) in [(&before, 1), (&unaware, 1), (&unaware.merged(&own), 1), (&own, 0)] {
+        let mut own = own.clone();
+        own.forget_removals(&[peer.version()]);
+        assert_eq!(own.names(), names_left);
+        for other in [peer, &before] {
+            assert!(own.merged(other).policy(Permission::Standard).researchers.is_empty());
+        }
+    }
+}

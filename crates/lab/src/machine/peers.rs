@@ -119,6 +119,11 @@ impl Peers {
         self.all.iter().map(differs_at).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
+    /// The policy that each last said it had saved, unless one has not been heard yet.
+    pub fn policies(&self) -> Option<Vec<&PolicyVersion>> {
+        self.all.iter().map(|peer| Some(&peer.summary.as_ref()?.policy)).collect()
+    }
+
     /// Those that have not said that they have saved this policy, each with whether it has failed.
     pub fn lacking(&self, policy: &PolicyVersion, ticket: Ticket) -> Vec<(PeerId, bool)> {
         let has_it = |peer: &Peer| {

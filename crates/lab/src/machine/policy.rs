@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use search::{Decisions, Permission, PolicyEdit};
+use search::{Decisions, Permission, PolicyEdit, PolicyVersion};
 
 use super::protocol::Action;
 use super::refusal::{MAX_POLICY_ENTRIES, MAX_POLICY_NAMES, Refusal};
@@ -78,8 +78,17 @@ impl PolicyKeeper {
         }
     }
 
-    pub fn edit(&mut self, edit: &PolicyEdit) -> Result<Ticket, Refusal> {
-        let (old, new) = (&self.wanted, self.wanted.edited(edit, &self.author));
+    /// `peers` has the version that each of them has saved, if all have said so.
+    pub fn edit(
+        &mut self,
+        edit: &PolicyEdit,
+        peers: Option<Vec<&PolicyVersion>>,
+    ) -> Result<Ticket, Refusal> {
+        let (old, mut new) = (&self.wanted, self.wanted.edited(edit, &self.author));
+        // Well before the limit, which leaves room for the edits that are made while a peer is down.
+        if let Some(peers) = peers.filter(|_| new.names() > MAX_POLICY_NAMES / 2) {
+            new.forget_removals(&peers);
+        }
         let entries = |decisions: &Decisions| {
             let policy = decisions.policy(Permission::default());
             policy.groups.len() + policy.researchers.len()

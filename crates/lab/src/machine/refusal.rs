@@ -3,7 +3,7 @@
 use directory::DirectoryError;
 
 pub(super) const MAX_POLICY_ENTRIES: usize = 3000;
-/// Removed entries are remembered too, and all must fit one frame between the lab's nodes.
+/// With the removed entries that a peer may not know of. All must fit one frame between the nodes.
 pub(super) const MAX_POLICY_NAMES: usize = 10 * MAX_POLICY_ENTRIES;
 
 /// Each is worded for the curator who gets it.
@@ -65,8 +65,8 @@ pub enum Refusal {
     Directory(DirectoryError),
     #[error(
         "a policy may name {MAX_POLICY_ENTRIES} researchers and groups, and {MAX_POLICY_NAMES} \
-         with those that were removed; ask the mesh's administrator to put the researchers in a \
-         group"
+         with those whose removal some node of the lab has not seen; reconnect all its nodes, or \
+         ask the mesh's administrator to put the researchers in a group"
     )]
     PolicyTooLarge,
     #[error("the node cannot save the policy ({0}); set `policy_file` to a path that it can write")]

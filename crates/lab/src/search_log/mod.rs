@@ -4,6 +4,7 @@
 //! before it reached any sensible bound. A batch only adds to its row in memory. The rows are
 //! saved and synced once a minute, and no search waits for that: a crash costs the last minute.
 
+mod days;
 mod row;
 
 use std::collections::HashMap;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use spectra::SearchOptions;
 use tokio::sync::Notify;
 
+use self::days::Days;
 use self::row::{DefaultOptionsBatch, Row, RowOfFormat1};
 use crate::synced_file;
 
@@ -158,6 +160,7 @@ impl SearchLog {
         let _saving = self.saving.lock().unwrap();
         let mut unsaved = std::mem::take(&mut *self.unsaved.lock().unwrap());
         unsaved.add_pending();
+        unsaved.days.sort_by_key(|(day, _)| *day);
         for (day, rows) in unsaved.days {
             if let Err(error) = self.add_to_file(day, &rows) {
                 tracing::warn!(%error, "cannot save the search log, and will try again");
@@ -170,41 +173,33 @@ impl SearchLog {
     }
 
     fn add_to_file(&self, day: u64, more: &Rows) -> io::Result<()> {
-        let path = self.folder.join(format!("day-{day:06}"));
+        let days = Days::in_folder(&self.folder)?;
+        let path = days.path_of(day);
         let mut rows = read_rows(&path)?;
         more.0.iter().for_each(|(researcher, row)| rows.add(researcher, row.clone()));
         let bytes = postcard::to_stdvec(&(VERSION, rows)).map_err(io::Error::other)?;
         fs::create_dir_all(&self.folder)?;
+        days.make_latest(day)?;
         synced_file::replace(&path, &self.folder.join("draft"), &bytes)
     }
 
-    /// By count and not by date, so that a jump of the clock erases nothing.
     fn remove_old_days(&self) -> io::Result<()> {
-        self.latest_first()?.iter().skip(DAYS_KEPT as usize).try_for_each(fs::remove_file)
+        Days::in_folder(&self.folder)?
+            .latest_first()
+            .skip(DAYS_KEPT as usize)
+            .try_for_each(fs::remove_file)
     }
 
     /// The rows of the last `days` days on which there were searches, latest first. Blocks.
     pub fn read(&self, days: u32) -> io::Result<Vec<SearchLogRow>> {
         self.save();
         let mut searchers = Vec::new();
-        for path in self.latest_first()?.into_iter().take(days as usize) {
+        for path in Days::in_folder(&self.folder)?.latest_first().take(days as usize) {
             let rows = read_rows(&path)?.0.into_iter();
             searchers.extend(rows.map(|(researcher, row)| row.describe(researcher.into())));
         }
         searchers.sort_by(|a, b| (b.last, &a.researcher).cmp(&(a.last, &b.researcher)));
         Ok(searchers)
-    }
-
-    fn latest_first(&self) -> io::Result<Vec<PathBuf>> {
-        let files = match fs::read_dir(&self.folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            files => files?.collect::<io::Result<_>>()?,
-        };
-        let days =
-            files.iter().filter(|file| file.file_name().to_string_lossy().starts_with("day-"));
-        let mut paths: Vec<_> = days.map(|file| file.path()).collect();
-        paths.sort_by(|a, b| b.cmp(a));
-        Ok(paths)
     }
 }
 
@@ -295,6 +290,25 @@ mod tests {
 
         fs::remove_file(&day).unwrap();
         assert_eq!(log.read(1).unwrap()[0].spectra, 5);
+    }
+
+    #[test]
+    fn a_full_log_keeps_the_searches_that_are_made_while_the_clock_is_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = SearchLog::in_folder(folder.path().into());
+        (1000..1090).for_each(|day| note(&log, day * SECONDS_PER_DAY, "ada", 1));
+        log.save();
+        // Earlier releases kept no order.
+        fs::remove_file(folder.path().join("order")).unwrap_or_default();
+        for (day, researcher) in [(5, "eve"), (1090, "ada")] {
+            note(&log, day * SECONDS_PER_DAY, researcher, 1);
+            log.save();
+        }
+        let days = |count| {
+            Vec::from_iter(log.read(count).unwrap().iter().map(|row| row.last / SECONDS_PER_DAY))
+        };
+        assert_eq!(days(3), [1090, 1089, 5]);
+        assert_eq!(days(u32::MAX), Vec::from_iter((1002..=1090).rev().chain([5])));
     }
 
     #[test]

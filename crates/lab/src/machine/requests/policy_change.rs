@@ -56,10 +56,12 @@ impl PolicyChange {
         loop {
             self.stage = match &self.stage {
                 Stage::Hearing(catch_up) if !catch_up.is_over(services, turn) => return None,
-                Stage::Hearing(_) => match services.policy.edit(&self.edit) {
-                    Ok(ticket) => Stage::Saving(ticket),
-                    Err(refusal) => return Some(Err(refusal)),
-                },
+                Stage::Hearing(_) => {
+                    match services.policy.edit(&self.edit, services.peers.policies()) {
+                        Ok(ticket) => Stage::Saving(ticket),
+                        Err(refusal) => return Some(Err(refusal)),
+                    }
+                }
                 Stage::Saving(ticket) => {
                     if let Err(refusal) = services.policy.outcome(*ticket)? {
                         return Some(Err(refusal));

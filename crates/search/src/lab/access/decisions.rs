@@ -125,6 +125,22 @@ impl Decisions {
         }
     }
 
+    /// Forgets the names whose removal is within the version of each of the lab's `other_nodes`.
+    ///
+    /// A removal is held only to outweigh what another node decided without knowing of it. There is
+    /// no such decision left once all have seen the removal, and this node has all their edits.
+    pub fn forget_removals(&mut self, other_nodes: &[&PolicyVersion]) {
+        if !other_nodes.iter().all(|theirs| self.seen.includes(theirs)) {
+            return;
+        }
+        let is_spent = |Decision { author, number, value }: &Decision<Permission>| {
+            value.is_none() && other_nodes.iter().all(|seen| seen.0.get(author) >= Some(number))
+        };
+        for list in [&mut self.groups, &mut self.researchers] {
+            list.retain(|_, setting| !setting.iter().all(is_spent));
+        }
+    }
+
     /// Whether every edit of `other` is among these.
     pub fn includes(&self, other: &Decisions) -> bool {
         self.seen.includes(&other.seen)
@@ -135,7 +151,7 @@ impl Decisions {
         &self.seen
     }
 
-    /// How many researchers and groups have been named, whether or not they still have an entry.
+    /// How many researchers and groups are remembered, whether or not they still have an entry.
     pub fn names(&self) -> usize {
         self.groups.len() + self.researchers.len()
     }
