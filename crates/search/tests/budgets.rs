@@ -65,6 +65,38 @@ fn a_node_whose_clock_is_wrong_still_learns_the_right_days_use() {
 }
 
 #[test]
+fn a_node_whose_midnight_comes_late_knows_what_its_peer_has_granted_since() {
+    let mut nodes = [0, 1].map(|node| Budgets::new(500, node, 1));
+    for day in 1..=9 {
+        nodes[0].set_day(day);
+        assert_eq!(nodes[0].charge(&ADA, day, 400), Ok(400));
+        share(&mut nodes, 0, 1);
+        // It may also restart before its own midnight.
+        let mut restarted = Budgets::new(500, 1, day - 1);
+        restarted.merge(nodes[1].usage_since(0, usize::MAX));
+        for late in [&mut restarted, &mut nodes[1]] {
+            late.set_day(day);
+            assert_eq!(late.used(&ADA), 400, "on day {day}");
+        }
+    }
+}
+
+#[test]
+fn a_peer_whose_clock_runs_wild_takes_no_day_away_and_fills_no_memory() {
+    let mut nodes = [0, 1].map(|node| Budgets::new(500, node, 7));
+    nodes[0].charge(&ADA, 1, 400).unwrap();
+    nodes[0].set_day(8);
+    for day in 100..200 {
+        nodes[1].set_day(day);
+        nodes[1].charge(&ADA, day, 1).unwrap();
+        share(&mut nodes, 1, 0);
+    }
+    assert!(!nodes[0].usage_since(0, 6).is_partial, "it keeps over six days");
+    nodes[0].set_day(7);
+    assert_eq!(nodes[0].used(&ADA), 400);
+}
+
+#[test]
 fn less_than_a_hundredth_of_a_budget_is_ever_left_to_wait() {
     let mut budgets = Budgets::new(100_000, 0, 0);
     let (mut saved, mut saves) = (budgets.usage_since(0, usize::MAX), 0);

@@ -176,6 +176,7 @@ impl AccessStore {
     }
 }
 
-fn today() -> u64 {
+/// Since 1970, by this node's clock.
+pub fn today() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / SECONDS_PER_DAY
 }

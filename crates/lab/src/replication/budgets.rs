@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::link::{LinkError, Message, PeerLink};
 use super::peer::Peer;
-use crate::access::{AccessStore, Cursor};
+use crate::access::{AccessStore, Cursor, today};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// For how long a node that starts waits to hear from its peers.
@@ -40,8 +40,12 @@ pub async fn catch_up(peers: &[Arc<Peer>], access: &AccessStore) {
 }
 
 pub async fn follow_forever(peer: Arc<Peer>, access: Arc<AccessStore>) {
-    let mut cursor = Cursor::default();
+    let (mut cursor, mut day) = (Cursor::default(), today());
     loop {
+        // The node may have had no room for what the peer said of this day while it was another.
+        if day != today() {
+            (cursor, day) = (Cursor::default(), today());
+        }
         if let Err(error) = pull(&peer, &access, &mut cursor).await {
             tracing::debug!(peer = peer.address, %error, "cannot take in a peer's budgets");
             sleep(LONGEST_WAIT).await;

@@ -8,6 +8,7 @@
 //! with the higher number refunds it.
 //!
 //! A clock can step to another day and back, so a day's counts are kept for a while after it ends.
+//! So are those of the day that a peer's clock shows, which this one may be about to reach.
 
 use compact_str::CompactString;
 use rustc_hash::FxHashMap;
@@ -22,6 +23,8 @@ use crate::Decline;
 const URGENT_PARTS: u64 = 100;
 /// Today, and the days with any use that the clock showed last.
 const DAYS_KEPT: usize = 3;
+/// Beside those: the days that peers' clocks showed last.
+const PEERS_DAYS_KEPT: usize = 3;
 
 /// One node's counts for one researcher, in spectra.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,11 +61,13 @@ struct DailyAccounts {
     /// Since 1970.
     number: u64,
     accounts: FxHashMap<CompactString, Account>,
+    /// It counts towards [`PEERS_DAYS_KEPT`].
+    is_a_peers: bool,
 }
 
 impl DailyAccounts {
     fn new(number: u64) -> DailyAccounts {
-        DailyAccounts { number, accounts: FxHashMap::default() }
+        DailyAccounts { number, accounts: FxHashMap::default(), is_a_peers: false }
     }
 }
 
@@ -135,8 +140,12 @@ impl Budgets {
         let today =
             self.place_of(day).map_or(DailyAccounts::new(day), |place| self.days.remove(place));
         self.days.retain(|day| !day.accounts.is_empty());
-        self.days.insert(0, today);
-        self.days.truncate(DAYS_KEPT);
+        self.days.insert(0, DailyAccounts { is_a_peers: false, ..today });
+        let mut own_days = 0;
+        self.days.retain(|day| {
+            own_days += usize::from(!day.is_a_peers);
+            day.is_a_peers || own_days <= DAYS_KEPT
+        });
         self.paid.values_mut().for_each(|charge| *charge = None);
     }
 
@@ -217,13 +226,25 @@ impl Budgets {
         }
     }
 
+    /// Only this node's clock makes it forget a day of its own, so a peer's wrong clock costs it
+    /// nothing. A day that finds no room among those is kept only if it `is_needed`.
+    fn make_room_for(&mut self, day: u64, is_needed: bool) {
+        let peers_days = self.days.iter().filter(|kept| kept.is_a_peers).count();
+        let is_a_peers = self.days.len() - peers_days == DAYS_KEPT;
+        if self.place_of(day).is_some() || is_a_peers && !is_needed {
+            return;
+        }
+        let oldest = self.days.iter().position(|kept| kept.is_a_peers);
+        if let Some(oldest) = oldest.filter(|_| is_a_peers && peers_days == PEERS_DAYS_KEPT) {
+            self.days.remove(oldest);
+        }
+        self.days.push(DailyAccounts { is_a_peers, ..DailyAccounts::new(day) });
+    }
+
     /// Takes in what another node knows, or what this one saved before a restart.
     pub fn merge(&mut self, usage: Usage) {
-        // Only this node's clock makes it forget a day, so a peer's wrong clock costs it nothing.
-        for &day in &usage.days {
-            if self.days.len() < DAYS_KEPT && self.place_of(day).is_none() {
-                self.days.push(DailyAccounts::new(day));
-            }
+        for (place, &day) in usage.days.iter().enumerate() {
+            self.make_room_for(day, place == 0 || usage.node == self.node);
         }
         for (day, researcher, counts) in usage.accounts {
             let Some(place) = self.place_of(day) else { continue };
