@@ -92,8 +92,7 @@ impl PeerService {
         if !link.while_working(self.verify_and_sync(digest)).await? {
             let storage = self.driver.storage();
             link.send(Message::Lacking).await?;
-            let first = link.receive(TIMEOUT).await?;
-            let copy = link.receive_file(storage, first).await?;
+            let copy = link.receive_file(storage, None).await?;
             let import = async {
                 let _turn = self.imports.acquire().await;
                 storage.blocking(move |disk| disk.library.import(digest, copy)).await

@@ -1,5 +1,11 @@
 //! Labs of several nodes.
 
+use std::fs;
+use std::process::Command;
+
+use net::wan::{Faults, SlowLink};
+use testbed::mesh::MeshOptions;
+
 use crate::lab::*;
 
 const A: &str = NODES[0];
@@ -189,4 +195,32 @@ async fn a_refilling_node_never_tells_the_administrator_that_it_is_well() {
 
     lab.mesh.resume(B);
     eventually(async || report().await?.map_or(Ok(()), Err)).await;
+}
+
+#[tokio::test]
+async fn a_deposit_may_take_long_to_cross_the_link_between_two_nodes() {
+    let options = MeshOptions { lab_replicas: 2, network_faults: true, ..MeshOptions::default() };
+    let lab = Lab::with(options).await;
+    let slow_links = vec![SlowLink { nodes: vec![B.into()], mbit_per_s: 1.0 }];
+    Faults { slow_links, ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
+    lab.curator(A).deposit(1).await;
+    let large = Vec::from_iter((2..18).flat_map(file));
+    let reply = lab.curator(A).post("name=large.mgf", large.clone()).await.unwrap();
+    assert_eq!(reply.status, 201, "{reply:?}");
+    let megabits = fs::metadata(log_file(&lab.data(B), &large)).unwrap().len() * 8 / 1_000_000;
+    assert!(megabits > 5, "{megabits} s are too few to test anything");
+}
+
+#[tokio::test]
+async fn a_node_refills_from_another_peer_when_the_disk_of_the_first_hangs() {
+    let mut lab = Lab::of_nodes(3).await;
+    lab.mesh.kill(C);
+    lab.curator(B).deposit(1).await;
+    lab.curator(A).await_holding(1).await;
+    // Opening a pipe blocks, as a dead file server does.
+    let path = log_file(&lab.data(A), &file(1));
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
+    lab.mesh.restart(C).unwrap();
+    lab.curator(C).await_holding(1).await;
 }

@@ -91,6 +91,11 @@ impl Inventory {
         &self.uncommitted
     }
 
+    /// Leaves an uncommitted file alone until then.
+    pub fn postpone(&mut self, digest: Digest, until: Instant) {
+        self.uncommitted.entry(digest).and_modify(|due| *due = until);
+    }
+
     /// Puts files in the order in which the directory should number them: as the ledger has them,
     /// then as the index has them beyond the ledger, and the rest as they came. If the ledger's
     /// file and the directory have both lost numbers, the index may still have them.

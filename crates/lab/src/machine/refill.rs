@@ -27,6 +27,8 @@ pub struct Refill {
     /// Between two events, there is a pass only while a fetch is under way.
     pass: Option<Pass>,
     retry_at: Option<Instant>,
+    /// The peer whose fetch failed last is asked last. Its disk may hang while it answers all else.
+    last_to_fail: Option<PeerId>,
     /// Why the latest pass could not ask every peer.
     failure: Option<String>,
 }
@@ -57,7 +59,8 @@ impl Refill {
                 // What cannot be had may have been retired since.
                 reconciler.request();
             }
-            let (files, peers) = (lacking(inventory).collect(), peers.by_promise());
+            let (files, mut peers) = (lacking(inventory).collect(), peers.by_promise());
+            peers.sort_by_key(|&peer| Some(peer) == self.last_to_fail);
             self.go_on(Pass { files, peers, lacking: 0, failure: None }, inventory, turn);
         }
     }
@@ -74,7 +77,7 @@ impl Refill {
             Ok(false) => pass.lacking += 1,
             Err(failure) => {
                 tracing::warn!(failure, "cannot refill");
-                pass.peers.remove(pass.lacking);
+                self.last_to_fail = Some(pass.peers.remove(pass.lacking));
                 (pass.failure, self.failure) = (Some(failure.clone()), Some(failure));
             }
         }

@@ -56,7 +56,8 @@ pub enum Refusal {
     #[error("too many of the lab's deposits are waiting for the directory; try again")]
     Backlog,
     #[error(
-        "a deposit needs two of the lab's nodes, and no other answers; try again, or start one"
+        "a deposit needs two of the lab's nodes, and no other answers or has room for it; try \
+         again, or start one"
     )]
     NoPeer,
     #[error("the deposit is recorded but not confirmed, and may still appear; try again")]

@@ -2,30 +2,42 @@
 //! left, and those whose request gave up, here or at a peer.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use directory::NewDeposit;
 
 use super::inventory::Inventory;
+use super::peers::Peers;
 use super::protocol::{Action, DescribeReason, FileDescription};
+use super::refusal::Refusal;
 use super::requests::commit::Commit;
+use super::rounds::Ticket;
 use super::services::Services;
 use super::turn::{RETRY, Turn};
+
+/// A file that running peers have refused so many times in a row is put aside. One refusal says
+/// little, since the peer may just have started.
+const MAX_REFUSALS: u32 = 2;
+const PUT_ASIDE_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Settler {
     is_describing: bool,
-    /// In the order in which they should be numbered. What stops one would stop the next.
+    /// In the order in which they should be numbered. A silent peer or directory would stop the next
+    /// too, so the first holds up the others, unless the peers refuse just that file.
     queue: VecDeque<NewDeposit>,
     /// Of the first in the queue.
     pub commit: Option<Commit>,
+    /// If no peer took the first at its last try: the comparison that was then asked for, and how
+    /// often in a row that has happened although some peer had answered.
+    refused: Option<(Ticket, u32)>,
     pause_until: Option<Instant>,
     has_begun: bool,
     is_open: bool,
 }
 
 impl Settler {
-    /// Whether what earlier runs left has been settled. New deposits wait for that, since a
+    /// Whether what earlier runs left has been settled or put aside. New deposits wait for that, since a
     /// prefilled index expects its deposits to get the first numbers.
     pub fn is_open(&self) -> bool {
         self.is_open
@@ -63,6 +75,14 @@ impl Settler {
         self.pause_until.is_some_and(|time| !turn.has_reached(time))
     }
 
+    fn is_refused_by_running_peers(&mut self, refusal: &Refusal, peers: &mut Peers) -> bool {
+        let before = self.refused.take().filter(|(ticket, _)| peers.has_any_answered(*ticket));
+        if *refusal == Refusal::NoPeer {
+            self.refused = Some((peers.ask_all(), before.map_or(0, |(_, times)| times + 1)));
+        }
+        self.refused.is_some_and(|(_, times)| times >= MAX_REFUSALS)
+    }
+
     /// Says whether the queue is empty.
     fn work_off_queue(&mut self, services: &mut Services, turn: &mut Turn) -> bool {
         while let Some(first) = self.queue.front() {
@@ -75,14 +95,17 @@ impl Settler {
                     None => return false,
                     Some(Ok(deposit)) => tracing::info!(deposit, "settled a deposit"),
                     Some(Err(refusal)) => {
-                        let digest = library::hex(&first.digest);
-                        tracing::warn!(digest, %refusal, "a deposit stays unsettled");
+                        let (digest, hex) = (first.digest, library::hex(&first.digest));
+                        tracing::warn!(digest = hex, %refusal, "a deposit stays unsettled");
                         (self.commit, self.pause_until) = (None, Some(turn.after(RETRY)));
-                        continue;
+                        if !self.is_refused_by_running_peers(&refusal, &mut services.peers) {
+                            continue;
+                        }
+                        services.inventory.postpone(digest, turn.after(PUT_ASIDE_FOR));
                     }
                 }
             }
-            self.commit = None;
+            (self.commit, self.refused) = (None, None);
             self.queue.pop_front();
         }
         true

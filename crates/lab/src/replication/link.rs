@@ -23,6 +23,8 @@ const CHUNK_BYTES: u64 = 256 << 10;
 const MAX_FRAME_BYTES: usize = 48 << 20;
 /// How long a peer may be silent when it owes a message.
 pub const TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the next chunk of a file may take, on a slow link or from a slow disk.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -38,7 +40,7 @@ pub enum Message {
     /// A file is any number of these, and then `End`.
     Chunk(Bytes),
     End,
-    /// Sent each second by a node that owes a message and is waiting for its disk.
+    /// Sent each second by a node that owes a message and is waiting for its disk, or for a file.
     Working,
     /// "What do you know of the budgets beyond this?" Answered by `Usage`; if the asker `waits`,
     /// only once there is urgent news or a second has passed.
@@ -69,6 +71,8 @@ pub enum LinkError {
     Connection(String),
     #[error("the peer did not answer in time")]
     Silent,
+    #[error("the peer runs, and its disk is slow or hangs")]
+    Busy,
     #[error("{0} is not another node of this lab; correct the list of peers")]
     Stranger(String),
     #[error("the peer speaks version {0} and this node {VERSION}; run one release on both")]
@@ -106,21 +110,13 @@ impl PeerLink {
     }
 
     pub async fn send(&self, message: Message) -> Result<(), LinkError> {
-        // The receiver may be waiting for its disk.
-        let sent = timeout(TIMEOUT * 4, self.sender.send(message.encode())).await;
+        let sent = timeout(CHUNK_TIMEOUT, self.sender.send(message.encode())).await;
         sent.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)
     }
 
     /// The next message other than `Working`.
     pub async fn receive(&mut self, time_limit: Duration) -> Result<Message, LinkError> {
-        loop {
-            let frame = timeout(time_limit, self.receiver.next()).await;
-            let frame = frame.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)?;
-            match Message::decode(&frame.ok_or_else(|| LinkError::connection("it was closed"))?)? {
-                Message::Working => {}
-                message => return Ok(message),
-            }
-        }
+        receive(&mut self.receiver, time_limit).await
     }
 
     pub async fn request(&mut self, question: Message) -> Result<Message, LinkError> {
@@ -130,13 +126,7 @@ impl PeerLink {
 
     /// Keeps the peer waiting for as long as `work` takes, which for a large deposit is minutes.
     pub async fn while_working<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = std::pin::pin!(work);
-        loop {
-            match timeout(TIMEOUT / 3, &mut work).await {
-                Ok(outcome) => return outcome,
-                Err(_) => drop(self.sender.try_send(Message::Working.encode())),
-            }
-        }
+        while_working(&self.sender, work).await
     }
 
     pub async fn send_file(&self, storage: &Arc<Storage>, digest: Digest) -> Result<(), LinkError> {
@@ -152,24 +142,61 @@ impl PeerLink {
         }
     }
 
-    /// Receives the file that begins with `message`.
+    /// Receives a file, of which the `first` message may have been read already.
+    ///
+    /// The peer has queued the file's end long before that arrives, and is kept waiting meanwhile.
     pub async fn receive_file(
         &mut self,
         storage: &Arc<Storage>,
-        mut message: Message,
+        mut first: Option<Message>,
     ) -> Result<TempFile, LinkError> {
-        let mut file = storage.blocking(|disk| disk.library.temp_file()).await?;
-        let mut length = 0;
-        while let Message::Chunk(chunk) = message {
-            length += chunk.len() as u64;
-            if chunk.is_empty() || length > MAX_DEPOSIT_BYTES {
-                return Err(LinkError::Unexpected);
+        let PeerLink { sender, receiver, .. } = self;
+        let copy = async {
+            let mut file = storage.blocking(|disk| disk.library.temp_file()).await?;
+            let mut length = 0;
+            loop {
+                let message = match first.take() {
+                    Some(message) => message,
+                    // `Working` does not extend this, or a disk that hangs would hold the node up.
+                    None => timeout(CHUNK_TIMEOUT, receive(receiver, CHUNK_TIMEOUT))
+                        .await
+                        .map_err(|_| LinkError::Silent)??,
+                };
+                let chunk = match message {
+                    Message::Chunk(chunk) => chunk,
+                    Message::End => return Ok(file),
+                    _ => return Err(LinkError::Unexpected),
+                };
+                length += chunk.len() as u64;
+                if chunk.is_empty() || length > MAX_DEPOSIT_BYTES {
+                    return Err(LinkError::Unexpected);
+                }
+                let write = storage.blocking(move |_| file.append(&chunk).map(|()| file));
+                file = write.await.map_err(library::Error::from)?;
             }
-            let write = storage.blocking(move |_| file.append(&chunk).map(|()| file));
-            file = self.while_working(write).await.map_err(library::Error::from)?;
-            message = self.receive(TIMEOUT).await?;
+        };
+        while_working(sender, copy).await
+    }
+}
+
+async fn receive(receiver: &mut FrameReceiver, time_limit: Duration) -> Result<Message, LinkError> {
+    loop {
+        let frame = timeout(time_limit, receiver.next()).await;
+        let frame = frame.map_err(|_| LinkError::Silent)?.map_err(LinkError::connection)?;
+        match Message::decode(&frame.ok_or_else(|| LinkError::connection("it was closed"))?)? {
+            Message::Working => {}
+            message => return Ok(message),
         }
-        if message == Message::End { Ok(file) } else { Err(LinkError::Unexpected) }
+    }
+}
+
+async fn while_working<T>(sender: &FrameSender, work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    loop {
+        match timeout(TIMEOUT / 3, &mut work).await {
+            Ok(outcome) => return outcome,
+            Err(_) => drop(sender.try_send(Message::Working.encode())),
+        }
     }
 }
 

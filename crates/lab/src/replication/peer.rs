@@ -1,11 +1,15 @@
 //! Asking another node of the lab.
 
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::{BoxFuture, FutureExt, WeakShared};
 use library::Digest;
 use net::{Endpoint, Service};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use super::link::{LinkError, Message, PeerLink, TIMEOUT};
 use crate::machine::SyncMessage;
@@ -14,20 +18,29 @@ use crate::storage::Storage;
 const MAX_IDLE_LINKS: usize = 4;
 /// Bounds the files that pile up for a peer that is slow, while another acknowledges.
 const MAX_OFFERS: usize = 48;
+/// A peer checks a file before it sends any of it. After this long, the next peer is asked.
+const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+
+type Offer = WeakShared<BoxFuture<'static, Result<(), String>>>;
+type Question = JoinHandle<Result<(PeerLink, Message), LinkError>>;
 
 pub struct Peer {
     pub address: String,
     endpoint: Endpoint,
     storage: Arc<Storage>,
     idle: Mutex<Vec<PeerLink>>,
-    offers: Semaphore,
+    /// Those that are under way. A second copy of a file would only take bandwidth from the first.
+    offers: Mutex<HashMap<Digest, Offer>>,
+    /// A fetch that the peer has not begun to answer. The next try goes on waiting for the same
+    /// one, since a large file takes minutes to check.
+    unanswered: Mutex<Option<(Digest, Question)>>,
 }
 
 impl Peer {
     pub fn at(address: &str, endpoint: &Endpoint, storage: &Arc<Storage>) -> Arc<Peer> {
         let (address, endpoint, storage) = (address.to_owned(), endpoint.clone(), storage.clone());
-        let (idle, offers) = (Mutex::default(), Semaphore::new(MAX_OFFERS));
-        Arc::new(Peer { address, endpoint, storage, idle, offers })
+        let (idle, offers, unanswered) = Default::default();
+        Arc::new(Peer { address, endpoint, storage, idle, offers, unanswered })
     }
 
     /// Asks on an idle link, or on a new one if the peer has closed those.
@@ -79,8 +92,26 @@ impl Peer {
     }
 
     /// Returns once the deposit is durable on the peer's disk.
-    pub async fn offer(&self, digest: Digest) -> Result<(), LinkError> {
-        let _place = self.offers.try_acquire().map_err(|_| LinkError::Silent)?;
+    pub async fn offer(self: &Arc<Self>, digest: Digest) -> Result<(), String> {
+        let offer = {
+            let mut offers = self.offers.lock();
+            offers.retain(|_, offer| offer.upgrade().is_some_and(|it| it.peek().is_none()));
+            match offers.get(&digest).and_then(Offer::upgrade) {
+                Some(under_way) => under_way,
+                None if offers.len() >= MAX_OFFERS => return Err("too many wait for it".into()),
+                None => {
+                    let peer = self.clone();
+                    let copy = async move { peer.copy(digest).await.map_err(|it| it.to_string()) };
+                    let offer = copy.boxed().shared();
+                    offers.extend(offer.downgrade().map(|weak| (digest, weak)));
+                    offer
+                }
+            }
+        };
+        offer.await
+    }
+
+    async fn copy(&self, digest: Digest) -> Result<(), LinkError> {
         let (mut link, mut answer) = self.request(Message::Offer(digest)).await?;
         if answer == Message::Lacking {
             link.send_file(&self.storage, digest).await?;
@@ -90,7 +121,7 @@ impl Peer {
     }
 
     /// Says whether the peer had the deposit. An error tells the operator what is in the way.
-    pub async fn fetch(&self, digest: Digest) -> Result<bool, String> {
+    pub async fn fetch(self: &Arc<Self>, digest: Digest) -> Result<bool, String> {
         let peer = &self.address;
         self.try_to_fetch(digest).await.map_err(|error| match error {
             LinkError::Library(error) => format!("it cannot store the copy from {peer}: {error}"),
@@ -101,11 +132,35 @@ impl Peer {
         })
     }
 
-    async fn try_to_fetch(&self, digest: Digest) -> Result<bool, LinkError> {
-        let (mut link, answer) = self.request(Message::Fetch(digest)).await?;
+    async fn ask_for(self: &Arc<Self>, digest: Digest) -> Result<(PeerLink, Message), LinkError> {
+        let earlier = self.unanswered.lock().take();
+        let is_resumed = earlier.as_ref().is_some_and(|(file, _)| *file == digest);
+        let mut question = match earlier {
+            Some((_, question)) if is_resumed => question,
+            other => {
+                if let Some((_, question)) = other {
+                    question.abort();
+                }
+                let peer = self.clone();
+                tokio::spawn(async move { peer.request(Message::Fetch(digest)).await })
+            }
+        };
+        let Ok(answer) = timeout(FIRST_CHUNK_TIMEOUT, &mut question).await else {
+            *self.unanswered.lock() = Some((digest, question));
+            return Err(LinkError::Busy);
+        };
+        match answer.map_err(LinkError::connection)?? {
+            // It may have lain unread for long, and would make the file count as lost.
+            (_, Message::Lacking) if is_resumed => Err(LinkError::Busy),
+            answer => Ok(answer),
+        }
+    }
+
+    async fn try_to_fetch(self: &Arc<Self>, digest: Digest) -> Result<bool, LinkError> {
+        let (mut link, answer) = self.ask_for(digest).await?;
         let has_it = answer != Message::Lacking;
         if has_it {
-            let copy = link.receive_file(&self.storage, answer).await?;
+            let copy = link.receive_file(&self.storage, Some(answer)).await?;
             self.storage.blocking(move |disk| disk.library.restore(digest, copy)).await?;
         }
         self.put_back(link);

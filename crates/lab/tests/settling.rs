@@ -1,0 +1,74 @@
+//! Files that an earlier run left without a number.
+
+use std::time::Duration;
+
+use directory::{DepositPage, Era, NewDeposit};
+use library::Digest;
+use net::DualClockInstant;
+use spectramesh_lab::machine::*;
+
+const LARGE: Digest = [1; 32];
+const SMALL: Digest = [2; 32];
+
+fn describe(digest: Digest) -> FileDescription {
+    let (name, bins) = Default::default();
+    let deposit = NewDeposit { digest, name, spectra: 1, bins };
+    FileDescription { deposit, order: digest[0].into() }
+}
+
+/// Runs a node of two for 15 s, with a peer that starts at `peer_starts`. Returns the files that the
+/// node sent to the directory.
+fn settle(peer_starts: Duration, has_room: bool) -> (LabMachine, Vec<Digest>) {
+    let (mut now, mut recorded) = (DualClockInstant::now(), Vec::new());
+    let boot = Boot { peers: 1, files: vec![LARGE, SMALL], ..Boot::default() };
+    let (mut machine, start) = (LabMachine::new(boot, now), now.monotonic);
+    let page = DepositPage { era: Era::numbered(1), is_confirmed: true, ..DepositPage::default() };
+    let mut due = vec![Event::Timer];
+    while now.monotonic - start < Duration::from_secs(15) {
+        now.monotonic += Duration::from_millis(100);
+        let is_up = now.monotonic - start >= peer_starts;
+        for event in std::mem::replace(&mut due, vec![Event::Timer]) {
+            due.extend(machine.handle(event, now).into_iter().filter_map(|action| {
+                Some(match action {
+                    Action::Read { .. } => Event::Read(Ok(page.clone())),
+                    Action::SaveLedger { .. } => Event::LedgerSaved(Ok(())),
+                    Action::Describe(reason, files) => {
+                        Event::Described(reason, files.into_iter().map(describe).collect())
+                    }
+                    Action::Compare(peer, own) if is_up => {
+                        let same = SyncMessage { is_saved: true, ..own };
+                        Event::Compared(peer, Ok(("peer".into(), same)))
+                    }
+                    Action::Compare(peer, _) => Event::Compared(peer, Err("refused".into())),
+                    Action::Offer(peer, digest) => {
+                        let is_kept = is_up && (has_room || digest == SMALL);
+                        Event::Offered { peer, digest, is_kept }
+                    }
+                    Action::Record(era, NewDeposit { digest, .. }) => {
+                        recorded.push(digest);
+                        Event::Recorded { digest, era, number: Ok(recorded.len() as u32) }
+                    }
+                    _ => return None,
+                })
+            }));
+        }
+    }
+    (machine, recorded)
+}
+
+#[test]
+fn a_file_that_the_peer_has_no_room_for_holds_up_no_other() {
+    let (machine, recorded) = settle(Duration::ZERO, false);
+    assert_eq!(recorded, [SMALL]);
+    assert!(machine.status().is_open);
+    assert_eq!(machine.report().uncommitted, 1);
+}
+
+#[test]
+fn files_keep_their_order_whenever_the_peer_starts() {
+    for tenths in 0..100 {
+        let (machine, recorded) = settle(Duration::from_millis(100 * tenths), true);
+        assert_eq!(recorded, [LARGE, SMALL]);
+        assert!(machine.status().is_open);
+    }
+}
