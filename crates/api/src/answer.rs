@@ -89,6 +89,10 @@ pub struct Coverage {
     /// Why the labs that are missing as `declined` did so, and what they would accept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub declined: Vec<Declined>,
+    /// It changes whenever the directory may have been restored from a backup. Two answers are sure
+    /// to mean the same deposit by a number only if they have the same era.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub era: Option<String>,
 }
 
 impl Coverage {
@@ -122,9 +126,13 @@ impl Coverage {
         self.declined.iter().any(|it| it.cause == DeclineCause::Access && it.labs.contains(lab))
     }
 
-    /// Whether some lab is covered at fewer deposits than it had in an `earlier` answer.
-    pub fn is_short_of(&self, earlier: &BTreeMap<String, u32>) -> bool {
-        earlier.iter().any(|(lab, then)| self.covered.get(lab).is_some_and(|now| now < then))
+    /// Whether a restore may have taken away deposits that an earlier answer `covered`, in its
+    /// `era`. A gateway that lags looks the same.
+    pub fn may_have_gone_back(&self, covered: &BTreeMap<String, u32>, era: Option<&str>) -> bool {
+        let is_other_era = self.era.as_deref() != era;
+        covered.iter().any(|(lab, &then)| {
+            (is_other_era && then > 0) || self.covered.get(lab).is_some_and(|&now| now < then)
+        })
     }
 
     /// Those of `labs` that may be members but are not covered, so that this does not tell which

@@ -119,7 +119,7 @@ impl RunSummary {
 /// The coverage in words, naming every lab that is missing.
 impl fmt::Display for RunSummary {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Coverage { covered, missing, retired, stale_members, declined } = &self.coverage;
+        let Coverage { covered, missing, retired, stale_members, declined, .. } = &self.coverage;
         let verdict = if self.status == Status::Complete { "Complete" } else { "PARTIAL" };
         writeln!(
             out,

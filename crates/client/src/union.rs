@@ -41,13 +41,14 @@ pub(crate) fn supplements(earlier: &Coverage, later: &Coverage) -> bool {
 }
 
 /// A list that was cut to k cannot lose hits afterwards, so an earlier answer is worthless once
-/// one of its labs has left the mesh or retired a deposit.
+/// one of its labs has left the mesh or retired a deposit, or once numbers may have changed.
 fn still_stands(earlier: &Coverage, later: &Coverage) -> bool {
-    earlier.covered.keys().all(|lab| {
-        let is_unchanged =
-            later.covered.contains_key(lab) && earlier.retired.get(lab) == later.retired.get(lab);
-        is_unchanged || later.missing.contains_key(lab)
-    })
+    earlier.era == later.era
+        && earlier.covered.keys().all(|lab| {
+            let is_unchanged = later.covered.contains_key(lab)
+                && earlier.retired.get(lab) == later.retired.get(lab);
+            is_unchanged || later.missing.contains_key(lab)
+        })
 }
 
 /// Makes `hits` the top k of `request` over both lists, in the order that a gateway gives them.

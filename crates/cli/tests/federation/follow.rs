@@ -1,5 +1,6 @@
 //! `spectramesh follow`, across restarts, absences and withdrawals.
 
+use std::path::Path;
 use std::process::Stdio;
 
 use api::{NodeRole, SearchLog};
@@ -154,4 +155,36 @@ async fn it_goes_on_when_the_mesh_has_forgotten_a_lab_that_it_searched() {
     federation.deposit(0, library(WANTED[1], "first")).await;
     await_counts(&federation, &[2]).await;
     assert_eq!(round(&federation).await, (0, vec![format!("{} lab-0000", WANTED[1])]));
+}
+
+#[tokio::test]
+async fn a_number_that_was_given_again_between_two_rounds_is_searched_again() {
+    let mut federation = start(MeshOptions { labs: 1, ..Default::default() }).await;
+    let backup = tempfile::tempdir().unwrap();
+    reboot(&mut federation, |name, data| copy_folder(data, &backup.path().join(name)));
+    federation.deposit(0, library(WANTED[0], "first")).await;
+    await_counts(&federation, &[1]).await;
+    assert_eq!(round(&federation).await.1.len(), 1);
+
+    reboot(&mut federation, |name, data| {
+        std::fs::remove_dir_all(data).unwrap();
+        copy_folder(&backup.path().join(name), data);
+    });
+    assert_eq!(federation.deposit(0, library(WANTED[1], "first")).await, 1);
+    await_counts(&federation, &[1]).await;
+    assert_eq!(round(&federation).await, (0, vec![format!("{} lab-0000", WANTED[1])]));
+}
+
+/// While all nodes are down, `meddle` gets the name and the data folder of each.
+fn reboot(federation: &mut Federation, meddle: impl Fn(&str, &Path)) {
+    let nodes = federation.mesh.file.nodes.clone();
+    nodes.iter().for_each(|node| federation.mesh.kill(&node.name));
+    nodes.iter().for_each(|node| meddle(&node.name, &node.data_dir));
+    federation.mesh.restart_all(&Vec::from_iter(nodes.into_iter().map(|node| node.name))).unwrap();
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(
+        std::process::Command::new("cp").arg("-Rp").args([from, to]).status().unwrap().success()
+    );
 }

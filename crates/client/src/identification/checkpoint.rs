@@ -97,8 +97,9 @@ impl Checkpoint {
         let mut outdated = Vec::new();
         for ((key, place), batch) in self.lines.iter().zip(self.batches()) {
             let searched = batch?.search.coverage;
-            // Within one try, a lower count is only that of a gateway which lags.
-            let was_restored = place.start < self.resumed_at && now.is_short_of(&searched.covered);
+            // Within one try, it is only a gateway that lags.
+            let was_restored = place.start < self.resumed_at
+                && now.may_have_gone_back(&searched.covered, searched.era.as_deref());
             outdated.extend((was_restored || is_outdated(&searched, &now)).then_some(*key));
         }
         self.lines.retain(|key, _| outdated.binary_search(key).is_err());
@@ -193,6 +194,8 @@ mod tests {
         let mut second = open();
         assert_eq!(second.forget_outdated(answer(1).search.coverage).unwrap(), 1);
         assert_eq!(second.done(), [(0, 100)].into());
+        let regrown = Coverage { era: Some("later".to_owned()), ..answer(3).search.coverage };
+        assert_eq!(second.forget_outdated(regrown).unwrap(), 1);
     }
 
     #[test]

@@ -5,8 +5,16 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use api::{DeclineCause, Declined, LabCount, Status};
-use search::{Answer, Decline, Member, Reason};
+use search::{Answer, Decline, EraId, Member, Reason};
 use serde::{Serialize, Serializer};
+
+/// What an answer says about the gateway's view, to which its batch was pinned.
+#[derive(Clone, Copy)]
+pub struct ViewFacts {
+    /// The list of members was not fresh.
+    pub is_stale: bool,
+    pub era: EraId,
+}
 
 #[derive(Serialize)]
 struct SearchAnswer<'a, Coverage, Results> {
@@ -39,6 +47,7 @@ struct Coverage<'a, Covered> {
     stale_members: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     declined: Vec<Declined>,
+    era: String,
 }
 
 #[derive(Serialize)]
@@ -125,7 +134,7 @@ fn declined(answer: &Answer) -> Vec<Declined> {
 
 fn coverage(
     answer: &Answer,
-    stale_members: bool,
+    view: ViewFacts,
 ) -> Coverage<'_, Counts<impl Iterator<Item = &Member> + Clone>> {
     let member = |rank: u16| &answer.roster[usize::from(rank)];
     let members = answer.roster.iter().zip(0..=u16::MAX);
@@ -140,13 +149,14 @@ fn coverage(
             .map(|member| (&*member.name, retired_within_count(member)))
             .filter(|(_, retired)| !retired.is_empty())
             .collect(),
-        stale_members,
+        stale_members: view.is_stale,
         declined: declined(answer),
+        era: format!("{:016x}", view.era.0),
     }
 }
 
-fn status(answer: &Answer, stale_members: bool) -> Status {
-    if answer.missing.is_empty() && !stale_members { Status::Complete } else { Status::Partial }
+fn status(answer: &Answer, view: ViewFacts) -> Status {
+    if answer.missing.is_empty() && !view.is_stale { Status::Complete } else { Status::Partial }
 }
 
 /// Those of the labs with results, and of the labs that declined.
@@ -166,13 +176,13 @@ pub fn lookup_to_json(
     answer: &Answer,
     peptide: &str,
     warnings: Vec<String>,
-    stale_members: bool,
+    view: ViewFacts,
 ) -> Vec<u8> {
     let labs = answer.counts.iter().map(|(&lab, &spectra)| LabCount {
         lab: answer.roster[usize::from(lab)].name.to_string(),
         spectra,
     });
-    let (status, coverage) = (status(answer, stale_members), coverage(answer, stale_members));
+    let (status, coverage) = (status(answer, view), coverage(answer, view));
     let contacts = contacts(answer, answer.counts.keys().copied());
     serde_json::to_vec(&LookupAnswer {
         status,
@@ -185,7 +195,7 @@ pub fn lookup_to_json(
     .expect("an answer has only string keys")
 }
 
-pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> {
+pub fn to_json(answer: &Answer, ids: &[String], view: ViewFacts) -> Vec<u8> {
     let hits: Vec<_> = answer.hits.iter().collect();
     let results = ids.iter().enumerate().map(|(number, id)| {
         let before = |number| hits.partition_point(|(probe, _)| usize::from(*probe) < number);
@@ -195,7 +205,7 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
     });
 
     let contacts = contacts(answer, hits.iter().map(|(_, hit)| hit.lab));
-    let (status, coverage) = (status(answer, stale_members), coverage(answer, stale_members));
+    let (status, coverage) = (status(answer, view), coverage(answer, view));
 
     let mut json = Vec::with_capacity(64 * ids.len() + 200 * hits.len() + 20 * answer.roster.len());
     serde_json::to_writer(
@@ -207,7 +217,7 @@ pub fn to_json(answer: &Answer, ids: &[String], stale_members: bool) -> Vec<u8> 
 }
 
 /// What [`to_json`] writes, for an endpoint that has more to do with it.
-pub fn to_api(answer: &Answer, ids: Vec<String>, stale_members: bool) -> api::SearchAnswer {
+pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::SearchAnswer {
     let mut results =
         Vec::from_iter(ids.into_iter().map(|id| api::SpectrumResult { id, hits: Vec::new() }));
     for (number, hit) in answer.hits.iter() {
@@ -215,17 +225,18 @@ pub fn to_api(answer: &Answer, ids: Vec<String>, stale_members: bool) -> api::Se
             result.hits.push(Hit::of(&hit, answer).into());
         }
     }
-    let Coverage { covered: Counts(covered), missing, retired, stale_members, declined } =
-        coverage(answer, stale_members);
+    let Coverage { covered: Counts(covered), missing, retired, stale_members, declined, era } =
+        coverage(answer, view);
     let coverage = api::Coverage {
         covered: owned(covered.map(|member| (&*member.name, member.deposits))),
         missing: owned(missing),
         retired: owned(retired),
         stale_members,
         declined,
+        era: Some(era),
     };
     let contacts = owned(contacts(answer, answer.hits.iter().map(|(_, hit)| hit.lab)));
-    api::SearchAnswer { status: status(answer, stale_members), coverage, results, contacts }
+    api::SearchAnswer { status: status(answer, view), coverage, results, contacts }
 }
 
 fn owned<'a, Borrowed: Into<Owned>, Owned>(

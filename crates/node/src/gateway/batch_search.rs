@@ -7,6 +7,7 @@ use api::{Problem, SearchRequest};
 use search::{Answer, Batch, BatchParams, ClockMarks, PackedBatch, Selection, Work};
 use spectra::{Query, SearchOptions};
 
+use super::answer::ViewFacts;
 use super::caller::Caller;
 use super::cancel_on_hangup::CancelOnDrop;
 use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
@@ -32,8 +33,7 @@ pub(super) struct Searched {
     pub answer: Answer,
     /// One for each spectrum.
     pub ids: Vec<String>,
-    /// The gateway's list of members was not fresh.
-    pub is_stale: bool,
+    pub view: ViewFacts,
 }
 
 impl Search {
@@ -90,6 +90,7 @@ pub(super) async fn search(
     let is_even_contest = selection == Selection::default();
     // It can be as large as the body, whose memory is about to be given back.
     drop(selection);
+    let era = batch.params.era;
     caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
     let (answer, is_stale) = match clock_marks {
         Some(marks) => ask_with_witness(gateway, caller, batch, marks, cut_off).await?,
@@ -99,7 +100,7 @@ pub(super) async fn search(
     if is_even_contest {
         gateway.top_hit_counts.note(&answer);
     }
-    Ok(Searched { answer, ids, is_stale })
+    Ok(Searched { answer, ids, view: ViewFacts { is_stale, era } })
 }
 
 fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {

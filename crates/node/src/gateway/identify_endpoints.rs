@@ -26,10 +26,10 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
         let (options, deadline) =
             (search.options.clone(), Deadline { arrival: caller.arrival, length });
         let for_search = Deadline { length: length - WEIGHING.min(length / 10), ..deadline };
-        let Searched { answer, ids, is_stale } =
+        let Searched { answer, ids, view } =
             batch_search::search(gateway, &mut caller, search, for_search).await?;
         let assess = || {
-            let answer = answer::to_api(&answer, ids, is_stale);
+            let answer = answer::to_api(&answer, ids, view);
             to_json(&identify::assess_prepared(&prepared, answer, &options))
         };
         // The hits are few, so this is like parsing a small body.

@@ -18,9 +18,9 @@ pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request
         let body = caller.admit(gateway, body).await?;
         let (search, length) = caller.read(gateway, body, prepare).await?;
         let deadline = Deadline { arrival: caller.arrival, length };
-        let Searched { answer, ids, is_stale } =
+        let Searched { answer, ids, view } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
-        caller.reply_by(deadline, answer::to_json(&answer, &ids, is_stale))
+        caller.reply_by(deadline, answer::to_json(&answer, &ids, view))
     });
     gateway.count_batch(answering.await)
 }
@@ -37,9 +37,9 @@ pub(super) async fn lookup(
         drop(caller.admit(gateway, body).await?);
         let search = Search::lookup(&peptide);
         let deadline = Deadline { arrival: caller.arrival, length };
-        let Searched { answer, is_stale, .. } =
+        let Searched { answer, view, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
-        caller.reply_by(deadline, answer::lookup_to_json(&answer, &peptide, warnings, is_stale))
+        caller.reply_by(deadline, answer::lookup_to_json(&answer, &peptide, warnings, view))
     });
     gateway.count_batch(answering.await)
 }

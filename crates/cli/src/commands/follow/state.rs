@@ -24,6 +24,8 @@ pub struct State {
 pub struct Progress {
     /// Lab to its count of deposits. A missing lab keeps its count, and so misses nothing.
     pub searched: BTreeMap<String, u32>,
+    /// The era in which those counts were given.
+    era: Option<String>,
     /// For each spectrum, and then for each decoy.
     hits: Vec<Vec<Hit>>,
 }
@@ -60,8 +62,7 @@ impl Progress {
         let is_retired = |hit: &Hit| {
             coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
         };
-        // A gateway that lags looks the same as a restore, and only costs a search.
-        coverage.is_short_of(&self.searched)
+        coverage.may_have_gone_back(&self.searched, self.era.as_deref())
             || self.hits.iter().flatten().any(|hit| is_retired(hit) || is_out(&hit.lab))
     }
 
@@ -73,6 +74,7 @@ impl Progress {
     /// of old and new together.
     pub fn merge(&mut self, answer: &mut SearchAnswer, request: &SearchRequest) {
         self.searched.extend(answer.coverage.covered.clone());
+        self.era.clone_from(&answer.coverage.era);
         self.hits.resize(answer.results.len(), Vec::new());
         for (hits, result) in self.hits.iter_mut().zip(&mut answer.results) {
             client::merge_hits(hits, std::mem::take(&mut result.hits), request);

@@ -1,0 +1,24 @@
+# F25: `follow` lost matches after a restore that it had not seen
+
+## How it showed
+
+It was found by reading, beside B6. If a lab and the directory go back to a backup, and the lab's count has grown back by the next round, `follow` never
+searches the deposits that got old numbers. A resumed `identify` keeps the matches of the deposits that had them before.
+
+## Cause
+
+An answer gave only counts. The gateway knew the directory's era, and did not pass it on.
+
+## Fix
+
+An answer's coverage has the `era`. `follow` and a resumed `identify` search a batch again if it is from another era, and answers of two eras are not united.
+
+## Tests
+
+`a_number_that_was_given_again_between_two_rounds_is_searched_again` in `federation/follow.rs`, and
+`a_resumed_run_forgets_a_batch_whose_deposits_a_restore_has_lost` in `checkpoint.rs`.
+
+## Cost
+
+An answer has one more field. An era also begins when most replicas restart and lose nothing. That, and the upgrade to this release, costs one search of all
+deposits and its budget. `search --after` and `--as-of` do not compare eras.
