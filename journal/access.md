@@ -45,7 +45,7 @@ We weighed these on paper, and built only the last.
 The vector counts the edits of each *start* of a node, under a random name. A count for each node would be given again after its file came
 back from a backup, and the peers would take the new block for one that they had seen replaced. So the vector gains an entry for each start in
 which the node took a change. A removed entry is remembered, so that `remove` also outweighs a `trust` that its node never heard of.
-That limits a policy to 30,000 names in its lifetime.
+That limited a policy to 30,000 names in its lifetime, until [E15](bugs/E15-old-names-and-old-days.md).
 
 A file of the first format does not say what was removed. Taking the union of two would bring back entries that had been taken away, so among
 such files the latest still wins, and it is merged with all later edits. A block that had already been lost stays lost.

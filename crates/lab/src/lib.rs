@@ -65,7 +65,6 @@ pub async fn run(
     // Before the disk is touched: a second copy of a running node must stop here.
     let listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
     let (storage, boot) = open_disk(config, data_dir, library, &endpoint, &name).await?;
-    // Before the directory is read. A peer that finds this port closed relies on that.
     let peer_listener = match &config.peer_listen {
         Some(address) => Some(endpoint.listen(address).await?),
         None => None,
