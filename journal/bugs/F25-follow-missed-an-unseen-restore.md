@@ -15,7 +15,7 @@ An answer's coverage has the `era`. `follow` and a resumed `identify` search a b
 
 ## Tests
 
-`a_number_that_was_given_again_between_two_rounds_is_searched_again` in `federation/follow.rs`, and
+`a_number_that_was_given_again_between_two_rounds_is_searched_again` in `federation/follow.rs`, `answers_of_two_eras_are_not_united` in `union.rs`, and
 `a_resumed_run_forgets_a_batch_whose_deposits_a_restore_has_lost` in `checkpoint.rs`.
 
 ## Cost

@@ -147,6 +147,15 @@ mod tests {
     }
 
     #[test]
+    fn answers_of_two_eras_are_not_united() {
+        let request = SearchRequest::default();
+        let earlier = answer(&[], &[Some(2), Some(1)], &request);
+        let mut later = answer(&[], &[Some(2), None], &request);
+        later.coverage.era = Some("restored".to_owned());
+        assert_eq!(unite(earlier, later.clone(), &request), later);
+    }
+
+    #[test]
     fn a_stale_list_of_members_is_never_complete() {
         let request = SearchRequest::default();
         let earlier = answer(&[], &[None, Some(1)], &request);
