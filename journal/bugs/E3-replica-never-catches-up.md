@@ -18,7 +18,7 @@ receiver checked a snapshot. And a follower counted as healthy as long as it hea
 
 - Before it sends a snapshot, or a large message after a failure, the leader asks whether the incarnation still lives. Every chunk gets the time of a full one.
 - `replica/compaction.rs` alone decides when the log is shortened. It keeps what follows a snapshot until the receiver has caught up, or has made no progress for 65 s.
-- The leader checks a snapshot before it sends it, and writes a damaged one again from memory.
+- The leader sends its snapshot from memory, and not from the file (see [E10](E10-snapshots-and-pages-stall.md)).
 - A follower that takes more than 10 s to apply what the leader had is shown as joining, and fails its `/healthz`.
 
 ## Tests
@@ -28,5 +28,5 @@ by itself, and no test covers its way to `/healthz`.
 
 ## Cost
 
-A transfer begins with one more round trip and a checksum. The leader's log may grow to its limit of 120 MB during a transfer. That limit still wins,
+A transfer begins with one more round trip. The leader's log may grow to its limit of 120 MB during a transfer. That limit still wins,
 so a replica whose transfer lasts longer than it takes to fill the log must start again. Only smaller snapshots can cure that.

@@ -1,14 +1,15 @@
 //! How every other node, and an administrator, talks to the directory.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::future::join_all;
 use net::{Endpoint, Service};
 use tokio::time::{Instant, sleep};
 
-use crate::protocol::{MAX_PAGE, MAX_REPLY, Reply, Request, Response, TIMEOUT};
+use crate::paging::{self, Paging};
+use crate::protocol::{MAX_REPLY, Reply, Request, Response, TIMEOUT};
 use crate::state::{Amendment, Command, LabChange, MAX_MEMBERS_AT_ONCE, MAX_NAMES_AT_ONCE};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, NewDeposit, NewLab,
@@ -24,10 +25,6 @@ const PING_AFTER: Duration = Duration::from_secs(1);
 /// No new attempt starts after this long. It outlasts a change of leader.
 const GIVE_UP: Duration = Duration::from_secs(5);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
-/// Polls ask for small pages, which hold up no ping. Only a node that is known to be far behind
-/// asks for large ones.
-const SMALL_PAGE: u32 = 512 << 10;
-const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// With room to spare in a member's largest request.
 const MAX_REVOCATIONS_AT_ONCE: usize = 256;
 
@@ -39,8 +36,7 @@ pub struct DirectoryClient(Arc<Shared>, Option<Era>);
 struct Shared {
     replicas: Vec<Client<Request, Response>>,
     preferred: AtomicUsize,
-    /// Where the last incomplete page ended.
-    paging_from: AtomicU64,
+    paging: Mutex<Paging>,
 }
 
 impl DirectoryClient {
@@ -50,7 +46,7 @@ impl DirectoryClient {
         let shared = Shared {
             preferred: AtomicUsize::new(rand::random_range(0..replicas.len().max(1))),
             replicas: replicas.into_iter().map(link).collect(),
-            paging_from: AtomicU64::new(u64::MAX),
+            paging: Mutex::default(),
         };
         DirectoryClient(Arc::new(shared), None)
     }
@@ -147,14 +143,12 @@ impl DirectoryClient {
 
     /// The next page of changes; start from the default cursor. A complete page is linearizable.
     pub async fn changes_since(&self, cursor: Cursor) -> Result<Delta, DirectoryError> {
-        let is_far_behind = self.0.paging_from.load(Relaxed) == cursor.revision;
-        let page_bytes = if is_far_behind { MAX_PAGE } else { SMALL_PAGE };
-        let request = Request::Changes { cursor, page_bytes };
-        let Reply::Delta(delta) = self.call(request).await? else {
+        let (page_bytes, began) = (self.paging().page_bytes, Instant::now());
+        let response = self.call(Request::Changes { cursor, page_bytes }).await;
+        let Reply::Delta(delta) = response.inspect_err(|_| self.paging().on_failure())? else {
             return Err(out_of_turn());
         };
-        let paging_from = if delta.complete { u64::MAX } else { delta.cursor.revision };
-        self.0.paging_from.store(paging_from, Relaxed);
+        self.paging().on_page(&delta, began.elapsed());
         Ok(delta)
     }
 
@@ -288,6 +282,10 @@ impl DirectoryClient {
         responses.try_for_each(|(_, response)| response.map(drop))
     }
 
+    fn paging(&self) -> MutexGuard<'_, Paging> {
+        self.0.paging.lock().expect("sizing a page does not panic")
+    }
+
     async fn change_lab(&self, change: LabChange) -> Result<u32, DirectoryError> {
         match self.call(Request::ForLab(self.1, change)).await? {
             Reply::Number(number) => Ok(number),
@@ -322,7 +320,9 @@ impl DirectoryClient {
     async fn ask(&self, slot: usize, request: &Request) -> Response {
         let replica = &self.0.replicas[slot];
         let expected_silence = match request {
-            Request::Changes { page_bytes: MAX_PAGE, .. } => LARGE_PAGE_TIMEOUT,
+            Request::Changes { cursor, .. } if self.paging().is_far_behind(*cursor) => {
+                paging::PATIENCE
+            }
             Request::CheckIn { wait, .. } => *wait,
             _ => Duration::ZERO,
         };

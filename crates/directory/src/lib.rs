@@ -11,6 +11,7 @@ mod error;
 pub mod fuzzing;
 mod hearing;
 mod held;
+mod paging;
 mod protocol;
 mod raft;
 mod records;

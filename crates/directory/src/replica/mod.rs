@@ -99,13 +99,12 @@ impl Replica {
         Hearing::new(&endpoint, &config.replicas).before_serving();
         let listener = endpoint.listen(&config.listen).await?;
         let peers = Peers::new(&endpoint, &config.replicas);
-        let network =
-            Network { peers: peers.clone(), machine: machine.clone(), stragglers: Arc::default() };
+        let network = Network { peers: peers.clone(), stragglers: Arc::default() };
         let raft_config = Arc::new(raft_config(config.snapshot_every));
         let id = Incarnation::fresh(config.slot);
         #[cfg(test)]
         let id = crate::tests::trusting::identity_from_disk(data_dir).unwrap_or(id);
-        let instance = RaftInstance::begin(id, raft_config, &network, &log).await?;
+        let instance = RaftInstance::begin(id, raft_config, &network, &log, &machine).await?;
         let core = Core {
             slot: config.slot,
             endpoint,
@@ -198,8 +197,9 @@ impl RaftInstance {
         config: Arc<openraft::Config>,
         network: &Network,
         log: &Log,
+        machine: &Arc<Machine>,
     ) -> Result<RaftInstance, ReplicaError> {
-        let driver = network.machine.driver().await;
+        let driver = machine.driver().await;
         let raft = openraft::Raft::new(id, config, network.clone(), log.clone(), driver).await;
         Ok(RaftInstance {
             id,
@@ -243,7 +243,7 @@ impl Core {
 
     async fn start_next_instance(&self, era: Option<Era>) -> Result<Incarnation, ReplicaError> {
         let (id, config) = (Incarnation::fresh(self.slot), self.instance().raft.config().clone());
-        let next = RaftInstance::begin(id, config, &self.network, &self.log).await?;
+        let next = RaftInstance::begin(id, config, &self.network, &self.log, &self.machine).await?;
         era.inspect(|era| _ = next.era.set(*era));
         *self.instance.lock().expect("cloning does not panic") = next;
         Ok(id)

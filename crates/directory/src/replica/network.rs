@@ -15,7 +15,6 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use super::compaction::Stragglers;
 use super::peers::{Lane, PEER_TIMEOUT, PeerReply, PeerRequest, Peers, RaftMessage};
 use crate::raft::{Incarnation, Snapshot, Types, Vote, weight};
-use crate::storage::{Machine, is_intact};
 
 /// A link slower than this is taken for dead.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250e3;
@@ -27,7 +26,6 @@ const LARGE: usize = 64 << 10;
 #[derive(Clone)]
 pub struct Network {
     pub peers: Peers,
-    pub machine: Arc<Machine>,
     pub stragglers: Arc<Stragglers>,
 }
 
@@ -81,23 +79,6 @@ impl Peer {
         }
     }
 
-    /// If the file has decayed, Raft's next try finds a new one.
-    async fn require_intact(&self, snapshot: Bytes) -> Result<(), Unreachable<Types>> {
-        let machine = self.network.machine.clone();
-        let check = tokio::task::spawn_blocking(move || {
-            let is_intact = is_intact(&snapshot);
-            if !is_intact {
-                tracing::warn!("the directory's snapshot is damaged, and is written again");
-                if let Err(error) = machine.rewrite_snapshot() {
-                    tracing::error!(%error, "the directory's snapshot cannot be written");
-                }
-            }
-            is_intact
-        });
-        let damaged = || Unreachable::from_string("the snapshot is damaged");
-        check.await.unwrap_or(false).then_some(()).ok_or_else(damaged)
-    }
-
     async fn ask_vote(
         &mut self,
         message: RaftMessage,
@@ -118,7 +99,6 @@ impl Peer {
         let (stragglers, target) = (self.network.stragglers.clone(), self.target);
         let end = meta.last_log_id.map_or(0, |last| last.index);
         stragglers.keep_log_after(target, end);
-        self.require_intact(snapshot.clone()).await?;
         for offset in (0..snapshot.len()).step_by(SNAPSHOT_CHUNK) {
             let bytes = snapshot.slice(offset..snapshot.len().min(offset + SNAPSHOT_CHUNK));
             self.send(RaftMessage::SnapshotChunk { transfer, offset, bytes }).await?;

@@ -10,8 +10,6 @@ use super::{Core, RaftInstance};
 use crate::DirectoryError;
 use crate::raft::{Incarnation, Snapshot};
 
-const MAX_SNAPSHOT: usize = 8 << 30;
-
 /// The snapshot on its way here. A newer transfer displaces it.
 #[derive(Default)]
 pub struct IncomingSnapshot {
@@ -24,7 +22,7 @@ impl IncomingSnapshot {
         if offset == 0 {
             *self = IncomingSnapshot { transfer, bytes: Vec::new() };
         }
-        if (transfer, offset) != (self.transfer, self.bytes.len()) || offset > MAX_SNAPSHOT {
+        if (transfer, offset) != (self.transfer, self.bytes.len()) {
             return Err(DirectoryError::unavailable("a chunk of a snapshot arrived out of order"));
         }
         self.bytes.extend_from_slice(chunk);

@@ -35,8 +35,11 @@ pub struct Machine {
     applied: RwLock<Applied>,
     /// Counts the entries applied.
     progress: watch::Sender<u64>,
-    /// What the file holds. Locked while the file is replaced, so that it never goes back.
-    saved: Mutex<Option<SnapshotMeta>>,
+    /// What the file holds. Raft asks for it in the task that applies entries, again and again while
+    /// a replica is away, so it must never wait for the disk.
+    saved: RwLock<Option<Snapshot>>,
+    /// Held while the file is replaced, so that it never goes back.
+    saving: Mutex<()>,
     /// The [`State::erasures`] of the state in the file.
     erasures_saved: AtomicU64,
     driver: Arc<tokio::sync::Mutex<()>>,
@@ -46,7 +49,7 @@ pub struct Machine {
 
 impl Machine {
     pub fn open(path: &Path, lock: Arc<File>) -> io::Result<Arc<Machine>> {
-        let bytes = file::read_if_present(path)?;
+        let mut bytes = file::read_if_present(path)?;
         let applied = decode(&bytes)?;
         if applied.is_none() && !bytes.is_empty() {
             tracing::warn!("ignoring the directory's damaged snapshot");
@@ -54,20 +57,23 @@ impl Machine {
         if let Some(applied) = &applied
             && file::body(&bytes)?.0 < file::VERSION
         {
-            file::replace(path, &encode(applied))?;
+            bytes = encode(applied);
+            file::replace(path, &bytes)?;
         }
         // Neither a damaged snapshot nor half of one is ever read, and both may hold names.
         file::remove_if_present(&path.with_extension("draft"))?;
         if applied.is_none() {
             file::remove_if_present(path)?;
         }
-        let saved = applied.as_ref().map(|applied| applied.meta.clone());
+        let meta = applied.as_ref().map(|applied| applied.meta.clone());
+        let saved = meta.map(|meta| Snapshot { meta, snapshot: bytes.into() });
         let applied = applied.unwrap_or_default();
         Ok(Arc::new(Machine {
             progress: watch::Sender::new(entries_through(applied.meta.last_log_id)),
             erasures_saved: AtomicU64::new(applied.state.erasures()),
             applied: RwLock::new(applied),
-            saved: Mutex::new(saved),
+            saved: RwLock::new(saved),
+            saving: Mutex::default(),
             driver: Arc::default(),
             path: path.to_owned(),
             _lock: lock,
@@ -86,12 +92,6 @@ impl Machine {
         self.erasures_saved.load(Relaxed)
     }
 
-    /// Replaces a damaged file from memory. Raft does not mind finding a later snapshot than it made.
-    pub fn rewrite_snapshot(&self) -> io::Result<()> {
-        let applied = self.read().clone();
-        self.save(&applied.meta, &applied.state, &encode(&applied))
-    }
-
     /// Waits until the last Raft instance has let go, for two must never apply entries at once.
     pub async fn driver(self: &Arc<Machine>) -> Driver {
         Driver { machine: self.clone(), _exclusive: self.driver.clone().lock_owned().await }
@@ -101,20 +101,18 @@ impl Machine {
         self.applied.write().expect("applying an entry does not panic")
     }
 
-    fn save(&self, meta: &SnapshotMeta, state: &State, bytes: &[u8]) -> io::Result<()> {
-        let mut saved = self.saved.lock().expect("saving does not panic");
-        if saved.as_ref().is_none_or(|saved| saved.last_log_id <= meta.last_log_id) {
-            file::replace(&self.path, bytes)?;
-            *saved = Some(meta.clone());
+    fn save(&self, new: &Snapshot, state: &State) -> io::Result<()> {
+        let _alone = self.saving.lock().expect("saving does not panic");
+        if self.saved().is_none_or(|old| old.meta.last_log_id <= new.meta.last_log_id) {
+            file::replace(&self.path, &new.snapshot)?;
+            *self.saved.write().expect("cloning does not panic") = Some(new.clone());
             self.erasures_saved.store(state.erasures(), Relaxed);
         }
         Ok(())
     }
 
-    fn load(&self) -> io::Result<Option<Snapshot>> {
-        let saved = self.saved.lock().expect("saving does not panic");
-        let Some(meta) = saved.clone() else { return Ok(None) };
-        Ok(Some(Snapshot { meta, snapshot: std::fs::read(&self.path)?.into() }))
+    fn saved(&self) -> Option<Snapshot> {
+        self.saved.read().expect("cloning does not panic").clone()
     }
 }
 
@@ -204,7 +202,7 @@ impl RaftStateMachine<Types> for Driver {
         let (machine, meta) = (self.machine.clone(), meta.clone());
         blocking(move || {
             let applied = decode(&bytes)?.ok_or_else(|| io::Error::other("damaged snapshot"))?;
-            machine.save(&meta, &applied.state, &bytes)?;
+            machine.save(&Snapshot { meta: meta.clone(), snapshot: bytes }, &applied.state)?;
             let progress = entries_through(meta.last_log_id);
             *machine.write() = Applied { meta, ..applied };
             machine.progress.send_replace(progress);
@@ -214,8 +212,7 @@ impl RaftStateMachine<Types> for Driver {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let machine = self.machine.clone();
-        blocking(move || machine.load()).await
+        Ok(self.machine.saved())
     }
 }
 
@@ -230,9 +227,9 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (machine, applied) = (self.machine.clone(), self.applied.clone());
         blocking(move || {
-            let (bytes, meta) = (encode(&applied), applied.meta);
-            machine.save(&meta, &applied.state, &bytes)?;
-            Ok(Snapshot { meta, snapshot: bytes.into() })
+            let snapshot = Snapshot { snapshot: encode(&applied).into(), meta: applied.meta };
+            machine.save(&snapshot, &applied.state)?;
+            Ok(snapshot)
         })
         .await
     }

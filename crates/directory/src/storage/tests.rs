@@ -1,12 +1,14 @@
 use std::fs;
+use std::time::Duration;
 
-use openraft::StorageError;
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StorageError};
 use tempfile::TempDir;
 
 use super::*;
 use crate::raft::{Entry, LogId, Types, Vote};
+use crate::{Command, NewResearcher};
 
 struct InTemporaryFolder;
 
@@ -25,7 +27,7 @@ async fn passes_the_storage_suite_of_openraft() {
 
 fn blank(term: u64, index: u64) -> Entry {
     let log_id = LogId::new(Vote::new(term, 0.into()).leader_id, index);
-    Entry { log_id, payload: openraft::EntryPayload::Blank }
+    Entry { log_id, payload: EntryPayload::Blank }
 }
 
 /// Opens a copy, since the original is locked.
@@ -70,4 +72,25 @@ fn two_replicas_cannot_share_a_folder() {
     let folder = TempDir::new().unwrap();
     let _first = open(folder.path()).unwrap();
     assert_eq!(open(folder.path()).err().unwrap().kind(), io::ErrorKind::ResourceBusy);
+}
+
+/// The draft is a pipe that nobody reads, so the writing of the second snapshot does not end.
+#[tokio::test]
+async fn the_last_snapshot_can_be_had_while_the_next_is_written() {
+    let folder = TempDir::new().unwrap();
+    let mut driver = open(folder.path()).unwrap().1.driver().await;
+    let researcher = |number| NewResearcher { name: format!("r{number}"), token_hash: [1; 32] };
+    let command = Command::AddResearchers((0..30_000).map(researcher).collect());
+    let entry = Entry { payload: EntryPayload::Normal(command), ..blank(1, 0) };
+    driver.apply(futures::stream::iter([Ok((entry, None))])).await.unwrap();
+    let mut builder = driver.get_snapshot_builder().await;
+    let first = builder.build_snapshot().await.unwrap();
+
+    let draft = folder.path().join("snapshot.draft");
+    assert!(std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success());
+    tokio::spawn(async move { builder.build_snapshot().await });
+    let _unread = tokio::task::spawn_blocking(|| File::open(draft)).await.unwrap().unwrap();
+    let current =
+        tokio::time::timeout(Duration::from_secs(30), driver.get_current_snapshot()).await;
+    assert_eq!(current.unwrap().unwrap().unwrap().snapshot, first.snapshot);
 }

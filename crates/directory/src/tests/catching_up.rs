@@ -29,7 +29,7 @@ async fn leave_one_behind(cluster: &mut Cluster) -> (usize, usize) {
 }
 
 #[tokio::test]
-async fn a_snapshot_that_has_decayed_at_the_leader_is_written_again() {
+async fn a_snapshot_that_has_decayed_at_the_leader_keeps_no_replica_out() {
     let mut cluster = Cluster::start(3, SNAPSHOT_EVERY).await;
     let (leader, away) = leave_one_behind(&mut cluster).await;
     let path = cluster.data_dir(leader).join("snapshot");
@@ -77,11 +77,9 @@ async fn no_snapshot_is_sent_to_an_incarnation_that_has_ended() {
     let ended = cluster.id(0);
     cluster.restart(&[(0, None)]).await;
 
-    let folder = tempfile::tempdir().unwrap();
     let endpoint = cluster.endpoint(&Identity::node(Role::Directory, "directory-1"));
-    let machine = storage::open(folder.path()).unwrap().1;
     let peers = Peers::new(&endpoint, &cluster.routes[0]);
-    let mut network = Network { peers, machine, stragglers: Default::default() };
+    let mut network = Network { peers, stragglers: Default::default() };
     let mut bytes = storage::file::header();
     storage::file::push_encoded(&mut bytes, &vec![0; 1 << 20]);
     let snapshot = Snapshot { meta: Default::default(), snapshot: bytes.into() };

@@ -15,4 +15,5 @@ mod random_faults;
 mod random_restores;
 mod relay;
 mod revoked_keys;
+mod slow_links;
 pub mod trusting;
