@@ -33,3 +33,11 @@ and check the removal afterwards exactly as before:
 ## Cost
 
 A lab of two nodes confirms no withdrawal or departure while one node is down, just as it takes no deposit. The hits stop all the same.
+
+## Review
+
+Both probes pass. The changed tests were wrong as they stood, and the new ones are as strict: they refuse a 200, and check the removal as before.
+
+The fix had one bad effect. With the other node down, `withdraw` waited out `--retry-for` on each deposit before it sent the next, so the
+twentieth kept its hits for ten minutes. It now sends each once, and only then waits for those that are not confirmed. The test is
+`no_withdrawal_waits_for_the_confirmation_of_another`, in `custody/withdrawing.rs`.

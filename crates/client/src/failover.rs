@@ -62,6 +62,15 @@ impl Failover {
         })
     }
 
+    /// The same nodes, each of which is tried once.
+    pub fn without_retries(&self) -> Self {
+        Self {
+            credentials: Credentials { time_limit: Duration::ZERO, ..self.credentials.clone() },
+            http: self.http.clone(),
+            last_success: Mutex::new(self.last_success()),
+        }
+    }
+
     pub async fn call<T, F>(&self, attempt: impl Fn(Attempt) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, AttemptError>>,

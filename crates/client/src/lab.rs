@@ -43,6 +43,11 @@ impl Lab {
         Ok(Self { failover: Failover::new(credentials)? })
     }
 
+    /// The same lab, for requests that give up after one try at each node.
+    pub fn without_retries(&self) -> Self {
+        Self { failover: self.failover.without_retries() }
+    }
+
     /// Returns once the deposit is saved. After an error it may still appear, whole; depositing
     /// the same file again settles that.
     pub async fn deposit(&self, upload: Upload<'_>) -> Result<DepositReceipt, Error> {

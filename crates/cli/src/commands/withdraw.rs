@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use api::{DepositList, DepositRecord};
+use client::Lab;
 use client::report::printable;
 use tokio::time::timeout;
 
@@ -34,6 +35,9 @@ pub struct Arguments {
 const SHORT_DIGEST: usize = 12;
 /// When the list is wanted only for the digests.
 const WAIT_FOR_LIST: Duration = Duration::from_secs(5);
+
+/// A deposit's number, and its digest if that is known.
+type Chosen = (u32, Option<String>);
 
 #[derive(Clone)]
 enum Deposit {
@@ -92,7 +96,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let patience = if unasked.is_some() { WAIT_FOR_LIST } else { Duration::MAX };
     let list =
         runtime.block_on(async { anyhow::Ok(timeout(patience, lab.confirmed_deposits()).await??) });
-    let (mut lab_name, chosen) = match (list, unasked) {
+    let (lab_name, chosen) = match (list, unasked) {
         (Ok(list), _) => (list.lab.clone(), confirm(&arguments, &list)?),
         // A node that is looking for deposits gives no list, and can withdraw all the same.
         (Err(_), Some(numbers)) => {
@@ -105,25 +109,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             );
         }
     };
-    let mut unconfirmed = Vec::new();
-    for (number, digest) in &chosen {
-        let withdrawal = runtime.block_on(lab.withdraw(*number, digest.as_deref()));
-        // A lab that lacks a second node still records each withdrawal, so the rest are sent too.
-        if let Err(error @ client::Error::GaveUp { .. }) = &withdrawal {
-            unconfirmed.push(format!("deposit {number} is not confirmed as withdrawn: {error}"));
-            continue;
-        }
-        lab_name = withdrawal
-            .with_context(|| format!("deposit {number} is not confirmed as withdrawn"))?
-            .lab;
-        println!("Withdrew deposit {number} of {}.", printable(&lab_name));
-        if let Some(digest) = digest {
-            println!(
-                "To repeat this after a restore, name it {digest:.SHORT_DIGEST$}, and not {number}."
-            );
-        }
-    }
-    ensure!(unconfirmed.is_empty(), unconfirmed.join("\n"));
+    let lab_name = runtime.block_on(withdraw_all(&lab, &chosen))?.unwrap_or(lab_name);
     let numbers = Vec::from_iter(chosen.iter().map(|(number, _)| number));
     if !numbers.is_empty() {
         println!(
@@ -136,11 +122,51 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Shows what would be withdrawn, asks, and returns the numbers with their digests.
-fn confirm(
-    arguments: &Arguments,
-    list: &DepositList,
-) -> anyhow::Result<Vec<(u32, Option<String>)>> {
+/// Returns the lab's name, if anything was withdrawn.
+///
+/// A lab that lacks a second node records a withdrawal without confirming it, and the hits stop. So
+/// each is sent once before any is waited for.
+async fn withdraw_all(lab: &Lab, chosen: &[Chosen]) -> anyhow::Result<Option<String>> {
+    let (hasty, mut lab_name, mut unconfirmed) = (lab.without_retries(), None, Vec::new());
+    for deposit in chosen {
+        match withdraw(&hasty, deposit).await {
+            Ok(name) => lab_name = Some(name),
+            Err(error) => {
+                unconfirmed.push(deposit);
+                if !matches!(error, client::Error::GaveUp { .. }) {
+                    return Err(error).context(not_confirmed(&unconfirmed));
+                }
+            }
+        }
+    }
+    for (place, deposit) in unconfirmed.iter().enumerate() {
+        let outcome = withdraw(lab, deposit).await;
+        lab_name = Some(outcome.with_context(|| not_confirmed(&unconfirmed[place..]))?);
+    }
+    Ok(lab_name)
+}
+
+fn not_confirmed(deposits: &[&Chosen]) -> String {
+    match Vec::from_iter(deposits.iter().map(|(number, _)| number.to_string())).as_slice() {
+        [one] => format!("deposit {one} is not confirmed as withdrawn"),
+        all => format!("deposits {} are not confirmed as withdrawn", all.join(", ")),
+    }
+}
+
+/// Returns the lab's name.
+async fn withdraw(lab: &Lab, (number, digest): &Chosen) -> Result<String, client::Error> {
+    let lab_name = lab.withdraw(*number, digest.as_deref()).await?.lab;
+    println!("Withdrew deposit {number} of {}.", printable(&lab_name));
+    if let Some(digest) = digest {
+        println!(
+            "To repeat this after a restore, name it {digest:.SHORT_DIGEST$}, and not {number}."
+        );
+    }
+    Ok(lab_name)
+}
+
+/// Shows what would be withdrawn, and asks.
+fn confirm(arguments: &Arguments, list: &DepositList) -> anyhow::Result<Vec<Chosen>> {
     let mut numbers = Vec::new();
     for deposit in &arguments.deposits {
         let Some(record) = deposit.find_in(list)? else { continue };

@@ -69,6 +69,14 @@ impl Curator {
         client::Lab::new(client::Credentials::new(vec![self.url.clone()], &self.token)).unwrap()
     }
 
+    /// `spectramesh`, with this node's address and token in its environment.
+    pub fn command(&self, line: &str) -> tokio::process::Command {
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_spectramesh"));
+        command.args(line.split(' ')).kill_on_drop(true);
+        command.env("SPECTRAMESH_URL", &self.url).env("SPECTRAMESH_TOKEN", &self.token);
+        command
+    }
+
     pub async fn post(&self, query: &str, bytes: Vec<u8>) -> Result<Reply, NoReply> {
         let url = format!("{}/v1/deposits?{query}", self.url);
         Http::default().post(&url, &self.token, bytes.into(), TIMEOUT).await

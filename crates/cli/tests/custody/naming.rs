@@ -1,9 +1,10 @@
 //! A command that cannot be undone reaches the lab and the deposit that its curator has named.
 
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 use net::wan::{Cut, Faults};
 use testbed::mesh::MeshOptions;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::lab::*;
 
@@ -42,25 +43,62 @@ async fn a_flag_that_names_a_lab_or_a_node_is_obeyed_or_refused() {
     assert!(!log(&curator, &[&mesh[..], &["--url", &stopped.url]].concat()));
 }
 
-#[tokio::test]
-async fn a_digest_is_not_looked_up_in_the_old_list_of_a_node_that_is_cut_off() {
-    let options = MeshOptions { lab_replicas: 3, network_faults: true, ..MeshOptions::default() };
-    let lab = Lab::with(options).await;
-    let [lagging, other] = [0, 1].map(|node| lab.curator(NODES[node]));
-    lagging.deposit(1).await;
+async fn lab_of_three() -> Lab {
+    Lab::with(MeshOptions { lab_replicas: 3, network_faults: true, ..MeshOptions::default() }).await
+}
+
+/// Talks to the first node, and then to the second.
+fn first_two(lab: &Lab) -> Curator {
+    let [first, second] = [0, 1].map(|node| lab.curator(NODES[node]));
+    Curator { url: format!("{},{}", first.url, second.url), ..first }
+}
+
+async fn cut_off_first_node(lab: &Lab) {
     let first = vec![LAB.to_owned()];
     let rest = Vec::from_iter(DIRECTORY.iter().chain(&NODES[1..]).map(|name| name.to_string()));
     let cuts = vec![Cut { from: first.clone(), to: rest.clone() }, Cut { from: rest, to: first }];
     Faults { cuts, ..Faults::default() }.save(&lab.mesh.folder.faults()).unwrap();
-    eventually(async || match lagging.get("/v1/deposits?confirmed=true").await {
+    eventually(async || match lab.curator(LAB).get("/v1/deposits?confirmed=true").await {
         Ok(reply) if reply.status == 503 => Ok(()),
         other => Err(format!("{other:?}")),
     })
     .await;
+}
 
+#[tokio::test]
+async fn a_digest_is_not_looked_up_in_the_old_list_of_a_node_that_is_cut_off() {
+    let lab = lab_of_three().await;
+    lab.curator(LAB).deposit(1).await;
+    cut_off_first_node(&lab).await;
+
+    let other = lab.curator(NODES[1]);
     let digest = other.save("name=2.mgf", file(2)).await.digest;
-    let both = Curator { url: format!("{},{}", lagging.url, other.url), ..other.clone() };
-    let output = run(&both, &["withdraw", &digest, "--yes"]);
+    let output = run(&first_two(&lab), &["withdraw", &digest, "--yes"]);
     assert!(output.status.success(), "{output:?}");
     assert!(other.list().await.deposits[1].withdrawn);
+}
+
+#[tokio::test]
+async fn watch_does_not_look_for_withdrawals_in_the_old_list_of_a_node_that_is_cut_off() {
+    let (lab, folder) = (lab_of_three().await, tempfile::tempdir().unwrap());
+    // Returns what `lab watch` says of the one run in its folder.
+    let watch = async |bytes: Vec<u8>| {
+        std::fs::write(folder.path().join("run.mgf"), bytes).unwrap();
+        let mut command = first_two(&lab).command("lab watch --settle 0");
+        let mut watcher = command.arg(folder.path()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+        let verdict = async {
+            assert!(lines.next_line().await.unwrap().unwrap().starts_with("Watching"));
+            lines.next_line().await.unwrap().unwrap()
+        };
+        tokio::time::timeout(TIMEOUT, verdict).await.unwrap()
+    };
+    assert!(watch(file(1)).await.contains("saved"));
+    cut_off_first_node(&lab).await;
+
+    let other = lab.curator(NODES[1]);
+    eventually(async || other.client().withdraw(1, None).await.map_err(|it| it.to_string())).await;
+    let verdict = watch([file(1), file(2)].concat()).await;
+    assert!(verdict.contains("was withdrawn"), "{verdict}");
+    assert_eq!(other.list().await.deposits.len(), 1);
 }

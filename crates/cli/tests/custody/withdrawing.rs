@@ -199,6 +199,19 @@ async fn a_withdrawal_that_one_node_of_two_missed_outlasts_a_restore() {
     eventually(async || first.client().withdraw(1, None).await.map_err(|it| it.to_string())).await;
 }
 
+#[tokio::test]
+async fn no_withdrawal_waits_for_the_confirmation_of_another() {
+    let mut lab = Lab::of_nodes(2).await;
+    let first = lab.curator(NODES[0]);
+    first.deposit(1).await;
+    first.deposit(2).await;
+    lab.mesh.kill(NODES[1]);
+    let mut command = first.command("withdraw 1 2 --yes --retry-for 600").spawn().unwrap();
+    await_retired(&lab, &[1, 2], &[1, 2]).await;
+    lab.mesh.restart(NODES[1]).unwrap();
+    assert!(command.wait().await.unwrap().success());
+}
+
 /// A firewall that rejects looks just like this, and behind it the node would go on answering.
 #[tokio::test]
 async fn removals_are_recorded_but_not_confirmed_while_the_other_nodes_port_is_closed() {
