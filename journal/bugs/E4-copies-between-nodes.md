@@ -31,4 +31,11 @@
 ## Cost
 
 A peer that freezes in the middle of a file is given up after 30 s, where it was 3 to 12 s. A node says that it is stuck while its
-only peer takes over 10 s to check a file. A file that the peer never has room for is still offered again and again.
+only peer takes over 10 s to check a file. A file that the peer never has room for stays on the disk, and is offered again and again.
+
+## Review
+
+The three probes pass. Files that were put aside still counted towards the 64 that may wait for a number, so 64 of them stopped all deposits for good.
+After a restart the node also stayed shut until each had been refused three times. A file that is put aside now gives up its segment
+and its place among the 64, and the node opens as soon as the first is put aside. The test is
+`files_that_the_peer_has_no_room_for_do_not_fill_the_backlog`.

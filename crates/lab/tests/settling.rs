@@ -19,8 +19,16 @@ fn describe(digest: Digest) -> FileDescription {
 /// Runs a node of two for 15 s, with a peer that starts at `peer_starts`. Returns the files that the
 /// node sent to the directory.
 fn settle(peer_starts: Duration, has_room: bool) -> (LabMachine, Vec<Digest>) {
+    settle_files(vec![LARGE, SMALL], peer_starts, has_room)
+}
+
+fn settle_files(
+    files: Vec<Digest>,
+    peer_starts: Duration,
+    has_room: bool,
+) -> (LabMachine, Vec<Digest>) {
     let (mut now, mut recorded) = (DualClockInstant::now(), Vec::new());
-    let boot = Boot { peers: 1, files: vec![LARGE, SMALL], ..Boot::default() };
+    let boot = Boot { peers: 1, files, ..Boot::default() };
     let (mut machine, start) = (LabMachine::new(boot, now), now.monotonic);
     let page = DepositPage { era: Era::numbered(1), is_confirmed: true, ..DepositPage::default() };
     let mut due = vec![Event::Timer];
@@ -62,6 +70,17 @@ fn a_file_that_the_peer_has_no_room_for_holds_up_no_other() {
     assert_eq!(recorded, [SMALL]);
     assert!(machine.status().is_open);
     assert_eq!(machine.report().uncommitted, 1);
+}
+
+#[test]
+fn files_that_the_peer_has_no_room_for_do_not_fill_the_backlog() {
+    let files = Vec::from_iter((100..164).map(|seed| [seed; 32]));
+    let (mut machine, _) = settle_files(files, Duration::ZERO, false);
+    assert!(machine.status().is_open);
+    let mut now = DualClockInstant::now();
+    now.monotonic += Duration::from_secs(15);
+    let actions = machine.handle(Event::Request(RequestId(1), Request::Admit), now);
+    assert!(!actions.iter().any(|action| matches!(action, Action::Reply(_, Err(_)))));
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Inventory {
     lost: BTreeSet<u32>,
     /// Files that have no record and are not withdrawn, and when to go and make one.
     uncommitted: BTreeMap<Digest, Instant>,
+    /// Those of the uncommitted that the peers have refused, and of which nothing is in memory.
+    put_aside: HashSet<Digest>,
     /// By [`LogOrIndex`]: the withdrawn deposits of which it may hold something.
     unerased: [BTreeSet<Digest>; 2],
 }
@@ -39,6 +41,7 @@ impl Inventory {
         let uncommitted = files.iter().filter(is_uncommitted);
         let mut inventory = Inventory {
             uncommitted: uncommitted.map(|file| (*file, turn.now.monotonic)).collect(),
+            put_aside: HashSet::new(),
             unerased: [ledger.withdrawn().clone(), ledger.withdrawn().clone()],
             files: files.into_iter().collect(),
             unsearchable: BTreeSet::new(),
@@ -91,9 +94,18 @@ impl Inventory {
         &self.uncommitted
     }
 
-    /// Leaves an uncommitted file alone until then.
-    pub fn postpone(&mut self, digest: Digest, until: Instant) {
-        self.uncommitted.entry(digest).and_modify(|due| *due = until);
+    /// How many uncommitted files may have a segment that waits in memory.
+    pub fn backlog(&self) -> usize {
+        self.uncommitted.len() - self.put_aside.len()
+    }
+
+    /// Leaves an uncommitted file alone until then, and drops its segment.
+    pub fn put_aside(&mut self, digest: Digest, until: Instant, turn: &mut Turn) {
+        if let Some(due) = self.uncommitted.get_mut(&digest) {
+            *due = until;
+            self.put_aside.insert(digest);
+            turn.act(Action::Unstage(digest));
+        }
     }
 
     /// Puts files in the order in which the directory should number them: as the ledger has them,
@@ -145,6 +157,7 @@ impl Inventory {
         let is_new = self.ledger.withdraw(digest);
         if is_new {
             self.uncommitted.remove(&digest);
+            self.put_aside.remove(&digest);
             self.unerased.iter_mut().for_each(|unerased| _ = unerased.insert(digest));
         }
         is_new
@@ -214,6 +227,8 @@ impl Inventory {
     /// Puts one deposit on the lists where it belongs, and takes it off the others.
     fn review(&mut self, digest: Digest, turn: &mut Turn) {
         let (number, is_held) = (self.ledger.number_of(&digest), self.holds(&digest));
+        // If it is still uncommitted, it may have been sent and staged again.
+        self.put_aside.remove(&digest);
         if number.is_none() && is_held && !self.ledger.is_withdrawn(&digest) {
             self.uncommitted.entry(digest).or_insert(turn.after(LEFT_TO_ITS_REQUEST));
             return;
@@ -244,5 +259,6 @@ impl Inventory {
         };
         let uncommitted = BTreeSet::from_iter(self.files.iter().filter(is_uncommitted));
         assert!(self.uncommitted.keys().eq(uncommitted), "the files without a record are listed");
+        assert!(self.put_aside.iter().all(|file| self.uncommitted.contains_key(file)));
     }
 }

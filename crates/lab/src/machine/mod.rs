@@ -254,7 +254,7 @@ impl LabMachine {
     /// Whether the node keeps a file that a peer offers.
     pub fn may_keep(&self, digest: &Digest) -> bool {
         let inventory = &self.services.inventory;
-        let has_room = inventory.uncommitted().len() < 2 * MAX_UNCOMMITTED;
+        let has_room = inventory.backlog() < 2 * MAX_UNCOMMITTED;
         !inventory.ledger().is_withdrawn(digest) && (has_room || inventory.holds(digest))
     }
 

@@ -37,7 +37,7 @@ pub struct Settler {
 }
 
 impl Settler {
-    /// Whether what earlier runs left has been settled or put aside. New deposits wait for that, since a
+    /// Whether what earlier runs left has been settled, or some of it put aside. New deposits wait for that, since a
     /// prefilled index expects its deposits to get the first numbers.
     pub fn is_open(&self) -> bool {
         self.is_open
@@ -101,7 +101,9 @@ impl Settler {
                         if !self.is_refused_by_running_peers(&refusal, &mut services.peers) {
                             continue;
                         }
-                        services.inventory.postpone(digest, turn.after(PUT_ASIDE_FOR));
+                        services.inventory.put_aside(digest, turn.after(PUT_ASIDE_FOR), turn);
+                        // The order is lost now, and there may be many more such files.
+                        self.is_open = true;
                     }
                 }
             }

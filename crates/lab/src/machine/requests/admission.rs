@@ -35,7 +35,7 @@ impl Admission {
         if !is_open {
             return turn.has_reached(self.deadline).then_some(Err(Refusal::NotReconciled));
         }
-        if inventory.uncommitted().len() >= MAX_UNCOMMITTED {
+        if inventory.backlog() >= MAX_UNCOMMITTED {
             return Some(Err(Refusal::Backlog));
         }
         let ticket = *self.peers_asked.get_or_insert_with(|| peers.ask_all());
