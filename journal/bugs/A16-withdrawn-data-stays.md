@@ -31,3 +31,8 @@ No file is forgotten until it is gone.
 
 The node does not know what a leftover file holds, so any one that will not go fails `/healthz` after the next withdrawal.
 At a start, there is one look at the folder for each deposit that was ever withdrawn.
+
+## Review
+
+The three probes pass. The unlinks in `index/` and `drafts/` were not synced, so a power cut could bring back what had been called erased,
+until the next start. An erasure now ends with a sync of both folders: `an_erasure_ends_only_when_no_power_cut_can_undo_it`.

@@ -22,3 +22,7 @@ A failed open counts as a failed read does: the file is tried every 20 s, and is
 ## Cost
 
 A lab whose files have the wrong owner for a minute is now `damaged`, until they can be opened again.
+
+## Review
+
+The probe passes. A log that is removed altogether was still not noticed for a day: [F50](F50-removed-log.md).

@@ -11,7 +11,7 @@ use spectra::{Bins, Entry};
 use crate::disk::{Disk, RealDisk};
 use crate::drafts::TempFile;
 use crate::log::file::{self, DepositWriter};
-use crate::log::{Condition, Log, block};
+use crate::log::{Condition, DRAFTS_FOLDER, Log, block};
 use crate::{Damage, Digest, Error, Manifest};
 
 pub const INDEX_FOLDER: &str = "index";
@@ -177,6 +177,12 @@ impl Library {
         self.log.unreadable()
     }
 
+    /// The deposits whose files are found to have gone or come back behind the library's back. They
+    /// count as before until they are [verified](Self::verify). It waits for the disk.
+    pub fn moved(&self) -> Vec<Digest> {
+        self.log.moved()
+    }
+
     /// Every deposit that the log [`holds`](Self::holds), in no order.
     pub fn digests(&self) -> Vec<Digest> {
         self.log.digests()
@@ -207,12 +213,18 @@ impl Library {
         Ok(self.log.remove(digest)?)
     }
 
-    /// Tries again to remove the drafts and the files of the index that would not go. Nothing is
-    /// erased for certain while this fails.
+    /// Tries again to remove the drafts and the files of the index that would not go.
     pub fn remove_leftovers(&self) -> Result<(), Error> {
         let drafts = self.log.drafts.remove_leftovers();
         self.index.remove_leftovers()?;
         Ok(drafts?)
+    }
+
+    /// After this, not even a power cut brings back a draft or a file of the index that was given up.
+    /// Nothing is erased for certain while this fails.
+    pub fn finish_erasing(&self) -> Result<(), Error> {
+        self.remove_leftovers()?;
+        Ok([INDEX_FOLDER, DRAFTS_FOLDER].iter().try_for_each(|name| self.log.sync_beside(name))?)
     }
 
     /// Drops what is kept in memory for a deposit that need not be installed.

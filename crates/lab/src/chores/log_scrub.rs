@@ -12,7 +12,8 @@ use crate::driver::Driver;
 /// for the index has checksums of its own.
 const START_BUDGET: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
-/// How often a file that could not be read or removed is tried again.
+/// How often a file that could not be read or removed is tried again, and the log is looked at
+/// for files that have gone or come back.
 const RETRY_UNREADABLE: Duration = Duration::from_secs(20);
 /// After each file the scrub rests this many times as long as it worked.
 const REST: u32 = 9;
@@ -56,6 +57,7 @@ pub async fn run(driver: Arc<Driver>) {
             tracing::warn!(%error, "cannot remove a file that is of no more use");
         }
         digests = BTreeSet::from_iter(skipped.into_iter().chain(storage.library.unreadable()));
+        digests.extend(storage.blocking(|disk| disk.library.moved()).await);
         if Instant::now() >= next_pass {
             digests.extend(storage.library.digests());
             next_pass = Instant::now() + INTERVAL;

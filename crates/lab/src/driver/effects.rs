@@ -158,7 +158,7 @@ impl Effects {
             self.storage.blocking(move |disk| disk.library.erase(&digest)).await?;
             progress.file(digest);
         }
-        self.storage.blocking(|disk| disk.library.remove_leftovers()).await
+        self.storage.blocking(|disk| disk.library.finish_erasing()).await
     }
 
     /// Rewrites the index without these deposits, while the others stay searchable. After that, no
@@ -173,7 +173,7 @@ impl Effects {
             let digests = digests.clone();
             if !self.storage.blocking(move |disk| disk.library.index().purge_step(&digests)).await?
             {
-                return Ok(());
+                return self.storage.blocking(|disk| disk.library.finish_erasing()).await;
             }
             progress.index().await;
         }

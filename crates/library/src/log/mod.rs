@@ -10,8 +10,9 @@ mod column;
 pub(crate) mod file;
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -25,10 +26,13 @@ use crate::drafts::{Drafts, TempFile};
 use crate::{Damage, Digest, Error, Manifest, hex};
 
 pub const LOG_FOLDER: &str = "log";
+pub const DRAFTS_FOLDER: &str = "drafts";
 const FILE_ENDING: &str = ".deposit";
 /// A read error may come from a loose cable or a busy file server. Only one that lasts this long
 /// counts as damage, for an operator who is told of damage may retire the deposit for good.
 const LASTING_FAILURE: Duration = Duration::from_secs(60);
+/// So many files are looked for to tell whether the folder has been emptied.
+const SAMPLE: usize = 8;
 
 /// What is known of a deposit's file since the log was opened.
 #[derive(Clone, Debug, PartialEq)]
@@ -86,7 +90,7 @@ impl Log {
     pub fn open(disk: Arc<dyn Disk>, root: &Path) -> io::Result<Log> {
         let folder = root.join(LOG_FOLDER);
         fs::create_dir_all(&folder)?;
-        let drafts = Drafts::open(disk.clone(), root.join("drafts"))?;
+        let drafts = Drafts::open(disk.clone(), root.join(DRAFTS_FOLDER))?;
         let mut files = HashMap::new();
         for file in fs::read_dir(&folder)? {
             let digest = file?.file_name().to_str().and_then(digest_of_file_name);
@@ -123,6 +127,24 @@ impl Log {
         failed.map(|(digest, _)| *digest).collect()
     }
 
+    /// The files that have come back, and those that are gone if any of a few is. That is cheap enough
+    /// to do often, and finds a folder that was removed, emptied or moved away for a while.
+    pub fn moved(&self) -> Vec<Digest> {
+        let listed = |is_absent: bool, most: usize| {
+            let files = self.files.lock().unwrap();
+            let absent = Condition::Damaged(Damage::Absent);
+            let chosen = files.iter().filter(|(_, state)| (**state == absent) == is_absent);
+            Vec::from_iter(chosen.map(|(digest, _)| *digest).take(most))
+        };
+        let is_gone = |digest: &Digest| matches!(self.path(digest).try_exists(), Ok(false));
+        let mut moved = listed(true, usize::MAX);
+        moved.retain(|digest| self.path(digest).exists());
+        if listed(false, SAMPLE).iter().any(is_gone) {
+            moved.extend(listed(false, usize::MAX).into_iter().filter(is_gone));
+        }
+        moved
+    }
+
     pub fn file_count(&self) -> usize {
         self.files.lock().unwrap().len()
     }
@@ -131,7 +153,8 @@ impl Log {
     pub fn commit(&self, temp_file: TempFile, digest: &Digest, name: &str) -> io::Result<()> {
         temp_file.sync()?;
         let _naming = self.naming.lock().unwrap();
-        if self.condition(digest) != Some(Condition::Sound) {
+        self.make_folder()?;
+        if self.condition(digest) != Some(Condition::Sound) || !self.path(digest).try_exists()? {
             temp_file.rename(&self.path(digest))?;
             self.names.lock().unwrap().insert(*digest, name.to_owned());
         }
@@ -139,6 +162,14 @@ impl Log {
         self.sync_names().inspect_err(|_| self.take_back(digest))?;
         self.files.lock().unwrap().insert(*digest, Condition::Sound);
         Ok(())
+    }
+
+    /// It may have been removed since the start.
+    fn make_folder(&self) -> io::Result<()> {
+        match DirBuilder::new().mode(0o700).create(&self.folder) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            made => made.map(|()| self.is_rooted.store(false, Ordering::Release)),
+        }
     }
 
     /// Removes a file that has just got a new name, for one that nobody knows of would never be
@@ -160,6 +191,7 @@ impl Log {
         if self.condition(digest).is_none() && !self.path(digest).try_exists()? {
             return Ok(());
         }
+        self.make_folder()?;
         self.disk.remove(&self.path(digest))?;
         // It stays listed until the folder is synced, so that the next try syncs again.
         self.files.lock().unwrap().insert(*digest, Condition::Damaged(Damage::Absent));
@@ -194,6 +226,14 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    /// Makes the removals from another folder of the library durable, if there is such a folder.
+    pub fn sync_beside(&self, name: &str) -> io::Result<()> {
+        match self.disk.sync_folder(&self.root.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            synced => synced,
+        }
     }
 
     /// Checks what is on the disk, which a good copy in the page cache would hide.

@@ -7,6 +7,7 @@ use tempfile::{TempDir, tempdir};
 
 use super::simulated_disk::{Fault, SimulatedDisk};
 use super::*;
+use crate::disk::Disk;
 
 /// Enough for several blocks.
 const SPECTRA: u32 = 800;
@@ -155,6 +156,49 @@ fn a_file_that_came_back_behind_the_librarys_back_is_erased_and_the_folder_synce
     lab.disk.inject(Fault::None);
     library.erase(&digest(2)).unwrap();
     assert!(lab.files_in("log") == 0 && lab.disk.operations() > 1);
+}
+
+#[test]
+fn an_erasure_ends_only_when_no_power_cut_can_undo_it() {
+    let lab = Lab::new();
+    let library = lab.boot();
+    stage(&library, 2, SPECTRA).unwrap();
+    library.erase(&digest(2)).and_then(|()| library.finish_erasing()).unwrap();
+    for name in ["log", "drafts", "index"] {
+        let folder = lab.machine.path().join("data").join(name);
+        assert_eq!(lab.disk.synced_names(&folder), Some(Vec::new()), "{name}");
+    }
+}
+
+#[test]
+fn a_log_that_is_moved_away_and_back_is_noticed_both_times() {
+    let lab = Lab::new();
+    let library = lab.boot();
+    (1..=20).for_each(|seed| drop(stage(&library, seed, 5).unwrap()));
+    let held_after_a_look = || {
+        library.moved().iter().for_each(|digest| drop(library.verify(digest)));
+        assert!(library.moved().is_empty());
+        library.digests().len()
+    };
+    let [log, away] = ["data/log", "away"].map(|name| lab.machine.path().join(name));
+    fs::rename(&log, &away).unwrap();
+    assert_eq!(held_after_a_look(), 0);
+    fs::rename(&away, &log).unwrap();
+    assert_eq!(held_after_a_look(), 20);
+}
+
+#[test]
+fn a_copy_is_durable_even_if_the_log_or_an_earlier_copy_has_just_been_removed() {
+    let lab = Lab::new();
+    let library = lab.boot();
+    stage(&library, 1, SPECTRA).unwrap();
+    let data = lab.machine.path().join("data");
+    fs::remove_dir_all(data.join("log")).unwrap();
+    lab.disk.sync_folder(&data).unwrap();
+    stage(&library, 2, SPECTRA).unwrap();
+    stage(&library, 1, SPECTRA).unwrap();
+    drop(library);
+    assert_eq!(lab.survives_power_loss(&[1, 2], false), Ok(()));
 }
 
 /// The check of what survives can fail: take either kind of sync away, and it does.

@@ -51,6 +51,11 @@ impl SimulatedDisk {
         self.0.lock().unwrap().operations
     }
 
+    /// The names in `folder` at its last sync, which a power cut may bring back.
+    pub fn synced_names(&self, folder: &Path) -> Option<Vec<PathBuf>> {
+        self.0.lock().unwrap().synced_names.get(folder).cloned()
+    }
+
     /// Nobody sees the damage until the file has left the page cache.
     pub fn rot(&self, path: &Path) {
         let file = File::options().write(true).open(path).unwrap();
@@ -114,6 +119,7 @@ impl Disk for SimulatedDisk {
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
         if self.begin()? != Fault::SkipFolderSync {
+            fs::metadata(folder)?;
             self.0.lock().unwrap().synced_names.insert(folder.to_owned(), names_in(folder));
         }
         Ok(())
