@@ -30,3 +30,13 @@ On a file system without locks the node warns and runs, as it did before.
 ## Cost
 
 Up to four open files. A node that is started twice by mistake now takes 10 s to say so.
+
+## Review
+
+The probe passes. Three more ways to share or take a folder were found, and are closed:
+
+- The testbed emptied a folder to fill it before any lock was taken, and so could delete the log of a running node. It now takes the lock
+  first: `a_node_that_fills_itself_does_not_empty_the_folder_of_one_that_runs`, in `custody/index.rs`.
+- A node that could not write `belongs-to-LAB` ran without it, so another lab could later take the disk. It now stops, and a folder that has
+  its mark needs no write: see the test in `lab/storage/owner.rs`.
+- The policy lies outside `data_dir`, and had no lock: [F49](F49-shared-policy-file.md).

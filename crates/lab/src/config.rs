@@ -1,6 +1,6 @@
 //! The `[role.lab]` section of a node's configuration.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -43,4 +43,11 @@ pub struct LabConfig {
     /// Keeps no copy of the index on the disk. It is then built from the log at every start.
     #[serde(default)]
     pub index_in_memory: bool,
+}
+
+impl LabConfig {
+    /// Where a node with this `certificate` keeps the lab's policy.
+    pub fn policy_path(&self, certificate: &Path) -> PathBuf {
+        self.policy_file.clone().unwrap_or_else(|| certificate.with_file_name("policy.toml"))
+    }
 }

@@ -5,10 +5,10 @@ use std::io::{self, Write};
 use std::path::Path;
 
 /// Only a file that is not found is absent. Any other error may pass, and the file must still be
-/// there when it has. Blocks.
+/// there when it has. So may a link to a disk that is not mounted. Blocks.
 pub fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
     match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => Ok(None),
         read => read.map(Some),
     }
 }

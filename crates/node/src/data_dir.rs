@@ -1,4 +1,4 @@
-//! A node's folders belong to one process, and to one user.
+//! A node's folders and its policy belong to one process, and the folders to one user.
 //!
 //! The locks are the kernel's. So they end with the process however it ends, and a copy of the
 //! folder is not locked.
@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -33,8 +33,32 @@ pub(crate) fn claim(config: &NodeConfig) -> anyhow::Result<()> {
         RoleConfig::Lab(_) => &[LOG_FOLDER, INDEX_FOLDER],
         _ => &[],
     };
+    let mut locks = lock_all(&config.data_dir, inner, PATIENCE)?;
+    if let RoleConfig::Lab(lab) = &config.role {
+        locks.extend(lock_policy(&lab.policy_path(&config.net.certificate), PATIENCE)?);
+    }
     // They are never dropped, for threads may write until the very end.
-    lock_all(&config.data_dir, inner, PATIENCE).map(std::mem::forget)
+    std::mem::forget(locks);
+    Ok(())
+}
+
+/// Keeps every node out of `data_dir`, for work on it before its own node starts. The locks end when
+/// the files are dropped.
+pub fn lock_data_dir(data_dir: &Path) -> anyhow::Result<Vec<File>> {
+    lock_all(data_dir, &[], PATIENCE)
+}
+
+/// Each save replaces the policy's file, so the lock is on another beside it.
+fn lock_policy(policy: &Path, patience: Duration) -> anyhow::Result<Option<File>> {
+    let mut path = policy.as_os_str().to_owned();
+    path.push(".lock");
+    let folder = policy.parent().map_or(Ok(()), fs::create_dir_all);
+    let file = folder.and_then(|()| open_lock_file(path.as_ref()));
+    lock(file, policy, "policy_file", Instant::now() + patience)
+}
+
+fn open_lock_file(path: &Path) -> io::Result<File> {
+    File::options().append(true).create(true).mode(0o600).open(path)
 }
 
 /// The `inner` folders have locks of their own, since a link or a mount may put them elsewhere.
@@ -42,16 +66,16 @@ fn lock_all(data_dir: &Path, inner: &[&str], patience: Duration) -> anyhow::Resu
     let give_up_at = Instant::now() + patience;
     let own =
         make_private(data_dir).with_context(|| format!("cannot use {}", data_dir.display()))?;
-    let mut locks = Vec::from_iter(lock(File::open(&own), data_dir, give_up_at)?);
-    let file = File::options().append(true).create(true).open(own.join(LOCK_FILE));
-    locks.extend(lock(file, data_dir, give_up_at)?);
+    let lock = |file, folder: &Path| lock(file, folder, "data_dir", give_up_at);
+    let mut locks = Vec::from_iter(lock(File::open(&own), data_dir)?);
+    locks.extend(lock(open_lock_file(&own.join(LOCK_FILE)), data_dir)?);
     let mut locked = BTreeSet::from([own]);
     for name in inner {
         let folder = data_dir.join(name);
         let real =
             make_private(&folder).with_context(|| format!("cannot use {}", folder.display()))?;
         if locked.insert(real.clone()) {
-            locks.extend(lock(File::open(&real), &real, give_up_at)?);
+            locks.extend(lock(File::open(&real), &real)?);
         }
     }
     Ok(locks)
@@ -72,10 +96,12 @@ fn make_private(folder: &Path) -> io::Result<PathBuf> {
     fs::canonicalize(folder)
 }
 
-/// `None` if the disk is too full for the file, or its file system has no locks.
+/// `None` if the disk is too full for the file, or its file system has no locks. The lock stands for
+/// `path`, which follows from `setting`.
 fn lock(
     file: io::Result<File>,
-    folder: &Path,
+    path: &Path,
+    setting: &str,
     give_up_at: Instant,
 ) -> anyhow::Result<Option<File>> {
     let error = match file {
@@ -84,15 +110,15 @@ fn lock(
                 Ok(()) => return Ok(Some(file)),
                 Err(TryLockError::Error(error)) => break error,
                 Err(TryLockError::WouldBlock) if Instant::now() >= give_up_at => bail!(
-                    "another node is using {}; stop it, or give each node a `data_dir` of its own",
-                    folder.display()
+                    "another node is using {}; stop it, or give each node a `{setting}` of its own",
+                    path.display()
                 ),
                 Err(TryLockError::WouldBlock) => std::thread::sleep(TRY_EVERY),
             }
         },
         Err(error) => error,
     };
-    tracing::warn!(%error, folder = %folder.display(), "cannot take one of a folder's locks");
+    tracing::warn!(%error, path = %path.display(), "cannot take one of the node's locks");
     Ok(None)
 }
 

@@ -194,3 +194,30 @@ async fn a_second_node_does_not_start_on_the_folder_of_the_first() {
     assert!(log.contains("another node is using"), "{log}");
     assert!(lab.curator(NODES[0]).is_refused(1).await.contains("two"));
 }
+
+#[tokio::test]
+async fn two_nodes_do_not_overwrite_each_others_policy() {
+    let mut lab = Lab::of_nodes(2).await;
+    let policy = lab.mesh.folder.node(NODES[0]).join("policy.toml");
+    let config = lab.mesh.folder.config(NODES[1]);
+    lab.reboot(NODES[1], |_| {
+        let setting = format!("[role.lab]\npolicy_file = {policy:?}");
+        let text = fs::read_to_string(&config).unwrap().replace("[role.lab]", &setting);
+        fs::write(&config, text).unwrap();
+    });
+    eventually(async || lab.mesh.reap().pop().ok_or("it runs".into())).await;
+    let log = fs::read_to_string(lab.mesh.folder.log(NODES[1])).unwrap();
+    assert!(log.contains("a `policy_file` of its own"), "{log}");
+}
+
+#[tokio::test]
+async fn a_log_that_is_removed_under_a_running_node_is_noticed_and_can_be_restored() {
+    let lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    fs::remove_dir_all(lab.data(LAB).join("log")).unwrap();
+    lab.await_missing(&[1], "damaged").await;
+    assert_eq!(curator.get("/healthz").await.unwrap().status, 503);
+    assert_eq!(curator.deposit(1).await, 1);
+    lab.await_covered(&[1]).await;
+}

@@ -142,3 +142,19 @@ async fn a_lab_with_its_index_in_memory_fills_itself_once_and_rebuilds_it_at_eac
     lab.reboot(LAB, wipe);
     assert_eq!(curator.to_restore().await, [1, 2]);
 }
+
+#[tokio::test]
+async fn a_node_that_fills_itself_does_not_empty_the_folder_of_one_that_runs() {
+    let lab = lab_with(&["lab.index_in_memory=true"], 0).await;
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    let order = serde_json::json!({ "options": lab.mesh.plan.options, "lab": 0, "lab_name": LAB });
+    fs::write(lab.mesh.folder.node(LAB).join("prefill.json"), order.to_string()).unwrap();
+    let mut second = curator.command("node --config");
+    let output = second.arg(lab.mesh.folder.config(LAB)).output().await.unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("another node is using"),
+        "{output:?}"
+    );
+    assert!(log_file(&lab.data(LAB), &file(1)).exists());
+}

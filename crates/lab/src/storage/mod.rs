@@ -52,8 +52,7 @@ impl Storage {
         let key = &endpoint.config().key;
         let key =
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
-        let policy_path = (config.policy_file.clone())
-            .unwrap_or_else(|| endpoint.config().certificate.with_file_name("policy.toml"));
+        let policy_path = config.policy_path(&endpoint.config().certificate);
         let (names, ledger_file) = (EncryptedNames::of_node(&key), LedgerFile::in_folder(data_dir));
         Ok(Storage { library, names, ledger_file, policy_path })
     }

@@ -3,20 +3,38 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 
 /// Refuses another lab's disk, whose deposits would otherwise be recorded as this lab's own. The
 /// owner is a file's name and not its content, which corruption could turn into a false alarm.
 pub fn claim_folder(folder: &Path, lab: &str) -> anyhow::Result<()> {
     const MARK: &str = "belongs-to-";
     fs::create_dir_all(folder)?;
+    let mut is_marked = false;
     for file in fs::read_dir(folder)? {
         if let Some(owner) = file?.file_name().to_string_lossy().strip_prefix(MARK) {
             ensure!(owner == lab, "it belongs to {owner}, not {lab}; correct `data_dir`");
+            is_marked = true;
         }
     }
-    if let Err(error) = fs::write(folder.join(format!("{MARK}{lab}")), []) {
-        tracing::warn!(%error, "cannot mark the disk as this lab's");
+    // A disk that has its mark may be full or read-only. The first deposit's sync covers a new one.
+    if !is_marked {
+        fs::write(folder.join(format!("{MARK}{lab}")), [])
+            .context("cannot mark it as this lab's")?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_not_used_without_its_mark_and_need_not_be_written_if_it_has_one() {
+        let folder = tempfile::tempdir().unwrap();
+        // Not even root can make a file with so long a name, or write to a folder.
+        assert!(claim_folder(folder.path(), &"a".repeat(300)).is_err());
+        fs::create_dir(folder.path().join("belongs-to-a")).unwrap();
+        claim_folder(folder.path(), "a").unwrap();
+    }
 }

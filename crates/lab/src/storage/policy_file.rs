@@ -154,6 +154,15 @@ mod tests {
     }
 
     #[test]
+    fn a_link_to_a_disk_that_is_not_mounted_does_not_let_everybody_in() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("policy.toml");
+        assert_eq!(read(&path).unwrap(), Decisions::default());
+        std::os::unix::fs::symlink(folder.path().join("disk/policy.toml"), &path).unwrap();
+        assert!(read(&path).is_err());
+    }
+
+    #[test]
     fn files_of_format_1_keep_their_meaning_and_yield_to_later_edits() {
         let older = of_format_1(1_800_000_000_000, "ada = 'trusted'");
         let newer = of_format_1(1_800_000_000_001, "bo = 'trusted'\ncy = 'trusted'");

@@ -18,6 +18,8 @@ pub enum LaunchError {
     NodeStopped { node: String, log: String },
     #[error("the mesh stopped making progress: {0}; see the node.log files under its folder")]
     NotReady(String),
+    #[error(transparent)]
+    DataDir(anyhow::Error),
     #[error("cannot fill a lab")]
     Prefill(#[from] library::Error),
     #[error(transparent)]

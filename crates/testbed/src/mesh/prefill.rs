@@ -79,6 +79,7 @@ pub(super) fn prefill(
     unfilled.into_iter().par_bridge().try_for_each(|(node, lab)| {
         let threads = (2 * cores() as u64 * size(lab)).div_ceil(spectra) as usize;
         let (data, lab) = (folder.data(&node.name), &plan.labs[lab]);
+        let _locks = node::lock_data_dir(&data).map_err(LaunchError::DataDir)?;
         empty(&data)?;
         let library = Library::open(&data)?;
         fill(&library, plan.options.seed, &lab.name, &lab.collection, threads, abandoned)?;
@@ -101,6 +102,8 @@ pub fn prefill_own_lab(
     if !is_in_memory(config) || !path.exists() {
         return Ok(None);
     }
+    // The order is read under the lock, since a second node on this folder may have carried it out.
+    let _locks = node::lock_data_dir(&config.data_dir).map_err(LaunchError::DataDir)?;
     let order = fs::read(&path).and_then(|text| Ok(serde_json::from_slice(&text)?));
     let Order { options, lab, lab_name, after } = order.map_err(LaunchError::at(&path))?;
     while after.as_ref().is_some_and(|order| order.exists()) {
