@@ -23,3 +23,8 @@ it every second, and fails `/healthz` until it has. It still claims only what it
 ## Cost
 
 None.
+
+## Review
+
+The probe passes. Reading the orders in which a merge, an edit and a failed write can meet found no way to drop a peer's decision.
+A write that hangs and never fails leaves `/healthz` at 200, while the decision is in force all the same.

@@ -25,3 +25,7 @@ Damage that a file had taken before its upgrade cannot be found.
 ## Cost
 
 The file can no longer be edited by hand, and earlier releases cannot read it. A node with a damaged file stays down until it is replaced.
+
+## Review
+
+The probe passes. A lab of two from the last release kept its block and its budget, and both nodes wrote the same checksum.

@@ -26,3 +26,7 @@ a file has left the cache. The real call is tested by the probe, which needs a l
 
 Checks now always read the disk: the whole log each day, and the whole index each hour. A restart with a large log is more likely to use all the 2 s
 that it has for its first check.
+
+## Review
+
+The probe passes. By reading, the checks at a start, each day, and before a file is vouched for to a peer all go through the one function that drops the cached copy.

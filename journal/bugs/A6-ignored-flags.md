@@ -25,3 +25,7 @@ a value from the environment in the same way as one that was typed.
 ## Cost
 
 A script that passes a flag which was ignored now fails, with an error that names the flag.
+
+## Review
+
+The probe passes. By reading, no mix of flags and environment lets a typed flag be ignored.

@@ -26,3 +26,8 @@ every name.
 
 The formats change: segments go from 10 to 11, and layers from 1 to 2. An old segment cannot prove whose it is, so it is not kept.
 At its first start each lab builds its index again from its log, at about 6 µs a spectrum, and is not covered meanwhile. Nothing is lost.
+
+## Review
+
+The probe passes, and a lab of two from the last release resumed with its deposit searchable and its withdrawal in force. By reading, a stale
+output of a merge that names inputs whose ids are in use again can make a node index deposits anew, but not serve another deposit's spectra.

@@ -22,3 +22,7 @@ sticky bit, such as `/tmp`, is meant for everybody and is left as it is.
 ## Cost
 
 A backup must be made as the node's user or as root. That was already so for a lab's log.
+
+## Review
+
+The probe passes. An `index/` or a `log/` that is made again while the node runs is private too.

@@ -23,3 +23,7 @@ day for which it had no room. A peer's wrong clock still cannot make a node forg
 ## Cost
 
 A node holds up to six days' counts in place of three, and reads its peers' counts in full once a day. No format has changed.
+
+## Review
+
+The probe passes. That a node asks its peers again at its own midnight still has no test of its own.

@@ -27,3 +27,7 @@ in `lab/tests/policy.rs`, and `a_full_log_keeps_the_searches_that_are_made_while
 ## Cost
 
 One more small write a day. A lab can still reach the limit if it names 15,000 new researchers while one of its nodes is down. The error then says to reconnect that node.
+
+## Review
+
+Both probes pass. By reading, a removal that was forgotten cannot be undone by a peer that still holds it, or by one whose file goes back to a backup.

@@ -22,3 +22,7 @@ In `lab/niceness.rs`, `the_work_and_its_threads_keep_the_policy_that_gives_them_
 ## Cost
 
 Where many labs share a machine, the others' searches now give a tenth of each core to a lab that rebuilds, and may queue behind it for a moment.
+
+## Review
+
+Both probes pass. The replaced test required the idle policy, which was the bug, and the new one refuses any change of policy.

@@ -23,3 +23,7 @@ same function, and have no test of their own.
 ## Cost
 
 None.
+
+## Review
+
+The change was read through, and nothing more was found.

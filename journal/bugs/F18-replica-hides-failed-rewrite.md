@@ -21,3 +21,7 @@ The writer logs its failure, and the replica exits as soon as the writer has sto
 ## Cost
 
 Such a replica now exits at once, where it used to exit at the next record.
+
+## Review
+
+The change was read through, and nothing more was found.
