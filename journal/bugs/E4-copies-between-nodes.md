@@ -39,3 +39,4 @@ The three probes pass. Files that were put aside still counted towards the 64 th
 After a restart the node also stayed shut until each had been refused three times. A file that is put aside now gives up its segment
 and its place among the 64, and the node opens as soon as the first is put aside. The test is
 `files_that_the_peer_has_no_room_for_do_not_fill_the_backlog`.
+The price is that only the node's own disk now limits how many such files wait for a peer that is full.
