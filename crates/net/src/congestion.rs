@@ -49,6 +49,11 @@ impl TcpStats {
     }
 }
 
+/// As the kernel has measured it, if it tells.
+pub(crate) fn round_trip(socket: &TcpStream) -> Option<Duration> {
+    kernel::read(socket).map(|stats| stats.round_trip)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum BbrAction {
     Restart,

@@ -80,11 +80,13 @@ impl Tls {
 
 /// For HTTPS, whose clients show a token and no certificate.
 pub(crate) fn public_server(certificate: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
-    let server = ServerConfig::builder_with_provider(Arc::new(provider()))
+    let mut server = ServerConfig::builder_with_provider(Arc::new(provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(read_certificates(certificate)?, read_key(key)?)
         .map_err(|error| NetError::file(key, error))?;
+    // For a refusal in the place of an answer that was already sealed: see `http::reseal`.
+    server.enable_secret_extraction = true;
     Ok(Arc::new(server))
 }
 
@@ -104,6 +106,6 @@ fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds in seconds")]
-fn provider() -> CryptoProvider {
+pub(crate) fn provider() -> CryptoProvider {
     ring::default_provider()
 }

@@ -13,15 +13,36 @@ use std::time::{Duration, Instant, SystemTime};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
+use super::expiry::{Expiry, Gatherer, TakenBack};
+use super::lapses::Lapses;
 use super::unsent::{MemoryGuard, Unsent};
 use crate::congestion::BbrRestarts;
 
 /// An extension of every request. Where the kernel dates no packets, it is when they were read.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival(pub Instant);
+
+/// A request that comes later than this after the handshake was not waiting for it.
+const ASKS_WITHIN: Duration = Duration::from_secs(1);
+
+/// A client cannot send its first request before TLS is set up, and its deadline runs meanwhile.
+#[derive(Clone, Copy)]
+pub(crate) struct Handshake {
+    /// How long the client waited for this server, apart from the time on the way.
+    delay: Duration,
+    ended: Instant,
+}
+
+impl Handshake {
+    /// When the first request would have come, had this server answered at once.
+    pub fn backdate(self, Arrival(arrival): Arrival) -> Arrival {
+        let was_waiting = arrival < self.ended + ASKS_WITHIN;
+        Arrival(arrival.checked_sub(self.delay).filter(|_| was_waiting).unwrap_or(arrival))
+    }
+}
 
 /// The connections that it accepts inherit this.
 pub(crate) fn enable_timestamps(listener: &TcpListener) -> io::Result<()> {
@@ -34,13 +55,23 @@ pub(crate) struct TimestampedStream {
     /// The next bytes may be a new request's.
     is_between_bursts: bool,
     latest: Arc<Mutex<Arrival>>,
+    lapses: Option<Arc<Mutex<Lapses>>>,
+    /// When the last burst was answered, or `None` until it has been.
+    answered: Option<Instant>,
+    /// From a burst's arrival to the next write: for the latest burst, and for all earlier ones.
+    latest_delay: Duration,
+    earlier_delays: Duration,
+    gatherer: Gatherer,
     unsent: Unsent,
     restarts: Option<BbrRestarts>,
 }
 
 impl TimestampedStream {
     /// Also returns where the latest burst's arrival can be read.
-    pub fn new(socket: TcpStream) -> (TimestampedStream, Arc<Mutex<Arrival>>) {
+    pub fn new(
+        socket: TcpStream,
+        lapses: Option<Arc<Mutex<Lapses>>>,
+    ) -> (TimestampedStream, Arc<Mutex<Arrival>>) {
         let latest = Arc::new(Mutex::new(Arrival(Instant::now())));
         (
             TimestampedStream {
@@ -48,10 +79,36 @@ impl TimestampedStream {
                 socket,
                 is_between_bursts: true,
                 latest: latest.clone(),
+                lapses,
+                answered: None,
+                latest_delay: Duration::ZERO,
+                earlier_delays: Duration::ZERO,
+                gatherer: Gatherer::default(),
                 unsent: Unsent::default(),
             },
             latest,
         )
+    }
+
+    /// Call it as the handshake ends, and say whether the client waits for our last message.
+    pub fn handshake(&self, is_client_waiting: bool) -> Handshake {
+        let last = if is_client_waiting { self.latest_delay } else { Duration::ZERO };
+        Handshake { delay: self.earlier_delays + last, ended: Instant::now() }
+    }
+
+    pub fn next_expiry(&self) -> Arc<Mutex<Option<Expiry>>> {
+        self.gatherer.next.clone()
+    }
+
+    pub fn take_back(&mut self) -> Option<TakenBack> {
+        self.gatherer.take_back()
+    }
+
+    /// Sends the connection's last bytes.
+    pub async fn end_with(&mut self, bytes: &[u8]) {
+        if self.socket.write_all(bytes).await.is_ok() {
+            let _ = self.shutdown().await;
+        }
     }
 
     pub fn next_guards(&self) -> Arc<Mutex<Vec<MemoryGuard>>> {
@@ -71,11 +128,30 @@ impl TimestampedStream {
         let _ = socket2::SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
     }
 
+    /// Waits for a burst, and dates it.
+    fn poll_arrival(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let (now, waited) = loop {
+            ready!(self.socket.poll_read_ready(context))?;
+            // In this order, so that losing the core in between makes a request older, not newer.
+            match (Instant::now(), self.socket.try_io(Interest::READABLE, || self.waited())) {
+                (_, Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {}
+                (now, waited) => break (now, waited?),
+            }
+        };
+        let stamp = now.checked_sub(waited).unwrap_or(now);
+        let earliest = self.lapses.as_ref().map_or(stamp, |lapses| lapses.lock().earliest(stamp));
+        // A client that waits for a reply has sent nothing before it.
+        let answered = self.answered.take().map_or(earliest, |answered| answered.min(stamp));
+        *self.latest.lock() = Arrival(earliest.max(answered));
+        self.earlier_delays += std::mem::take(&mut self.latest_delay);
+        Poll::Ready(Ok(()))
+    }
+
     /// How long the first unread byte has waited, if there is one. The kernel dates by the wall
     /// clock, so a jump of that clock can misdate the requests that are waiting just then.
-    fn waited(&self) -> Option<Duration> {
-        let (_, came) = receive_timestamped(&self.socket, &mut [0], MsgFlags::MSG_PEEK).ok()?;
-        came?.elapsed().ok()
+    fn waited(&self) -> io::Result<Duration> {
+        let (_, came) = receive_timestamped(&self.socket, &mut [0], MsgFlags::MSG_PEEK)?;
+        Ok(came.and_then(|came| came.elapsed().ok()).unwrap_or_default())
     }
 }
 
@@ -104,10 +180,7 @@ impl AsyncRead for TimestampedStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if std::mem::replace(&mut self.is_between_bursts, true) {
-            ready!(self.socket.poll_read_ready(context))?;
-            // In this order, so that losing the core in between makes a request older, not newer.
-            let (now, waited) = (Instant::now(), self.waited().unwrap_or_default());
-            *self.latest.lock() = Arrival(now.checked_sub(waited).unwrap_or(now));
+            ready!(self.poll_arrival(context))?;
             // Now, because nothing may come between an answer's last look at the clock and its write.
             let Self { socket, restarts, .. } = &mut *self;
             if let Some(restarts) = restarts {
@@ -134,10 +207,18 @@ impl AsyncWrite for TimestampedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { socket, unsent, is_between_bursts, .. } = &mut *self;
-        *is_between_bursts = true;
+        self.is_between_bursts = true;
+        let Self { socket, gatherer, unsent, .. } = &mut *self;
         unsent.before_write(socket);
-        Pin::new(socket).poll_write_vectored(context, slices)
+        let written = match ready!(gatherer.poll_gather(socket, context, slices))? {
+            Some(length) => length,
+            None => ready!(Pin::new(socket).poll_write_vectored(context, slices))?,
+        };
+        if self.answered.is_none() {
+            let (now, Arrival(arrival)) = (Instant::now(), *self.latest.lock());
+            (self.answered, self.latest_delay) = (Some(now), now - arrival);
+        }
+        Poll::Ready(Ok(written))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -145,12 +226,15 @@ impl AsyncWrite for TimestampedStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { socket, gatherer, .. } = &mut *self;
+        ready!(gatherer.poll_write_out(socket, context))?;
         // The server flushes whenever it is woken, so this need not make it wait.
         let _ = self.poll_sent(context);
         Pin::new(&mut self.socket).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.as_mut().poll_flush(context))?;
         ready!(self.poll_sent(context));
         Pin::new(&mut self.socket).poll_shutdown(context)
     }
@@ -169,7 +253,7 @@ mod tests {
         // The kernel starts dating packets in the background.
         tokio::time::sleep(Duration::from_millis(500)).await;
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut stream, latest) = TimestampedStream::new(listener.accept().await.unwrap().0);
+        let (mut stream, latest) = TimestampedStream::new(listener.accept().await.unwrap().0, None);
         for _ in 0..2 {
             let before = Instant::now();
             client.write_all(b"request").await.unwrap();

@@ -1,119 +1,118 @@
-//! A response that must not be begun late, nor finished late.
+//! A response that is written whole and in time, or else is refused.
 //!
 //! A handler can only look at the clock before it returns. On a starved machine its thread may then
-//! wait seconds for a core, so the last look is taken here, at the write itself.
+//! wait seconds for a core. So such a response is gathered here, below TLS, and goes to the kernel
+//! in one [timed write](super::timed_write). Until then none of it has left, and it can be taken back.
 
 use std::io::{self, IoSlice};
-use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use axum::http::Response;
-use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+use super::timed_write::write_before;
 
 /// An extension of a response. From `at` on, `refusal` goes in its place and the connection is
 /// closed.
 #[derive(Clone, Copy, Debug)]
 pub struct Expiry {
     pub at: Instant,
-    /// A response that has been begun cannot be refused. From then on it is cut short instead.
+    /// What a socket [does not take at once](super::Outlet) is not written after this.
     pub cut_at: Instant,
     pub refusal: &'static Response<String>,
 }
 
-impl Expiry {
-    /// The HTTP server has already encoded the late response, so this one is encoded here.
-    fn encode_refusal(self) -> Bytes {
-        let (status, body) = (self.refusal.status(), self.refusal.body());
-        let mut text = format!("HTTP/1.1 {status}\r\n");
-        for (name, value) in self.refusal.headers() {
-            text += &format!("{name}: {}\r\n", String::from_utf8_lossy(value.as_bytes()));
-        }
-        format!("{text}connection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into()
-    }
+/// A response that expired before any of it had left.
+pub(crate) struct TakenBack {
+    /// As it would have gone into the socket.
+    pub unsent: Vec<u8>,
+    pub refusal: Vec<u8>,
 }
 
-pub(crate) struct DeadlineStream<Stream> {
-    stream: Stream,
-    next: Arc<Mutex<Option<Expiry>>>,
-    is_between_responses: bool,
-    /// That of the response which is being written.
-    cut_at: Option<Instant>,
-    /// What is left to write of it.
-    refusal: Option<Bytes>,
+/// Holds one connection's expiring response, from its first byte until it is flushed.
+#[derive(Default)]
+pub(crate) struct Gatherer {
+    /// Where to put the expiry of the response that is about to be written.
+    pub next: Arc<Mutex<Option<Expiry>>>,
+    gathered: Option<Gathered>,
+    /// A refusal must not land inside an earlier response that a client has left unread.
+    is_inside_response: bool,
 }
 
-impl<Stream> DeadlineStream<Stream> {
-    /// Also returns where to put the expiry of the response that is about to be written.
-    pub fn new(stream: Stream) -> (Self, Arc<Mutex<Option<Expiry>>>) {
-        let next = Arc::<Mutex<_>>::default();
-        let (cut_at, refusal) = (None, None);
-        (Self { stream, next: next.clone(), is_between_responses: true, cut_at, refusal }, next)
-    }
+struct Gathered {
+    expiry: Expiry,
+    bytes: Vec<u8>,
+    written: usize,
+    follows_whole_response: bool,
 }
 
-impl<Stream: AsyncWrite + Unpin> AsyncWrite for DeadlineStream<Stream> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
+impl Gatherer {
+    /// Takes these bytes and returns their number, if they belong to a response that expires.
+    pub fn poll_gather(
+        &mut self,
+        socket: &TcpStream,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let Self { stream, next, is_between_responses, cut_at, refusal } = self.get_mut();
-        if cut_at.is_some_and(|moment| moment <= Instant::now()) {
-            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+    ) -> Poll<io::Result<Option<usize>>> {
+        if !self.is_inside_response {
+            ready!(self.poll_write_out(socket, context))?;
         }
-        if let Some(expiry) = next.lock().take_if(|expiry| expiry.at <= Instant::now()) {
-            // It must not land inside an earlier response that a client has left unread.
-            *refusal =
-                Some(if *is_between_responses { expiry.encode_refusal() } else { Bytes::new() });
+        let follows_whole_response = !std::mem::replace(&mut self.is_inside_response, true);
+        if let Some(expiry) = self.next.lock().take() {
+            let bytes = Vec::new();
+            self.gathered.get_or_insert(Gathered {
+                expiry,
+                bytes,
+                written: 0,
+                follows_whole_response,
+            });
         }
-        let Some(refusal) = refusal else {
-            let written = ready!(Pin::new(stream).poll_write_vectored(context, slices));
-            *cut_at = next.lock().take().map(|expiry| expiry.cut_at).or(*cut_at);
-            *is_between_responses = false;
-            return Poll::Ready(written);
-        };
-        while !refusal.is_empty() {
-            match ready!(Pin::new(&mut *stream).poll_write(context, refusal))? {
-                0 => break,
-                written => refusal.advance(written),
+        Poll::Ready(Ok(self.gathered.as_mut().map(|Gathered { bytes, .. }| {
+            let length = slices.iter().map(|slice| slice.len()).sum();
+            bytes.reserve(length);
+            slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
+            length
+        })))
+    }
+
+    /// Call it at a flush, which is where a response ends.
+    pub fn poll_write_out(
+        &mut self,
+        socket: &TcpStream,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.is_inside_response = false;
+        while let Some(Gathered { expiry, bytes, written, .. }) = &mut self.gathered {
+            ready!(socket.poll_write_ready(context))?;
+            let limit = if *written == 0 { expiry.at } else { expiry.cut_at };
+            let write = || write_before(socket, &bytes[*written..], limit);
+            match socket.try_io(Interest::WRITABLE, write) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => *written += outcome?,
             }
+            self.gathered.take_if(|gathered| gathered.written == gathered.bytes.len());
         }
-        ready!(Pin::new(stream).poll_shutdown(context))?;
-        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+        Poll::Ready(Ok(()))
     }
 
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        (self.is_between_responses, self.cut_at) = (true, None);
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    /// The response that could not be written, if not one byte of it has left.
+    pub fn take_back(&mut self) -> Option<TakenBack> {
+        let Gathered { expiry, bytes, written, follows_whole_response } = self.gathered.take()?;
+        (written == 0 && follows_whole_response)
+            .then(|| TakenBack { unsent: bytes, refusal: encode(expiry.refusal) })
     }
 }
 
-impl<Stream: AsyncRead + Unpin> AsyncRead for DeadlineStream<Stream> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+/// The HTTP server has already encoded the late response, so its refusal is encoded here.
+fn encode(refusal: &Response<String>) -> Vec<u8> {
+    let (status, body) = (refusal.status(), refusal.body());
+    let mut text = format!("HTTP/1.1 {status}\r\n");
+    for (name, value) in refusal.headers() {
+        text += &format!("{name}: {}\r\n", String::from_utf8_lossy(value.as_bytes()));
     }
+    format!("{text}connection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into()
 }

@@ -2,8 +2,14 @@
 
 mod arrival;
 mod expiry;
+mod lapses;
+mod outlet;
 mod paced_body;
+mod reseal;
 mod status;
+#[cfg(test)]
+mod tests;
+mod timed_write;
 mod unsent;
 
 use std::net::SocketAddr;
@@ -29,9 +35,11 @@ use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 pub use self::arrival::{Arrival, receive_timestamped};
-use self::arrival::{TimestampedStream, enable_timestamps};
-use self::expiry::DeadlineStream;
+use self::arrival::{Handshake, TimestampedStream, enable_timestamps};
 pub use self::expiry::Expiry;
+use self::lapses::Lapses;
+pub use self::outlet::Outlet;
+use self::outlet::widen_send_buffers;
 use self::paced_body::PacedBody;
 pub use self::status::{Monitored, bearer_token, serve_status, status_router};
 pub use self::unsent::MemoryGuard;
@@ -68,6 +76,7 @@ pub struct HttpListener {
     https: Option<Https>,
     connections: ConnectionLimit,
     identify: Identify,
+    lapses: Option<Arc<Mutex<Lapses>>>,
 }
 
 struct Https {
@@ -84,10 +93,17 @@ impl HttpListener {
         let socket = socket::listen(address, socket::SocketTimeouts::CLIENT).await?;
         enable_timestamps(&socket)?;
         limit_unsent_bytes((&socket).into());
+        widen_send_buffers(&socket);
         let address = socket.local_addr()?;
         let https = (!address.ip().is_loopback()).then(|| Https::read(files)).transpose()?;
         let connections = ConnectionLimit::new(within_open_file_limit(MAX_CONNECTIONS, 2));
-        Ok(Self { socket, address, https, connections, identify: Arc::new(|_| None) })
+        Ok(Self { socket, address, https, connections, identify: Arc::new(|_| None), lapses: None })
+    }
+
+    /// For a port whose requests have deadlines: one that came while this process was paused has
+    /// the start of that pause as its [`Arrival`]. It takes a timer that never rests.
+    pub fn noting_pauses(self) -> Self {
+        Self { lapses: Some(Lapses::watch()), ..self }
     }
 
     /// Tells whose connection is whose. When the port is full, anonymous ones are closed first.
@@ -111,8 +127,8 @@ impl HttpListener {
         format!("{}://{}", if self.https.is_some() { "https" } else { "http" }, self.address)
     }
 
-    /// Handlers can extract `ConnectInfo<SocketAddr>`, an [`Arrival`] and a [`Disconnect`], and
-    /// give an [`Expiry`] and a [`MemoryGuard`].
+    /// Handlers can extract `ConnectInfo<SocketAddr>`, an [`Arrival`], an [`Outlet`] and a
+    /// [`Disconnect`], and give an [`Expiry`] and a [`MemoryGuard`].
     pub async fn serve(self, router: Router) {
         self.serve_until(router, std::future::pending()).await;
     }
@@ -129,12 +145,16 @@ impl HttpListener {
             let slot = Arc::new(self.connections.admit().await);
             let acceptor = self.https.as_mut().map(Https::acceptor);
             let (router, stopping) = (router.clone(), stopping.child_token());
-            let identify = self.identify.clone();
+            let (identify, lapses) = (self.identify.clone(), self.lapses.clone());
             tokio::spawn(async move {
-                let (mut socket, arrival) = TimestampedStream::new(socket);
+                let outlet = Outlet::of(&socket);
+                let (mut socket, arrival) = TimestampedStream::new(socket, lapses);
                 let served = Served {
                     from,
+                    outlet,
                     arrival,
+                    handshake: None,
+                    expiry: socket.next_expiry(),
                     guards: socket.next_guards(),
                     slot: slot.clone(),
                     identify,
@@ -142,11 +162,12 @@ impl HttpListener {
                     stopping,
                 };
                 let serve = async {
-                    let Some(acceptor) = acceptor else {
-                        return serve_connection(&mut socket, served).await;
+                    let refusal = match acceptor {
+                        Some(acceptor) => serve_tls(&mut socket, acceptor, served).await,
+                        None => serve_plain(&mut socket, served).await,
                     };
-                    if let Ok(Ok(tls)) = timeout(HEAD_TIMEOUT, acceptor.accept(&mut socket)).await {
-                        serve_connection(tls, served).await;
+                    if let Some(refusal) = refusal {
+                        socket.end_with(&refusal).await;
                     }
                 };
                 if slot.evicted.run_until_cancelled(serve).await.is_none() || socket.has_unsent() {
@@ -181,7 +202,10 @@ impl Https {
 /// What the requests of one connection share.
 struct Served {
     from: SocketAddr,
+    outlet: Outlet,
     arrival: Arc<Mutex<Arrival>>,
+    handshake: Option<Handshake>,
+    expiry: Arc<Mutex<Option<Expiry>>>,
     guards: Arc<Mutex<Vec<MemoryGuard>>>,
     slot: Arc<Slot>,
     identify: Identify,
@@ -189,11 +213,41 @@ struct Served {
     stopping: CancellationToken,
 }
 
-async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    Served { from, arrival, guards, slot, identify, router, stopping }: Served,
-) {
-    let (stream, expiry) = DeadlineStream::new(stream);
+/// Returns the refusal to end with, if a response has expired.
+async fn serve_plain(socket: &mut TimestampedStream, served: Served) -> Option<Vec<u8>> {
+    serve_connection(&mut *socket, served).await;
+    Some(socket.take_back()?.refusal)
+}
+
+/// Like [`serve_plain`], and the refusal is sealed.
+async fn serve_tls(
+    socket: &mut TimestampedStream,
+    acceptor: TlsAcceptor,
+    served: Served,
+) -> Option<Vec<u8>> {
+    let mut stream = timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await.ok()?.ok()?;
+    let (socket, tls) = stream.get_ref();
+    // Since version 1.3 the client speaks last, and asks without waiting for another word.
+    let is_client_waiting = tls.protocol_version() == Some(rustls::ProtocolVersion::TLSv1_2);
+    let handshake = Some(socket.handshake(is_client_waiting));
+    serve_connection(&mut stream, Served { handshake, ..served }).await;
+    let (socket, tls) = stream.into_inner();
+    reseal::seal_refusal(tls, socket.take_back()?)
+}
+
+async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: Served) {
+    let Served {
+        from,
+        outlet,
+        arrival,
+        handshake,
+        expiry,
+        guards,
+        slot,
+        identify,
+        router,
+        stopping,
+    } = served;
     let previous_arrival = Mutex::new(None);
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         if let Some(client) = identify(request.headers()) {
@@ -201,10 +255,13 @@ async fn serve_connection(
         }
         request.extensions_mut().insert(Disconnect(slot.evicted.clone()));
         request.extensions_mut().insert(ConnectInfo(from));
+        request.extensions_mut().insert(outlet);
         let arrival = *arrival.lock();
-        request.extensions_mut().insert(arrival);
+        let previous = previous_arrival.lock().replace(arrival.0);
+        let handshake = handshake.filter(|_| previous.is_none());
+        request.extensions_mut().insert(handshake.map_or(arrival, |it| it.backdate(arrival)));
         // A few bytes of pipelined requests buy a client much work, and no usual client sends any.
-        let is_pipelined = previous_arrival.lock().replace(arrival.0) == Some(arrival.0);
+        let is_pipelined = previous == Some(arrival.0);
         let (response, expiry) = (router.clone().call(request.map(PacedBody::new)), expiry.clone());
         let guards = guards.clone();
         async move {
@@ -225,67 +282,5 @@ async fn serve_connection(
     if stopping.run_until_cancelled(&mut connection).await.is_none() {
         connection.as_mut().graceful_shutdown();
         let _ = connection.await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use axum::Extension;
-    use axum::routing::get;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-    use super::*;
-
-    const LONG: usize = 1 << 20;
-
-    /// A client's end of a connection, which holds far less than a long response.
-    async fn connect() -> tokio::io::DuplexStream {
-        let refusal = hyper::Response::builder().status(503).body("{}".to_owned()).unwrap();
-        let refusal = &*Box::leak(Box::new(refusal));
-        let now = std::time::Instant::now();
-        let later = now + Duration::from_secs(600);
-        let respond = |at, cut_at, body: String| {
-            get(async move || (Extension(Expiry { at, cut_at, refusal }), body))
-        };
-        let router = Router::new()
-            .route("/fresh", respond(later, now, "the answer".into()))
-            .route("/stale", respond(now, now, "the answer".into()))
-            .route("/long", respond(later, later, "x".repeat(LONG)))
-            .route("/long-and-late", respond(later, now, "x".repeat(LONG)));
-        let (client, server) = tokio::io::duplex(4096);
-        let (from, arrival) = (([127, 0, 0, 1], 1).into(), Arrival(std::time::Instant::now()));
-        let arrival = Arc::new(Mutex::new(arrival));
-        let slot = Arc::new(ConnectionLimit::new(1).admit().await);
-        let (identify, stopping): (Identify, _) = (Arc::new(|_| None), CancellationToken::new());
-        let served =
-            Served { from, arrival, guards: Arc::default(), slot, identify, router, stopping };
-        tokio::spawn(serve_connection(server, served));
-        client
-    }
-
-    #[tokio::test]
-    async fn a_long_response_is_cut_short_rather_than_finished_late() {
-        for (path, is_whole) in [("long", true), ("long-and-late", false)] {
-            let (mut client, mut reply) = (connect().await, Vec::new());
-            let request = format!("GET /{path} HTTP/1.1\r\nconnection: close\r\n\r\n");
-            client.write_all(request.as_bytes()).await.unwrap();
-            client.read_to_end(&mut reply).await.unwrap();
-            assert!(reply.starts_with(b"HTTP/1.1 200"));
-            assert_eq!(reply.len() > LONG, is_whole, "{path}");
-        }
-    }
-
-    #[tokio::test]
-    async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
-        let mut client = connect().await;
-        let mut reply = Vec::new();
-        client.write_all(b"GET /fresh HTTP/1.1\r\n\r\n").await.unwrap();
-        client.read_buf(&mut reply).await.unwrap();
-        client.write_all(b"GET /stale HTTP/1.1\r\n\r\n").await.unwrap();
-        client.read_to_end(&mut reply).await.unwrap();
-        let reply = String::from_utf8(reply).unwrap();
-        let (first, second) = reply.split_once("the answer").unwrap();
-        assert!(first.starts_with("HTTP/1.1 200"), "{reply}");
-        assert!(second.starts_with("HTTP/1.1 503") && second.ends_with("\r\n\r\n{}"), "{reply}");
     }
 }

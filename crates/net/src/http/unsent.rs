@@ -16,8 +16,8 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 const UNGUARDED_BYTES: u32 = 16 << 10;
-/// An ordinary answer fits, so that a gateway that loses its core cannot hold it up halfway.
-const GUARDED_BYTES: u32 = 1 << 20;
+/// Only the socket's buffer limits these, so that a gateway cannot be held up halfway.
+const GUARDED_BYTES: u32 = i32::MAX as u32;
 
 /// An extension of a response, which holds the memory that was reserved for it. It is dropped once
 /// the kernel has sent the response.

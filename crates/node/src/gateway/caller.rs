@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use net::http::{Arrival, Disconnect, Expiry, MemoryGuard};
+use net::http::{Arrival, Disconnect, Expiry, MemoryGuard, Outlet};
 use search::Priority;
 use tokio_util::sync::CancellationToken;
 
@@ -25,6 +25,7 @@ static TOO_LATE_RESPONSE: LazyLock<Response<String>> = LazyLock::new(|| too_late
 pub(super) struct Caller {
     pub researcher: Arc<str>,
     pub arrival: Instant,
+    outlet: Outlet,
     /// That of its batch, once it has been admitted.
     pub priority: Priority,
     pub memory: Claim,
@@ -41,6 +42,7 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
 ) -> Result<Response, Problem> {
     let (mut head, body) = request.into_parts();
     let Arrival(arrival) = head.extensions.remove().expect("the server notes every arrival");
+    let outlet = head.extensions.remove().expect("the server measures every connection");
     let Disconnect(disconnect) = head.extensions.remove().expect("the server can close it");
     let researcher = authenticate(gateway, &head.headers)?;
     let taken_back = CancellationToken::new();
@@ -49,6 +51,7 @@ pub(super) async fn serve<Answering: Future<Output = Result<Response, Problem>>>
         taken_back: taken_back.clone(),
         researcher,
         arrival,
+        outlet,
         priority: Priority::default(),
         disconnect,
     };
@@ -72,6 +75,10 @@ async fn revocation(gateway: &Gateway, headers: &HeaderMap) -> Problem {
 }
 
 impl Caller {
+    pub fn deadline(&self, length: Duration) -> Deadline {
+        Deadline { arrival: self.arrival, length, outlet: self.outlet }
+    }
+
     /// Refuses a batch before it is read, if the mesh is too full for it. Otherwise gives the body back.
     pub async fn admit(&mut self, gateway: &Gateway, body: Body) -> Result<Body, Problem> {
         match gateway.driver.handle(|waiters, now| waiters.admit(&self.researcher, now)) {
@@ -92,7 +99,7 @@ impl Caller {
         gateway.shares.parse(&self.researcher, bytes.len(), || parse(&bytes)).await
     }
 
-    /// A response that is written before the deadline, or else replaced by a refusal or cut short.
+    /// A response that is written before the deadline, or else replaced by a refusal.
     pub fn reply_by(self, deadline: Deadline, json: Vec<u8>) -> Result<Response, Problem> {
         let last_start = deadline.last_start(json.len());
         refuse_after(last_start)?;

@@ -3,12 +3,13 @@
 use std::time::{Duration, Instant};
 
 use api::Problem;
+use net::http::Outlet;
 
 /// An answer is not begun with less than this left: the scheduler alone may take as much.
 const WRITING: Duration = Duration::from_millis(10);
-/// A socket takes about this much at once. The rest of an answer waits for its reader,
-const SOCKET_BYTES: usize = 512 << 10;
-/// which on a busy machine was seen to take half of this.
+/// The usual margin is enough to make, seal and copy so much. Each further byte takes time,
+const ORDINARY_BYTES: usize = 512 << 10;
+/// which on a busy machine was seen to be half of this.
 const NANOS_PER_BYTE: u64 = 25;
 pub(super) const USUAL_HIT_BYTES: usize = 150;
 
@@ -16,24 +17,30 @@ pub(super) const USUAL_HIT_BYTES: usize = 150;
 pub(super) struct Deadline {
     pub arrival: Instant,
     pub length: Duration,
+    pub outlet: Outlet,
 }
 
 impl Deadline {
     /// When to stop waiting for labs, if the answer may have so many hits.
     pub fn cut_off(self, hits: usize) -> Instant {
-        let margin = self.margin() + sending(hits * USUAL_HIT_BYTES);
+        let margin = self.margin() + self.sending(hits * USUAL_HIT_BYTES);
         self.arrival + self.length - margin.min(self.length / 2)
     }
 
     /// An answer of so many bytes must be begun before this, or be refused.
     pub fn last_start(self, bytes: usize) -> Instant {
-        let writing = WRITING.max(self.margin() / 4) + sending(bytes);
+        let writing = WRITING.max(self.margin() / 4) + self.sending(bytes);
         self.arrival + self.length.saturating_sub(writing)
     }
 
     /// No part of an answer is written after this.
     pub fn last_write(self) -> Instant {
         self.arrival + self.length.saturating_sub(WRITING / 2)
+    }
+
+    fn sending(self, bytes: usize) -> Duration {
+        let beyond_ordinary = bytes.saturating_sub(ORDINARY_BYTES) as u64;
+        Duration::from_nanos(beyond_ordinary * NANOS_PER_BYTE) + self.outlet.time_to_take(bytes)
     }
 
     /// For making an ordinary answer, and for its way to the researcher.
@@ -54,17 +61,26 @@ pub(super) fn too_late() -> Problem {
     )
 }
 
-fn sending(bytes: usize) -> Duration {
-    Duration::from_nanos(bytes.saturating_sub(SOCKET_BYTES) as u64 * NANOS_PER_BYTE)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn one_second(room: usize) -> Deadline {
+        let outlet = Outlet { room, round_trip: Duration::from_millis(20) };
+        Deadline { arrival: Instant::now(), length: Duration::from_secs(1), outlet }
+    }
+
+    #[test]
+    fn an_answer_that_its_socket_cannot_hold_is_given_the_round_trips_that_it_needs() {
+        let (deadline, hits) = (one_second(300_000), 200 * 20);
+        let last_start = deadline.last_start(hits * USUAL_HIT_BYTES);
+        assert!(deadline.last_write() - last_start > 5 * deadline.outlet.round_trip);
+        assert!(deadline.cut_off(hits) + Duration::from_millis(45) < last_start);
+    }
+
     #[test]
     fn a_large_answer_is_cut_off_sooner_and_not_begun_as_late() {
-        let deadline = Deadline { arrival: Instant::now(), length: Duration::from_secs(1) };
+        let deadline = one_second(6 << 20);
         let at = |millis| deadline.arrival + Duration::from_millis(millis);
         let (ordinary, large) = (200 * 10, 200 * 100);
         assert_eq!(deadline.cut_off(ordinary), at(930));

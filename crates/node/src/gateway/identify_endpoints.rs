@@ -23,8 +23,7 @@ pub(super) async fn identify(State(gateway): State<Arc<Gateway>>, request: Reque
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let body = caller.admit(gateway, body).await?;
         let (search, prepared, length) = caller.read(gateway, body, prepare_with_decoys).await?;
-        let (options, deadline) =
-            (search.options.clone(), Deadline { arrival: caller.arrival, length });
+        let (options, deadline) = (search.options.clone(), caller.deadline(length));
         let for_search = Deadline { length: length - WEIGHING.min(length / 10), ..deadline };
         let Searched { answer, ids, view } =
             batch_search::search(gateway, &mut caller, search, for_search).await?;

@@ -63,7 +63,7 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
-    let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?;
+    let mut listener = HttpListener::bind(&config.http_listen, &endpoint).await?.noting_pauses();
     if let Some(files) = &config.tls {
         listener = listener.with_tls(files.clone())?;
     }

@@ -9,7 +9,6 @@ use axum::extract::{Query, Request, State};
 use axum::response::Response;
 
 use super::batch_search::{self, Search, Searched};
-use super::deadline::Deadline;
 use super::{Gateway, answer, caller};
 
 pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
@@ -17,7 +16,7 @@ pub(super) async fn search(State(gateway): State<Arc<Gateway>>, request: Request
     let answering = caller::serve(gateway, request, |mut caller, body| async move {
         let body = caller.admit(gateway, body).await?;
         let (search, length) = caller.read(gateway, body, prepare).await?;
-        let deadline = Deadline { arrival: caller.arrival, length };
+        let deadline = caller.deadline(length);
         let Searched { answer, ids, view } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
         caller.reply_by(deadline, answer::to_json(&answer, &ids, view))
@@ -36,7 +35,7 @@ pub(super) async fn lookup(
             gateway.shares.parse(&caller.researcher, 0, || read_lookup(query)).await?;
         drop(caller.admit(gateway, body).await?);
         let search = Search::lookup(&peptide);
-        let deadline = Deadline { arrival: caller.arrival, length };
+        let deadline = caller.deadline(length);
         let Searched { answer, view, .. } =
             batch_search::search(gateway, &mut caller, search, deadline).await?;
         caller.reply_by(deadline, answer::lookup_to_json(&answer, &peptide, warnings, view))

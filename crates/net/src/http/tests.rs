@@ -1,0 +1,169 @@
+//! Deadlines, over real sockets. A test that blocks its runtime's only thread has paused the server.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::Instant;
+
+use axum::Extension;
+use axum::extract::Path;
+use axum::routing::{any, get};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::version::{TLS12, TLS13};
+use rustls::{ClientConfig, ClientConnection, StreamOwned, SupportedProtocolVersion};
+
+use super::*;
+use crate::{Authority, Identity, Role};
+
+type Version = Option<&'static SupportedProtocolVersion>;
+
+const VERSIONS: [Version; 3] = [None, Some(&TLS12), Some(&TLS13)];
+const PAUSE: Duration = Duration::from_millis(600);
+
+#[derive(Clone)]
+struct Server {
+    address: SocketAddr,
+    tls: Option<Arc<ClientConfig>>,
+}
+
+trait Link: Read + Write + Send {}
+impl<T: Read + Write + Send> Link for T {}
+
+fn router() -> Router {
+    let refusal = hyper::Response::builder().status(503).body("{}".to_owned()).unwrap();
+    let refusal = &*Box::leak(Box::new(refusal));
+    let (now, later) = (Instant::now(), Instant::now() + Duration::from_secs(600));
+    let respond = |at, cut_at| {
+        get(async move |Path(length): Path<usize>| {
+            let guard = Extension(MemoryGuard(Arc::new(())));
+            (Extension(Expiry { at, cut_at, refusal }), guard, "x".repeat(length))
+        })
+    };
+    let age = async |Extension(Arrival(arrival))| arrival.elapsed().as_millis().to_string();
+    Router::new()
+        .route("/fresh/{length}", respond(later, later))
+        .route("/stale/{length}", respond(now, now))
+        .route("/one-write/{length}", respond(later, now))
+        .route("/room", get(async |Extension(Outlet { room, .. })| room.to_string()))
+        .route("/age", any(age))
+}
+
+impl Server {
+    async fn start(version: Version) -> Self {
+        let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::node(Role::Gateway, "g"));
+        let credentials = Authority::generate().unwrap().issue(&identity, &["localhost".into()]);
+        let config = credentials.unwrap().save(folder.path()).unwrap();
+        let endpoint = Endpoint::new(&config).unwrap();
+        let mut listener = HttpListener::bind("127.0.0.1:0", &endpoint).await.unwrap();
+        // Packets as on a real path. With loopback's large ones a socket's buffer begins large too.
+        socket2::SockRef::from(&listener.socket).set_tcp_mss(1400).unwrap();
+        let tls = version.map(|version| {
+            let mut roots = rustls::RootCertStore::empty();
+            roots.add(CertificateDer::from_pem_file(&config.authority).unwrap()).unwrap();
+            let provider = Arc::new(tls::provider());
+            let client = ClientConfig::builder_with_provider(provider);
+            let client = client.with_protocol_versions(&[version]).unwrap();
+            Arc::new(client.with_root_certificates(roots).with_no_client_auth())
+        });
+        if tls.is_some() {
+            let files = TlsFiles { certificate: config.certificate, key: config.key };
+            listener = listener.with_tls(files).unwrap();
+        }
+        let address = listener.local_addr();
+        tokio::spawn(listener.noting_pauses().serve(router()));
+        Self { address, tls }
+    }
+
+    /// Over TLS, the first message of the handshake has been sent when this returns.
+    fn dial(&self) -> Box<dyn Link> {
+        let mut socket = TcpStream::connect(self.address).unwrap();
+        let Some(config) = self.tls.clone() else { return Box::new(socket) };
+        let mut tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+        tls.write_tls(&mut socket).unwrap();
+        Box::new(StreamOwned::new(tls, socket))
+    }
+
+    async fn get(&self, path: &str) -> (String, String) {
+        finish(self.dial(), format!("GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n")).await
+    }
+}
+
+/// Sends this, and returns the head and all that follows it.
+async fn finish(mut link: Box<dyn Link>, request: impl Into<String>) -> (String, String) {
+    let request = request.into();
+    let exchange = tokio::task::spawn_blocking(move || {
+        link.write_all(request.as_bytes()).unwrap();
+        let mut reply = Vec::new();
+        let _ = link.read_to_end(&mut reply);
+        String::from_utf8(reply).unwrap()
+    });
+    let reply = exchange.await.unwrap();
+    let (head, body) = reply.split_once("\r\n\r\n").expect("a reply");
+    (head.into(), body.into())
+}
+
+#[tokio::test]
+async fn a_full_batchs_answer_goes_out_in_one_write_on_a_new_connection() {
+    for version in VERSIONS {
+        let server = Server::start(version).await;
+        let room: usize = server.get("/room").await.1.parse().unwrap();
+        for length in [300_000, room.min(3_000_000)] {
+            assert_eq!(server.get(&format!("/one-write/{length}")).await.1.len(), length);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_response_that_no_socket_holds_is_cut_short_rather_than_finished_late() {
+    let server = Server::start(None).await;
+    let length = 2 * server.get("/room").await.1.parse::<usize>().unwrap() + (16 << 20);
+    for (path, is_whole) in [("fresh", true), ("one-write", false)] {
+        let (head, body) = server.get(&format!("/{path}/{length}")).await;
+        assert!(head.starts_with("HTTP/1.1 200"));
+        assert_eq!(body.len() == length, is_whole, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
+    for (version, length) in VERSIONS.into_iter().flat_map(|each| [(each, 9), (each, 300_000)]) {
+        let mut link = Server::start(version).await.dial();
+        let first = tokio::task::spawn_blocking(move || {
+            link.write_all(b"GET /fresh/3 HTTP/1.1\r\n\r\n").unwrap();
+            let mut reply = [0; 1000];
+            let size = link.read(&mut reply).unwrap();
+            assert!(reply.starts_with(b"HTTP/1.1 200") && reply[..size].ends_with(b"xxx"));
+            link
+        });
+        let stale = format!("GET /stale/{length} HTTP/1.1\r\n\r\n");
+        let (head, body) = finish(first.await.unwrap(), stale).await;
+        assert!(head.starts_with("HTTP/1.1 503") && body == "{}", "{version:?}: {head}");
+    }
+}
+
+async fn age_of(link: Box<dyn Link>, rest: &str) -> Duration {
+    let (_, millis) = finish(link, format!("{rest}connection: close\r\n\r\n")).await;
+    Duration::from_millis(millis.parse().unwrap())
+}
+
+#[tokio::test]
+async fn a_pause_during_the_handshake_counts_against_the_first_request() {
+    for version in VERSIONS.into_iter().flatten() {
+        let link = Server::start(Some(version)).await.dial();
+        sleep(PAUSE);
+        assert!(age_of(link, "GET /age HTTP/1.1\r\n").await >= PAUSE * 9 / 10);
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_comes_in_pieces_during_a_pause_is_as_old_as_its_first() {
+    let mut link = Server::start(None).await.dial();
+    // The kernel starts dating packets in the background.
+    tokio::time::sleep(PAUSE).await;
+    link.write_all(b"GET /age").unwrap();
+    sleep(PAUSE);
+    link.write_all(b" HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
+    let age = Duration::from_millis(finish(link, "").await.1.parse().unwrap());
+    assert!(age >= PAUSE * 9 / 10, "{age:?}");
+}

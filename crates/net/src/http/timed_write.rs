@@ -1,0 +1,145 @@
+//! A write that does not begin after a given moment, however long its thread is held up.
+//!
+//! A look at the clock is not enough, because the thread may be stopped right after it. But a thread
+//! handles its pending signals before it goes on. So a timer sends it one at that moment, and the
+//! handler empties the buffer that the system call is about to be given.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::time::Instant;
+
+/// Fails with `TimedOut` if it is too late.
+pub(crate) fn write_before(socket: impl AsFd, bytes: &[u8], limit: Instant) -> io::Result<usize> {
+    write_after_look(socket, bytes, limit, || {})
+}
+
+/// Tests hold the thread up in `after_look`.
+fn write_after_look(
+    socket: impl AsFd,
+    bytes: &[u8],
+    limit: Instant,
+    after_look: impl Fn(),
+) -> io::Result<usize> {
+    let look = || {
+        let is_in_time = Instant::now() < limit;
+        after_look();
+        if is_in_time { Ok(()) } else { Err(io::Error::from(io::ErrorKind::TimedOut)) }
+    };
+    #[cfg(target_os = "linux")]
+    if let written @ 1.. = alarm::write(socket.as_fd(), bytes, limit, look)? {
+        return Ok(written);
+    }
+    // The alarm has rung, and this look fails. Or there is no alarm, and a look is all we have.
+    look()?;
+    Ok(rustix::io::write(socket, bytes)?)
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe interface lets a signal change a system call's argument")]
+mod alarm {
+    use std::cell::RefCell;
+    use std::io;
+    use std::os::fd::{AsRawFd, BorrowedFd};
+    use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::SeqCst};
+    use std::time::{Duration, Instant};
+
+    use nix::libc;
+    use nix::sys::signal::{
+        SaFlags, SigAction, SigEvent, SigHandler, SigSet, SigevNotify, Signal, sigaction,
+    };
+    use nix::sys::timer::{Expiration, Timer, TimerSetTimeFlags};
+    use nix::time::ClockId;
+
+    /// Nothing else here uses it, and by default it is ignored.
+    const SIGNAL: Signal = Signal::SIGURG;
+
+    /// Laid out as `iovec`.
+    #[repr(C)]
+    struct Buffer {
+        start: AtomicPtr<u8>,
+        length: AtomicUsize,
+    }
+
+    thread_local! {
+        /// Constant and without a destructor, so that reaching it in a signal's handler runs no code.
+        static BUFFER: Buffer = const {
+            Buffer { start: AtomicPtr::new(std::ptr::null_mut()), length: AtomicUsize::new(0) }
+        };
+        static TIMER: RefCell<Option<Timer>> = RefCell::new(timer_for_this_thread().ok());
+    }
+
+    extern "C" fn empty_buffer(_: libc::c_int) {
+        BUFFER.with(|buffer| buffer.length.store(0, SeqCst));
+    }
+
+    fn timer_for_this_thread() -> nix::Result<Timer> {
+        let handler = SigHandler::Handler(empty_buffer);
+        // SAFETY: the handler only stores to an atomic, and the previous one is not used.
+        unsafe {
+            sigaction(SIGNAL, &SigAction::new(handler, SaFlags::SA_RESTART, SigSet::empty()))
+        }?;
+        let thread_id = nix::unistd::gettid().as_raw();
+        let notice = SigevNotify::SigevThreadId { signal: SIGNAL, thread_id, si_value: 0 };
+        Timer::new(ClockId::CLOCK_MONOTONIC, SigEvent::new(notice))
+    }
+
+    /// Writes nothing if the alarm rings first, or cannot be set.
+    pub fn write(
+        socket: BorrowedFd<'_>,
+        bytes: &[u8],
+        limit: Instant,
+        look: impl Fn() -> io::Result<()>,
+    ) -> io::Result<usize> {
+        BUFFER.with(|buffer| {
+            buffer.start.store(bytes.as_ptr().cast_mut(), SeqCst);
+            buffer.length.store(bytes.len(), SeqCst);
+            // In this order, so that losing the core in between makes the alarm early, not late.
+            let now = Duration::from(ClockId::CLOCK_MONOTONIC.now()?);
+            if !set_timer(now + limit.saturating_duration_since(Instant::now())) {
+                return Ok(0);
+            }
+            let written = look().and_then(|()| {
+                let vector = std::ptr::from_ref(buffer).cast();
+                // SAFETY: `vector` is one `iovec`, for all of `bytes` or for none, which is only read.
+                let written = unsafe { libc::writev(socket.as_raw_fd(), vector, 1) };
+                usize::try_from(written).map_err(|_| io::Error::last_os_error())
+            });
+            set_timer(Duration::ZERO);
+            written
+        })
+    }
+
+    /// To a reading of the monotonic clock. Zero stops it.
+    fn set_timer(moment: Duration) -> bool {
+        let (moment, absolute) =
+            (Expiration::OneShot(moment.into()), TimerSetTimeFlags::TFD_TIMER_ABSTIME);
+        TIMER.with_borrow_mut(|timer| {
+            timer.as_mut().is_some_and(|timer| timer.set(moment, absolute).is_ok())
+        })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Read;
+    use std::os::unix::net::UnixStream;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_is_held_up_after_its_look_at_the_clock_writes_nothing() {
+        let (near, mut far) = UnixStream::pair().unwrap();
+        let limit = Instant::now() + Duration::from_millis(200);
+        let hold_up = || std::thread::sleep(Duration::from_millis(300));
+        let late = write_after_look(&near, b"late", limit, hold_up);
+        assert_eq!(late.unwrap_err().kind(), io::ErrorKind::TimedOut);
+
+        let limit = Instant::now() + Duration::from_secs(600);
+        assert_eq!(write_before(&near, b"in time", limit).unwrap(), 7);
+        drop(near);
+        let mut received = String::new();
+        far.read_to_string(&mut received).unwrap();
+        assert_eq!(received, "in time");
+    }
+}
