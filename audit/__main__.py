@@ -38,6 +38,8 @@ def run(options):
     options.record = options.dir / "record.jsonl"
     mesh, notes, load = start(options, ["--wan", options.wan, "--network-faults", *options.flags])
     try:
+        if options.tls:
+            mesh.speak_tls()
         first_slot = load.slot()
         for lab in ("lab-0001", "lab-0007"):
             slot = ("rivals." if options.rivals else "") + f"bulk{options.bulk}"
@@ -115,6 +117,7 @@ def main():
         command.add_argument("--lab-replicas", type=int, default=2, help="nodes in four of the labs")
         command.add_argument("flags", nargs="*", help="after --, more flags for `spectramesh up`")
     local.add_argument("--wan", default="lan")
+    local.add_argument("--tls", action="store_true", help="the gateways speak TLS")
     local.add_argument("--rounds", type=int, default=15)
     local.add_argument("--bulk", type=int, default=3000, help="spectra that two labs start with")
     local.add_argument("--rivals", action="store_true", help="add close matches to those two deposits")

@@ -48,8 +48,7 @@ def search(token, seed, size, charge=2, **options):
     queries = [{"id": f"q{number}", "precursor_mz": round(rng.uniform(450, 900), 4), "charge": charge,
                 "mz": [round(rng.uniform(150, 1400), 4) for _ in range(60)],
                 "intensity": [rng.randrange(100, 9999) for _ in range(60)]} for number in range(size)]
-    return wire.message("POST", "/v1/search", token, json.dumps({"spectra": queries, **options}).encode(),
-                        {"Connection": "close" if not options else None})
+    return wire.message("POST", "/v1/search", token, json.dumps({"spectra": queries, **options}).encode())
 
 
 def hold(flood, reports):
@@ -147,7 +146,7 @@ class Floods:
         return self.idle(LONG_HEAD)
 
     def idle_with_token(self):
-        request = wire.message("GET", "/healthz", self.token, headers={"Connection": None})
+        request = wire.message("GET", "/healthz", self.token)
         return self.flood([Flood(url, 9000, [request], renew=True) for url in self.urls])
 
     def idle_at_nodes(self):
@@ -206,7 +205,7 @@ class Floods:
 
     def unread_pages(self):
         """No token. Each connection asks for a page 200 times over."""
-        pages = wire.message("GET", "/web/example.mgf", headers={"Connection": None}) * 200
+        pages = wire.message("GET", "/web/example.mgf") * 200
         return self.needing("200", self.flood([Flood(self.urls[0], 9000, [pages])]))
 
     def everything(self):

@@ -11,8 +11,6 @@ import os
 import random
 import selectors
 import signal
-import socket
-import struct
 import sys
 import threading
 import time
@@ -34,35 +32,32 @@ class Caller:
 
     def __init__(self, url, token, selector):
         body = json.dumps({"spectra": [hostile.SPECTRUM], "precursor_da": 5, "deadline_ms": DEADLINE_MS}).encode()
-        self.request = wire.message("POST", "/v1/search", token, body, {"Connection": None})
+        self.request = wire.message("POST", "/v1/search", token, body)
         self.url, self.selector, self.link = url, selector, None
 
     def ask(self):
         if not self.link:
-            self.link = wire.connect(self.url, 10)
-            self.link.setsockopt(socket.SOL_SOCKET, wire.SO_TIMESTAMPNS, 1)
-        self.link.sendall(self.request)
+            self.link = wire.TimedLink(self.url, 10)
+        self.link.send(self.request)
         self.sent, self.reply = time.time(), b""
-        self.selector.register(self.link, selectors.EVENT_READ, self)
+        self.selector.register(self.link.socket, selectors.EVENT_READ, self)
 
     def hear(self):
         """The status and the milliseconds past the deadline, once the reply is whole."""
         try:
-            data, stamps, _, _ = self.link.recvmsg(1 << 16, 64)
+            data = self.link.receive()
         except ConnectionError:
-            data = b""
-        self.reply += data
-        status = wire.parse(self.reply).get("status") if data else "hung up"
+            data = None
+        self.reply += data or b""
+        status = "hung up" if data is None else wire.parse(self.reply).get("status")
         if not status:
             return None
-        self.selector.unregister(self.link)
-        if not data or b"connection: close" in self.reply.lower():
+        self.selector.unregister(self.link.socket)
+        past_ms = (self.link.came - self.sent) * 1000 - DEADLINE_MS if status == 200 else None
+        if data is None or b"connection: close" in self.reply.lower():
             self.link.close()
             self.link = None
-        if status != 200:
-            return status, None
-        seconds, nanoseconds = struct.unpack("qq", stamps[0][2])
-        return status, (seconds + nanoseconds / 1e9 - self.sent) * 1000 - DEADLINE_MS
+        return status, past_ms
 
 
 def call(url, tokens, until):
@@ -124,11 +119,14 @@ def main():
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--hardship", choices=["stopped", "starved", "none"], default="stopped")
+    parser.add_argument("--tls", action="store_true", help="the gateways speak TLS")
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
     mesh = Mesh(options.binary.resolve(), options.dir.resolve(),
                 ["--labs", "8", "--spectra-per-lab", "2000", "--researchers", "16", "--wan", "global"])
     try:
+        if options.tls:
+            mesh.speak_tls()
         figures = measure(mesh, options)
     finally:
         mesh.stop()

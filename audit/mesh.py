@@ -2,10 +2,15 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
 from pathlib import Path
+
+from . import wire
+
+RECOVERY_SECONDS = 5
 
 
 class Mesh:
@@ -25,6 +30,23 @@ class Mesh:
         self.labs = {lab["name"]: lab for lab in self.file["labs"]}
         self.gateways = {node["name"]: node["status_url"] for node in self.file["nodes"]
                          if node["role"] == "gateway"}
+
+    def speak_tls(self):
+        """Restarts the gateways with TLS, which off loopback they always speak."""
+        for name, url in self.gateways.items():
+            config = Path(self.nodes[name]["argv"][-1])
+            files = re.findall(r"(?m)^(?:certificate|key) = .*\n", config.read_text())
+            self.kill(name)
+            config.write_text("".join([config.read_text(), "\n[role.gateway.tls]\n", *files]))
+            self.start(name)
+            self.gateways[name] = self.nodes[name]["status_url"] = url.replace("http:", "https:")
+        give_up = time.monotonic() + 60
+        for url in self.gateways.values():
+            while wire.exchange(url, wire.message("GET", "/healthz"), 5, time.time)["status"] != 200:
+                if time.monotonic() > give_up:
+                    raise SystemExit(f"{url} did not come back with TLS: see {self.folder}")
+                time.sleep(0.1)
+        time.sleep(RECOVERY_SECONDS)
 
     def spawn(self, argv, name):
         # Python ignores SIGXFSZ. Nodes inherit that, so a file size limit reads as a failed write.

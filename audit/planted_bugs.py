@@ -117,6 +117,12 @@ def a_millisecond_late(events):
     search["got"] = search["sent"] + search["deadline"] + 0.001
 
 
+@breaks("T1")
+def late_by_its_handshake(events):
+    search = answers(events)[0]
+    search["held"] = search["deadline"]
+
+
 @breaks("T2")
 def a_bare_refusal(events):
     answers(events)[0].update(status=503, type=None)

@@ -157,7 +157,7 @@ def counts(history):
 
 def on_time(history):
     for search in history.answers + history.lookups + [each for each in history["surge"] if each["status"] == 200]:
-        late = search["got"] - search["sent"] - search["deadline"]
+        late = search["got"] - search["sent"] + search.get("held", 0) - search["deadline"]
         if late > 0:
             yield "T1", search["got"], (f"{search['gateway']} {search['name']}: answered {late * 1000:.1f} ms "
                                         f"after a deadline of {search['deadline'] * 1000:.0f} ms")

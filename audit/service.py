@@ -52,6 +52,14 @@ class Service:
         if outcomes["good"] < FLOOR * len(owed) or not owed:
             yield "L1", None, f"too few good batches: {dict(outcomes)}"
 
+    def cut_answers(self):
+        """No surge or pause excuses these, but only the gateway's death."""
+        for reply in self.history["search"] + self.history["lookup"] + self.history["surge"]:
+            if reply.get("error") == "the body was cut short" and not any(
+                    fault["kind"] in RESTARTS | {"blackout"} and reply["gateway"] in fault["down"]
+                    for fault in self.faults(reply["began"], reply["got"])):
+                yield "T3", reply["began"], f"{reply['gateway']} cut an answer short"
+
     def lookups(self):
         owed = [{**lookup, "due": lookup["began"]} for lookup in self.history["lookup"]
                 if lookup["gateway"] not in self.down(lookup["began"], lookup["got"])]
@@ -143,4 +151,4 @@ class Service:
                 yield "L4", search["began"], f"at rest, {search['gateway']} says {said}"
 
     def checks(self):
-        return [self.batches, self.lookups, self.deposits, self.recovery, self.scenes, self.healed]
+        return [self.batches, self.cut_answers, self.lookups, self.deposits, self.recovery, self.scenes, self.healed]
