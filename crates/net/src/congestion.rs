@@ -38,6 +38,9 @@ struct TcpStats {
     segments_sent_again: u32,
     has_unsent: bool,
     is_repairing_loss: bool,
+    since_last_ack: Duration,
+    unanswered_probes: u8,
+    has_unacknowledged: bool,
 }
 
 impl TcpStats {
@@ -52,6 +55,14 @@ impl TcpStats {
 /// As the kernel has measured it, if it tells.
 pub(crate) fn round_trip(socket: &TcpStream) -> Option<Duration> {
     kernel::read(socket).map(|stats| stats.round_trip)
+}
+
+/// For how long the peer's machine has not answered. One whose process does not read is probed ever
+/// more rarely, so a long quiet without a second probe is no silence.
+pub(crate) fn silence_of(socket: &TcpStream) -> Option<Duration> {
+    let stats = kernel::read(socket)?;
+    let is_overdue = stats.has_unacknowledged || stats.unanswered_probes > 1;
+    (is_overdue || !stats.has_unsent).then_some(stats.since_last_ack)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -128,6 +139,9 @@ mod kernel {
     /// `struct tcp_info` as far as Linux 4.9 has it, which is the first with BBR.
     type Words = [u32; 40];
     const STATES: usize = 0;
+    const UNACKED: usize = 6;
+    const LAST_DATA_RECV: usize = 13;
+    const LAST_ACK_RECV: usize = 14;
     const RTT: usize = 17;
     const TOTAL_RETRANS: usize = 25;
     const NOTSENT_BYTES: usize = 36;
@@ -147,7 +161,7 @@ mod kernel {
 
     pub fn read(socket: &TcpStream) -> Option<TcpStats> {
         let words = getsockopt(socket, TcpInfo).ok()?;
-        let [_, ca_state, ..] = words[STATES].to_ne_bytes();
+        let [_, ca_state, _, unanswered_probes] = words[STATES].to_ne_bytes();
         Some(TcpStats {
             round_trip: Duration::from_micros(words[RTT].into()),
             least_round_trip: Duration::from_micros(words[MIN_RTT].into()),
@@ -155,6 +169,11 @@ mod kernel {
             segments_sent_again: words[TOTAL_RETRANS],
             has_unsent: words[NOTSENT_BYTES] > 0,
             is_repairing_loss: ca_state >= CA_RECOVERY,
+            since_last_ack: Duration::from_millis(
+                words[LAST_ACK_RECV].min(words[LAST_DATA_RECV]).into(),
+            ),
+            unanswered_probes,
+            has_unacknowledged: words[UNACKED] > 0,
         })
     }
 

@@ -6,12 +6,15 @@ use tokio::net::TcpStream;
 
 use crate::identity::hosts_of;
 use crate::link::Link;
+use crate::silence::SilenceWatch;
 use crate::{FrameReceiver, FrameSender, Identity, Result, Service};
 
 pub struct Connection {
     pub(crate) socket: TcpStream,
     pub(crate) link: Arc<Link>,
     pub(crate) service: Service,
+    /// Then it is this end that must notice a dead path, and dial again.
+    pub(crate) is_dialled: bool,
     /// What arrived together with the greeting.
     pub(crate) early_plaintext: Vec<u8>,
 }
@@ -37,12 +40,82 @@ impl Connection {
     pub fn split(self, max_frame: usize) -> (FrameSender, FrameReceiver) {
         let (read_half, write_half) = self.socket.into_split();
         let sender = FrameSender::start(write_half, self.link.clone());
-        (sender, FrameReceiver::new(read_half, self.link, max_frame, &self.early_plaintext))
+        let watch = self.is_dialled.then(SilenceWatch::new);
+        (sender, FrameReceiver::new(read_half, self.link, watch, max_frame, &self.early_plaintext))
     }
 }
 
 impl std::fmt::Debug for Connection {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{:?} connection with {}", self.service, self.peer())
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use bytes::Bytes;
+    use nix::{libc, setsockopt_impl, sockopt_impl};
+    use spectra::LabId;
+    use tokio::io::AsyncWriteExt;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::session::Session;
+    use crate::{Authority, Endpoint, Received, Role};
+
+    sockopt_impl!(LowestTtl, SetOnly, libc::IPPROTO_IP, libc::IP_MINTTL, u32);
+
+    async fn lab_and_leaf() -> (Connection, Connection) {
+        let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let members = [Identity::lab("n", LabId(1), "lab"), Identity::node(Role::Aggregator, "a")];
+        let [lab, leaf] = members.map(|identity| {
+            let credentials = authority.issue(&identity, &[]).unwrap();
+            Endpoint::new(&credentials.save(&folder.path().join(&identity.name)).unwrap()).unwrap()
+        });
+        let mut listener = leaf.listen("127.0.0.1:0").await.unwrap();
+        let dialled = lab.dial(&listener.local_addr().to_string(), Service::Search).await;
+        (dialled.unwrap(), listener.accept().await)
+    }
+
+    #[tokio::test]
+    async fn a_dead_path_is_noticed_before_the_kernel_gives_up_even_after_a_write() {
+        let (lab, leaf) = lab_and_leaf().await;
+        // From now on the kernel drops all that comes to either end, without a word.
+        for socket in [&lab.socket, &leaf.socket] {
+            nix::sys::socket::setsockopt(socket, LowestTtl, &255).unwrap();
+        }
+        let ((sender, mut receiver), began) = (lab.split(100), Instant::now());
+        sleep(Duration::from_secs(2)).await;
+        sender.try_send(Bytes::from("news")).unwrap();
+        assert!(receiver.next().await.is_err());
+        assert!(began.elapsed() < Duration::from_secs(7), "the kernel takes 10 s");
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_only_does_not_run_keeps_its_link() {
+        let kept_after_sending = async |bytes| {
+            let (lab, _leaf) = lab_and_leaf().await;
+            let (sender, mut receiver) = lab.split(100);
+            sender.try_send(vec![0; bytes].into()).unwrap();
+            timeout(Duration::from_secs(5), receiver.next()).await.is_err()
+        };
+        assert_eq!(tokio::join!(kept_after_sending(1), kept_after_sending(16 << 20)), (true, true));
+    }
+
+    #[tokio::test]
+    async fn the_first_half_of_a_frame_is_a_sign_of_life() {
+        let (mut lab, leaf) = lab_and_leaf().await;
+        let (_sender, mut receiver) = leaf.split(100);
+        let halves =
+            [(&b"\x04\0\0\0ab"[..], Received::Part), (b"cd", Received::Frame("abcd".into()))];
+        for (half, expected) in halves {
+            let mut records = vec![0; Session::sealed_size(half.len())];
+            let size = lab.link.session.lock().seal(half, &mut records).unwrap();
+            lab.socket.write_all(&records[..size]).await.unwrap();
+            let received = timeout(Duration::from_secs(5), receiver.next_or_part()).await;
+            assert_eq!(received.unwrap().unwrap(), Some(expected));
+        }
     }
 }

@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::connection_limit::{ConnectionLimit, Slot, within_open_file_limit};
+use crate::dialling::{KnownHosts, race};
 use crate::handshake::{Hello, Secured, Welcome};
 use crate::identity::der_of;
 use crate::link::{Link, LinkEnd};
@@ -39,6 +40,7 @@ struct Shared {
     tls: Mutex<Arc<Tls>>,
     wan: Option<Wan>,
     counters: Arc<Counters>,
+    hosts: KnownHosts,
     /// One lock, so that no link slips in between a revocation and its enforcement.
     peers: Mutex<Peers>,
     is_held_back: watch::Sender<bool>,
@@ -61,6 +63,7 @@ impl Endpoint {
             tls: Mutex::new(Arc::new(tls)),
             wan,
             counters: Arc::default(),
+            hosts: KnownHosts::default(),
             peers: Mutex::default(),
             is_held_back: watch::Sender::new(false),
         })))
@@ -159,23 +162,32 @@ impl Endpoint {
         let _ = self.0.is_held_back.subscribe().wait_for(|is_held_back| !is_held_back).await;
     }
 
-    /// Connects to `host:port`, or gives up after 5 s.
+    /// Connects to `host:port`, or gives up 5 s after the name has been looked up.
     pub async fn dial(&self, address: &str, service: Service) -> Result<Connection> {
         if service != Service::Directory {
             self.released().await;
         }
         let unreachable = |problem: String| NetError::Dial { address: address.into(), problem };
-        let dial = async {
-            let socket = socket::connect(address).await.map_err(|error| match error.kind() {
+        let addresses =
+            self.0.hosts.resolve(address).await.map_err(|error| unreachable(error.to_string()))?;
+        let secure = |each| async move {
+            let socket = socket::connect(each).await.map_err(|error| match error.kind() {
                 std::io::ErrorKind::ConnectionRefused => NetError::NotListening(address.into()),
                 _ => unreachable(error.to_string()),
             })?;
-            let mut secured = Secured::establish(socket, Session::dialer(&self.tls())?).await?;
+            Secured::establish(socket, Session::dialer(&self.tls())?).await
+        };
+        let dial = async {
+            // Only the winner greets, so the peer never sees two links.
+            let first = race(addresses, secure).await;
+            let mut secured = first.ok_or_else(|| unreachable("it has no address".into()))??;
             let peer = secured.session.peer()?;
             service.check(self.identity(), &peer)?;
             secured.greet(&Hello { service, site: self.0.wan.as_ref().map(Wan::site) }).await?;
             secured.greeting::<Welcome>().await?.map_err(NetError::Refused)?;
-            self.register(secured, peer, service, Route::default(), |peers| &mut peers.dialled)
+            let connection = self
+                .register(secured, peer, service, Route::default(), |peers| &mut peers.dialled)?;
+            Ok(Connection { is_dialled: true, ..connection })
         };
         let outcome = timeout(HANDSHAKE_TIMEOUT, Box::pin(dial)).await;
         outcome.map_err(|_| unreachable("it did not answer in time".into()))?
@@ -294,7 +306,13 @@ impl Endpoint {
         let links = list(&mut peers);
         links.retain(|link| link.strong_count() > 0);
         links.push(Arc::downgrade(&link));
-        Ok(Connection { socket: secured.socket, link, service, early_plaintext: secured.plaintext })
+        Ok(Connection {
+            socket: secured.socket,
+            link,
+            service,
+            is_dialled: false,
+            early_plaintext: secured.plaintext,
+        })
     }
 }
 

@@ -20,7 +20,8 @@ pub(crate) struct SocketTimeouts {
 }
 
 impl SocketTimeouts {
-    /// Idle links send nothing, so this is how a node learns that it must dial again.
+    /// Idle links send nothing, so these probes tell a [`crate::silence::SilenceWatch`] that the path lives.
+    const DIALLED: Self = Self { probe_after: Duration::from_secs(1), ..Self::NODE };
     pub const NODE: Self =
         Self { probe_after: Duration::from_secs(2), give_up_after: Duration::from_secs(8) };
     pub const CLIENT: Self =
@@ -52,15 +53,8 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     }
 }
 
-pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
-    for address in lookup_host(address).await? {
-        match socket_for(address, SocketTimeouts::NODE)?.connect(address).await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
+pub(crate) async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    socket_for(address, SocketTimeouts::DIALLED)?.connect(address).await
 }
 
 /// Accepted sockets inherit all of this from their listener.
@@ -71,7 +65,9 @@ fn socket_for(address: SocketAddr, time_limit: SocketTimeouts) -> io::Result<Tcp
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
     let keepalive = TcpKeepalive::new().with_time(time_limit.probe_after);
-    options.set_tcp_keepalive(&keepalive.with_interval(time_limit.probe_after / 2))?;
+    options.set_tcp_keepalive(
+        &keepalive.with_interval((time_limit.probe_after / 2).max(Duration::from_secs(1))),
+    )?;
     #[cfg(target_os = "linux")]
     {
         options.set_tcp_user_timeout(Some(time_limit.give_up_after))?;

@@ -1,6 +1,7 @@
 //! What stands at the seam in a build without the simulator.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -85,6 +86,10 @@ impl<T> Line<T> {
 
     pub fn next_wake(&self) -> Option<Instant> {
         self.frames.front().map(|_| Instant::now())
+    }
+
+    pub fn trickle(&self) -> Option<Range<Instant>> {
+        None
     }
 
     pub fn pop(&mut self, _now: Instant, _: &Counters) -> Option<T> {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{bail, ensure};
 use bytes::Bytes;
 use directory::Offence;
-use net::{Connection, FrameReceiver, FrameSender, striped};
+use net::{Connection, FrameReceiver, FrameSender, Received, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
 use search::{Aggregator, ChildId, InboundLimit, ParentNode, Up};
@@ -81,7 +81,13 @@ impl LabLinks {
         sender: &FrameSender,
         share: &NodeShare,
     ) -> anyhow::Result<()> {
-        while let Some(frame) = receiver.next().await? {
+        while let Some(received) = receiver.next_or_part().await? {
+            let Received::Frame(frame) = received else {
+                // The lab's own heartbeats wait behind the long frame.
+                self.driver
+                    .handle(|leaf, now| leaf.handle_child_message(child, Up::Heartbeat, now));
+                continue;
+            };
             let _turn = tokio::select! {
                 biased;
                 turn = share.turn.lock() => turn,

@@ -5,6 +5,7 @@
 //! frame, and all behind it, until TCP has noticed and sent it again.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,8 @@ const SEGMENT_OVERHEAD: usize = 90;
 /// What Linux adds to the round trip to get its retransmission timeout.
 const MIN_TIMEOUT: Duration = Duration::from_millis(200);
 const BOTTLENECK_POLL: Duration = Duration::from_millis(50);
+/// A frame that comes more quickly than this is as good as whole at once.
+const SHORTEST_TRICKLE: Duration = Duration::from_millis(50);
 
 /// A rate limit: bytes leave in the order in which they were offered.
 pub(crate) struct Pipe {
@@ -165,6 +168,15 @@ impl<T> Line<T> {
         let arrival = self.next_arrival()?;
         let is_slowed = self.bottleneck.time_for(0).is_some();
         Some(if is_slowed { arrival.min(Instant::now() + BOTTLENECK_POLL) } else { arrival })
+    }
+
+    /// While the first frame comes in piece by piece, if it takes long for its size alone.
+    pub fn trickle(&self) -> Option<Range<Instant>> {
+        let first = self.frames.front().filter(|first| first.size > SEGMENT)?;
+        let passing = self.bottleneck.time_for(first.size).unwrap_or_default();
+        let length = first.last_sent - first.first_sent + passing;
+        let end = (length >= SHORTEST_TRICKLE).then(|| self.next_arrival())??;
+        Some(end - length..end)
     }
 
     /// The first frame, if it has arrived.

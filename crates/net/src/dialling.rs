@@ -1,0 +1,108 @@
+//! From a host's name to one connection, though a name server or some of its addresses are silent.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+/// After this, a name's last known addresses are used, while the look-up goes on.
+const LOOK_UP_PATIENCE: Duration = Duration::from_millis(500);
+/// Each address has so long to itself before the next is tried as well, as in RFC 8305.
+const HEAD_START: Duration = Duration::from_millis(250);
+
+/// What each name that this node dials last stood for.
+#[derive(Clone, Default)]
+pub(crate) struct KnownHosts(Arc<Mutex<HashMap<String, Vec<SocketAddr>>>>);
+
+impl KnownHosts {
+    /// The system's resolver has its own time limits, and waits 5 s for each silent server.
+    pub async fn resolve(&self, host: &str) -> io::Result<Vec<SocketAddr>> {
+        let name = host.to_owned();
+        self.resolve_by(host, async { Ok(tokio::net::lookup_host(name).await?.collect()) }).await
+    }
+
+    async fn resolve_by(
+        &self,
+        host: &str,
+        look_up: impl Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static,
+    ) -> io::Result<Vec<SocketAddr>> {
+        let (hosts, name) = (self.0.clone(), host.to_owned());
+        let mut looking_up = tokio::spawn(async move {
+            look_up.await.inspect(|found| drop(hosts.lock().insert(name, found.clone())))
+        });
+        if let Ok(found) = timeout(LOOK_UP_PATIENCE, &mut looking_up).await {
+            return found?;
+        }
+        let known = self.0.lock().get(host).cloned();
+        match known {
+            Some(addresses) => Ok(addresses),
+            None => looking_up.await?,
+        }
+    }
+}
+
+/// The first attempt that succeeds, or the last failure. `None` if there is no address.
+pub(crate) async fn race<T, E, Attempt: Future<Output = Result<T, E>>>(
+    addresses: Vec<SocketAddr>,
+    attempt: impl Fn(SocketAddr) -> Attempt,
+) -> Option<Result<T, E>> {
+    let (mut untried, mut under_way) = (addresses.into_iter(), FuturesUnordered::new());
+    loop {
+        under_way.extend(untried.next().map(&attempt));
+        let has_untried = untried.len() > 0;
+        tokio::select! {
+            outcome = under_way.next() => match outcome? {
+                Err(_) if has_untried || !under_way.is_empty() => {}
+                outcome => return Some(outcome),
+            },
+            () = sleep(HEAD_START), if has_untried => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    fn at(ports: &[u16]) -> Vec<SocketAddr> {
+        ports.iter().map(|&port| ([127, 0, 0, 1], port).into()).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_address_does_not_keep_the_next_from_being_tried() {
+        let attempt = |address: SocketAddr| async move {
+            match address.port() {
+                1 => std::future::pending().await,
+                2 => Err("refused"),
+                port => Ok(port),
+            }
+        };
+        let outcome = timeout(Duration::from_secs(1), race(at(&[1, 2, 3]), attempt)).await;
+        assert_eq!(outcome, Ok(Some(Ok(3))));
+        assert_eq!(race(at(&[2, 2]), attempt).await, Some(Err("refused")));
+        assert_eq!(race(at(&[]), attempt).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_name_server_is_waited_for_once_and_a_move_is_still_noticed() {
+        let (hosts, slow) = (KnownHosts::default(), Duration::from_secs(6));
+        let says = |port| async move {
+            sleep(slow).await;
+            Ok(at(&[port]))
+        };
+        assert_eq!(hosts.resolve_by("leaf", says(1)).await.unwrap(), at(&[1]));
+        let began = Instant::now();
+        assert_eq!(hosts.resolve_by("leaf", says(2)).await.unwrap(), at(&[1]));
+        assert!(began.elapsed() < Duration::from_secs(1));
+        sleep(slow).await;
+        assert_eq!(hosts.resolve_by("leaf", says(2)).await.unwrap(), at(&[2]));
+    }
+}

@@ -1,0 +1,22 @@
+# D9: a long reply passed for a stall
+
+## How it showed
+
+A healthy lab on a link of 20 Mbit/s needed a second to send one reply. Its leaf called it `stalled` after 0.4 s, at every try (`probes/long_reply_passes_for_a_stall.py`).
+
+## Cause
+
+Only whole frames were signs of life, and the lab's heartbeats waited behind the long one.
+
+## Fix
+
+A receiver reports that more of an unfinished frame has come, at most every 20 ms, and a leaf takes that for the lab's heartbeat (`node/src/aggregator/labs.rs`). The simulated WAN
+delays whole frames, and now also says when a long one is coming in. A lab gains nothing by it that it could not have by sending heartbeats.
+
+## Tests
+
+`the_first_half_of_a_frame_is_a_sign_of_life` in `net/src/connection.rs`, and `a_leaf_waits_for_a_lab_whose_long_frame_keeps_coming` in `node/src/aggregator/labs.rs`.
+
+## Cost
+
+A batch whose reply is behind the long one now waits for it, at most until its cut-off, where it used to lose the lab.
