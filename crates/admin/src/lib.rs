@@ -1,5 +1,6 @@
 //! Running a mesh: its authority, invitations and the registrar that honours them, and its status.
 
+mod calls_under_way;
 mod conduct;
 mod files;
 mod folder;

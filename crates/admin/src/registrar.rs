@@ -12,6 +12,7 @@ use spectra::LabId;
 use tokio::sync::Mutex;
 
 use crate::AdminFolder;
+use crate::calls_under_way::CallsUnderWay;
 use crate::files::{is_present, read_toml, write_toml};
 use crate::invitation::{InvitationRecord, InvitationTerms, Redemption};
 
@@ -27,13 +28,20 @@ struct Registrar {
     directory: DirectoryClient,
     /// One lab joins at a time, so that no id is given twice and no invitation used twice.
     joining: Mutex<()>,
+    calls: Mutex<CallsUnderWay>,
 }
 
 /// Returns only if it cannot go on. The certificates that it signs last `days`.
 pub async fn serve(folder: AdminFolder, listen: &str, days: u16) -> anyhow::Result<()> {
     let (endpoint, authority) = (folder.endpoint()?, folder.authority()?.lasting_days(days));
     let directory = DirectoryClient::new(endpoint.clone(), folder.settings.directory.clone());
-    let registrar = Arc::new(Registrar { folder, authority, directory, joining: Mutex::new(()) });
+    let registrar = Arc::new(Registrar {
+        folder,
+        authority,
+        directory,
+        joining: Mutex::default(),
+        calls: Mutex::default(),
+    });
     registrar.folder.hear_of_revocations(&endpoint).await;
     tokio::spawn(registrar.clone().keep_hearing(endpoint.clone()));
     net::raise_open_file_limit();
@@ -75,6 +83,7 @@ impl Registrar {
         hosts: Vec<String>,
         application: SignRequest,
     ) -> SignReply {
+        let _call = self.calls.lock().await.begin(caller.serial)?;
         let certificate = match caller.role {
             Role::Guest => self.admit(&caller, application.request).await,
             _ => self.renew(&caller, &hosts, &application.request).await,

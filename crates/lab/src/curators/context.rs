@@ -9,11 +9,11 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::HeaderMap;
 use tokio::sync::Semaphore;
 
+use super::upload_places::UploadPlaces;
 use crate::access::AccessStore;
 use crate::driver::Driver;
 use crate::search_log::SearchLog;
 
-const MAX_UPLOADS: usize = 32;
 /// Each takes a thread, and memory for a run of the index.
 const MAX_PARSERS: usize = 2;
 
@@ -32,7 +32,7 @@ pub struct CuratorApi {
     pub(super) driver: Arc<Driver>,
     pub(super) access: Arc<AccessStore>,
     pub(super) searches: Arc<SearchLog>,
-    pub(super) uploads: Arc<Semaphore>,
+    pub(super) uploads: UploadPlaces,
     pub(super) parsers: Semaphore,
     curators: Curators,
 }
@@ -45,8 +45,7 @@ impl CuratorApi {
         access: Arc<AccessStore>,
         searches: Arc<SearchLog>,
     ) -> Arc<CuratorApi> {
-        let (uploads, parsers) =
-            (Arc::new(Semaphore::new(MAX_UPLOADS)), Semaphore::new(MAX_PARSERS));
+        let (uploads, parsers) = (UploadPlaces::new(), Semaphore::new(MAX_PARSERS));
         Arc::new(CuratorApi { lab, driver, access, searches, uploads, parsers, curators })
     }
 
@@ -57,13 +56,14 @@ impl CuratorApi {
         self.curators.0.contains(&hash).then(|| hash.to_hex().as_str().into())
     }
 
-    pub(super) fn authorize(&self, headers: &HeaderMap) -> Result<(), Problem> {
+    /// Returns the curator.
+    pub(super) fn authorize(&self, headers: &HeaderMap) -> Result<Arc<str>, Problem> {
         if net::http::bearer_token(headers).is_none() {
             return Err(Problem::unauthorized(
                 "send a curator's token: Authorization: Bearer TOKEN",
             ));
         }
-        self.curator_of(headers).map(drop).ok_or_else(|| {
+        self.curator_of(headers).ok_or_else(|| {
             let lab = &self.lab;
             Problem::unauthorized(format!(
                 "this is not a curator's token for {lab}; ask its operator"

@@ -33,15 +33,14 @@ pub async fn deposit(
     body: Body,
 ) -> Result<(StatusCode, Json<DepositReceipt>), Problem> {
     upload::check_length(body.size_hint().lower())?;
-    api.authorize(&headers)?;
+    let curator = api.authorize(&headers)?;
     let Parameters { name, skip_invalid } = parameters(query)?;
     let name = name.unwrap_or_else(|| "unnamed".to_owned());
     if name.is_empty() || name.len() > MAX_DEPOSIT_NAME || name.contains(char::is_control) {
         let detail = format!("a name has 1 to {MAX_DEPOSIT_NAME} bytes and no control character");
         return Err(Problem::bad_request(detail));
     }
-    let place = (api.uploads.clone().try_acquire_owned())
-        .map_err(|_| Problem::unavailable("the lab is busy with other deposits; try again"))?;
+    let place = api.uploads.take(curator)?;
     api.driver.request(Request::Admit).await?;
     let upload = upload::receive(api.driver.storage(), &mut body.into_data_stream()).await?;
     // In a task of its own, so that a client which hangs up cannot stop it between two steps.

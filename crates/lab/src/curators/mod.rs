@@ -7,6 +7,7 @@ mod parse;
 mod policy;
 mod searches;
 mod upload;
+mod upload_places;
 
 use std::sync::Arc;
 
