@@ -15,7 +15,7 @@ delays whole frames, and now also says when a long one is coming in. A lab gains
 
 ## Tests
 
-`the_first_half_of_a_frame_is_a_sign_of_life` in `net/src/connection.rs`, and `a_leaf_waits_for_a_lab_whose_long_frame_keeps_coming` in `node/src/aggregator/labs.rs`.
+`the_first_half_of_a_frame_is_a_sign_of_life` in `net/src/connection.rs`, and `a_lab_whose_long_frame_keeps_coming_is_not_stalled` in `node/src/aggregator/labs.rs`.
 
 ## Cost
 

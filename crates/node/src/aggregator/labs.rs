@@ -123,3 +123,87 @@ fn decode(frame: &Bytes) -> Result<Vec<Up>, WireError> {
     }
     Ok(messages)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::time::Duration;
+
+    use net::{Authority, Endpoint, Identity, Role, Service};
+    use search::{BatchParams, Down, PackedBatch, Pin, QuerySubset, Request, Route, Target};
+    use spectra::Query;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    const LAB: LabId = LabId(0);
+
+    /// Where to dial for a path that carries 200 KB a second towards `far`.
+    async fn slow_path_to(far: SocketAddr) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            let (mut from_near, mut to_near) = listener.accept().await?.0.into_split();
+            let (mut from_far, mut to_far) = TcpStream::connect(far).await?.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_far, &mut to_near).await });
+            let mut piece = [0; 4000];
+            while let size @ 1.. = from_near.read(&mut piece).await? {
+                to_far.write_all(&piece[..size]).await?;
+                sleep(Duration::from_millis(20)).await;
+            }
+            std::io::Result::Ok(())
+        });
+        address
+    }
+
+    fn request() -> Down {
+        let peaks = [(200_000, 255)].into_iter().collect();
+        let packed = PackedBatch::new(&[Query { key: 50_000_000, charge: 2, peaks }]);
+        Down::Request(Request {
+            id: 1,
+            budget_ms: 60_000,
+            is_first_wave: true,
+            params: BatchParams::default().into(),
+            targets: [Target::new(LAB, 0, Pin { deposits: 1, ..Pin::default() })].into(),
+            entries: QuerySubset::all(Arc::new(packed)),
+        })
+    }
+
+    #[tokio::test]
+    async fn a_lab_whose_long_frame_keeps_coming_is_not_stalled() {
+        let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let members = [Identity::lab("n", LAB, "lab"), Identity::node(Role::Aggregator, "a")];
+        let [lab, leaf] = members.map(|identity| {
+            let credentials = authority.issue(&identity, &[]).unwrap();
+            Endpoint::new(&credentials.save(&folder.path().join(&identity.name)).unwrap()).unwrap()
+        });
+        let mut listener = leaf.listen("127.0.0.1:0").await.unwrap();
+        let dialled = lab.dial(&slow_path_to(listener.local_addr()).await, Service::Search).await;
+        let (sender, _receiver) = dialled.unwrap().split(wire::MAX_FRAME_BYTES);
+        let driver = Driver::start(Aggregator::new(Default::default()));
+        let links = LabLinks::new(driver.clone(), None);
+        tokio::spawn(async move { links.serve(LAB, listener.accept().await).await });
+        let comes_to_be_up = async |is_up| {
+            let watch = async {
+                while driver.labs_up().contains(&LAB) != is_up {
+                    sleep(Duration::from_millis(5)).await;
+                }
+            };
+            timeout(Duration::from_secs(30), watch).await.is_ok()
+        };
+
+        let routes = vec![Route { lab: LAB, cost: 0, guard: Default::default() }];
+        sender.try_send(wire::encode_up(&[Up::Routes { version: 0, routes }])).unwrap();
+        assert!(comes_to_be_up(true).await);
+        driver.handle(|leaf, now| {
+            let parent = leaf.add_parent(now);
+            leaf.handle_parent_message(parent, request(), now);
+        });
+        assert!(comes_to_be_up(false).await, "a silent lab is stalled");
+        // This takes over a minute.
+        sender.try_send(vec![0; 16 << 20].into()).unwrap();
+        assert!(comes_to_be_up(true).await);
+    }
+}
