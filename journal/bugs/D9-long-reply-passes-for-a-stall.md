@@ -10,7 +10,7 @@ Only whole frames were signs of life, and the lab's heartbeats waited behind the
 
 ## Fix
 
-A receiver reports that more of an unfinished frame has come, at most every 20 ms, and a leaf takes that for the lab's heartbeat (`node/src/aggregator/labs.rs`). The simulated WAN
+A receiver reports that more of an unfinished frame has come, at most every 20 ms, and every tier takes that for its child's heartbeat (`node/src/driver.rs`). The simulated WAN
 delays whole frames, and now also says when a long one is coming in. A lab gains nothing by it that it could not have by sending heartbeats.
 
 ## Tests

@@ -53,7 +53,7 @@ impl std::fmt::Debug for Connection {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::time::{Duration, Instant};
+    use std::time::Duration;
 
     use bytes::Bytes;
     use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -63,7 +63,7 @@ mod tests {
 
     use super::*;
     use crate::session::Session;
-    use crate::{Authority, Endpoint, Received, Role};
+    use crate::{Authority, Endpoint, NetError, Received, Role};
 
     sockopt_impl!(LowestTtl, SetOnly, libc::IPPROTO_IP, libc::IP_MINTTL, u32);
 
@@ -86,11 +86,11 @@ mod tests {
         for socket in [&lab.socket, &leaf.socket] {
             nix::sys::socket::setsockopt(socket, LowestTtl, &255).unwrap();
         }
-        let ((sender, mut receiver), began) = (lab.split(100), Instant::now());
+        let (sender, mut receiver) = lab.split(100);
         sleep(Duration::from_secs(2)).await;
         sender.try_send(Bytes::from("news")).unwrap();
-        assert!(receiver.next().await.is_err());
-        assert!(began.elapsed() < Duration::from_secs(7), "the kernel takes 10 s");
+        // The kernel's own time-out would be an error of the socket, 8 s after that write.
+        assert!(matches!(receiver.next().await, Err(NetError::TimedOut)));
     }
 
     #[tokio::test]

@@ -15,7 +15,7 @@ use bytes::{Buf, BufMut, Bytes};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Connection, FrameReceiver, FrameSender};
+use crate::{Connection, FrameReceiver, FrameSender, Received};
 
 /// How long a striped link's stripes may take to come together.
 const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -139,11 +139,15 @@ impl StripedSender {
 
 impl StripedReceiver {
     /// Hands over each frame once, until a stripe ends.
-    pub async fn read(self, take: impl Fn(Bytes) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    pub async fn read(self, take: impl Fn(Received) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let StripedReceiver { stripes, arrivals, follows } = self;
         let (arrivals, follows, take) = (&arrivals, &follows, &take);
         let readers = stripes.into_iter().map(|mut stripe| async move {
-            while let Some(mut frame) = stripe.next().await? {
+            while let Some(received) = stripe.next_or_part().await? {
+                let Received::Frame(mut frame) = received else {
+                    take(received)?;
+                    continue;
+                };
                 if let Some(arrivals) = arrivals {
                     let header = frame.try_get_u64_le()?;
                     follows
@@ -153,7 +157,7 @@ impl StripedReceiver {
                         continue;
                     }
                 }
-                take(frame)?;
+                take(Received::Frame(frame))?;
             }
             Ok(())
         });

@@ -4,11 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use directory::Offence;
-use net::Identity;
+use net::{Identity, Received};
 use parking_lot::Mutex;
-use search::{Aggregator, ChildId, ChildKind, Command, ParentId, ParentNode, Route, wire};
+use search::{Aggregator, ChildId, ChildKind, Command, ParentId, ParentNode, Route, Up, wire};
 use spectra::LabId;
 use tokio::sync::Notify;
 
@@ -118,6 +117,11 @@ impl<M: Machine> Driver<M> {
         });
     }
 
+    /// It stands for the child's heartbeats, which wait behind the long frame.
+    pub fn hear_part_of_frame(&self, child: ChildId) {
+        self.handle(|machine, now| machine.node().handle_child_message(child, Up::Heartbeat, now));
+    }
+
     /// Serves the link to an aggregator below until it fails.
     pub async fn serve_child(
         self: Arc<Self>,
@@ -126,7 +130,11 @@ impl<M: Machine> Driver<M> {
     ) -> anyhow::Result<()> {
         let (sender, receiver) = striped;
         let child = self.add_child(&peer, sender);
-        let hear = |frame: Bytes| {
+        let hear = |received| {
+            let Received::Frame(frame) = received else {
+                self.hear_part_of_frame(child);
+                return Ok(());
+            };
             self.handle(|machine, now| {
                 for message in wire::decode_up(&frame) {
                     machine.node().handle_child_message(child, message?, now);
@@ -178,7 +186,8 @@ impl Driver<Aggregator> {
             state.parents.insert(parent, sender);
             parent
         });
-        let hear = |frame: Bytes| {
+        let hear = |received| {
+            let Received::Frame(frame) = received else { return Ok(()) };
             let messages = wire::decode_down(&frame)?.into_iter();
             self.handle(|machine, now| {
                 messages.for_each(|message| machine.handle_parent_message(parent, message, now));

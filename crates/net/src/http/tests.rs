@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use axum::Extension;
 use axum::extract::Path;
-use axum::routing::{any, get};
+use axum::routing::get;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::version::{TLS12, TLS13};
@@ -20,6 +20,8 @@ type Version = Option<&'static SupportedProtocolVersion>;
 
 const VERSIONS: [Version; 3] = [None, Some(&TLS12), Some(&TLS13)];
 const PAUSE: Duration = Duration::from_millis(600);
+/// The kernel starts that in the background.
+const UNTIL_PACKETS_ARE_DATED: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 struct Server {
@@ -46,7 +48,7 @@ fn router() -> Router {
         .route("/stale/{length}", respond(now, now))
         .route("/one-write/{length}", respond(later, now))
         .route("/room", get(async |Extension(Outlet { room, .. })| room.to_string()))
-        .route("/age", any(age))
+        .route("/age", get(age))
 }
 
 impl Server {
@@ -142,28 +144,29 @@ async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
     }
 }
 
-async fn age_of(link: Box<dyn Link>, rest: &str) -> Duration {
-    let (_, millis) = finish(link, format!("{rest}connection: close\r\n\r\n")).await;
-    Duration::from_millis(millis.parse().unwrap())
+async fn age_of(link: Box<dyn Link>, unsent: &str) -> Duration {
+    Duration::from_millis(finish(link, unsent).await.1.parse().unwrap())
 }
 
 #[tokio::test]
 async fn a_pause_during_the_handshake_counts_against_the_first_request() {
     for version in VERSIONS.into_iter().flatten() {
-        let link = Server::start(Some(version)).await.dial();
+        let server = Server::start(Some(version)).await;
+        tokio::time::sleep(UNTIL_PACKETS_ARE_DATED).await;
+        let link = server.dial();
         sleep(PAUSE);
-        assert!(age_of(link, "GET /age HTTP/1.1\r\n").await >= PAUSE * 9 / 10);
+        assert!(
+            age_of(link, "GET /age HTTP/1.1\r\nconnection: close\r\n\r\n").await >= PAUSE * 9 / 10
+        );
     }
 }
 
 #[tokio::test]
 async fn a_request_that_comes_in_pieces_during_a_pause_is_as_old_as_its_first() {
     let mut link = Server::start(None).await.dial();
-    // The kernel starts dating packets in the background.
-    tokio::time::sleep(PAUSE).await;
+    tokio::time::sleep(UNTIL_PACKETS_ARE_DATED).await;
     link.write_all(b"GET /age").unwrap();
     sleep(PAUSE);
     link.write_all(b" HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
-    let age = Duration::from_millis(finish(link, "").await.1.parse().unwrap());
-    assert!(age >= PAUSE * 9 / 10, "{age:?}");
+    assert!(age_of(link, "").await >= PAUSE * 9 / 10);
 }

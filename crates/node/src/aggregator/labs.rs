@@ -83,9 +83,7 @@ impl LabLinks {
     ) -> anyhow::Result<()> {
         while let Some(received) = receiver.next_or_part().await? {
             let Received::Frame(frame) = received else {
-                // The lab's own heartbeats wait behind the long frame.
-                self.driver
-                    .handle(|leaf, now| leaf.handle_child_message(child, Up::Heartbeat, now));
+                self.driver.hear_part_of_frame(child);
                 continue;
             };
             let _turn = tokio::select! {
