@@ -11,7 +11,7 @@ A node's 32 places for uploads went to whoever came first. The registrar queued 
 
 ## Fix
 
-Each curator has two places of their own beside the 32 shared ones, so no upload has to be broken off for another (`curators/upload_places.rs`).
+Each curator has two places of their own beside 30 shared ones, so no upload has to be broken off for another (`curators/upload_places.rs`).
 The registrar takes two calls of one certificate at a time, for joins and renewals alike (`admin/src/calls_under_way.rs`).
 
 ## Tests
@@ -20,4 +20,4 @@ The registrar takes two calls of one certificate at a time, for joins and renewa
 
 ## Cost
 
-A node may have two more uploads for each curator. A third request with one invitation at the same time is told to try again.
+A node may have two more uploads for each curator after the first. A third request with one invitation at the same time is told to try again.

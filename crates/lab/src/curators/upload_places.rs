@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const OWN_PLACES: usize = 2;
-const SHARED_PLACES: usize = 32;
+const SHARED_PLACES: usize = 30;
 
 pub struct UploadPlaces {
     /// By curator, so only the node's configuration can make it grow.
@@ -44,8 +44,8 @@ mod tests {
             std::iter::from_fn(|| places.take(curator.into()).ok()).collect()
         };
         let greedy = take_all("greedy");
-        assert_eq!((greedy.len(), take_all("other").len()), (34, 2));
+        assert_eq!((greedy.len(), take_all("other").len()), (32, 2));
         drop(greedy);
-        assert_eq!(take_all("other").len(), 34);
+        assert_eq!(take_all("other").len(), 32);
     }
 }
