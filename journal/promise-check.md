@@ -29,3 +29,35 @@ What these runs missed:
   from a starting node, and was excused because the directory was down too. The episode now keeps the two apart.
 - **C2 and C3** made replicas grow by 220 to 380 MB, and the limit is 400.
 - **A3 and E2** did not show. `faulty_minority` now lasts longer. A3 needs a directory in which no record changes, which the load does not allow.
+
+## cd700bd, with some of the fixes
+
+A run of seed 4 with `second_process` alone, on d80b455, showed that the check still speaks the nodes' formats. It found nothing.
+
+Seed 3702 then played all 13 staged episodes and `storm`, with five replicas and one gateway on TLS: 156 faults, 200,143 answers, 5.5 million spectra, 21,711 deposits and 17,423 trials of keys.
+No hit was wrong, no answer was stale, and no deposit was lost or came back. What the runs above showed of A1, A2, A4, A5, A8, A15, A16, C1, C4 and D1 was gone. Of part D, only D1 had been fixed.
+Violations are matched to bugs by how they look, and not by tracing their causes.
+
+| Promise | Times | What happened | Bug |
+|---|---|---|---|
+| REM-8 | 5 | A revoked key of a lab read its records at all five replicas, a second after a restore | F30 |
+| TIM-1 | 978 | A gateway answered late after its machine had stood still, clocks too. All but 6 had waited in a handshake | F31, D6 |
+| TIM-1 | 1,461 | It answered late after a slow handshake: 527 times after a pause, 22 just after a freeze, and 912 under load alone | D6, F32 |
+| TIM-1 | 2 | Answers over TLS were 6 and 11 ms late, from a busy gateway | D6 or D13 |
+| TIM-2 | 43 | Refusals came over a second after the deadline | F32 |
+| TIM-2 | 1 | An answer of 66 KB was cut short at its deadline | D5 |
+| LIV-1, FRE-3 | 8,387 | Healthy labs were `unreachable` at the gateway on TLS, in 8 spells of up to 1.3 s, at 70% or 90% of the limit | D16, F32 |
+| LIV-1 | 3 | Most batches were refused or partial 5 s after an episode, at 70% of the limit | D3, F32 |
+| LIV-7, LIV-8 | 262 | Batches were refused under a light load | D3 |
+| FRE-3 | 2,689 | Healthy labs were `unproven` at a gateway without the directory | D10 |
+| TIM-5 | 31 | Costly batches and look-ups waited for a slow lab that was then paused | D4 |
+| LIV-1 | 12 | `as_of` batches with the other gateway's counts found healthy labs `behind` | F29 |
+
+## The bugs that it found first
+
+- **F29. `as_of` with another gateway's counts finds healthy labs `behind`.** The counts had receipts 0.3 to 3 s old, and the asked gateway's view was probably older than that, though still valid.
+  It sometimes gave up after 40 ms, where it could have read the directory or asked the lab. [The reference](../docs/reference/api.md) gives `behind` only for a lab that has not reached the count.
+- **F30. A directory that has just been restored obeys revoked keys,** until a node gives the revocation back. At 8bd944f a revoked administrator made a token in that moment. The same moment would let a lab's stolen key withdraw a deposit.
+- **F31. A gateway whose clocks stood still with it answers the requests that it held,** 13 s late. Nothing on its machine shows that time has passed.
+- **F32. A gateway on TLS falls behind for a second or two, again and again, at 70% of the limit.** Handshakes then take up to half a second, refusals come 2 s after the request, and labs are `unreachable`.
+  The gateway on plain HTTP beside it showed none of that. The cause is not known. The check's clients open a new connection whenever none is idle, so handshakes may feed on each other.
