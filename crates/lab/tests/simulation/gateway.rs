@@ -170,8 +170,7 @@ impl World {
         for (&ordinal, &reason) in &answer.missing {
             let member = &answer.roster[usize::from(ordinal)];
             match reason {
-                Reason::Ahead(deposits) => view.note_leased(member.id, deposits),
-                Reason::AlsoRetired(number) => view.note_retired(member, number),
+                Reason::Ahead(deposits) => view.note_ahead(&answer, ordinal, deposits),
                 Reason::Behind | Reason::Damaged => {
                     if let Some(hint) = view.catch_up_hint(member.id) {
                         coordinator.hint_catch_up(hint, self.now);

@@ -1,6 +1,6 @@
 //! What a gateway learns from the labs themselves while the directory is silent.
 //!
-//! A lab with a deposit that the view lacks cannot vouch for its pin, and says what its count is. If
+//! A lab with a deposit or a retirement that the view lacks cannot vouch for its pin, and says so. If
 //! that were first heard from a researcher's batch, every batch then in flight would miss the lab.
 //! So the gateway asks before its view expires, with a [`Work::LeaseRefresh`].
 
@@ -46,10 +46,7 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
         let member = &answer.roster[usize::from(rank)];
         match reason {
             Reason::Ahead(deposits) => {
-                gateway.directory_cache.write().view.note_leased(member.id, deposits);
-            }
-            Reason::AlsoRetired(number) => {
-                gateway.directory_cache.write().view.note_retired(member, number)
+                gateway.directory_cache.write().view.note_ahead(answer, rank, deposits);
             }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {

@@ -19,6 +19,8 @@ pub struct Answer {
     pub hits: Hits,
     /// For a look-up, by ordinal: the spectra of each covered lab that has any.
     pub counts: BTreeMap<u16, u64>,
+    /// For labs that are [`Reason::Ahead`], by ordinal: what each has retired next.
+    pub also_retired: BTreeMap<u16, Vec<u32>>,
 }
 
 pub(crate) struct PendingBatch {
@@ -31,6 +33,7 @@ pub(crate) struct PendingBatch {
     awaited: usize,
     hits: TopKMerger,
     counts: BTreeMap<u16, u64>,
+    also_retired: BTreeMap<u16, Vec<u32>>,
     /// For unheard labs, by ordinal: the highest score that each could give each spectrum.
     ceilings: Vec<(u16, Vec<u32>)>,
 }
@@ -59,6 +62,7 @@ impl PendingBatch {
             awaited: batch.targets.len(),
             hits: TopKMerger::default(),
             counts: BTreeMap::new(),
+            also_retired: BTreeMap::new(),
             ceilings: Vec::new(),
             batch,
         };
@@ -107,6 +111,7 @@ impl PendingBatch {
     pub fn merge(&mut self, reply: Reply) {
         self.hits.add(reply.hits, &self.batch.params.options);
         self.counts.extend(reply.counts);
+        self.also_retired.extend(reply.also_retired);
         for (ordinal, outcome) in reply.outcomes {
             self.record(ordinal, outcome);
         }
@@ -169,6 +174,7 @@ impl PendingBatch {
             missing: missing.collect(),
             hits: self.hits.take(&self.batch.params.options),
             counts: self.counts,
+            also_retired: self.also_retired,
         }
     }
 }

@@ -6,10 +6,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use spectra::{Bins, LabId};
 
 use crate::bin_index::BinIndex;
-use crate::protocol::message::retired_checksum;
 use crate::{
-    BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Selection, Target,
+    Answer, BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Retirements, Selection, Target,
 };
+
+/// A gateway keeps at most so many of a lab's retirements that it has only the lab's word for.
+const MAX_UNRECORDED_RETIREMENTS: usize = 100_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -17,8 +19,7 @@ pub struct Member {
     pub name: Arc<str>,
     pub contact: Arc<str>,
     pub deposits: u32,
-    /// In order of retirement.
-    pub retired: Arc<[u32]>,
+    pub retired: Retirements,
     /// The lab has agreed to these counts since the directory last restarted, perhaps from a backup.
     /// Until it has, it is asked for every batch, and must vouch for its pin.
     pub is_confirmed: bool,
@@ -78,6 +79,8 @@ pub struct View {
     bin_indexes: Vec<BinIndex>,
     /// Each lab's latest count whose bins are in the bin indexes. It may be ahead of the roster's.
     recorded: FxHashMap<LabId, u32>,
+    /// How many retirements of each lab the directory has told of.
+    recorded_retirements: FxHashMap<LabId, usize>,
     former_members: FxHashSet<Arc<str>>,
     suspended: FxHashSet<LabId>,
 }
@@ -119,6 +122,7 @@ impl View {
 
     pub fn set_member(&mut self, member: Member) {
         self.add_bins(member.id, &Bins::default());
+        self.recorded_retirements.insert(member.id, member.retired.len());
         let roster = Arc::make_mut(&mut self.roster);
         match roster.binary_search_by(|held| held.name.cmp(&member.name)) {
             // The directory may have lost what the gateway knows. The lab will say who is right.
@@ -156,7 +160,7 @@ impl View {
     /// For a lab that was `behind`. What is kept of an unconfirmed one may be of an earlier era.
     pub fn catch_up_hint(&self, lab: LabId) -> Option<CatchUpHint> {
         let member = self.roster.iter().find(|one| one.id == lab && one.is_confirmed)?;
-        Some(CatchUpHint { lab, era: self.era, retired: member.retired.clone() })
+        Some(CatchUpHint { lab, era: self.era, retired: member.retired.in_order().clone() })
     }
 
     /// The directory has gone back, and may no longer know that some of these labs exist.
@@ -172,20 +176,20 @@ impl View {
         rosters.filter_map(move |roster| Arc::make_mut(roster).iter_mut().find(|one| one.id == lab))
     }
 
-    pub fn note_leased(&mut self, lab: LabId, deposits: u32) {
-        for member in self.entries_to_correct(lab) {
-            member.deposits = member.deposits.max(deposits);
-        }
-    }
-
-    /// A lab that was `pinned` so says which of its deposits was retired next.
-    pub fn note_retired(&mut self, pinned: &Member, number: u32) {
+    /// Takes in what a lab that was [`Reason::Ahead`] has said, so that later pins are right.
+    pub fn note_ahead(&mut self, answer: &Answer, ordinal: u16, deposits: u32) {
+        let pinned = &answer.roster[usize::from(ordinal)];
+        let recorded = self.recorded_retirements.get(&pinned.id).copied().unwrap_or(0);
+        let next = answer.also_retired.get(&ordinal).map_or(&[][..], Vec::as_slice);
+        let has_room = pinned.retired.len() + next.len() <= recorded + MAX_UNRECORDED_RETIREMENTS;
         for member in self.entries_to_correct(pinned.id) {
-            if member.retired == pinned.retired
-                && (1..=member.deposits).contains(&number)
-                && !member.retired.contains(&number)
+            member.deposits = member.deposits.max(deposits);
+            if has_room
+                && !next.is_empty()
+                && member.retired == pinned.retired
+                && let Some(longer) = member.retired.followed_by(next)
             {
-                member.retired = member.retired.iter().copied().chain([number]).collect();
+                member.retired = longer;
             }
         }
     }
@@ -239,7 +243,7 @@ impl View {
                 || is_in_doubt
                 || pin.after < pin.deposits && (params.work.is_lookup() || is_concerned(member.id));
             let list = if is_asked { &mut targets } else { &mut ruled_out };
-            let retired_checksum = retired_checksum(&member.retired);
+            let retired_checksum = member.retired.checksum();
             list.push(Target {
                 is_in_doubt,
                 retired_checksum,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use compact_str::CompactString;
 use spectra::LabId;
 
-use crate::protocol::message::retired_checksum;
+use crate::protocol::retirements::retired_checksum;
 use crate::{
     Access, BatchParams, CatchUpHint, Decline, Down, EraId, PeaksFetch, PeaksReply, Pin,
     QueueDelay, Reason, Reply, Request, ShedCounts, Up, Work,
@@ -34,6 +34,14 @@ pub struct SearchableState<'a> {
     pub leased_count: &'a dyn Fn() -> Option<u32>,
     /// Whether the node can prove that a pin lacks only what is too new for the freshness promise.
     pub was_complete_lately: &'a dyn Fn(Pin) -> bool,
+}
+
+impl SearchableState<'_> {
+    /// The node's own retirements that `pin` lacks.
+    fn retired_beyond(&self, pin: Pin) -> &[u32] {
+        let own = &self.retired[..self.retired.len() - self.hinted];
+        own.get(pin.retired as usize..).unwrap_or_default()
+    }
 }
 
 /// What the node must do about one frame.
@@ -129,7 +137,7 @@ impl LeafLink {
                     actions.add_to_log(&request, verdict);
                     match verdict {
                         Ok(_) => actions.add_search(request, message_count),
-                        Err(reason) => actions.refuse(&request, reason),
+                        Err(reason) => actions.refuse(&request, reason, state),
                     }
                 }
             }
@@ -184,26 +192,29 @@ impl LeafLink {
             return Ok(());
         }
         // A lease refresh is sent to hear of anything newer, however new.
-        if request.params.work != Work::LeaseRefresh
-            && pin.retired as usize >= state.retired_at_least
-            && (state.was_complete_lately)(pin)
-        {
+        let is_excused = |pin: Pin| {
+            request.params.work != Work::LeaseRefresh
+                && pin.retired as usize >= state.retired_at_least
+                && (state.was_complete_lately)(pin)
+        };
+        if is_excused(pin) {
             return Ok(());
         }
-        match (state.leased_count)() {
-            None => Err(Reason::Unproven),
-            // Another era may have given the numbers that were not published to other files.
-            Some(deposits) if deposits < pin.deposits && is_of_another_era => Err(Reason::Behind),
-            Some(deposits) if deposits > pin.deposits && !request.params.as_of => {
-                Err(Reason::Ahead(deposits))
-            }
-            Some(_) => match state.retired[..state.retired.len() - state.hinted]
-                .get(pin.retired as usize)
-            {
-                Some(&number) => Err(Reason::AlsoRetired(number)),
-                None => Ok(()),
-            },
+        let deposits = (state.leased_count)().ok_or(Reason::Unproven)?;
+        // Another era may have given the numbers that were not published to other files.
+        if deposits < pin.deposits && is_of_another_era {
+            return Err(Reason::Behind);
         }
+        let has_all_retirements = state.retired_beyond(pin).is_empty();
+        let is_current = match request.params.as_of {
+            // The researcher chose the count, so only the retirements must be recent.
+            true => {
+                has_all_retirements
+                    || is_excused(Pin { deposits: deposits.max(pin.deposits), ..pin })
+            }
+            false => has_all_retirements && deposits <= pin.deposits,
+        };
+        if is_current { Ok(()) } else { Err(Reason::Ahead(deposits)) }
     }
 }
 
@@ -238,8 +249,13 @@ impl FrameActions {
         }
     }
 
-    fn refuse(&mut self, request: &Request, reason: Reason) {
+    fn refuse(&mut self, request: &Request, reason: Reason, state: &SearchableState) {
         self.needs_sync |= matches!(reason, Reason::Behind | Reason::Damaged);
-        self.replies.push(Up::Reply(Reply::refusing(request, reason)));
+        let mut reply = Reply::refusing(request, reason);
+        if let (Reason::Ahead(_), [target]) = (reason, request.targets.as_slice()) {
+            let next = state.retired_beyond(target.pin).iter().take(Reply::MAX_ALSO_RETIRED);
+            reply.also_retired.push((target.ordinal, next.copied().collect()));
+        }
+        self.replies.push(Up::Reply(reply));
     }
 }

@@ -69,7 +69,7 @@ impl InboundLimit {
             if let Up::Reply(reply) = message
                 && !self.pay_for_long_texts(&reply.hits, now)
             {
-                (reply.hits, reply.counts) = Default::default();
+                (reply.hits, reply.counts, reply.also_retired) = Default::default();
                 for (_, outcome) in &mut reply.outcomes {
                     *outcome = Outcome::Missing(Reason::Overloaded);
                 }

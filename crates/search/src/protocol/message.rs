@@ -177,12 +177,6 @@ impl Target {
     }
 }
 
-/// Tells one list of retired deposits from another of the same length. It is 0 for the empty list.
-pub(crate) fn retired_checksum(retired: &[u32]) -> u32 {
-    let mix = |sum: u32, &number: &u32| (sum.rotate_left(13) ^ number).wrapping_mul(0x9E37_79B1);
-    retired.iter().fold(0, mix)
-}
-
 /// What a batch asks of its labs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
@@ -263,9 +257,14 @@ pub struct Reply {
     pub counts: Vec<(u16, u64)>,
     /// For labs that have not been heard: the highest score that each could give each query entry.
     pub ceilings: Vec<(u16, Vec<u32>)>,
+    /// For labs that are [`Reason::Ahead`], in order: what each has retired next after its pin's.
+    pub also_retired: Vec<(u16, Vec<u32>)>,
 }
 
 impl Reply {
+    /// A lab that has more retirements to tell of tells the rest when it is asked again.
+    pub const MAX_ALSO_RETIRED: usize = 512;
+
     /// Says that all of a request's labs are missing.
     pub fn refusing(request: &Request, reason: Reason) -> Reply {
         let outcomes =
@@ -298,10 +297,9 @@ pub enum Reason {
     Damaged,
     /// Without a directory, it cannot prove that it is current.
     Unproven,
-    /// Without a directory, it vouches for this many deposits, which is more than its pin.
+    /// Without a directory, it vouches for this many deposits, and its pin lacks some of them or a
+    /// retirement.
     Ahead(u32),
-    /// Without a directory, it says that this deposit was the next to be retired after its pin's.
-    AlsoRetired(u32),
     /// It sent something that no honest lab would.
     Invalid,
     /// Its policy does not allow the search.
@@ -316,7 +314,7 @@ impl Reason {
     /// Whether asking another of the lab's nodes would be wrong. They all have one policy, and
     /// another node's refusal would replace a count that the gateway needs.
     pub(crate) fn is_final(self) -> bool {
-        matches!(self, Reason::Ahead(_) | Reason::AlsoRetired(_) | Reason::Declined(_))
+        matches!(self, Reason::Ahead(_) | Reason::Declined(_))
     }
 }
 
@@ -340,7 +338,7 @@ impl fmt::Display for Reason {
             Reason::Overloaded => "overloaded",
             Reason::Behind => "behind",
             Reason::Damaged => "damaged",
-            Reason::Unproven | Reason::Ahead(_) | Reason::AlsoRetired(_) => "unproven",
+            Reason::Unproven | Reason::Ahead(_) => "unproven",
             Reason::Invalid => "invalid",
             Reason::Declined(_) => "declined",
             Reason::Excluded => "excluded",

@@ -8,4 +8,5 @@ pub(crate) mod message;
 mod metered;
 pub(crate) mod packed_batch;
 pub(crate) mod queue_delay;
+pub(crate) mod retirements;
 pub mod wire;

@@ -206,6 +206,7 @@ impl Fanout {
         let was_asked = |place: usize| self.slots[place].has_tried(child);
         let is_plausible = places.iter().copied().all(was_asked)
             && self.are_findings_plausible(reply, &places)
+            && reply.are_retirements_plausible()
             && reply.ceilings.iter().all(|(ordinal, ceilings)| {
                 self.place_of(*ordinal).is_some_and(was_asked)
                     && ceilings.len() == self.packed.len()
@@ -273,6 +274,7 @@ impl Fanout {
         }
         self.hits.add(std::mem::take(&mut reply.hits), &self.params.options);
         self.unsent.counts.append(&mut reply.counts);
+        self.unsent.also_retired.append(&mut reply.also_retired);
         for (ordinal, ceilings) in reply.ceilings.drain(..) {
             if let Some(place) = self.place_of(ordinal) {
                 self.add_ceilings(place, ceilings);
@@ -289,6 +291,7 @@ impl Fanout {
         // A hedge's twin brings the same count again.
         self.unsent.counts.sort_unstable();
         self.unsent.counts.dedup_by_key(|(ordinal, _)| *ordinal);
+        self.unsent.keep_plausible_retirements();
         let id = self.unsent.id;
         let reply = std::mem::replace(&mut self.unsent, Reply { id, ..Reply::default() });
         Some(Reply { hits: self.hits.take(&self.params.options), ..reply })

@@ -1,0 +1,129 @@
+//! One lab's retired deposits. The list only grows, so no batch may have to go through it.
+
+use std::borrow::Cow;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use crate::{Outcome, Reason, Reply};
+
+/// As a slice, it has the deposits in order of retirement. Clones share them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Retirements {
+    checksum: u32,
+    in_order: Arc<[u32]>,
+    ascending: Arc<[u32]>,
+}
+
+impl Retirements {
+    pub fn in_order(&self) -> &Arc<[u32]> {
+        &self.in_order
+    }
+
+    pub fn checksum(&self) -> u32 {
+        self.checksum
+    }
+
+    pub fn contains(&self, deposit: &u32) -> bool {
+        self.ascending.binary_search(deposit).is_ok()
+    }
+
+    /// How many of deposits 1 to `last` are retired.
+    pub fn count_through(&self, last: u32) -> usize {
+        self.ascending.partition_point(|&deposit| deposit <= last)
+    }
+
+    /// The first `count` that were retired, in ascending order.
+    pub fn first_ascending(&self, count: usize) -> Cow<'_, [u32]> {
+        if count == self.len() {
+            return Cow::Borrowed(&self.ascending);
+        }
+        let mut first = self[..count].to_vec();
+        first.sort();
+        Cow::Owned(first)
+    }
+
+    /// The list as it was when it had this length and checksum, if it ever had.
+    pub fn as_it_was(&self, length: usize, checksum: u32) -> Option<&[u32]> {
+        self.get(..length).filter(|first| retired_checksum(first) == checksum)
+    }
+
+    /// Nothing if that would retire a deposit twice.
+    pub(crate) fn followed_by(&self, next: &[u32]) -> Option<Retirements> {
+        let longer = Retirements::from([self, next].concat());
+        longer.ascending.is_sorted_by(|one, next| one < next).then_some(longer)
+    }
+}
+
+impl From<Arc<[u32]>> for Retirements {
+    fn from(in_order: Arc<[u32]>) -> Retirements {
+        let mut ascending = in_order.to_vec();
+        ascending.sort();
+        Retirements { checksum: retired_checksum(&in_order), in_order, ascending: ascending.into() }
+    }
+}
+
+impl From<Vec<u32>> for Retirements {
+    fn from(in_order: Vec<u32>) -> Retirements {
+        Arc::<[u32]>::from(in_order).into()
+    }
+}
+
+impl From<&[u32]> for Retirements {
+    fn from(in_order: &[u32]) -> Retirements {
+        Arc::<[u32]>::from(in_order).into()
+    }
+}
+
+impl Deref for Retirements {
+    type Target = [u32];
+
+    fn deref(&self) -> &[u32] {
+        &self.in_order
+    }
+}
+
+impl Reply {
+    /// Whether only labs that are ahead tell of retirements, each once and within the limit.
+    pub(crate) fn are_retirements_plausible(&self) -> bool {
+        self.also_retired.is_sorted_by(|one, next| one.0 < next.0)
+            && self.also_retired.iter().all(|(lab, numbers)| {
+                numbers.len() <= Self::MAX_ALSO_RETIRED && is_ahead(&self.outcomes, *lab)
+            })
+    }
+
+    /// A hedge's twin brings the same again, perhaps after the lab's outcome has gone up.
+    pub(crate) fn keep_plausible_retirements(&mut self) {
+        self.also_retired.retain(|(lab, _)| is_ahead(&self.outcomes, *lab));
+        self.also_retired.sort_by_key(|(lab, _)| *lab);
+        self.also_retired.dedup_by_key(|(lab, _)| *lab);
+    }
+}
+
+fn is_ahead(outcomes: &[(u16, Outcome)], lab: u16) -> bool {
+    outcomes.iter().any(|one| matches!(*one, (it, Outcome::Missing(Reason::Ahead(_))) if it == lab))
+}
+
+/// Tells one list of retired deposits from another of the same length. It is 0 for the empty list.
+pub(crate) fn retired_checksum(retired: &[u32]) -> u32 {
+    let mix = |sum: u32, &number: &u32| (sum.rotate_left(13) ^ number).wrapping_mul(0x9E37_79B1);
+    retired.iter().fold(0, mix)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_can_be_read_by_number_and_as_it_was() {
+        let earlier = Retirements::from(vec![7, 2]);
+        let retired = earlier.followed_by(&[5]).unwrap();
+        assert!(retired.contains(&5) && !retired.contains(&3));
+        assert_eq!([1, 5, 9].map(|last| retired.count_through(last)), [0, 2, 3]);
+        assert_eq!(retired.first_ascending(2)[..], [2, 7]);
+        assert_eq!(retired.first_ascending(3)[..], [2, 5, 7]);
+        assert_eq!(retired.as_it_was(2, earlier.checksum()), Some(&[7, 2][..]));
+        assert_eq!(retired.as_it_was(2, retired.checksum()), None);
+        assert_eq!(earlier.as_it_was(3, retired.checksum()), None);
+        assert_eq!(retired.followed_by(&[9, 2]), None);
+    }
+}

@@ -1,0 +1,105 @@
+//! A gateway that cannot reach the directory learns of deposits and retirements from their lab.
+
+use std::time::{Duration, Instant};
+
+use spectra::LabId;
+use spectramesh_search::*;
+
+const LAB: LabId = LabId(0);
+
+/// A gateway that knows of ten deposits, and their lab.
+struct Mesh {
+    view: View,
+    deposits: u32,
+    retired: Vec<u32>,
+    /// What the lab had a moment ago.
+    lately: Option<Pin>,
+}
+
+impl Mesh {
+    fn new(deposits: u32, retired: impl IntoIterator<Item = u32>) -> Mesh {
+        let (mut view, (name, contact)) = (View::default(), ("lab".into(), "".into()));
+        let (id, none) = (LAB, Retirements::default());
+        view.set_member(Member { id, name, contact, deposits: 10, retired: none, is_confirmed: true });
+        Mesh { view, deposits, retired: retired.into_iter().collect(), lately: None }
+    }
+
+    fn lab_replies(&self, frame: Vec<Down>, now: Instant) -> Vec<Up> {
+        let state = SearchableState {
+            through: self.deposits,
+            retired: &self.retired,
+            era: Some(Default::default()),
+            hinted: 0,
+            retired_at_least: 0,
+            damaged: false,
+            leased_count: &|| Some(self.deposits),
+            was_complete_lately: &|pin| {
+                self.lately.is_some_and(|it| it.deposits <= pin.deposits && it.retired <= pin.retired)
+            },
+        };
+        let budgets = Budgets::new(u64::MAX, 0, 0);
+        let mut access = Access { policy: Policy::default(), budgets };
+        let actions = LeafLink::new(LAB).handle_frame(frame, &state, &mut access, now);
+        let covered = actions.searches.iter().flatten().map(|request| {
+            let outcomes = [(0, Outcome::Covered)].into();
+            Up::Reply(Reply { id: request.id, outcomes, ..Reply::default() })
+        });
+        covered.chain(actions.replies).collect()
+    }
+
+    /// Whether the lab is covered. The gateway learns what it can.
+    fn ask(&mut self, work: Work, as_of: Option<u32>) -> bool {
+        let (mut gateway, now) = (Coordinator::new(Tuning::default()), Instant::now());
+        let child = gateway.add_child(ChildKind::Aggregator, now);
+        let routes = Up::Routes { version: 0, routes: vec![Route::new(LAB, 0)] };
+        gateway.handle_child_message(child, routes, now);
+        let params = BatchParams { work, require_lease: true, ..BatchParams::default() };
+        let as_of = as_of.map(|count| [("lab".to_owned(), count)].into());
+        let selection = Selection { as_of, ..Selection::default() };
+        let batch = self.view.route(params, PackedBatch::new(&[]), &selection);
+        gateway.submit(batch, now + Duration::from_secs(1), now);
+        for now in (0..10).map(|tick| now + Duration::from_millis(10 * tick)) {
+            for command in gateway.poll(now) {
+                let Command::SendDown(_, frame) = command else { panic!("the reply is invalid") };
+                for reply in self.lab_replies(frame, now) {
+                    gateway.handle_child_message(child, reply, now);
+                }
+            }
+        }
+        let (_, answer) = gateway.take_answers().pop().expect("the lab has replied");
+        if let Some(&Reason::Ahead(deposits)) = answer.missing.get(&0) {
+            self.view.note_ahead(&answer, 0, deposits);
+        }
+        answer.missing.is_empty()
+    }
+
+    fn refreshes_until_covered(&mut self) -> Option<usize> {
+        (0..300).find(|_| self.ask(Work::LeaseRefresh, None))
+    }
+}
+
+#[test]
+fn one_round_trip_tells_of_new_deposits_and_of_many_retirements() {
+    assert_eq!(Mesh::new(70, (1..=60).rev()).refreshes_until_covered(), Some(1));
+    assert_eq!(Mesh::new(2000, 1..=2000).refreshes_until_covered(), Some(4));
+}
+
+#[test]
+fn a_retired_deposit_that_is_not_published_yet_hides_no_later_retirement() {
+    assert_eq!(Mesh::new(10, [11, 3]).refreshes_until_covered(), Some(1));
+}
+
+#[test]
+fn an_as_of_search_has_as_long_as_any_other_to_hear_of_a_retirement() {
+    let mut mesh = Mesh::new(12, [3]);
+    mesh.lately = Some(Pin { deposits: 12, retired: 0, after: 0 });
+    assert!(mesh.ask(Work::Search, Some(5)));
+    mesh.lately = Some(Pin { deposits: 12, retired: 1, after: 0 });
+    assert!(!mesh.ask(Work::Search, Some(5)));
+    assert!(mesh.ask(Work::Search, Some(5)));
+}
+
+#[test]
+fn a_lab_cannot_fill_the_gateway_with_retirements() {
+    assert_eq!(Mesh::new(10, 1..=101_000).refreshes_until_covered(), None);
+}
