@@ -107,6 +107,8 @@ def coverage(history):
                 yield "F1", at, f"{who}: covers {lab} to {count}, but {owed} was acknowledged 10 s before"
             if count and history.first_sent.get(history.names.get((lab, count)), 1e99) > search["got"] + 0.1:
                 yield "S3", at, f"{who}: covers {lab} to {count}, a deposit that nobody had sent"
+        if omitted := body["coverage"].get("retired_omitted"):  # No audit retires over 10,000 deposits.
+            yield "E4", at, f"{who}: does not list the retired deposits of {omitted}"
         for lab, withdrawn in body["coverage"].get("retired", {}).items():
             if any(history.retired.get((lab, number), 1e99) > search["got"] for number in withdrawn):
                 yield "E4", at, f"{who}: calls {lab}'s {withdrawn} retired"

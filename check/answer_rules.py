@@ -52,6 +52,8 @@ def coverage(h, ask):
             yield "REM-7", f"a lab that has left was {missing.get(lab, 'covered')}", got, f"{lab}, {began - h.left[lab]:.1f} s after it left; stale_members {is_stale}"
     if sorted([*covered, *missing]) != sorted(members) or not REASONS.issuperset(missing.values()):
         yield "COV-1", "the labs are not listed exactly", got, str(about)
+    if omitted := about.get("retired_omitted"):  # No run retires over 10,000 deposits.
+        yield "COV-3", "a short list of retired deposits was omitted", got, str(omitted)
     if ask["body"]["status"] != ("partial" if missing or is_stale else "complete"):
         yield "COV-2", "the wrong status", got, f"{ask['body']['status']} with {missing}"
     if not is_stale and any(start + VIEW < began and got < end for start, end in h.no_majority + [

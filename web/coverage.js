@@ -9,7 +9,8 @@ const MOST_CONTACTS = 10;
 /** Whether the results' batches did not all search the same deposits. */
 export function isUneven(results) {
   const answers = [...new Set(results.map((result) => result.answer))];
-  return new Set(answers.map(({ coverage }) => JSON.stringify([coverage.covered, coverage.retired]))).size > 1;
+  const searched = ({ covered, retired, retired_omitted }) => JSON.stringify([covered, retired, retired_omitted]);
+  return new Set(answers.map(({ coverage }) => searched(coverage))).size > 1;
 }
 
 export function showCoverage(answer, hits) {
@@ -65,7 +66,7 @@ function findings(found) {
   return [note(`${counted(found.length, "lab")} found`, ...first, found.length > 20 ? "…" : "")];
 }
 
-function exceptions({ missing, retired = {}, declined = [], stale_members }, contacts = {}) {
+function exceptions({ missing, retired = {}, retired_omitted = {}, declined = [], stale_members }, contacts = {}) {
   const byReason = new Map();
   for (const [lab, why] of Object.entries(missing)) byReason.set(why, [...(byReason.get(why) ?? []), lab]);
   const notes = [...byReason].map(([why, labs]) => note(`${grouped(labs.length)} missing: ${why}`, ...labs));
@@ -74,6 +75,7 @@ function exceptions({ missing, retired = {}, declined = [], stale_members }, con
     notes.push(note(`Why ${counted(labs.length, "lab")} declined`, detail, ...asked));
   }
   const withdrawn = Object.entries(retired).map(([lab, deposits]) => `${lab}: ${deposits.join(", ")}`);
+  for (const [lab, { count }] of Object.entries(retired_omitted)) withdrawn.push(`${lab}: ${counted(count, "deposit")} in all`);
   if (withdrawn.length > 0) notes.push(note("Retired deposits, not searched", ...withdrawn));
   if (stale_members) {
     notes.push(note("The directory is out of reach", "A lab that has just joined may be unlisted."));

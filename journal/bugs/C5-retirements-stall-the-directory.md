@@ -6,7 +6,7 @@ A lab that had retired a million deposits held up every replica for 0.15 s with 
 The probe is `probes/lab_retirements_stall_directory.py`.
 
 `probes/one_lab_gets_every_search_refused.py` shows two more ways in which one lab got everybody refused. Its slow peptides are
-[C1](C1-slow-peptides.md). Its long list of retirements in every answer is E6, which this fix does not touch.
+[C1](C1-slow-peptides.md). Its long list of retirements in every answer is [E6](E6-answers-repeated-every-withdrawal.md).
 
 ## Cause
 

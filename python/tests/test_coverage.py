@@ -53,6 +53,18 @@ def test_a_change_during_a_run_is_marked_and_warned_of(identify, change, retired
     assert not found[0].coverage.uneven
 
 
+def test_a_retirement_during_a_run_is_named_though_the_answer_omits_the_list(identify, monkeypatch):
+    def omit_the_list(answer):
+        answer["coverage"]["retired_omitted"] = {"lab-0000": {"count": 1, "version": "unknown"}}
+
+    with pytest.warns(UserWarning, match="uneven"):
+        assert identify(omit_the_list).coverage.retired_omitted["lab-0000"]["count"] == 1
+    monkeypatch.undo()
+    monkeypatch.setattr(Gateways, "get", lambda *_: {"retired": [999, 1]})
+    with pytest.warns(UserWarning, match="uneven"):
+        assert identify(omit_the_list).coverage.retired_meanwhile == {"lab-0000": [1]}
+
+
 def test_every_row_shows_that_a_member_may_be_unlisted(identify):
     with pytest.warns(spectramesh.PartialAnswerWarning, match="directory"):
         frame = identify(lose_the_directory).to_pandas()

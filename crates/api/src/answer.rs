@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::OmittedList;
+
 /// The exact top k of each query spectrum, over the labs and deposits that `coverage` lists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SearchAnswer {
@@ -83,6 +85,10 @@ pub struct Coverage {
     /// Lab to the deposits among 1 to N that it has withdrawn, which were not searched.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retired: BTreeMap<String, Vec<u32>>,
+    /// The labs whose lists are left out of `retired`, because the covered labs have retired more
+    /// than 10,000 deposits in all. `GET /v1/retired` gives such a list.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retired_omitted: BTreeMap<String, OmittedList>,
     /// The gateway has not heard from the directory lately, so a new lab may be in neither list.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale_members: bool,
@@ -142,15 +148,6 @@ impl Coverage {
             |lab: &&String| !self.covered.contains_key(*lab) && !self.has_taken_out(lab);
         let reason = |lab| self.missing.get(lab).map_or("unlisted", String::as_str).to_owned();
         labs.iter().filter(is_silent).map(|lab| (lab.clone(), reason(lab))).collect()
-    }
-
-    /// Whether `later` lists as retired a deposit of `lab` that was searched for this answer.
-    pub fn has_lost_deposits(&self, lab: &str, later: &Coverage) -> bool {
-        let was_searched = |deposit: &u32| {
-            self.covered.get(lab).is_some_and(|count| deposit <= count)
-                && self.retired.get(lab).is_none_or(|retired| !retired.contains(deposit))
-        };
-        later.retired.get(lab).is_some_and(|retired| retired.iter().any(was_searched))
     }
 
     /// Whether nothing is missing but what the researcher left out.

@@ -12,6 +12,7 @@ mod peaks;
 mod policy;
 mod problem;
 mod request;
+mod retired;
 mod search_log;
 
 pub use answer::{Coverage, DeclineCause, Declined, Hit, SearchAnswer, SpectrumResult, Status};
@@ -31,4 +32,5 @@ pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
     MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest,
 };
+pub use retired::{MAX_LISTED_RETIREMENTS, OmittedList, RetiredList, RetiredRequest};
 pub use search_log::{DeclineCounts, OptionsUsed, SearchLog, SearchLogRow};

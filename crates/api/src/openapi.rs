@@ -10,7 +10,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use crate::{
     Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, LookupAnswer,
     LookupRequest, PeaksRequest, PolicyChange, Problem, QValuesAnswer, QValuesRequest,
-    SearchAnswer, SearchLog, SearchRequest, Withdrawal,
+    RetiredList, RetiredRequest, SearchAnswer, SearchLog, SearchRequest, Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -19,7 +19,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, peaks, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
+    paths(search, identify, q_values, lookup, peaks, retired, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -94,6 +94,15 @@ fn lookup() {}
     (status = 503, description = "The lab cannot be reached; see Retry-After.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn peaks() {}
+
+/// Get a lab's list of retired deposits, which an answer has omitted. No lab is asked.
+#[utoipa::path(get, path = "/v1/retired", tag = "gateway", params(RetiredRequest), responses(
+    (status = 200, description = "The list as it was for that answer.", body = RetiredList),
+    (status = 400, description = "The request is wrong.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 404, description = "This gateway knows no such lab or version.", body = Problem, content_type = "application/problem+json"),
+))]
+fn retired() {}
 
 /// Deposit a spectral library.
 ///

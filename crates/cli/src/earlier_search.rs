@@ -136,7 +136,7 @@ impl EarlierSearch {
         // An answer lists only members, so it can be complete without a lab that `as_of` names.
         name_labs("--as-of names labs that are no longer members", &|lab| !coverage.lists(lab));
         name_labs("labs have retired deposits since", &|lab| {
-            earlier.has_lost_deposits(lab, coverage)
+            earlier.may_have_lost_deposits(lab, coverage)
         });
         causes
     }

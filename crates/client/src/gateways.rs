@@ -8,6 +8,7 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 
 use crate::failover::{AttemptError, Failover, exchange};
+use crate::retired::FetchedLists;
 use crate::{Credentials, Error};
 
 /// How long after the deadline a reply is still read, so that a refusal's reason is heard and the
@@ -17,12 +18,13 @@ const TRAVEL_TIME: Duration = Duration::from_millis(500);
 /// A researcher's connection to the mesh. Clones share their connections.
 #[derive(Clone)]
 pub struct Gateways {
-    failover: Arc<Failover>,
+    pub(crate) failover: Arc<Failover>,
+    pub(crate) fetched_lists: Arc<FetchedLists>,
 }
 
 impl Gateways {
     pub fn new(credentials: Credentials) -> Result<Self, Error> {
-        Ok(Self { failover: Arc::new(Failover::new(credentials)?) })
+        Ok(Self { failover: Arc::new(Failover::new(credentials)?), fetched_lists: Arc::default() })
     }
 
     pub(crate) fn tell(&self, why_again: &str) {

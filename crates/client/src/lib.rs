@@ -18,6 +18,7 @@ pub mod identification;
 mod lab;
 mod missing_labs;
 pub mod report;
+mod retired;
 mod run;
 mod summary;
 mod text;

@@ -24,7 +24,8 @@ pub struct RunSummary {
     /// For each missing lab, how many spectra were searched without it.
     pub missed_spectra: BTreeMap<String, usize>,
     pub contacts: BTreeMap<String, String>,
-    /// The labs that retired a deposit which some batch had searched.
+    /// The labs that retired a deposit which some batch had searched, or may have if the answers
+    /// omit their lists.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub retired_meanwhile: BTreeSet<String>,
     /// The labs that were searched, but were missing at the end of an identification, when it
@@ -34,6 +35,9 @@ pub struct RunSummary {
     /// Lab to the most deposits that any batch covered.
     #[serde(skip)]
     most_covered: BTreeMap<String, u32>,
+    /// Lab to the fewest retired deposits that any batch left out.
+    #[serde(skip)]
+    fewest_retired: BTreeMap<String, usize>,
     pub spectra: usize,
     pub spectra_with_hits: usize,
     /// Faulty entries that were left out of the search on request.
@@ -51,6 +55,7 @@ impl Default for RunSummary {
             retired_meanwhile: BTreeSet::new(),
             unchecked_labs: BTreeMap::new(),
             most_covered: BTreeMap::new(),
+            fewest_retired: BTreeMap::new(),
             spectra: 0,
             spectra_with_hits: 0,
             skipped: 0,
@@ -65,9 +70,9 @@ impl RunSummary {
     }
 
     pub fn add(&mut self, answer: &SearchAnswer) {
+        self.add_retired(&answer.coverage);
         let (run, batch) = (&mut self.coverage, &answer.coverage);
-        self.uneven_coverage |=
-            self.spectra > 0 && (run.covered != batch.covered || run.retired != batch.retired);
+        self.uneven_coverage |= self.spectra > 0 && run.covered != batch.covered;
         // A lab that joined or left meanwhile gave no deposits to the batches that do not name it.
         for (lab, deposits) in &mut run.covered {
             *deposits = batch.covered.get(lab).map_or(0, |covered| *covered.min(deposits));
@@ -85,25 +90,6 @@ impl RunSummary {
             }
             *self.missed_spectra.entry(lab.clone()).or_default() += answer.results.len();
         }
-        // Batches are added in the order of the files, which need not be that of their searches.
-        let missed_retirement = run.retired.keys().filter(|lab| batch.has_lost_deposits(lab, run));
-        self.retired_meanwhile.extend(missed_retirement.cloned());
-        for (lab, deposits) in &batch.retired {
-            let retired = run.retired.entry(lab.clone()).or_default();
-            let most = self.most_covered.get(lab).copied().unwrap_or(0);
-            if deposits.iter().any(|deposit| *deposit <= most && !retired.contains(deposit)) {
-                self.retired_meanwhile.insert(lab.clone());
-            }
-            retired.extend(deposits);
-            retired.sort_unstable();
-            retired.dedup();
-        }
-        for (lab, &deposits) in &batch.covered {
-            match self.most_covered.get_mut(lab) {
-                Some(most) => *most = deposits.max(*most),
-                None => drop(self.most_covered.insert(lab.clone(), deposits)),
-            }
-        }
         run.merge_declined(&batch.declined);
         run.stale_members |= batch.stale_members;
         if answer.status == Status::Partial {
@@ -113,6 +99,35 @@ impl RunSummary {
         self.spectra += answer.results.len();
         self.spectra_with_hits +=
             answer.results.iter().filter(|result| !result.hits.is_empty()).count();
+    }
+
+    /// Batches are added in the order of the files, which need not be that of their searches.
+    fn add_retired(&mut self, batch: &Coverage) {
+        let run = &mut self.coverage;
+        for (lab, deposits) in &batch.retired {
+            let most = self.most_covered.get(lab).copied().unwrap_or(0);
+            let known = run.retired.get(lab).map_or(&[][..], Vec::as_slice);
+            let was_searched = |deposit| deposit <= &most && known.binary_search(deposit).is_err();
+            if !run.retired_omitted.contains_key(lab) && deposits.iter().any(was_searched) {
+                self.retired_meanwhile.insert(lab.clone());
+            }
+        }
+        let is_omitted = |run: &Coverage, lab| {
+            run.retired_omitted.contains_key(lab) || batch.retired_omitted.contains_key(lab)
+        };
+        let had_omitted = Vec::from_iter(batch.covered.keys().map(|lab| is_omitted(run, lab)));
+        run.merge_retired(batch);
+        for ((lab, &deposits), had_omitted) in batch.covered.iter().zip(had_omitted) {
+            let most = self.most_covered.entry(lab.clone()).or_default();
+            *most = deposits.max(*most);
+            let fewest = self.fewest_retired.entry(lab.clone()).or_insert(usize::MAX);
+            *fewest = batch.retired_count(lab).min(*fewest);
+            let has_changed = *fewest < run.retired_count(lab);
+            self.uneven_coverage |= has_changed;
+            if has_changed && (had_omitted || batch.may_have_lost_deposits(lab, run)) {
+                self.retired_meanwhile.insert(lab.clone());
+            }
+        }
     }
 }
 
@@ -152,6 +167,14 @@ impl fmt::Display for RunSummary {
                 false => "which were not searched",
             };
             writeln!(out, "  {lab} has retired its deposits {deposits:?}, {effect}")?;
+        }
+        let omitted = &self.coverage.retired_omitted;
+        if !omitted.is_empty() {
+            let (labs, all) = (omitted.len(), omitted.values().map(|list| list.count).sum::<usize>());
+            writeln!(out, "  {labs} labs have retired {all} deposits, which are too many to list.")?;
+        }
+        for lab in omitted.keys().filter(|lab| self.retired_meanwhile.contains(*lab)) {
+            writeln!(out, "  {lab} has retired deposits that some spectra may have been searched against.")?;
         }
         for (lab, reason) in &self.unchecked_labs {
             writeln!(
@@ -221,5 +244,36 @@ mod tests {
         assert!(is_called_unsearched([&after, &after]));
         assert!(!is_called_unsearched([&before, &after]));
         assert!(!is_called_unsearched([&after, &before]));
+    }
+
+    fn summary_of(batches: [&SearchAnswer; 2]) -> RunSummary {
+        let mut summary = RunSummary::default();
+        batches.into_iter().for_each(|batch| summary.add(batch));
+        summary
+    }
+
+    #[test]
+    fn retirements_out_of_order_do_not_make_a_run_uneven() {
+        let mut batch = answer("complete", json!({"a": 3}), json!({}));
+        batch.coverage.retired.insert("a".to_owned(), vec![3, 1]);
+        assert!(!summary_of([&batch, &batch]).uneven_coverage);
+    }
+
+    #[test]
+    fn a_retirement_during_a_run_is_noticed_though_the_list_is_omitted() {
+        let [before, after] = [20_000, 20_001].map(|count| {
+            let mut batch = answer("complete", json!({"a": 30_000}), json!({}));
+            let list = api::OmittedList { count, version: count.to_string() };
+            batch.coverage.retired_omitted.insert("a".to_owned(), list);
+            batch
+        });
+        let is_noticed = |batches| {
+            let summary = summary_of(batches);
+            assert_eq!(summary.coverage, after.coverage);
+            assert_eq!(summary.uneven_coverage, summary.to_string().contains("may have been"));
+            summary.uneven_coverage
+        };
+        assert!(!is_noticed([&after, &after]));
+        assert!(is_noticed([&before, &after]) && is_noticed([&after, &before]));
     }
 }

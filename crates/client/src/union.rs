@@ -24,6 +24,7 @@ pub(crate) fn unite(
     }
     coverage.merge_declined(&[]);
     coverage.retired.extend(earlier.coverage.retired);
+    coverage.retired_omitted.extend(earlier.coverage.retired_omitted);
     if coverage.missing.is_empty() && !coverage.stale_members {
         later.status = Status::Complete;
     }
@@ -46,7 +47,7 @@ fn still_stands(earlier: &Coverage, later: &Coverage) -> bool {
     earlier.era == later.era
         && earlier.covered.keys().all(|lab| {
             let is_unchanged = later.covered.contains_key(lab)
-                && earlier.retired.get(lab) == later.retired.get(lab);
+                && earlier.has_same_retired(lab, later);
             is_unchanged || later.missing.contains_key(lab)
         })
 }
@@ -153,6 +154,20 @@ mod tests {
         let mut later = answer(&[], &[Some(2), None], &request);
         later.coverage.era = Some("restored".to_owned());
         assert_eq!(unite(earlier, later.clone(), &request), later);
+    }
+
+    #[test]
+    fn an_omitted_list_is_kept_and_a_change_of_it_voids_the_earlier_answer() {
+        let request = SearchRequest::default();
+        let omitting = |counts: &[Option<u32>], version: &str| {
+            let (mut answer, version) = (answer(&[], counts, &request), version.to_owned());
+            let list = api::OmittedList { count: 1, version };
+            answer.coverage.retired_omitted.insert("0".to_owned(), list);
+            answer
+        };
+        let (earlier, later) = (omitting(&[Some(2), Some(1)], "a"), omitting(&[Some(2), None], "b"));
+        assert_eq!(unite(earlier.clone(), later.clone(), &request), later);
+        assert_eq!(unite(earlier.clone(), answer(&[], &[None, Some(1)], &request), &request), earlier);
     }
 
     #[test]

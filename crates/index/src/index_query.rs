@@ -11,7 +11,7 @@ pub struct Scope<'a> {
     pub after: u32,
     /// up to and including this,
     pub through: u32,
-    /// except these, in any order.
+    /// except these, in ascending order.
     pub without: &'a [u32],
 }
 
@@ -20,7 +20,7 @@ impl Scope<'_> {
 
     #[inline]
     pub fn holds(&self, deposit: u32) -> bool {
-        self.after < deposit && deposit <= self.through && !self.without.contains(&deposit)
+        self.after < deposit && deposit <= self.through && self.without.binary_search(&deposit).is_err()
     }
 }
 

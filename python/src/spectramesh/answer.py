@@ -32,6 +32,8 @@ class Coverage:
     uneven: bool = False
     #: Lab to those of its `retired` deposits that some batch had searched by then, and may have hits from.
     retired_meanwhile: Mapping[str, Sequence[int]] = field(default_factory=dict)
+    #: Lab to the `count` and `version` of a list that is too long to be in `retired`. See `Client.retired`.
+    retired_omitted: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Coverage:
@@ -43,8 +45,8 @@ class Coverage:
             for group in labs.get("declined", ())
             for lab in group["labs"]
         }
-        retired, stale = labs.get("retired", {}), labs.get("stale_members", False)
-        return cls(complete, labs["covered"], labs["missing"], retired, declined, stale)
+        retired, omitted, stale = labs.get("retired", {}), labs.get("retired_omitted", {}), labs.get("stale_members", False)
+        return cls(complete, labs["covered"], labs["missing"], retired, declined, stale, retired_omitted=omitted)
 
     @classmethod
     def common_to(cls, batches: Sequence[Coverage]) -> Coverage:
@@ -54,15 +56,19 @@ class Coverage:
         missing |= dict.fromkeys(declined, "declined")
         named = {lab for batch in batches for lab in batch.covered} - missing.keys()
         covered = {lab: min(batch.covered.get(lab, 0) for batch in batches) for lab in sorted(named)}
-        retired: dict[str, list[int]] = {}
-        for batch in batches:
-            for lab, deposits in batch.retired.items():
-                retired[lab] = sorted({*retired.get(lab, ()), *deposits})
+        retired, omitted = _all_retired(batches)
         stale = any(batch.stale_members for batch in batches)
-        uneven = any((batch.covered, batch.retired) != (batches[0].covered, batches[0].retired) for batch in batches)
+        uneven = any(batch._searched() != batches[0]._searched() for batch in batches[1:])
         meanwhile = {lab: late for lab, deposits in retired.items() if (late := _searched(batches, lab, deposits))}
         complete = all(batch.complete for batch in batches)
-        return cls(complete, covered, missing, retired, declined, stale, uneven, meanwhile)
+        return cls(complete, covered, missing, retired, declined, stale, uneven, meanwhile, omitted)
+
+    def _retired_count(self, lab: str) -> int:
+        return int(self.retired_omitted[lab]["count"]) if lab in self.retired_omitted else len(self.retired.get(lab, ()))
+
+    def _searched(self) -> dict[str, tuple[int, int]]:
+        """A lab's list of retired deposits only grows, so its length tells it from another."""
+        return {lab: (count, self._retired_count(lab)) for lab, count in self.covered.items()}
 
     @property
     def has_all_wanted(self) -> bool:
@@ -95,10 +101,25 @@ class Coverage:
         return dict(zip(COVERAGE_COLUMNS, cells))
 
 
+def _all_retired(batches: Sequence[Coverage]) -> tuple[dict[str, list[int]], dict[str, Mapping[str, Any]]]:
+    """The `retired` and `retired_omitted` of a run. A lab is in the one that knows of more deposits."""
+    retired: dict[str, list[int]] = {}
+    omitted: dict[str, Mapping[str, Any]] = {}
+    for batch in batches:
+        for lab, deposits in batch.retired.items():
+            retired[lab] = sorted({*retired.get(lab, ()), *deposits})
+        for lab, stand_in in batch.retired_omitted.items():
+            omitted[lab] = max(omitted.get(lab, stand_in), stand_in, key=lambda one: one["count"])
+    omitted = {lab: one for lab, one in omitted.items() if one["count"] > len(retired.get(lab, ()))}
+    return {lab: deposits for lab, deposits in retired.items() if lab not in omitted}, omitted
+
+
 def _searched(batches: Sequence[Coverage], lab: str, deposits: Sequence[int]) -> list[int]:
     """Those of a lab's deposits that some batch has searched."""
     searched: set[int] = set()
     for batch in batches:
+        if batch._retired_count(lab) >= len(deposits):
+            continue
         unretired = set(deposits).difference(batch.retired.get(lab, ()))
         searched.update(deposit for deposit in unretired if deposit <= batch.covered.get(lab, 0))
     return sorted(searched)

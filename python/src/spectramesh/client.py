@@ -11,8 +11,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal
 
-from .answer import Answer
-from .errors import PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
+from .answer import Answer, Coverage
+from .errors import MeshError, PartialAnswerWarning, SpectrumError, UnevenCoverageWarning
 from .gateways import Gateways
 from .identification import Identifications
 from .lookup import Lookup
@@ -24,6 +24,7 @@ BATCH_PEAKS = 250_000
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
 #: Counting the q-values of the longest run takes a gateway far less.
 Q_VALUES_TIMEOUT_MS = 60_000
+RETIRED_TIMEOUT_MS = 30_000
 
 
 class Client:
@@ -155,6 +156,33 @@ class Client:
             warnings.warn(str(found.coverage), PartialAnswerWarning, stacklevel=2)
         return found
 
+    def retired(self, coverage: Coverage, lab: str) -> list[int]:
+        """The deposits of `lab` that were left out as retired. It asks a gateway if `coverage` omits them."""
+        if lab not in coverage.retired_omitted:
+            return list(coverage.retired.get(lab, ()))
+        omitted = coverage.retired_omitted[lab]
+        whole = self._gateways.get("retired", {"lab": lab, "version": omitted["version"]}, RETIRED_TIMEOUT_MS)
+        # The rest lie beyond the count that the lab was covered at.
+        return sorted(whole["retired"])[: omitted["count"]]
+
+    def _list_retired_meanwhile(self, answers: Sequence[Any]) -> None:
+        """Puts into the answers the omitted lists that differ between them, so that the difference can be named."""
+        batches = [Coverage._of(answer) for answer in answers]
+        for lab in {lab for batch in batches for lab in batch.retired_omitted}:
+            if len({batch._retired_count(lab) for batch in batches if lab in batch.covered}) == 1:
+                continue
+            lists: dict[tuple[str, int], list[int]] = {}
+            for batch, answer in zip(batches, answers):
+                if omitted := batch.retired_omitted.get(lab):
+                    if (key := (omitted["version"], omitted["count"])) not in lists:
+                        try:
+                            lists[key] = self.retired(batch, lab)
+                        except MeshError:  # The hits are still good, and the run is marked as uneven.
+                            break
+                    labs = answer["coverage"]
+                    labs["retired"] = {**labs.get("retired", {}), lab: lists[key]}
+                    labs["retired_omitted"] = {name: it for name, it in labs["retired_omitted"].items() if name != lab}
+
     def _search_all(
         self, endpoint: str, spectra: Any, batch_size: int, options: Mapping[str, Any], skip_invalid: bool
     ) -> tuple[Answer, list[Any]]:
@@ -172,6 +200,7 @@ class Client:
         if not answers:
             raise SpectrumError("there is no MS2 spectrum to search")
 
+        self._list_retired_meanwhile(answers)
         answer = Answer._of(answers, skipped, given)
         if not answer.coverage.has_all_wanted:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)

@@ -39,8 +39,8 @@ class Gateways:
         """
         return self._call(lambda fields: ("POST", endpoint, _to_json(fields)), request, timeout_ms)
 
-    def get(self, endpoint: str, request: dict[str, Any]) -> Any:
-        return self._call(lambda fields: ("GET", f"{endpoint}?{urlencode(fields)}", None), request, None)
+    def get(self, endpoint: str, request: dict[str, Any], timeout_ms: int | None = None) -> Any:
+        return self._call(lambda fields: ("GET", f"{endpoint}?{urlencode(fields)}", None), request, timeout_ms)
 
     def _call(self, encode: Callable[[dict[str, Any]], _Message], request: dict[str, Any], timeout_ms: int | None) -> Any:
         message, late_answers = encode(request), 0

@@ -87,12 +87,7 @@ impl Checkpoint {
     pub fn forget_outdated(&mut self, mut now: Coverage) -> io::Result<usize> {
         // A lab that is missing now lists no retirements, but a later batch may have seen them.
         for batch in self.batches() {
-            for (lab, deposits) in batch?.search.coverage.retired {
-                let known = now.retired.entry(lab).or_default();
-                known.extend(deposits);
-                known.sort_unstable();
-                known.dedup();
-            }
+            now.merge_retired(&batch?.search.coverage);
         }
         let mut outdated = Vec::new();
         for ((key, place), batch) in self.lines.iter().zip(self.batches()) {
@@ -104,6 +99,17 @@ impl Checkpoint {
         }
         self.lines.retain(|key, _| outdated.binary_search(key).is_err());
         Ok(outdated.len())
+    }
+
+    /// The labs whose lists `now` omits, and without which some batch would pass for outdated.
+    pub fn labs_in_doubt(&self, now: &Coverage) -> io::Result<BTreeSet<String>> {
+        let mut labs = BTreeSet::new();
+        for batch in self.batches() {
+            let searched = batch?.search.coverage;
+            let omitted = now.retired_omitted.keys();
+            labs.extend(omitted.filter(|lab| searched.may_have_lost_deposits(lab, now)).cloned());
+        }
+        Ok(labs)
     }
 
     /// The labs of which some batch has searched a deposit.
@@ -141,7 +147,7 @@ impl Drop for Checkpoint {
 }
 
 fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
-    batch.covered.keys().any(|lab| now.has_taken_out(lab) || batch.has_lost_deposits(lab, now))
+    batch.covered.keys().any(|lab| now.has_taken_out(lab) || batch.may_have_lost_deposits(lab, now))
 }
 
 fn parse(line: &[u8]) -> serde_json::Result<(BatchKey, IdentifyAnswer)> {
@@ -196,6 +202,25 @@ mod tests {
         assert_eq!(second.done(), [(0, 100)].into());
         let regrown = Coverage { era: Some("later".to_owned()), ..answer(3).search.coverage };
         assert_eq!(second.forget_outdated(regrown).unwrap(), 1);
+    }
+
+    #[test]
+    fn a_batch_is_forgotten_when_a_list_that_answers_omit_has_grown() {
+        let omitting = |count: usize| {
+            let (mut batch, version) = (answer(30_000), count.to_string());
+            let list = api::OmittedList { count, version };
+            batch.search.coverage.retired_omitted.insert("hill".to_owned(), list);
+            batch
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let mut checkpoint = Checkpoint::open(folder.path(), &json!("run"), |_| true).unwrap();
+        checkpoint.add((0, 0), omitting(20_000)).unwrap();
+        checkpoint.add((0, 100), omitting(20_001)).unwrap();
+        let missing = json!({"covered": {}, "missing": {"hill": "stalled"}});
+        checkpoint.forget_outdated(serde_json::from_value(missing).unwrap()).unwrap();
+        assert_eq!(checkpoint.done(), [(0, 100)].into());
+        assert_eq!(checkpoint.forget_outdated(omitting(20_001).search.coverage).unwrap(), 0);
+        assert_eq!(checkpoint.forget_outdated(omitting(20_002).search.coverage).unwrap(), 1);
     }
 
     #[test]

@@ -63,7 +63,7 @@ fn check_a_lab(seed: u64) {
     for max_queries in [4, 4, 24] {
         let options = random_options(&mut chemistry.random);
         let scopes =
-            [(0, 4, &[][..]), (0, 4, &[]), (0, 3, &[]), (0, 4, &[3, 1]), (1, 3, &[]), (2, 4, &[3])];
+            [(0, 4, &[][..]), (0, 4, &[]), (0, 3, &[]), (0, 4, &[1, 3]), (1, 3, &[]), (2, 4, &[3])];
         let &(after, through, without) = scopes.choose(&mut chemistry.random).unwrap();
         let scope = Scope { after, through, without };
         for peptide in [0, 1, 2, 17, 449, 450].map(|number| format!("PEPT{number}K")) {

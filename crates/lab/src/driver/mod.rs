@@ -11,7 +11,7 @@ use index::Snapshot;
 use library::Digest;
 use net::DualClockInstant;
 use parking_lot::Mutex;
-use search::EraId;
+use search::{EraId, Retirements};
 use tokio::sync::{oneshot, watch};
 
 use self::effects::{Effects, ProgressSink};
@@ -30,7 +30,7 @@ pub struct Searchable {
     pub snapshot: Arc<Snapshot>,
     pub through: u32,
     pub era: Option<EraId>,
-    pub retired: Arc<[u32]>,
+    pub retired: Retirements,
     pub hinted: usize,
     pub retired_at_least: usize,
     /// A recorded deposit is lost, and waits for the operator to restore it.
@@ -40,14 +40,15 @@ pub struct Searchable {
 }
 
 impl Searchable {
-    fn new(snapshot: Arc<Snapshot>, status: SearchStatus) -> Searchable {
+    /// The `earlier` retirements are kept if they are still the same, which saves sorting them.
+    fn new(snapshot: Arc<Snapshot>, status: SearchStatus, earlier: Retirements) -> Searchable {
         let SearchStatus { through, era, retired, hinted, retired_at_least, health, .. } = status;
         let (damaged, is_catching_up) = (health == Health::Damaged, health != Health::Sound);
         Searchable {
             snapshot,
             through,
             era,
-            retired,
+            retired: if *earlier.in_order() == retired { earlier } else { retired.into() },
             hinted,
             retired_at_least,
             damaged,
@@ -88,7 +89,7 @@ impl Driver {
         let driver = Arc::new(Driver {
             wake_at: watch::Sender::new(machine.wake_at()),
             status: watch::Sender::new(machine.status()),
-            searchable: watch::Sender::new(Searchable::new(snapshot, machine.status())),
+            searchable: watch::Sender::new(Searchable::new(snapshot, machine.status(), Retirements::default())),
             locked: Mutex::new(Locked { machine, last_request: 0, waiting: HashMap::new() }),
             effects: Effects { storage, directory, peers },
             access,
@@ -170,8 +171,9 @@ impl Driver {
         let (status, wake_at) = (locked.machine.status(), locked.machine.wake_at());
         let is_new = *self.status.borrow() != status;
         if is_new || index.is_some() {
-            let snapshot = index.unwrap_or_else(|| self.searchable.borrow().snapshot.clone());
-            self.searchable.send_replace(Searchable::new(snapshot, status.clone()));
+            let Searchable { snapshot, retired, .. } = self.searchable.borrow().clone();
+            let searchable = Searchable::new(index.unwrap_or(snapshot), status.clone(), retired);
+            self.searchable.send_replace(searchable);
             self.status.send_replace(status);
         }
         self.wake_at.send_if_modified(|time| std::mem::replace(time, wake_at) != wake_at);

@@ -4,9 +4,11 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{DeclineCause, Declined, LabCount, Status};
+use api::{DeclineCause, Declined, LabCount, OmittedList, Status};
 use search::{Answer, Decline, EraId, Member, Reason};
 use serde::{Serialize, Serializer};
+
+use super::retired::RetiredLists;
 
 /// What an answer says about the gateway's view, to which its batch was pinned.
 #[derive(Clone, Copy)]
@@ -43,6 +45,8 @@ struct Coverage<'a, Covered> {
     missing: BTreeMap<&'a str, String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     retired: BTreeMap<&'a str, Vec<u32>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    retired_omitted: BTreeMap<&'a str, OmittedList>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     stale_members: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -112,11 +116,6 @@ impl<'a, Members: Iterator<Item = &'a Member> + Clone> Serialize for Counts<Memb
     }
 }
 
-/// With `as_of`, a lab may have retired deposits beyond the count that it is covered at.
-fn retired_within_count(member: &Member) -> Vec<u32> {
-    member.retired.iter().copied().filter(|&deposit| deposit <= member.deposits).collect()
-}
-
 fn declined(answer: &Answer) -> Vec<Declined> {
     let mut labs_by_cause = BTreeMap::<_, BTreeSet<_>>::new();
     for (&rank, reason) in &answer.missing {
@@ -140,15 +139,14 @@ fn coverage(
     let members = answer.roster.iter().zip(0..=u16::MAX);
     let covered =
         members.filter(|(_, rank)| !answer.missing.contains_key(rank)).map(|(member, _)| member);
+    let RetiredLists { listed, omitted } = RetiredLists::of(covered.clone());
     Coverage {
-        covered: Counts(covered.clone()),
+        covered: Counts(covered),
         missing: (answer.missing.iter())
             .map(|(&rank, reason)| (&*member(rank).name, reason.to_string()))
             .collect(),
-        retired: (covered.filter(|member| !member.retired.is_empty()))
-            .map(|member| (&*member.name, retired_within_count(member)))
-            .filter(|(_, retired)| !retired.is_empty())
-            .collect(),
+        retired: listed,
+        retired_omitted: omitted,
         stale_members: view.is_stale,
         declined: declined(answer),
         era: format!("{:016x}", view.era.0),
@@ -225,12 +223,13 @@ pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::Search
             result.hits.push(Hit::of(&hit, answer).into());
         }
     }
-    let Coverage { covered: Counts(covered), missing, retired, stale_members, declined, era } =
+    let Coverage { covered: Counts(covered), missing, retired, retired_omitted, stale_members, declined, era } =
         coverage(answer, view);
     let coverage = api::Coverage {
         covered: owned(covered.map(|member| (&*member.name, member.deposits))),
         missing: owned(missing),
         retired: owned(retired),
+        retired_omitted: owned(retired_omitted),
         stale_members,
         declined,
         era: Some(era),

@@ -12,6 +12,7 @@ use super::caller::Caller;
 use super::cancel_on_hangup::CancelOnDrop;
 use super::deadline::{Deadline, USUAL_HIT_BYTES, refuse_after};
 use super::resource_shares::out_of_memory;
+use super::retired::RetiredLists;
 use super::{Gateway, lease_refresh, selection};
 
 /// What a lab takes in an answer's coverage.
@@ -106,7 +107,8 @@ pub(super) async fn search(
 fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
     let hits = batch.packed.len() * usize::from(batch.params.options.k);
     let id_bytes: usize = ids.iter().map(String::len).sum();
-    hits * USUAL_HIT_BYTES + id_bytes + batch.roster.len() * USUAL_LAB_BYTES
+    let coverage = batch.roster.len() * USUAL_LAB_BYTES + RetiredLists::usual_bytes(&batch.roster);
+    hits * USUAL_HIT_BYTES + id_bytes + coverage
 }
 
 /// Asks the labs while a witness confirms that the view is fresh. If none does, the view counts as

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use compact_str::CompactString;
 use directory::{Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
 use net::{DualClockInstant, Endpoint};
-use search::{ClockMarks, EraId, Member, View};
+use search::{ClockMarks, EraId, Member, Retirements, View};
 use tokio::sync::mpsc;
 
 use super::Gateway;
@@ -69,8 +69,8 @@ impl DirectoryCache {
     }
 
     /// Takes in at once what need not settle, and returns the rest. What is `held` overrules a
-    /// directory that has lost it.
-    fn learn(&mut self, delta: Delta, held: &HeldRevocations) -> Vec<(Member, bool)> {
+    /// directory that has lost it. `retired` has the list of each of the delta's labs.
+    fn learn(&mut self, delta: Delta, retired: Vec<Retirements>, held: &HeldRevocations) -> Vec<(Member, bool)> {
         for mut researcher in delta.researchers {
             researcher.groups.retain(|group| {
                 let (researcher, group) = (researcher.name.clone(), group.clone());
@@ -99,7 +99,7 @@ impl DirectoryCache {
         let former = (delta.revocations.iter().filter_map(|sealed| sealed.revocation.former_lab()))
             .filter_map(|id| roster.iter().find(|member| member.id == id))
             .map(|member| (member.clone(), true));
-        let labs = delta.labs.into_iter().map(|lab| {
+        let labs = delta.labs.into_iter().zip(retired).map(|(lab, retired)| {
             if !self.view.knows(&lab.name) {
                 self.arriving.insert(lab.name.clone());
             }
@@ -107,8 +107,7 @@ impl DirectoryCache {
             let is_suspended = lab.suspended || held.excludes(&Exclusion::Suspension(lab.id));
             self.view.set_suspended(lab.id, is_suspended);
             self.view.note_recorded(lab.id, lab.deposits);
-            let (name, contact, retired) =
-                (lab.name.into(), lab.contact.into(), lab.retired.into());
+            let (name, contact) = (lab.name.into(), lab.contact.into());
             let (id, deposits, is_confirmed) = (lab.id, lab.deposits, lab.is_confirmed);
             let is_revoked = lab.revoked || held.has_lab(id);
             (Member { id, name, contact, deposits, retired, is_confirmed }, is_revoked)
@@ -175,7 +174,9 @@ pub(super) async fn follow(
         held.merge(&delta.revocations);
         let is_complete = delta.complete;
         let as_of = is_complete.then_some((asked_at, clock_marks));
-        let members = gateway.directory_cache.write().learn(delta, &held);
+        // Sorting a long list under the lock would hold up every search.
+        let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
+        let members = gateway.directory_cache.write().learn(delta, retired, &held);
         let is_in_use = gateway.can_rely_on(&gateway.directory_cache.read());
         let due = Instant::now() + if is_in_use { SETTLE } else { Duration::ZERO };
         let starts_over = std::mem::take(&mut starts_over);

@@ -13,6 +13,7 @@ mod lease_refresh;
 mod peaks_endpoint;
 mod request_body;
 mod resource_shares;
+mod retired;
 mod search_endpoint;
 mod selection;
 mod top_hit_counts;
@@ -111,6 +112,7 @@ pub async fn run(
         .route("/v1/q-values", post(identify_endpoints::q_values))
         .route("/v1/peptides", get(search_endpoint::lookup))
         .route("/v1/peaks", get(peaks_endpoint::peaks))
+        .route("/v1/retired", get(retired::list))
         .route("/web/peptide.json", get(web::composition))
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())

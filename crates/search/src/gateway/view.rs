@@ -120,6 +120,12 @@ impl View {
             || self.former_members.contains(name)
     }
 
+    /// A member's retirements by the directory's word, and by its own if that was asked for.
+    pub fn retirements_of(&self, name: &str) -> Vec<Retirements> {
+        let members = [&self.roster].into_iter().chain(&self.leased).flat_map(|all| all.iter());
+        members.filter(|one| *one.name == *name).map(|one| one.retired.clone()).collect()
+    }
+
     pub fn set_member(&mut self, member: Member) {
         self.add_bins(member.id, &Bins::default());
         self.recorded_retirements.insert(member.id, member.retired.len());

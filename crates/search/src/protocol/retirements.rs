@@ -32,6 +32,15 @@ impl Retirements {
         self.ascending.partition_point(|&deposit| deposit <= last)
     }
 
+    /// The retired among deposits 1 to `last`: in order of retirement, or ascending if most lie
+    /// beyond `last`, so that the work is in proportion to the result.
+    pub fn through(&self, last: u32) -> Vec<u32> {
+        match self.count_through(last) {
+            count if count < self.len() / 2 => self.ascending[..count].to_vec(),
+            _ => self.iter().copied().filter(|&deposit| deposit <= last).collect(),
+        }
+    }
+
     /// The first `count` that were retired, in ascending order.
     pub fn first_ascending(&self, count: usize) -> Cow<'_, [u32]> {
         if count == self.len() {

@@ -121,7 +121,7 @@ fn read_hits(batch: &Batch, place: usize, answer: &[u8]) -> Result<(Coverage, Ve
     if !ids.eq((0..batch.spectra).map(Some)) {
         return Err("the results do not follow the spectra".to_owned());
     }
-    if !answer.coverage.retired.is_empty() {
+    if !answer.coverage.retired.is_empty() || !answer.coverage.retired_omitted.is_empty() {
         return Err("it leaves out deposits that nobody retired".to_owned());
     }
     Ok((answer.coverage, answer.results.swap_remove(place).hits))

@@ -116,6 +116,11 @@ pub fn violations(all: &[Withdrawal], searches: &[(String, SentSearch)]) -> Vec<
     for (gateway, SentSearch { sent, finished, outcome, .. }) in searches {
         let Outcome::Answer(answer) = outcome else { continue };
         let (covered, retired) = (&answer.coverage.covered, &answer.coverage.retired);
+        // No run withdraws so many that an answer may omit a list.
+        for lab in answer.coverage.retired_omitted.keys() {
+            let what = format!("{gateway} did not list what {lab} has retired at {sent:.3?}");
+            violations.push(Promise::Withdrawn.broken(what));
+        }
         for Withdrawal { lab, number, confirmed, .. } in all {
             if let Some(confirmed) = confirmed.filter(|time| *time + FRESHNESS <= *sent)
                 && covered.get(lab).is_some_and(|count| count >= number)

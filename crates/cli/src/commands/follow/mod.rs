@@ -195,8 +195,13 @@ impl Follower {
         if let Some(progress) = self.state.batches.get(key) {
             request.after = Some(progress.searched.clone());
             match self.gateways.search(request).await {
-                Ok(answer) if !progress.is_outdated(&answer.coverage) => return Ok(answer),
-                Ok(_) => {}
+                Ok(mut answer) => {
+                    let labs = progress.labs_with_hits();
+                    self.gateways.list_retired(&mut answer.coverage, |lab| labs.contains(lab)).await?;
+                    if !progress.is_outdated(&answer.coverage) {
+                        return Ok(answer);
+                    }
+                }
                 // The mesh may no longer know a lab that `after` names.
                 Err(client::Error::Rejected(problem)) if problem.status == 400 => {}
                 Err(error) => return Err(error.into()),

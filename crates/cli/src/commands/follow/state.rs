@@ -56,14 +56,19 @@ impl State {
 
 impl Progress {
     /// Whether a remembered hit would be in no search from the start, where it may have hidden
-    /// others, or a lab's numbers may have been given to other deposits.
+    /// others, or a lab's numbers may have been given to other deposits. A hit counts as retired
+    /// if `coverage` omits its lab's list.
     pub fn is_outdated(&self, coverage: &Coverage) -> bool {
         let is_out = |lab| coverage.has_taken_out(lab) || coverage.denies_access(lab);
         let is_retired = |hit: &Hit| {
-            coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
+            coverage.retired_omitted.contains_key(&hit.lab) || coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
         };
         coverage.may_have_gone_back(&self.searched, self.era.as_deref())
             || self.hits.iter().flatten().any(|hit| is_retired(hit) || is_out(&hit.lab))
+    }
+
+    pub fn labs_with_hits(&self) -> BTreeSet<&str> {
+        self.hits.iter().flatten().map(|hit| hit.lab.as_str()).collect()
     }
 
     pub fn is_behind(&self, coverage: &Coverage) -> bool {
@@ -89,12 +94,15 @@ mod tests {
 
     use super::*;
 
-    /// Two deposits of each lab were searched, and hill has the only hit.
     fn is_outdated(covered: Value, missing: Value, declined: Value) -> bool {
+        is_outdated_by(json!({"covered": covered, "missing": missing, "declined": declined}))
+    }
+
+    /// Two deposits of each lab were searched, and hill has the only hit.
+    fn is_outdated_by(now: Value) -> bool {
         let hit = json!({"score": 0.9, "peptide": "PEPK", "charge": 2, "precursor_mz": 235.6,
             "matched_peaks": 4, "lab": "hill", "deposit": 1, "index": 0});
         let progress = json!({"searched": {"hill": 2, "dale": 2}, "hits": [[hit]]});
-        let now = json!({"covered": covered, "missing": missing, "declined": declined});
         let progress: Progress = serde_json::from_value(progress).unwrap();
         progress.is_outdated(&serde_json::from_value(now).unwrap())
     }
@@ -110,6 +118,16 @@ mod tests {
         assert!(!without_hill("declined", Some("budget")));
         assert!(without_hill("declined", Some("access")));
         assert!(without_hill("suspended", None));
+    }
+
+    #[test]
+    fn a_hit_is_not_trusted_while_the_list_of_its_lab_is_omitted() {
+        let omitting = |lab: &str| {
+            let omitted = json!({lab: {"count": 1, "version": "1"}});
+            let covered = json!({"hill": 2, "dale": 2});
+            is_outdated_by(json!({"covered": covered, "missing": {}, "retired_omitted": omitted}))
+        };
+        assert_eq!(["hill", "dale"].map(omitting), [true, false]);
     }
 
     #[test]

@@ -277,7 +277,10 @@ fn search_files(
                 progress.set_prefix(spectra.to_string());
             }
             let searched = checkpoint.searched_labs().context(UNREADABLE)?;
-            anyhow::Ok(gateways.await_coverage_of(&searched, &plan).await?)
+            let mut now = gateways.await_coverage_of(&searched, &plan).await?;
+            let in_doubt = checkpoint.labs_in_doubt(&now).context(UNREADABLE)?;
+            gateways.list_retired(&mut now, |lab| in_doubt.contains(lab)).await?;
+            anyhow::Ok(now)
         };
         let now = runtime.block_on(async {
             tokio::select! {

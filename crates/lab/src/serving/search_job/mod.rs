@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use index::{IndexQuery, Scope, Searcher, Snapshot, Stopped};
 use parking_lot::Mutex;
-use search::{Hits, Outcome, Reason, Reply, Request, Work, relative_cost};
+use search::{Retirements, Hits, Outcome, Reason, Reply, Request, Work, relative_cost};
 use spectra::{HitRef, SearchOptions};
 
 use super::cancellation::Cancellations;
@@ -19,8 +19,8 @@ pub type Replies = Arc<dyn Fn(Vec<Reply>) + Send + Sync>;
 #[derive(Clone)]
 pub struct JobContext {
     pub snapshot: Arc<Snapshot>,
-    /// In order of retirement. A pin says how many of them to leave out.
-    pub retired: Arc<[u32]>,
+    /// A pin says how many of them to leave out.
+    pub retired: Retirements,
     pub replies: Replies,
     /// How long the frame waited before it was read.
     pub queue_delay: Duration,
@@ -129,12 +129,6 @@ impl SearchJob {
         &self.requests[0].params.options
     }
 
-    fn scope(&self) -> Scope<'_> {
-        let pin = self.requests[0].targets[0].pin;
-        let without = &self.context.retired[..pin.retired as usize];
-        Scope { after: pin.after, through: pin.deposits, without }
-    }
-
     /// Searches some of the query entries, and sends the replies if they were the last. If
     /// `time_limit` runs out first, it is as if nothing had been done.
     pub fn search(
@@ -159,7 +153,9 @@ impl SearchJob {
 
         let stop_at =
             time_limit.map_or(last_expiry, |time_limit| last_expiry.min(started + time_limit));
-        let scope = self.scope();
+        let pin = self.requests[0].targets[0].pin;
+        let without = &self.context.retired.first_ascending(pin.retired as usize);
+        let scope = Scope { after: pin.after, through: pin.deposits, without };
         if let Work::Lookup(peptide) = &self.requests[0].params.work {
             let keep_going = || Instant::now() < stop_at && !self.is_cancelled();
             match self.context.snapshot.count_peptide(peptide.as_bytes(), scope, keep_going) {

@@ -22,7 +22,7 @@ fn lab(index: Index) -> (JobContext, Receiver<Vec<Reply>>) {
     let (sender, receiver) = channel();
     let context = JobContext {
         snapshot: index.snapshot(),
-        retired: [].into(),
+        retired: Default::default(),
         replies: Arc::new(move |replies| sender.send(replies).unwrap()),
         queue_delay: Duration::ZERO,
     };
