@@ -9,8 +9,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
     Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, LookupAnswer,
-    LookupRequest, PeaksRequest, PolicyChange, Problem, QValuesAnswer, QValuesRequest,
-    RetiredList, RetiredRequest, SearchAnswer, SearchLog, SearchRequest, Withdrawal,
+    LookupRequest, PeaksRequest, PolicyChange, Problem, QValuesAnswer, QValuesRequest, RetiredList,
+    RetiredRequest, SearchAnswer, SearchLog, SearchRequest, Withdrawal,
 };
 
 #[derive(OpenApi)]

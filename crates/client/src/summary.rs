@@ -170,11 +170,18 @@ impl fmt::Display for RunSummary {
         }
         let omitted = &self.coverage.retired_omitted;
         if !omitted.is_empty() {
-            let (labs, all) = (omitted.len(), omitted.values().map(|list| list.count).sum::<usize>());
-            writeln!(out, "  {labs} labs have retired {all} deposits, which are too many to list.")?;
+            let (labs, all) =
+                (omitted.len(), omitted.values().map(|list| list.count).sum::<usize>());
+            writeln!(
+                out,
+                "  {labs} labs have retired {all} deposits, which are too many to list."
+            )?;
         }
         for lab in omitted.keys().filter(|lab| self.retired_meanwhile.contains(*lab)) {
-            writeln!(out, "  {lab} has retired deposits that some spectra may have been searched against.")?;
+            writeln!(
+                out,
+                "  {lab} has retired deposits that some spectra may have been searched against."
+            )?;
         }
         for (lab, reason) in &self.unchecked_labs {
             writeln!(

@@ -46,8 +46,8 @@ pub(crate) fn supplements(earlier: &Coverage, later: &Coverage) -> bool {
 fn still_stands(earlier: &Coverage, later: &Coverage) -> bool {
     earlier.era == later.era
         && earlier.covered.keys().all(|lab| {
-            let is_unchanged = later.covered.contains_key(lab)
-                && earlier.has_same_retired(lab, later);
+            let is_unchanged =
+                later.covered.contains_key(lab) && earlier.has_same_retired(lab, later);
             is_unchanged || later.missing.contains_key(lab)
         })
 }
@@ -165,9 +165,13 @@ mod tests {
             answer.coverage.retired_omitted.insert("0".to_owned(), list);
             answer
         };
-        let (earlier, later) = (omitting(&[Some(2), Some(1)], "a"), omitting(&[Some(2), None], "b"));
+        let (earlier, later) =
+            (omitting(&[Some(2), Some(1)], "a"), omitting(&[Some(2), None], "b"));
         assert_eq!(unite(earlier.clone(), later.clone(), &request), later);
-        assert_eq!(unite(earlier.clone(), answer(&[], &[None, Some(1)], &request), &request), earlier);
+        assert_eq!(
+            unite(earlier.clone(), answer(&[], &[None, Some(1)], &request), &request),
+            earlier
+        );
     }
 
     #[test]

@@ -122,14 +122,19 @@ impl DirectoryClient {
         self.call(Request::ReportLoss).await.map(drop)
     }
 
+    /// The first page of what [`ledger`](Self::ledger) gives.
+    pub async fn ledger_page(&self, after: u32) -> Result<DepositPage, DirectoryError> {
+        match self.call(Request::DepositPage { after }).await? {
+            Reply::DepositPage(page) => Ok(page),
+            _ => Err(out_of_turn()),
+        }
+    }
+
     /// The certificate's lab's deposits numbered above `after`. Linearizable.
     pub async fn ledger(&self, mut after: u32) -> Result<DepositPage, DirectoryError> {
         let (mut deposits, mut era) = (Vec::new(), None);
         loop {
-            let Reply::DepositPage(mut page) = self.call(Request::DepositPage { after }).await?
-            else {
-                return Err(out_of_turn());
-            };
+            let mut page = self.ledger_page(after).await?;
             if era.replace(page.era).is_some_and(|earlier| earlier != page.era) {
                 return Err(DirectoryError::NewEra);
             }

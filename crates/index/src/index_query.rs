@@ -20,7 +20,9 @@ impl Scope<'_> {
 
     #[inline]
     pub fn holds(&self, deposit: u32) -> bool {
-        self.after < deposit && deposit <= self.through && self.without.binary_search(&deposit).is_err()
+        self.after < deposit
+            && deposit <= self.through
+            && self.without.binary_search(&deposit).is_err()
     }
 }
 

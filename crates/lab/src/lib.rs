@@ -89,7 +89,7 @@ pub async fn run(
     tokio::spawn(chores::index::merge_forever(driver.clone(), scrubs.clone()));
     tokio::spawn(chores::index::scrub_forever(storage, scrubs.clone(), config.scrub_every_s));
     tokio::spawn(chores::log_scrub::run(driver.clone()));
-    tokio::spawn(chores::name_backfill::run(driver.clone(), directory.clone()));
+    tokio::spawn(chores::names::run(driver.clone(), directory.clone()));
 
     let lab = Lab::new(id, config, driver.clone(), access.clone(), searches.clone());
     let monitor = Arc::new(LabMonitor { lab: lab.clone(), scrubs });

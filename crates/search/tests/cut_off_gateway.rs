@@ -20,7 +20,14 @@ impl Mesh {
     fn new(deposits: u32, retired: impl IntoIterator<Item = u32>) -> Mesh {
         let (mut view, (name, contact)) = (View::default(), ("lab".into(), "".into()));
         let (id, none) = (LAB, Retirements::default());
-        view.set_member(Member { id, name, contact, deposits: 10, retired: none, is_confirmed: true });
+        view.set_member(Member {
+            id,
+            name,
+            contact,
+            deposits: 10,
+            retired: none,
+            is_confirmed: true,
+        });
         Mesh { view, deposits, retired: retired.into_iter().collect(), lately: None }
     }
 
@@ -34,7 +41,8 @@ impl Mesh {
             damaged: false,
             leased_count: &|| Some(self.deposits),
             was_complete_lately: &|pin| {
-                self.lately.is_some_and(|it| it.deposits <= pin.deposits && it.retired <= pin.retired)
+                self.lately
+                    .is_some_and(|it| it.deposits <= pin.deposits && it.retired <= pin.retired)
             },
         };
         let budgets = Budgets::new(u64::MAX, 0, 0);

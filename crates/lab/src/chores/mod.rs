@@ -2,4 +2,4 @@
 
 pub mod index;
 pub mod log_scrub;
-pub mod name_backfill;
+pub mod names;

@@ -1,6 +1,7 @@
 //! Depositing, listing and withdrawing, and leaving the mesh.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use api::{Departure, DepositList, DepositReceipt, DepositRecord, Problem, Withdrawal};
 use axum::Json;
@@ -8,6 +9,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
 use directory::MAX_DEPOSIT_NAME;
 use library::Digest;
 use serde::Deserialize;
@@ -16,7 +18,10 @@ use super::context::{CuratorApi, parameters};
 use super::error::DepositError;
 use super::parse::{self, DepositRequest, ParseReport};
 use super::upload;
-use crate::machine::{DepositName, Event, ListedDeposit, Request, Response};
+use crate::machine::{DepositName, Event, ListedDeposit, Refusal, Request, Response};
+
+/// For so long a list waits for a node that has just started to read its deposits' names.
+const WAIT_FOR_NAMES: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -129,7 +134,7 @@ pub async fn list(
     State(api): State<Arc<CuratorApi>>,
     query: Result<Query<ListParameters>, QueryRejection>,
     headers: HeaderMap,
-) -> Result<Json<DepositList>, Problem> {
+) -> Result<axum::response::Response, Problem> {
     api.authorize(&headers)?;
     if parameters(query)?.confirmed {
         api.driver.request(Request::CatchUp).await?;
@@ -137,9 +142,19 @@ pub async fn list(
         // So that the next list shows a retirement, even at a lab that nobody searches.
         api.driver.send(Event::SyncRequested);
     }
-    let (listed, storage) = (api.driver.query(|machine| machine.list())?, api.driver.storage());
-    let is_unchecked = |row: &&ListedDeposit| storage.library.is_unchecked(&row.record.digest);
-    let unchecked = listed.iter().filter(is_unchecked).count() as u32;
+    // Whatever else stands in the way is said at once.
+    api.driver.query(|machine| machine.begin_list())?;
+    let mut has_names = api.driver.has_names().subscribe();
+    let named = tokio::time::timeout(WAIT_FOR_NAMES, has_names.wait_for(|has_names| *has_names));
+    named.await.map(drop).map_err(|_| Refusal::Unnamed)?;
+    // A year's list takes seconds to write, and this thread also serves the searches.
+    let own = api.clone();
+    let writing = move |_: &_| whole_list(&own).map(|list| Json(list).into_response());
+    Ok(api.driver.storage().blocking(writing).await?)
+}
+
+fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
+    let storage = api.driver.storage();
     let describe = |ListedDeposit { record, is_retired, is_withdrawn, is_lost }| {
         let name = storage.names.open(&record).or_else(|| storage.library.name_of(&record.digest));
         DepositRecord {
@@ -152,6 +167,15 @@ pub async fn list(
             restore: is_lost.then(|| storage.library.damage_of(&record.digest).to_string()),
         }
     };
-    let deposits = listed.into_iter().map(describe).collect();
-    Ok(Json(DepositList { lab: api.lab.clone(), deposits, unchecked }))
+    let mut listing = api.driver.query(|machine| machine.begin_list())?;
+    let mut list = DepositList { lab: api.lab.clone(), deposits: Vec::new(), unchecked: 0 };
+    loop {
+        let page = api.driver.query(|machine| machine.list_page(&mut listing))?;
+        if page.is_empty() {
+            return Ok(list);
+        }
+        let is_unchecked = |row: &&ListedDeposit| storage.library.is_unchecked(&row.record.digest);
+        list.unchecked += page.iter().filter(is_unchecked).count() as u32;
+        list.deposits.extend(page.into_iter().map(describe));
+    }
 }

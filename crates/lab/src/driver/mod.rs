@@ -70,6 +70,8 @@ pub struct Driver {
     wake_at: watch::Sender<Option<Instant>>,
     status: watch::Sender<SearchStatus>,
     searchable: watch::Sender<Searchable>,
+    /// Whether the ledger has been given the directory's names since the start.
+    has_names: watch::Sender<bool>,
     /// Held from taking a snapshot until the machine knows of it, so that they stay in order.
     refreshing: tokio::sync::Mutex<()>,
 }
@@ -89,10 +91,15 @@ impl Driver {
         let driver = Arc::new(Driver {
             wake_at: watch::Sender::new(machine.wake_at()),
             status: watch::Sender::new(machine.status()),
-            searchable: watch::Sender::new(Searchable::new(snapshot, machine.status(), Retirements::default())),
+            searchable: watch::Sender::new(Searchable::new(
+                snapshot,
+                machine.status(),
+                Retirements::default(),
+            )),
             locked: Mutex::new(Locked { machine, last_request: 0, waiting: HashMap::new() }),
             effects: Effects { storage, directory, peers },
             access,
+            has_names: watch::Sender::new(false),
             refreshing: tokio::sync::Mutex::default(),
         });
         tokio::spawn(driver.clone().keep_time());
@@ -113,6 +120,10 @@ impl Driver {
 
     pub fn searchable(&self) -> watch::Receiver<Searchable> {
         self.searchable.subscribe()
+    }
+
+    pub fn has_names(&self) -> &watch::Sender<bool> {
+        &self.has_names
     }
 
     /// Returns once the status passes `test`.

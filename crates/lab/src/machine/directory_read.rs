@@ -29,10 +29,11 @@ pub enum DirectoryVerdict {
 }
 
 impl DirectoryRead {
-    /// A ledger that has not been checked is read against everything. Its file has no names, either.
-    pub fn begin(ledger: &Ledger, is_reconciled: bool, turn: &mut Turn) -> DirectoryRead {
+    /// The running hash vouches for the records that the ledger has. They are read again only to
+    /// find where `histories_differ`.
+    pub fn begin(ledger: &Ledger, histories_differ: bool, turn: &mut Turn) -> DirectoryRead {
         let (count, running_hash) = (ledger.count(), ledger.running_hash());
-        let after = if is_reconciled { count } else { 0 };
+        let after = if histories_differ { 0 } else { count };
         turn.act(Action::Read { after });
         DirectoryRead { after, count, running_hash, retired: ledger.retired().clone() }
     }

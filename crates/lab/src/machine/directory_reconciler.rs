@@ -78,6 +78,8 @@ pub struct DirectoryReconciler {
     /// Why the latest pass failed, if it did.
     failure: Option<DirectoryError>,
     standing: LedgerTrust,
+    /// The latest read found another history, and no read has found where it begins.
+    histories_differ: bool,
     /// The eras of the records that have entered the ledger since the pass began. It checks none.
     eras_of_news: BTreeSet<Option<Era>>,
     era: Option<Era>,
@@ -178,8 +180,7 @@ impl DirectoryReconciler {
             self.stage = Stage::Leaving;
             return turn.act(Action::Change(DirectoryChange::Leave));
         }
-        self.stage =
-            Stage::Reading(DirectoryRead::begin(ledger, self.standing.is_reconciled, turn));
+        self.stage = Stage::Reading(DirectoryRead::begin(ledger, self.histories_differ, turn));
     }
 
     pub fn on_read(
@@ -204,9 +205,11 @@ impl DirectoryReconciler {
             DirectoryVerdict::Overtaken => return self.request(),
             DirectoryVerdict::OtherHistory => {
                 (self.standing, self.era) = (LedgerTrust::default(), None);
+                self.histories_differ = true;
                 return self.request();
             }
         };
+        self.histories_differ = false;
         let ledger = inventory.ledger();
         self.to_publish = ledger.published();
         if !page.is_confirmed {

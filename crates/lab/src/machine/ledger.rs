@@ -108,6 +108,13 @@ impl Ledger {
         true
     }
 
+    /// Takes the name of a record that the ledger has, unless it was withdrawn.
+    pub fn take_name(&mut self, record: RecordedDeposit) {
+        if self.number_of(&record.digest) == Some(record.number) {
+            self.append(record);
+        }
+    }
+
     /// Drops the records beyond `count`, and returns their digests.
     pub fn truncate(&mut self, count: u32) -> Vec<Digest> {
         let dropped = self.records.drain(count as usize..).map(|(record, _)| record.digest);

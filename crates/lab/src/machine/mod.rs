@@ -25,6 +25,7 @@ mod inventory;
 mod lease;
 mod ledger;
 mod ledger_copies;
+mod listing;
 mod merging;
 mod peers;
 mod policy;
@@ -53,6 +54,7 @@ use self::inventory::Inventory;
 use self::lease::RecentDepositCounts;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
+pub use self::listing::Listing;
 use self::peers::Peers;
 use self::policy::PolicyKeeper;
 pub use self::protocol::*;
@@ -140,6 +142,9 @@ impl LabMachine {
             Event::Hint(hint) => upkeep.on_hint(hint, services, turn),
             Event::File { digest, is_held } => inventory.note_file(digest, is_held, turn),
             Event::Index(index) => upkeep.has_caught_up &= !inventory.note_index(index, turn),
+            Event::Names(records) => {
+                records.into_iter().for_each(|record| inventory.ledger_mut().take_name(record));
+            }
             Event::Read(page) => reconciler.on_read(page, inventory, peers, turn),
             Event::Changed(outcome) => reconciler.on_changed(outcome, inventory, turn),
             Event::Recorded { digest, era, number } => {
@@ -268,33 +273,11 @@ impl LabMachine {
 
     /// The lab's records as this node knows them, whatever state it is in.
     pub fn records(&self) -> impl Iterator<Item = &RecordedDeposit> {
-        self.services.inventory.ledger().records_after(0)
+        self.records_after(0)
     }
 
-    /// The published deposits. Whoever restores what one list calls lost has restored everything. So
-    /// there is no list while the node is still looking for a file, or has yet to publish a lost one.
-    pub fn list(&self) -> Result<Vec<ListedDeposit>, Refusal> {
-        let inventory = &self.services.inventory;
-        let (ledger, lost) = (inventory.ledger(), inventory.lost());
-        if ledger.has_left() {
-            return Err(Refusal::Left);
-        }
-        if !self.status().is_ready {
-            return Err(Refusal::NotReconciled);
-        }
-        if !inventory.unsearchable().all(|(n, file)| inventory.holds(&file) || lost.contains(&n)) {
-            return Err(self.report().cannot_catch_up.map_or(Refusal::Refilling, Refusal::Stuck));
-        }
-        if lost.last().is_some_and(|&number| number > ledger.published()) {
-            return Err(Refusal::NotReconciled);
-        }
-        let listed = |record: &RecordedDeposit| ListedDeposit {
-            record: record.clone(),
-            is_retired: ledger.is_retired(record.number),
-            is_withdrawn: ledger.is_withdrawn(&record.digest),
-            is_lost: lost.contains(&record.number),
-        };
-        Ok(self.records().take(ledger.published() as usize).map(listed).collect())
+    pub fn records_after(&self, number: u32) -> impl Iterator<Item = &RecordedDeposit> {
+        self.services.inventory.ledger().records_after(number)
     }
 
     /// For `/healthz` and the metrics.

@@ -1,6 +1,6 @@
 //! What goes into the machine, and what comes out of it.
 
-use directory::{DepositPage, DirectoryError, Era, NewDeposit, Restoration};
+use directory::{DepositPage, DirectoryError, Era, NewDeposit, RecordedDeposit, Restoration};
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
 
@@ -72,6 +72,9 @@ pub enum Event {
     },
     /// Searches now get an index with these contents.
     Index(IndexContents),
+
+    /// Some of the directory's records, for their names, which the ledger's file lacks.
+    Names(Vec<RecordedDeposit>),
 
     Read(Result<DepositPage, DirectoryError>),
     Changed(Result<(), DirectoryError>),

@@ -49,6 +49,8 @@ pub enum Refusal {
         "the node cannot check its list against the directory; try again, or another node: {0}"
     )]
     NotChecked(DirectoryError),
+    #[error("the node has just started, and is still reading its deposits' names; try again")]
+    Unnamed,
     #[error("the node is looking for deposits that it lacks; try again")]
     Refilling,
     #[error("the node lacks deposits, and {0}")]

@@ -223,8 +223,15 @@ pub fn to_api(answer: &Answer, ids: Vec<String>, view: ViewFacts) -> api::Search
             result.hits.push(Hit::of(&hit, answer).into());
         }
     }
-    let Coverage { covered: Counts(covered), missing, retired, retired_omitted, stale_members, declined, era } =
-        coverage(answer, view);
+    let Coverage {
+        covered: Counts(covered),
+        missing,
+        retired,
+        retired_omitted,
+        stale_members,
+        declined,
+        era,
+    } = coverage(answer, view);
     let coverage = api::Coverage {
         covered: owned(covered.map(|member| (&*member.name, member.deposits))),
         missing: owned(missing),

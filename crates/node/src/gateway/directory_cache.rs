@@ -70,7 +70,12 @@ impl DirectoryCache {
 
     /// Takes in at once what need not settle, and returns the rest. What is `held` overrules a
     /// directory that has lost it. `retired` has the list of each of the delta's labs.
-    fn learn(&mut self, delta: Delta, retired: Vec<Retirements>, held: &HeldRevocations) -> Vec<(Member, bool)> {
+    fn learn(
+        &mut self,
+        delta: Delta,
+        retired: Vec<Retirements>,
+        held: &HeldRevocations,
+    ) -> Vec<(Member, bool)> {
         for mut researcher in delta.researchers {
             researcher.groups.retain(|group| {
                 let (researcher, group) = (researcher.name.clone(), group.clone());

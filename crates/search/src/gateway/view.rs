@@ -7,7 +7,8 @@ use spectra::{Bins, LabId};
 
 use crate::bin_index::BinIndex;
 use crate::{
-    Answer, BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Retirements, Selection, Target,
+    Answer, BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Retirements,
+    Selection, Target,
 };
 
 /// A gateway keeps at most so many of a lab's retirements that it has only the lab's word for.

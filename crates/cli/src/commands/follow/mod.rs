@@ -197,7 +197,9 @@ impl Follower {
             match self.gateways.search(request).await {
                 Ok(mut answer) => {
                     let labs = progress.labs_with_hits();
-                    self.gateways.list_retired(&mut answer.coverage, |lab| labs.contains(lab)).await?;
+                    self.gateways
+                        .list_retired(&mut answer.coverage, |lab| labs.contains(lab))
+                        .await?;
                     if !progress.is_outdated(&answer.coverage) {
                         return Ok(answer);
                     }

@@ -61,7 +61,8 @@ impl Progress {
     pub fn is_outdated(&self, coverage: &Coverage) -> bool {
         let is_out = |lab| coverage.has_taken_out(lab) || coverage.denies_access(lab);
         let is_retired = |hit: &Hit| {
-            coverage.retired_omitted.contains_key(&hit.lab) || coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
+            coverage.retired_omitted.contains_key(&hit.lab)
+                || coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
         };
         coverage.may_have_gone_back(&self.searched, self.era.as_deref())
             || self.hits.iter().flatten().any(|hit| is_retired(hit) || is_out(&hit.lab))

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use index::{IndexQuery, Scope, Searcher, Snapshot, Stopped};
 use parking_lot::Mutex;
-use search::{Retirements, Hits, Outcome, Reason, Reply, Request, Work, relative_cost};
+use search::{Hits, Outcome, Reason, Reply, Request, Retirements, Work, relative_cost};
 use spectra::{HitRef, SearchOptions};
 
 use super::cancellation::Cancellations;

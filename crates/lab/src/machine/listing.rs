@@ -1,0 +1,67 @@
+//! A curator's list of deposits, taken a page at a time so that searches need not wait for it.
+
+use std::collections::BTreeSet;
+
+use directory::RecordedDeposit;
+
+use super::{LabMachine, ListedDeposit, Refusal};
+
+const PAGE_ROWS: usize = 4096;
+
+/// A list that has been begun. It has the deposits that were published then, and lost then.
+pub struct Listing {
+    count: u32,
+    lost: BTreeSet<u32>,
+    truncations: u64,
+    listed: u32,
+}
+
+impl LabMachine {
+    /// Whoever restores what one list calls lost has restored everything. So there is no list while
+    /// the node is still looking for a file, or has yet to publish a lost one.
+    pub fn begin_list(&self) -> Result<Listing, Refusal> {
+        let inventory = &self.services.inventory;
+        let (ledger, lost) = (inventory.ledger(), inventory.lost());
+        if ledger.has_left() {
+            return Err(Refusal::Left);
+        }
+        if !self.status().is_ready {
+            return Err(Refusal::NotReconciled);
+        }
+        if !inventory.unsearchable().all(|(n, file)| inventory.holds(&file) || lost.contains(&n)) {
+            return Err(self.report().cannot_catch_up.map_or(Refusal::Refilling, Refusal::Stuck));
+        }
+        if lost.last().is_some_and(|&number| number > ledger.published()) {
+            return Err(Refusal::NotReconciled);
+        }
+        let (count, truncations) = (ledger.published(), ledger.truncations());
+        Ok(Listing { count, lost: lost.clone(), truncations, listed: 0 })
+    }
+
+    /// The next rows, and none after the last. It is refused if numbers have changed meanwhile.
+    pub fn list_page(&self, listing: &mut Listing) -> Result<Vec<ListedDeposit>, Refusal> {
+        let ledger = self.services.inventory.ledger();
+        if ledger.truncations() != listing.truncations {
+            return Err(Refusal::NotReconciled);
+        }
+        let listed = |record: &RecordedDeposit| ListedDeposit {
+            record: record.clone(),
+            is_retired: ledger.is_retired(record.number),
+            is_withdrawn: ledger.is_withdrawn(&record.digest),
+            is_lost: listing.lost.contains(&record.number),
+        };
+        let rows = PAGE_ROWS.min((listing.count - listing.listed) as usize);
+        let page = Vec::from_iter(ledger.records_after(listing.listed).take(rows).map(listed));
+        listing.listed += page.len() as u32;
+        Ok(page)
+    }
+
+    /// The whole list at once.
+    pub fn list(&self) -> Result<Vec<ListedDeposit>, Refusal> {
+        let (mut listing, mut rows) = (self.begin_list()?, Vec::new());
+        while listing.listed < listing.count {
+            rows.extend(self.list_page(&mut listing)?);
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,25 @@
+# E7: an old lab restarted slowly, and listing its deposits stalled it
+
+## How it showed
+
+A far lab with two weeks of deposits was covered 11 s after its restart, where 5 are promised. With a year of them, each `GET /v1/deposits` made it
+`stalled` for everybody. The probes are `probes/old_lab_restarts_slowly.py`, `probes/restart_rereads_every_record.py` and `probes/listing_deposits_stalls_lab.py`.
+
+## Cause
+
+A node read all its records from the directory before it served, 1,024 to a round trip. It needed only their names, which its ledger's file lacks.
+The list was copied, decrypted and written on the thread that also serves searches.
+
+## Fix
+
+A node's first read is like any other: it asks for the records beyond its own, and the running hash vouches for the rest. All are read only if the hashes differ.
+The names are fetched once the node serves. A list waits for them, and is written on another thread, from pages of 4,096 rows.
+
+## Tests
+
+`crates/lab/tests/old_lab.rs`. Only the probe shows on which thread a list is written.
+
+## Cost
+
+A node whose history differs from the directory's makes one more read. As before, a node lists nothing until it has read every record, and a node on an empty disk
+reads them all before it serves.
