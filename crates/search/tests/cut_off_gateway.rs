@@ -76,7 +76,7 @@ impl Mesh {
         }
         let (_, answer) = gateway.take_answers().pop().expect("the lab has replied");
         if let Some(&Reason::Ahead(deposits)) = answer.missing.get(&0) {
-            self.view.note_ahead(&answer, 0, deposits);
+            self.view.note_ahead(&answer.roster[0], deposits, answer.also_retired_by(0));
         }
         answer.missing.is_empty()
     }

@@ -170,7 +170,9 @@ impl World {
         for (&ordinal, &reason) in &answer.missing {
             let member = &answer.roster[usize::from(ordinal)];
             match reason {
-                Reason::Ahead(deposits) => view.note_ahead(&answer, ordinal, deposits),
+                Reason::Ahead(deposits) => {
+                    view.note_ahead(member, deposits, answer.also_retired_by(ordinal));
+                }
                 Reason::Behind | Reason::Damaged => {
                     if let Some(hint) = view.catch_up_hint(member.id) {
                         coordinator.hint_catch_up(hint, self.now);

@@ -46,7 +46,8 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
         let member = &answer.roster[usize::from(rank)];
         match reason {
             Reason::Ahead(deposits) => {
-                gateway.directory_cache.write().view.note_ahead(answer, rank, deposits);
+                let next = answer.also_retired_by(rank);
+                gateway.directory_cache.write().view.note_ahead(member, deposits, next);
             }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {

@@ -23,6 +23,12 @@ pub struct Answer {
     pub also_retired: BTreeMap<u16, Vec<u32>>,
 }
 
+impl Answer {
+    pub fn also_retired_by(&self, ordinal: u16) -> &[u32] {
+        self.also_retired.get(&ordinal).map_or(&[], Vec::as_slice)
+    }
+}
+
 pub(crate) struct PendingBatch {
     /// Its targets are those that have not been asked yet.
     batch: Batch,

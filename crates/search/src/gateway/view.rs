@@ -7,8 +7,8 @@ use spectra::{Bins, LabId};
 
 use crate::bin_index::BinIndex;
 use crate::{
-    Answer, BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Retirements,
-    Selection, Target,
+    BatchParams, CatchUpHint, EraId, MAX_LABS, PackedBatch, Pin, Reason, Retirements, Selection,
+    Target,
 };
 
 /// A gateway keeps at most so many of a lab's retirements that it has only the lab's word for.
@@ -183,11 +183,9 @@ impl View {
         rosters.filter_map(move |roster| Arc::make_mut(roster).iter_mut().find(|one| one.id == lab))
     }
 
-    /// Takes in what a lab that was [`Reason::Ahead`] has said, so that later pins are right.
-    pub fn note_ahead(&mut self, answer: &Answer, ordinal: u16, deposits: u32) {
-        let pinned = &answer.roster[usize::from(ordinal)];
+    /// A lab that was `pinned` so is [`Reason::Ahead`]: it has these `deposits`, and retired those `next`.
+    pub fn note_ahead(&mut self, pinned: &Member, deposits: u32, next: &[u32]) {
         let recorded = self.recorded_retirements.get(&pinned.id).copied().unwrap_or(0);
-        let next = answer.also_retired.get(&ordinal).map_or(&[][..], Vec::as_slice);
         let has_room = pinned.retired.len() + next.len() <= recorded + MAX_UNRECORDED_RETIREMENTS;
         for member in self.entries_to_correct(pinned.id) {
             member.deposits = member.deposits.max(deposits);
