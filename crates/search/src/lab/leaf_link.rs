@@ -205,16 +205,14 @@ impl LeafLink {
         if deposits < pin.deposits && is_of_another_era {
             return Err(Reason::Behind);
         }
-        let has_all_retirements = state.retired_beyond(pin).is_empty();
-        let is_current = match request.params.as_of {
+        let lacks_retirements = !state.retired_beyond(pin).is_empty();
+        let is_ahead = if request.params.as_of {
             // The researcher chose the count, so only the retirements must be recent.
-            true => {
-                has_all_retirements
-                    || is_excused(Pin { deposits: deposits.max(pin.deposits), ..pin })
-            }
-            false => has_all_retirements && deposits <= pin.deposits,
+            lacks_retirements && !is_excused(Pin { deposits: deposits.max(pin.deposits), ..pin })
+        } else {
+            lacks_retirements || deposits > pin.deposits
         };
-        if is_current { Ok(()) } else { Err(Reason::Ahead(deposits)) }
+        if is_ahead { Err(Reason::Ahead(deposits)) } else { Ok(()) }
     }
 }
 
