@@ -66,3 +66,17 @@ async fn a_gateway_that_cannot_read_the_directory_calls_no_name_wrong() {
         SearchRequest { after, deadline_ms: Some(1000), ..request(spectrum(500.0, &PEAKS)) };
     assert!(federation.search(&named).await.is_err(), "it is refused, for the client to move on");
 }
+
+/// A gateway reads the directory only twice a second, so it has seldom heard of these counts.
+#[tokio::test]
+async fn as_of_may_name_a_count_that_the_gateway_has_not_heard_of_yet() {
+    let federation = Federation::of_labs(1).await;
+    for peptide in ["AK", "CK", "DK", "EK", "FK", "GK"] {
+        let count = federation.deposit(0, library(peptide, spectrum(500.0, &PEAKS)).to_mgf()).await;
+        let as_of = Some(BTreeMap::from([("lab-0000".to_owned(), count)]));
+        let request =
+            SearchRequest { as_of, deadline_ms: Some(30_000), ..request(spectrum(500.0, &PEAKS)) };
+        let answer = federation.search(&request).await.unwrap();
+        assert_eq!((missing(&answer), hits(&answer).len()), (vec![], count as usize));
+    }
+}

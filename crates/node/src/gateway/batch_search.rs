@@ -67,6 +67,7 @@ pub(super) async fn search(
     let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
+    selection::catch_up(gateway, &selection, deadline.arrival, cut_off).await;
 
     let (batch, clock_marks) = {
         let directory_cache = gateway.directory_cache.read();

@@ -268,6 +268,18 @@ impl View {
         }
     }
 
+    /// Whether `as_of` gives some lab a count that this view cannot pin yet.
+    pub fn lags_behind(&self, selection: &Selection) -> bool {
+        let Some(counts) = &selection.as_of else { return false };
+        self.roster.iter().any(|member| {
+            counts.get(&*member.name).is_some_and(|&count| !self.has_heard_of(member, count))
+        })
+    }
+
+    fn has_heard_of(&self, member: &Member, deposits: u32) -> bool {
+        deposits <= member.deposits || self.recorded.get(&member.id) >= Some(&deposits)
+    }
+
     /// What to search of one member, or why it is not searched.
     fn pin(&self, member: &Member, selection: &Selection) -> Result<Pin, Reason> {
         if !selection.includes(&member.name) {
@@ -278,7 +290,7 @@ impl View {
         }
         let as_of = selection.as_of.as_ref().map(|counts| counts[&*member.name]);
         let deposits = as_of.unwrap_or(member.deposits);
-        if deposits > member.deposits && self.recorded.get(&member.id) < Some(&deposits) {
+        if !self.has_heard_of(member, deposits) {
             return Err(Reason::Behind);
         }
         let after = selection.after.get(&*member.name).copied().unwrap_or(0);
