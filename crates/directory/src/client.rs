@@ -62,6 +62,16 @@ impl DirectoryClient {
         self.change_lab(LabChange::Record(deposit)).await
     }
 
+    /// Likewise, if the digest is in none of the records that lead to the running hash `checked`.
+    /// That spares the directory a search of them, if they are a multiple of [`crate::VOLUME`].
+    pub async fn record_deposit_after(
+        &self,
+        checked: [u8; 32],
+        deposit: NewDeposit,
+    ) -> Result<u32, DirectoryError> {
+        self.change_lab(LabChange::RecordAfter(checked, deposit)).await
+    }
+
     /// Lets gateways count the deposits up to this one, whose numbers the lab has saved.
     pub async fn publish(&self, count: u32) -> Result<(), DirectoryError> {
         self.change_lab(LabChange::Publish(count)).await.map(drop)
@@ -115,6 +125,23 @@ impl DirectoryClient {
             self.call(Request::GiveBack(some.to_vec())).await?;
         }
         Ok(())
+    }
+
+    /// The lab's volumes of which no replica has a sound file, as far as one of them knows.
+    pub async fn lost_volumes(&self) -> Result<Vec<u32>, DirectoryError> {
+        match self.ask_preferred(&Request::LostVolumes).await? {
+            Reply::LostVolumes(all) => Ok(all),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    /// Puts one of those back: each record's digest, and how many spectra it has.
+    pub async fn give_volume(
+        &self,
+        index: u32,
+        records: Vec<([u8; 32], u64)>,
+    ) -> Result<(), DirectoryError> {
+        self.ask_preferred(&Request::GiveVolume { index, records }).await.map(drop)
     }
 
     /// Tells the administrator, through `spectramesh status`, that the directory has gone back.

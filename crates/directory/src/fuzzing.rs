@@ -78,14 +78,16 @@ pub fn files(bytes: &[u8], folder: &Path) {
         file::push_encoded(&mut files[place], record);
         rest = after;
     }
-    let _ = (storage::is_intact(bytes), storage::is_intact(&files[0]));
+    let _ = (storage::state_in(bytes), storage::state_in(&files[0]));
     fs::write(folder.join("snapshot"), &files[0]).unwrap();
     fs::write(folder.join("log"), [&files[1], rest].concat()).unwrap();
     let _ = storage::open(folder);
 }
 
 pub fn file_seeds() -> Vec<Vec<u8>> {
-    let record = (SnapshotMeta::default(), small_state(), storage::Lineage::default());
+    let state = small_state();
+    let record =
+        (SnapshotMeta::default(), &state, storage::Lineage::default(), state.sealed_parts());
     let snapshot = postcard::to_stdvec(&record).unwrap();
     vec![postcard::to_stdvec(&(file::VERSION as u8 - 1, snapshot)).unwrap()]
 }

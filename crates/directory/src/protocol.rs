@@ -37,6 +37,8 @@ pub enum Request {
     GiveBack(Vec<SealedRevocation>),
     Revoked,
     Cursor,
+    LostVolumes,
+    GiveVolume { index: u32, records: Vec<([u8; 32], u64)> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,6 +53,7 @@ pub enum Reply {
     Status(ReplicaStatus),
     Revoked { all: Revoked, is_current: bool },
     Cursor(Cursor),
+    LostVolumes(Vec<u32>),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

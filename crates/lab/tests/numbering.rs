@@ -41,7 +41,7 @@ fn order_of_recording(is_confirmed: bool) -> Vec<Digest> {
                 Action::Change(DirectoryChange::Restore(_, lost, _)) => {
                     recorded.extend(lost.deposits.iter().map(|deposit| deposit.digest));
                 }
-                Action::Record(era, NewDeposit { digest, .. }) => {
+                Action::Record(era, NewDeposit { digest, .. }, _) => {
                     recorded.push(digest);
                     events.push(Event::Recorded { digest, era, number: Ok(recorded.len() as u32) });
                 }

@@ -52,7 +52,7 @@ fn settle_files(
                         let is_kept = is_up && (has_room || digest == SMALL);
                         Event::Offered { peer, digest, is_kept }
                     }
-                    Action::Record(era, NewDeposit { digest, .. }) => {
+                    Action::Record(era, NewDeposit { digest, .. }, _) => {
                         recorded.push(digest);
                         Event::Recorded { digest, era, number: Ok(recorded.len() as u32) }
                     }

@@ -20,7 +20,10 @@ impl Core {
         self.endpoint.released().await;
         match request {
             // They only add, and are too many for another round trip each.
-            Request::ForLab(_, LabChange::Record(_) | LabChange::Publish(_)) => {
+            Request::ForLab(
+                _,
+                LabChange::Record(_) | LabChange::RecordAfter(..) | LabChange::Publish(_),
+            ) => {
                 self.require_ready()?;
             }
             Request::ForLab(..) | Request::Administer(_) => self.catch_up().await?,

@@ -1,4 +1,5 @@
-//! Takes the sealed names of withdrawn deposits out of this replica's two files.
+//! Takes the sealed names of withdrawn deposits out of this replica's files. Saving a snapshot
+//! also takes them out of the files of sealed records.
 
 use std::time::Duration;
 

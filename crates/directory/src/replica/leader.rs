@@ -10,7 +10,7 @@ use super::Core;
 use super::peers::{Lane, PEER_TIMEOUT, PeerReply, PeerRequest, PeerResponse};
 use crate::protocol::TIMEOUT;
 use crate::raft::LogId;
-use crate::state::{Command, LabChange, Outcome};
+use crate::state::{Command, Outcome, RecordsChange};
 use crate::{DirectoryError, Phase};
 
 /// The most that may be proposed and not yet committed, and likewise the most on its way to the
@@ -84,8 +84,9 @@ impl Core {
         let turn = self.proposed.clone().acquire_many_owned(command.weight() as u32);
         let turn = timeout(TIMEOUT / 2, turn).await;
         let turn = turn.map_err(|_| DirectoryError::unavailable("the leader is busy"))?;
-        if let Command::ForLab { lab, era, change: LabChange::Record(deposit) } = &mut command
-            && let Some(number) = self.machine.read().state.trim(*lab, *era, deposit)
+        if let Command::ChangeRecords { lab, change: RecordsChange::ByLab(era, change), .. } =
+            &mut command
+            && let Some(number) = self.machine.read().state.trim(*lab, *era, change)
         {
             return Ok(number);
         }

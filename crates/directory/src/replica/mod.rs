@@ -6,6 +6,7 @@ mod check_ins;
 mod compaction;
 mod erasing;
 mod history;
+mod installing;
 mod lag;
 mod leader;
 mod listener;
@@ -14,9 +15,11 @@ pub(crate) mod network;
 mod peer_service;
 pub(crate) mod peers;
 mod reach;
+mod records;
 mod recovery;
 mod rejoin;
 mod service;
+mod volumes;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -29,10 +32,11 @@ use openraft::{Instant as _, RaftMetrics, ServerState, SnapshotPolicy};
 use tokio::sync::Semaphore;
 
 use self::check_ins::CheckIns;
+use self::installing::IncomingSnapshot;
 use self::membership::Notes;
 use self::network::Network;
-use self::peer_service::IncomingSnapshot;
 use self::peers::{Lane, PeerRequest, PeerResponse, Peers};
+use self::volumes::Volumes;
 use crate::raft::{Incarnation, Types};
 use crate::storage::{self, Driver, Log, Machine};
 use crate::{DirectoryError, Era, Hearing, Phase, ReplicaStatus};
@@ -95,6 +99,8 @@ impl Replica {
         let folder = data_dir.to_owned();
         let opened = tokio::task::spawn_blocking(move || storage::open(&folder)).await;
         let (log, machine) = opened.map_err(std::io::Error::other)??;
+        let listing = machine.clone();
+        let volumes = Volumes::new(storage::blocking(move || listing.missing_volumes()).await?);
         endpoint.shut_out(machine.read().state.shut_out_after(log.commands()));
         Hearing::new(&endpoint, &config.replicas).before_serving();
         let listener = endpoint.listen(&config.listen).await?;
@@ -118,6 +124,7 @@ impl Replica {
             proposed: Arc::new(Semaphore::new(leader::BYTES_IN_FLIGHT)),
             relayed: Semaphore::new(leader::BYTES_IN_FLIGHT),
             incoming: Mutex::default(),
+            volumes,
             hopeful_until: Mutex::new(Instant::now()),
             notes: Mutex::default(),
             check_ins: CheckIns::default(),
@@ -147,6 +154,7 @@ impl Replica {
         let outcome = tokio::select! {
             error = core.run_membership() => Err(error),
             error = core.log.failure() => Err(ReplicaError::Stopped(error.to_string())),
+            error = core.keep_volumes() => Err(error.into()),
             () = core.listen(listener) => Ok(()),
             () = core.spread_revocations() => Ok(()),
             () = core.erase_names() => Ok(()),
@@ -223,6 +231,7 @@ struct Core {
     proposed: Arc<Semaphore>,
     relayed: Semaphore,
     incoming: Mutex<IncomingSnapshot>,
+    volumes: Volumes,
     hopeful_until: Mutex<Instant>,
     notes: Mutex<Notes>,
     check_ins: CheckIns,
@@ -304,6 +313,7 @@ impl Core {
             Phase::Following if self.notes().found_no_leader => Phase::Leaderless,
             Phase::Following if self.notes().lag.is_behind => Phase::Joining,
             Phase::Leading if self.notes().is_out_of_reach => Phase::Leaderless,
+            phase if phase.is_serving() && !self.volumes.lacking().is_empty() => Phase::Joining,
             phase => phase,
         }
     }
@@ -328,7 +338,8 @@ impl Core {
     fn status(&self) -> ReplicaStatus {
         let index = |last: Option<crate::raft::LogId>| last.map_or(0, |last| last.index);
         let phase = self.shown_phase();
-        let waiting_for = self.notes().waiting_for.clone();
+        let noted = Some(self.notes().waiting_for.clone()).filter(|what| !what.is_empty());
+        let waiting_for = noted.or_else(|| self.volumes.waiting_for()).unwrap_or_default();
         let applied = self.machine.read();
         ReplicaStatus {
             slot: self.slot,

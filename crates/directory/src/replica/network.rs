@@ -104,12 +104,15 @@ impl Peer {
             self.send(RaftMessage::SnapshotChunk { transfer, offset, bytes }).await?;
             stragglers.keep_log_after(target, end);
         }
-        match self.send(RaftMessage::InstallSnapshot { transfer, vote, meta }).await? {
-            PeerReply::Installed(vote) => {
-                stragglers.keep_log_after(target, end);
-                Ok(vote)
+        let install = RaftMessage::InstallSnapshot { transfer, vote, meta };
+        loop {
+            let reply = self.send(install.clone()).await?;
+            stragglers.keep_log_after(target, end);
+            match reply {
+                PeerReply::Installed(vote) => return Ok(vote),
+                PeerReply::StillFetching => {}
+                _ => return Err(out_of_turn()),
             }
-            _ => Err(out_of_turn()),
         }
     }
 }

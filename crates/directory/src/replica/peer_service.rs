@@ -2,37 +2,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use openraft::raft::AppendError;
 
 use super::peers::{PeerReply, PeerRequest, PeerResponse, RaftMessage};
 use super::{Core, RaftInstance};
 use crate::DirectoryError;
 use crate::raft::{Incarnation, Snapshot};
-
-/// The snapshot on its way here. A newer transfer displaces it.
-#[derive(Default)]
-pub struct IncomingSnapshot {
-    transfer: u64,
-    bytes: Vec<u8>,
-}
-
-impl IncomingSnapshot {
-    fn add(&mut self, transfer: u64, offset: usize, chunk: &[u8]) -> Result<(), DirectoryError> {
-        if offset == 0 {
-            *self = IncomingSnapshot { transfer, bytes: Vec::new() };
-        }
-        if (transfer, offset) != (self.transfer, self.bytes.len()) {
-            return Err(DirectoryError::unavailable("a chunk of a snapshot arrived out of order"));
-        }
-        self.bytes.extend_from_slice(chunk);
-        Ok(())
-    }
-
-    fn take(&mut self, transfer: u64) -> Bytes {
-        if transfer == self.transfer { std::mem::take(self).bytes.into() } else { Bytes::new() }
-    }
-}
 
 impl Core {
     pub async fn answer_peer(self: &Arc<Core>, request: PeerRequest) -> PeerResponse {
@@ -41,6 +16,9 @@ impl Core {
             PeerRequest::PeerStatus => Ok(PeerReply::PeerStatus(self.peer_status())),
             PeerRequest::Prepare(promise) => self.promise(promise).await.map(PeerReply::Promised),
             PeerRequest::Admit(newcomer) => self.admit(newcomer).await,
+            PeerRequest::Volume(id) => {
+                Ok(PeerReply::Volume(self.own_volume(id).await.map(|volume| volume.to_vec())))
+            }
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
             PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
         }
@@ -51,7 +29,6 @@ impl Core {
         if target != id {
             return Err(DirectoryError::unavailable(format_args!("{target} has ended")));
         }
-        let incoming = || self.incoming.lock().expect("copying a chunk does not panic");
         Ok(match message {
             RaftMessage::Append(request) => {
                 match raft.append_entries(request).await.map_err(stopped)? {
@@ -72,14 +49,13 @@ impl Core {
                 PeerReply::Transferred(raft.handle_transfer_leader(request).await.map_err(stopped)?)
             }
             RaftMessage::SnapshotChunk { transfer, offset, bytes } => {
-                incoming().add(transfer, offset, &bytes)?;
+                self.receive_chunk(transfer, offset, &bytes)?;
                 PeerReply::Done
             }
             RaftMessage::InstallSnapshot { transfer, vote, meta } => {
-                let snapshot = incoming().take(transfer);
-                if !crate::storage::is_intact(&snapshot) {
-                    return Err(DirectoryError::unavailable("a snapshot arrived damaged"));
-                }
+                let Some(snapshot) = self.complete_snapshot(transfer).await? else {
+                    return Ok(PeerReply::StillFetching);
+                };
                 let installed = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
                 PeerReply::Installed(installed.await.map_err(stopped)?.vote)
             }

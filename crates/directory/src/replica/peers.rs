@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::history::{History, Settled};
 use crate::raft::{Incarnation, LogId, SnapshotMeta, Types, Vote};
-use crate::state::Command;
-use crate::{Cursor, DirectoryError, Era};
+use crate::state::{Command, VolumeId};
+use crate::{Cursor, DirectoryError, Era, RecordedDeposit};
 use net::rpc::Client;
 
 pub const MAX_PEER_FRAME: usize = 16 << 20;
@@ -36,6 +36,8 @@ pub enum PeerRequest {
     Admit(Newcomer),
     ReadIndex,
     Propose(Command),
+    /// To any replica.
+    Volume(VolumeId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,6 +69,10 @@ pub enum PeerReply {
     Number(u32),
     /// The newcomer's state is sound, but the rest of its log is of an abandoned history.
     DropLog,
+    /// Nothing if the replica has no sound copy.
+    Volume(Option<Vec<RecordedDeposit>>),
+    /// The snapshot is not installed yet, for the replica is fetching the files that it needs.
+    StillFetching,
 }
 
 /// What a replica tells the others about itself.

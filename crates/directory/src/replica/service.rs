@@ -9,20 +9,18 @@ use super::Core;
 use crate::era::{ON_THE_WORD_OF, loss_warning};
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
 use crate::revocation::SealKey;
-use crate::state::{Command, LabChange};
+use crate::state::Command;
 use crate::{Cursor, Delta, DirectoryError, NewLab, SealedRevocation};
 
 impl Core {
     pub async fn carry_out(self: &Arc<Core>, caller: &Identity, request: Request) -> Response {
         match request {
-            Request::ForLab(era, mut change) => {
-                let lab = lab_of(caller)?;
-                if let LabChange::Record(deposit) = &mut change
-                    && let Some(number) = self.machine.read().state.trim(lab, era, deposit)
-                {
-                    return Ok(Reply::Number(number));
-                }
-                self.write(Command::ForLab { lab, era, change }).await.map(Reply::Number)
+            Request::ForLab(era, change) => {
+                self.change_lab(lab_of(caller)?, era, change).await.map(Reply::Number)
+            }
+            Request::LostVolumes => Ok(Reply::LostVolumes(self.volumes.lost_of(lab_of(caller)?))),
+            Request::GiveVolume { index, records } => {
+                self.take_volume(lab_of(caller)?, index, records).await.map(|()| Reply::Done)
             }
             Request::Rejoin => self.rejoin(caller).await.map(|()| Reply::Done),
             Request::GiveBack(given) => self.take_back(caller, given).await.map(|()| Reply::Done),
@@ -37,7 +35,7 @@ impl Core {
                 let lab = lab_of(caller)?;
                 self.require_ready()?;
                 self.catch_up().await?;
-                self.machine.read().state.ledger(lab, after).map(Reply::DepositPage)
+                self.deposit_page(lab, after).await.map(Reply::DepositPage)
             }
             Request::Changes { cursor, page_bytes } => {
                 if caller.role != Role::Gateway {
@@ -53,14 +51,16 @@ impl Core {
                 require_admin(caller, "list the nodes")?;
                 Ok(Reply::LastCheckIns(self.check_ins.last_check_ins()))
             }
-            Request::Administer(Command::RecordDeposit { .. } | Command::ForLab { .. }) => {
-                Err(DirectoryError::Forbidden("act in a lab's name".into()))
-            }
+            Request::Administer(
+                Command::RecordDeposit { .. }
+                | Command::ForLab { .. }
+                | Command::ChangeRecords { .. },
+            ) => Err(DirectoryError::Forbidden("act in a lab's name".into())),
             Request::Administer(command) => {
                 require_admin(caller, "administer the mesh")?;
                 self.ensure_seal_key().await?;
                 let description = command.to_string();
-                self.write(command).await?;
+                self.administer(command).await?;
                 tracing::info!(by = %caller.name, "done: {description}");
                 Ok(Reply::Done)
             }
@@ -135,7 +135,7 @@ impl Core {
         let lost = self.machine.read().state.lost_among(given);
         if !lost.is_empty() {
             tracing::warn!(by = %caller.name, count = lost.len(), "lost revocations are given back");
-            self.write(Command::RevokeAgain(lost)).await?;
+            self.revoke_again(lost).await?;
             self.note_loss(caller.name.clone()).await?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use super::{Amendment, LabChange};
+use super::{Amendment, LabChange, Lookup, RecordsChange};
 use crate::revocation::SealKey;
 use crate::{
     Cursor, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, SealedName,
@@ -76,6 +76,12 @@ pub enum Command {
         read: Cursor,
         amendment: Amendment,
     },
+    /// How a replica logs a change that may concern a lab's sealed records.
+    ChangeRecords {
+        lab: LabId,
+        lookup: Lookup,
+        change: RecordsChange,
+    },
 }
 
 /// The deposit's number if one was recorded, and otherwise 0.
@@ -85,7 +91,11 @@ impl Command {
     /// Checks all that can be checked without the state, so that nothing oversized is logged.
     pub fn validate(&self) -> Result<(), DirectoryError> {
         match self {
-            Command::ForLab { change, .. } => change.validate(),
+            Command::ForLab { change, .. }
+            | Command::ChangeRecords { change: RecordsChange::ByLab(_, change), .. } => {
+                change.validate()
+            }
+            Command::ChangeRecords { .. } => Ok(()),
             Command::Amend { amendment, .. } => amendment.to_command().validate(),
             Command::RecordDeposit { .. } | Command::BeginEra(_) => {
                 Err(DirectoryError::Forbidden(self.to_string()))
@@ -126,7 +136,10 @@ impl Command {
             Command::RecordDeposit { lab, deposit } => {
                 (*lab, vec![(&deposit.digest, &mut deposit.name)])
             }
-            Command::ForLab { lab, change, .. } => (*lab, change.names_mut()),
+            Command::ForLab { lab, change, .. }
+            | Command::ChangeRecords { lab, change: RecordsChange::ByLab(_, change), .. } => {
+                (*lab, change.names_mut())
+            }
             _ => return,
         };
         let erased = names.into_iter().filter(|(digest, _)| is_erased(lab, digest));
@@ -139,6 +152,9 @@ impl Command {
             + match self {
                 Command::RecordDeposit { deposit, .. } => deposit.bins.serialized_size(),
                 Command::ForLab { change, .. } => change.weight(),
+                Command::ChangeRecords { lookup, change, .. } => {
+                    size_of_val(&lookup.found[..]) + change.weight()
+                }
                 Command::Amend { amendment, .. } => amendment.to_command().weight(),
                 Command::AddLabs(labs) => labs.len() * (MAX_MEMBER_NAME + MAX_CONTACT),
                 Command::AddResearchers(researchers) => researchers.len() * (MAX_MEMBER_NAME + 32),
@@ -154,7 +170,9 @@ impl std::fmt::Display for Command {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Command::RecordDeposit { lab, .. } => write!(out, "record a deposit of lab {}", lab.0),
-            Command::ForLab { lab, .. } => write!(out, "change the records of lab {}", lab.0),
+            Command::ForLab { lab, .. } | Command::ChangeRecords { lab, .. } => {
+                write!(out, "change the records of lab {}", lab.0)
+            }
             Command::Amend { amendment, .. } => amendment.to_command().fmt(out),
             Command::BeginEra(_) => write!(out, "begin an era"),
             Command::SetSealKey(_) => write!(out, "set the key that seals revocations"),

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use spectra::LabId;
 
 use super::Subject;
+use super::deposits::Deposits;
 use super::lab::Step;
 use crate::{RecordedDeposit, Revocation};
 
@@ -65,11 +66,10 @@ impl From<State> for super::State {
 impl From<Lab> for super::Lab {
     fn from(old: Lab) -> super::Lab {
         let Lab { name, contact, revoked, retired, steps, deposits, running_hash, spectra } = old;
-        let new = super::Lab::named(name);
-        let mut lab =
-            super::Lab { contact, revoked, retired, steps, deposits, running_hash, spectra, ..new };
+        let (new, deposits) = (super::Lab::named(name), Deposits::unsealed(deposits, running_hash));
+        let mut lab = super::Lab { contact, revoked, retired, steps, deposits, spectra, ..new };
         // They were stored as plain text. The lab will send them again, sealed.
-        lab.erase_names();
+        lab.deposits.erase_names();
         lab
     }
 }

@@ -1,14 +1,12 @@
 //! One member lab: its deposits, and its bins in the order in which they arrived.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
-use crate::{
-    DepositPage, Era, LabSummary, LabUpdate, NewDeposit, RecordedDeposit, SealedName,
-    extend_running_hash,
-};
+use super::deposits::Deposits;
+use crate::{DepositPage, Era, LabSummary, LabUpdate, NewDeposit, SealedName};
 
 /// A follower that misses more changes of a lab than this gets all of the lab's bins again.
 const RECENT_STEPS: usize = 8;
@@ -40,14 +38,11 @@ pub struct Lab {
     pub retired: Vec<u32>,
     pub withdrawn: BTreeSet<u32>,
     pub steps: VecDeque<Step>,
-    pub deposits: Vec<RecordedDeposit>,
-    pub running_hash: [u8; 32],
+    pub deposits: Deposits,
     pub spectra: u64,
     /// Gateways count only the deposits up to this one. A snapshot has it in the last step.
     #[serde(skip)]
     pub published: u32,
-    #[serde(skip)]
-    pub numbers: HashMap<[u8; 32], u32>,
     /// The numbers in `retired`, which is too long to search while every other lab waits.
     #[serde(skip)]
     pub retired_set: BTreeSet<u32>,
@@ -59,17 +54,18 @@ impl Lab {
     }
 
     pub fn rebuild_lookup(&mut self) {
-        self.numbers = self.deposits.iter().map(|each| (each.digest, each.number)).collect();
+        self.deposits.rebuild_lookup();
         self.retired_set = self.retired.iter().copied().collect();
         self.published = self.steps.back().map_or(0, |step| step.deposits);
     }
 
     pub fn count(&self) -> u32 {
-        self.deposits.len() as u32
+        self.deposits.count()
     }
 
+    /// Of the records at hand, which include every retired one.
     pub fn number_of(&self, digest: &[u8; 32]) -> Option<u32> {
-        self.numbers.get(digest).copied()
+        self.deposits.number_of(digest)
     }
 
     pub fn unknown_bins(&self, bins: Bins) -> Bins {
@@ -79,10 +75,7 @@ impl Lab {
     /// Returns the bins that are new to the lab.
     pub fn record(&mut self, deposit: NewDeposit) -> Bins {
         let NewDeposit { digest, name, spectra, bins } = deposit;
-        let number = self.count() + 1;
-        self.deposits.push(RecordedDeposit { number, digest, name, spectra });
-        self.numbers.insert(digest, number);
-        self.running_hash = extend_running_hash(&self.running_hash, &digest);
+        self.deposits.push(digest, name, spectra);
         self.spectra += spectra;
         self.unknown_bins(bins)
     }
@@ -90,12 +83,13 @@ impl Lab {
     pub fn retire(&mut self, number: u32) {
         self.retired.push(number);
         self.retired_set.insert(number);
-        self.spectra -= self.deposits[number as usize - 1].spectra;
+        let record = self.deposits.get(number).expect("the caller has looked the record up");
+        self.spectra = self.spectra.saturating_sub(record.spectra);
     }
 
     /// For a deposit that is retired. Says whether this was news.
     pub fn withdraw(&mut self, number: u32) -> bool {
-        self.deposits[number as usize - 1].name = SealedName::default();
+        self.deposits.set_name(number, SealedName::default());
         self.withdrawn.insert(number)
     }
 
@@ -105,12 +99,19 @@ impl Lab {
 
     pub fn name_deposit(&mut self, digest: &[u8; 32], name: SealedName) {
         if let Some(number) = self.number_of(digest).filter(|_| !self.is_withdrawn(digest)) {
-            self.deposits[number as usize - 1].name = name;
+            self.deposits.set_name(number, name);
         }
     }
 
-    pub fn erase_names(&mut self) {
-        self.deposits.iter_mut().for_each(|deposit| deposit.name = SealedName::default());
+    /// Seals what is full, and lets go of the records that were `loosened` to no effect.
+    pub fn seal(&mut self, loosened: Vec<u32>) {
+        for number in loosened {
+            let has_name = self.deposits.get(number).is_some_and(|own| !own.name.0.is_empty());
+            if !has_name && !self.retired_set.contains(&number) {
+                self.deposits.leave_to_volume(number);
+            }
+        }
+        self.deposits.seal(&self.retired_set);
     }
 
     /// Notes a change, and returns the revision of the step that was folded away for it, if any.
@@ -145,11 +146,11 @@ impl Lab {
     }
 
     pub fn ledger_page(&self, after: u32, era: Era) -> DepositPage {
-        let later = self.deposits.get(after as usize..).unwrap_or_default();
+        let later = self.deposits.open_after(after);
         DepositPage {
             count: self.count(),
             published: self.published,
-            running_hash: self.running_hash,
+            running_hash: self.deposits.running_hash,
             deposits: later.iter().take(DEPOSITS_PER_PAGE).cloned().collect(),
             retired: self.retired.clone(),
             withdrawn: self.withdrawn.iter().copied().collect(),

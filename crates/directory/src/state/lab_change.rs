@@ -12,6 +12,8 @@ use crate::{
 
 /// With room to spare in a member's largest request.
 pub const MAX_NAMES_AT_ONCE: usize = 128;
+/// Bounds what one lab can make every replica keep in memory, and every gateway be told.
+const MAX_CHANGED: usize = 1 << 20;
 /// A deposit's number, encoded.
 const LONGEST_NUMBER_BYTES: usize = 5;
 
@@ -33,6 +35,9 @@ pub enum LabChange {
     Publish(u32),
     /// With the number up to which it publishes, before it confirms the lab.
     Restore(Restoration, u32),
+    /// As `Record`, from a node that knows the digest to be in none of the records that lead to this
+    /// running hash. If a volume ends there, the directory reads only the later ones.
+    RecordAfter([u8; 32], NewDeposit),
 }
 
 impl LabChange {
@@ -48,7 +53,7 @@ impl LabChange {
             LabChange::RecordAndPublish(_) | LabChange::RestoreAndPublish(_) => {
                 Err(DirectoryError::Forbidden("publish a number that the lab has not saved".into()))
             }
-            LabChange::Record(deposit) => check(deposit),
+            LabChange::Record(deposit) | LabChange::RecordAfter(_, deposit) => check(deposit),
             LabChange::Restore(Restoration { deposits, retired, withdrawn, .. }, _) => {
                 let fits = deposits.len() <= MAX_DEPOSITS_AT_ONCE
                     && retired.len() + withdrawn.len() <= MAX_RETIREMENTS_AT_ONCE;
@@ -70,9 +75,9 @@ impl LabChange {
     /// No less than its lists and bins take, encoded or in memory.
     pub fn weight(&self) -> usize {
         match self {
-            LabChange::Record(deposit) | LabChange::RecordAndPublish(deposit) => {
-                deposit.bins.size_in_use()
-            }
+            LabChange::Record(deposit)
+            | LabChange::RecordAfter(_, deposit)
+            | LabChange::RecordAndPublish(deposit) => deposit.bins.size_in_use(),
             LabChange::Restore(restoration, _) | LabChange::RestoreAndPublish(restoration) => {
                 let Restoration { deposits, bins, retired, withdrawn, .. } = restoration;
                 let each = |deposit: &NewDeposit| {
@@ -91,7 +96,9 @@ impl LabChange {
     /// The names that it carries, each with its deposit's digest.
     pub(super) fn names_mut(&mut self) -> Vec<(&[u8; 32], &mut SealedName)> {
         match self {
-            LabChange::Record(deposit) | LabChange::RecordAndPublish(deposit) => {
+            LabChange::Record(deposit)
+            | LabChange::RecordAfter(_, deposit)
+            | LabChange::RecordAndPublish(deposit) => {
                 vec![(&deposit.digest, &mut deposit.name)]
             }
             LabChange::Restore(Restoration { deposits, .. }, _)
@@ -115,21 +122,27 @@ impl State {
         if change == LabChange::Leave && self.labs.get(&id).is_some_and(|lab| lab.has_left) {
             return Ok(0);
         }
-        // A withdrawal overtook this change, which has brought the name back into the log.
-        let is_late = change.names_mut().iter().any(|(digest, _)| self.is_name_erased(id, digest));
-        self.erasures += u64::from(is_late);
+        self.erasures += u64::from(self.brings_erased_name(id, &mut change));
         self.member(id)?;
         if era.is_some_and(|era| era != self.eras.current) {
             return Err(DirectoryError::NewEra);
         }
         match change {
-            LabChange::Record(deposit) => return self.record_deposit(id, deposit, false),
+            LabChange::Record(deposit) | LabChange::RecordAfter(_, deposit) => {
+                return self.record_deposit(id, deposit, false);
+            }
             LabChange::Publish(count) => self.publish(id, count)?,
             LabChange::Restore(restoration, count) => self.restore(id, restoration, Some(count))?,
             LabChange::RecordAndPublish(deposit) => return self.record_deposit(id, deposit, true),
             LabChange::RestoreAndPublish(restoration) => self.restore(id, restoration, None)?,
             LabChange::Name(names) => {
                 let lab = self.lab_mut(id);
+                require(
+                    lab.deposits.loose_count() <= MAX_CHANGED,
+                    format_args!(
+                        "a lab may rename or withdraw at most {MAX_CHANGED} older deposits"
+                    ),
+                )?;
                 names.into_iter().for_each(|(digest, name)| lab.name_deposit(&digest, name));
             }
             LabChange::Withdraw(number) => self.withdraw(id, number)?,
@@ -142,8 +155,19 @@ impl State {
         Ok(0)
     }
 
+    fn retire_own(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {
+        let retired = &self.labs[&id].retired_set;
+        require(
+            retired.len() < MAX_CHANGED || retired.contains(&number),
+            format_args!(
+                "a lab may withdraw at most {MAX_CHANGED} deposits, and can then only leave"
+            ),
+        )?;
+        self.retire_deposit(id, number)
+    }
+
     fn withdraw(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {
-        self.retire_deposit(id, number)?;
+        self.retire_own(id, number)?;
         self.erasures += u64::from(self.lab_mut(id).withdraw(number));
         Ok(())
     }
@@ -185,7 +209,7 @@ impl State {
             )?;
             self.record_deposit(id, deposit, published.is_none())?;
         }
-        retired.into_iter().try_for_each(|number| self.retire_deposit(id, number))?;
+        retired.into_iter().try_for_each(|number| self.retire_own(id, number))?;
         withdrawn.into_iter().try_for_each(|number| self.withdraw(id, number))?;
         self.publish(id, published.unwrap_or(0))?;
         if confirms {
@@ -215,6 +239,11 @@ impl State {
                 Bins::default()
             });
         }
+    }
+
+    /// If so, a withdrawal overtook this change, which has brought the name back into the log.
+    pub(super) fn brings_erased_name(&self, id: LabId, change: &mut LabChange) -> bool {
+        change.names_mut().iter().any(|(digest, _)| self.is_name_erased(id, digest))
     }
 
     /// Whether a deposit's name must be in none of the directory's files.

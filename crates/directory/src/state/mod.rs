@@ -3,17 +3,22 @@
 mod amendment;
 mod command;
 mod delta;
+mod deposits;
 pub mod format1;
 mod groups;
 mod lab;
 mod lab_change;
+mod lookup;
 mod revocation_list;
 #[cfg(test)]
 mod revocation_tests;
 mod revocations;
+#[cfg(test)]
+mod sealing_tests;
 mod suspension;
 #[cfg(test)]
 mod tests;
+mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,17 +29,22 @@ use spectra::{Bins, LabId};
 pub use self::amendment::Amendment;
 use self::command::require;
 pub use self::command::{Command, ENTRY_BYTES, MAX_MEMBERS_AT_ONCE, Outcome, check_name};
+pub use self::deposits::{Bounds, VOLUME, Volume, volume_of};
 use self::lab::Lab;
 pub use self::lab_change::{LabChange, MAX_NAMES_AT_ONCE};
+pub use self::lookup::{Lookup, RecordsChange};
 use self::revocation_list::RevocationList;
+pub use self::volumes::{Erased, SealedParts, VolumeId};
 use crate::era::{Eras, ON_THE_WORD_OF};
 use crate::revocation::SealKey;
 use crate::{
     Cursor, DepositPage, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, Roster,
 };
 
-/// Bounds what one member can make every replica store: a deposit a minute for two years.
-const MAX_DEPOSITS_PER_LAB: u32 = 1 << 20;
+/// Bounds what one member can make every replica store: a deposit a minute for 31 years.
+const MAX_DEPOSITS_PER_LAB: u32 = 1 << 24;
+/// The limit of the releases that sealed nothing. Their logs must lead to the state that they had.
+const MAX_UNSEALED: u32 = 1 << 20;
 
 /// Cloning is cheap, since labs are copied only on write: a snapshot is encoded from a clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,7 +81,11 @@ enum Subject {
 impl State {
     /// Every command may be applied twice, for a caller that got no answer asks again.
     pub fn apply(&mut self, command: Command) -> Outcome {
+        require(!self.lacks_lookup(&command), "a change of sealed records must bring them")?;
         match command {
+            Command::ChangeRecords { lab, lookup, change } => {
+                return self.change_records(lab, lookup, change);
+            }
             Command::RecordDeposit { lab, deposit } => {
                 return self.apply_for_lab(lab, None, LabChange::RecordAndPublish(deposit));
             }
@@ -80,9 +94,7 @@ impl State {
                 all.into_iter().for_each(|one| self.add_researcher(one))
             }
             Command::RetireDeposit { lab, number } => {
-                let id = self.id_of(&lab)?;
-                self.retire_deposit(id, number)?;
-                self.note_retirement(id, number);
+                self.retire_for_good(self.id_of(&lab)?, number)?
             }
             Command::ForLab { lab, era, change } => return self.apply_for_lab(lab, era, change),
             Command::BeginEra(era) => self.begin_era(era),
@@ -153,7 +165,10 @@ impl State {
 
     /// Spares the log what the state already holds: returns the deposit's number if it has one,
     /// and otherwise drops its known bins. Both stay true for the era, so an old state will do.
-    pub fn trim(&self, id: LabId, era: Option<Era>, deposit: &mut NewDeposit) -> Option<u32> {
+    pub fn trim(&self, id: LabId, era: Option<Era>, change: &mut LabChange) -> Option<u32> {
+        let (LabChange::Record(deposit) | LabChange::RecordAfter(_, deposit)) = change else {
+            return None;
+        };
         let lab =
             self.member(id).ok().filter(|_| era.is_none_or(|era| era == self.eras.current))?;
         let number = lab.number_of(&deposit.digest);
@@ -163,6 +178,7 @@ impl State {
         number
     }
 
+    /// A page that would begin among the sealed records has none; see [`State::ledger_from`].
     pub fn ledger(&self, id: LabId, after: u32) -> Result<DepositPage, DirectoryError> {
         Ok(self.member(id)?.ledger_page(after, self.eras.current))
     }
@@ -192,7 +208,7 @@ impl State {
         }
     }
 
-    fn id_of(&self, name: &str) -> Result<LabId, DirectoryError> {
+    pub(crate) fn id_of(&self, name: &str) -> Result<LabId, DirectoryError> {
         let unknown = || DirectoryError::Invalid(format!("no lab is named {name}"));
         self.lab_ids.get(name).copied().ok_or_else(unknown)
     }
@@ -221,7 +237,7 @@ impl State {
         }
         let number = lab.count() + 1;
         require(
-            number <= MAX_DEPOSITS_PER_LAB,
+            number <= MAX_DEPOSITS_PER_LAB && lab.deposits.open_count() < MAX_UNSEALED,
             format_args!("a lab may record at most {MAX_DEPOSITS_PER_LAB} deposits"),
         )?;
         let is_retired = self.holds(&Revocation::Retirement(id, deposit.digest));
@@ -262,11 +278,18 @@ impl State {
         Ok(())
     }
 
+    /// An administrator's retirement is also a revocation, which outlasts a restore.
+    fn retire_for_good(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {
+        self.retire_deposit(id, number)?;
+        self.note_retirement(id, number);
+        Ok(())
+    }
+
     fn retire_deposit(&mut self, id: LabId, number: u32) -> Result<(), DirectoryError> {
-        let lab = &self.labs[&id];
+        let lab = self.labs.get(&id).ok_or(DirectoryError::NotAMember)?;
         let name = &lab.name;
         require(
-            (1..=lab.count()).contains(&number),
+            lab.deposits.get(number).is_some(),
             format_args!("{name} has {} deposits, and none numbered {number}", lab.count()),
         )?;
         if !lab.retired_set.contains(&number) {
@@ -290,7 +313,7 @@ impl State {
             self.erasures += 1;
             self.change_lab(id, |lab| {
                 lab.revoked = true;
-                lab.erase_names();
+                lab.deposits.erase_names();
                 Bins::default()
             });
         }

@@ -123,7 +123,7 @@ impl State {
     }
 
     pub(super) fn note_retirement(&mut self, id: LabId, number: u32) {
-        let digest = self.labs[&id].deposits[number as usize - 1].digest;
+        let digest = self.labs[&id].deposits.get(number).expect("it is retired").digest;
         self.note(Revocation::Retirement(id, digest));
     }
 

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8; 8] = b"SMDIRECT";
 /// The format that this release writes. It reads every earlier one too.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
 const CHECKSUM_BYTES: usize = 16;
 /// The version has a checksum of its own, so that damage is not mistaken for another release.
 const HEADER_BYTES: usize = MAGIC.len() + 4 + CHECKSUM_BYTES;
@@ -90,11 +90,14 @@ pub fn remove_if_present(path: &Path) -> io::Result<()> {
 /// Unlike `atomic-write-file`, this gives the draft a fixed name on every file system. One that a
 /// crash leaves may hold names that are to be erased, so it must be found again.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let draft = path.with_extension("draft");
-    let mut file = File::create(&draft)?;
+    replace_through(&path.with_extension("draft"), path, bytes)
+}
+
+pub fn replace_through(draft: &Path, path: &Path, bytes: &[u8]) -> io::Result<File> {
+    let mut file = File::create(draft)?;
     file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(&draft, path)?;
+    fs::rename(draft, path)?;
     sync_parent(path)?;
     Ok(file)
 }

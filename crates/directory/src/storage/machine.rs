@@ -1,5 +1,6 @@
 //! The state as openraft sees it. It lives in memory; a boot loads the snapshot and replays the log.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,9 +13,9 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::{OwnedMutexGuard, watch};
 
-use super::{Lineage, file};
+use super::{Archive, Lineage, file};
 use crate::raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
-use crate::state::{State, format1};
+use crate::state::{SealedParts, State, VolumeId, format1};
 
 #[derive(Clone, Default)]
 pub struct Applied {
@@ -33,6 +34,7 @@ impl Applied {
 
 pub struct Machine {
     applied: RwLock<Applied>,
+    pub archive: Archive,
     /// Counts the entries applied.
     progress: watch::Sender<u64>,
     /// What the file holds. Raft asks for it in the task that applies entries, again and again while
@@ -71,6 +73,7 @@ impl Machine {
         Ok(Arc::new(Machine {
             progress: watch::Sender::new(entries_through(applied.meta.last_log_id)),
             erasures_saved: AtomicU64::new(applied.state.erasures()),
+            archive: Archive::open(path.with_file_name("records"), &applied.state)?,
             applied: RwLock::new(applied),
             saved: RwLock::new(saved),
             saving: Mutex::default(),
@@ -92,6 +95,17 @@ impl Machine {
         self.erasures_saved.load(Relaxed)
     }
 
+    /// Drops a volume from memory, and so from later snapshots. Its file must be durable.
+    pub fn leave_to_file(&self, id: VolumeId) {
+        self.write().state.leave_to_file(id);
+    }
+
+    /// The volumes whose files are not there.
+    pub fn missing_volumes(&self) -> io::Result<BTreeSet<VolumeId>> {
+        let present = self.archive.list()?;
+        Ok(self.read().state.filed_volumes().filter(|id| !present.contains(id)).collect())
+    }
+
     /// Waits until the last Raft instance has let go, for two must never apply entries at once.
     pub async fn driver(self: &Arc<Machine>) -> Driver {
         Driver { machine: self.clone(), _exclusive: self.driver.clone().lock_owned().await }
@@ -104,6 +118,8 @@ impl Machine {
     fn save(&self, new: &Snapshot, state: &State) -> io::Result<()> {
         let _alone = self.saving.lock().expect("saving does not panic");
         if self.saved().is_none_or(|old| old.meta.last_log_id <= new.meta.last_log_id) {
+            // First, for after a crash only what the snapshot lacks is erased again.
+            self.archive.erase_names(state)?;
             file::replace(&self.path, &new.snapshot)?;
             *self.saved.write().expect("cloning does not panic") = Some(new.clone());
             self.erasures_saved.store(state.erasures(), Relaxed);
@@ -122,32 +138,35 @@ fn entries_through(last: Option<LogId>) -> u64 {
 
 fn encode(Applied { meta, state, lineage }: &Applied) -> Vec<u8> {
     let mut bytes = file::header();
-    file::push_record(&mut bytes, &(meta, state, lineage));
+    file::push_record(&mut bytes, &(meta, state, lineage, state.sealed_parts()));
     bytes
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
-    let record: Option<(SnapshotMeta, State, Lineage)> = match file::body(bytes)? {
+    let record: Option<(SnapshotMeta, State, Lineage, SealedParts)> = match file::body(bytes)? {
         (1, mut body) => file::take_record::<(_, format1::State)>(&mut body)
-            .map(|(meta, state)| (meta, state.into(), Lineage::default())),
-        // A zero encodes `None`, for the key that seals revocations, and an empty lineage.
-        (2, mut body) => file::take_older_record(&mut body, &[0, 0]),
-        (3..=5, mut body) => file::take_older_record(&mut body, &[0]),
+            .map(|(meta, state)| (meta, state.into(), Lineage::default(), SealedParts::new())),
+        // A zero encodes `None`, for the key that seals revocations, an empty lineage, and no
+        // sealed records.
+        (2, mut body) => file::take_older_record(&mut body, &[0, 0, 0]),
+        (3..=5, mut body) => file::take_older_record(&mut body, &[0, 0]),
+        (6, mut body) => file::take_older_record(&mut body, &[0]),
         (_, mut body) => file::take_record(&mut body),
     };
-    Ok(record.map(|(meta, mut state, mut lineage)| {
+    Ok(record.map(|(meta, mut state, mut lineage, sealed)| {
+        state.put_back(sealed);
         state.rebuild_lookups();
         meta.last_log_id.into_iter().for_each(|last| lineage.extend(last));
         Applied { meta, state, lineage }
     }))
 }
 
-/// Whether a snapshot from another replica arrived whole, checked before Raft relies on it.
-pub fn is_intact(bytes: &[u8]) -> bool {
-    file::body(bytes).is_ok_and(|(_, mut body)| file::take_record::<()>(&mut body).is_some())
+/// The state in a snapshot from another replica, unless that arrived damaged.
+pub fn state_in(snapshot: &[u8]) -> Option<State> {
+    Some(decode(snapshot).ok()??.state)
 }
 
-async fn blocking<T: Send + 'static>(
+pub async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?

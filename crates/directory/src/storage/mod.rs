@@ -1,5 +1,6 @@
-//! A replica's disk: `log` and `snapshot`.
+//! A replica's disk: `log`, `snapshot` and `records/`.
 
+mod archive;
 pub mod file;
 mod lineage;
 mod log;
@@ -12,9 +13,10 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use self::archive::Archive;
 pub use self::lineage::Lineage;
 pub use self::log::Log;
-pub use self::machine::{Driver, Machine, is_intact};
+pub use self::machine::{Driver, Machine, blocking, state_in};
 
 /// Opens what the folder holds, dropping what is damaged.
 pub fn open(folder: &Path) -> io::Result<(Log, Arc<Machine>)> {

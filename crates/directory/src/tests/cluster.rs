@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use std::time::Duration;
@@ -23,14 +23,19 @@ use crate::*;
 const HANG: Duration = Duration::from_secs(120);
 const FILES: [&str; 2] = ["log", "snapshot"];
 
-/// A copy of a replica's folder. The default is an empty disk.
+/// A copy of a replica's folder: its log and snapshot, and its files of records. The default is an empty disk.
 #[derive(Clone, Default)]
-pub struct Disk(pub BTreeMap<&'static str, Vec<u8>>);
+pub struct Disk(pub BTreeMap<&'static str, Vec<u8>>, pub BTreeMap<PathBuf, Vec<u8>>);
 
 impl Disk {
     /// The seeds of the [`deposit`]s whose names are anywhere in its files.
     pub fn names(&self) -> Vec<u32> {
-        let all: Vec<_> = self.0.values().map(|bytes| String::from_utf8_lossy(bytes)).collect();
+        let all: Vec<_> = self
+            .0
+            .values()
+            .chain(self.1.values())
+            .map(|bytes| String::from_utf8_lossy(bytes))
+            .collect();
         let is_there = |seed: &u32| all.iter().any(|text| text.contains(&format!("run-{seed}.")));
         (0..100).filter(is_there).collect()
     }
@@ -123,7 +128,9 @@ impl Cluster {
 
     pub fn copy_disk(&self, slot: usize) -> Disk {
         let read = |name| Some((name, fs::read(self.data_dir(slot).join(name)).ok()?));
-        Disk(FILES.into_iter().filter_map(read).collect())
+        let mut records = BTreeMap::new();
+        copy_files(&self.data_dir(slot), Path::new("records"), &mut records);
+        Disk(FILES.into_iter().filter_map(read).collect(), records)
     }
 
     pub fn swap_disk(&self, slot: usize, disk: &Disk) {
@@ -131,6 +138,11 @@ impl Cluster {
         fs::create_dir(self.data_dir(slot)).unwrap();
         for (name, bytes) in &disk.0 {
             fs::write(self.data_dir(slot).join(name), bytes).unwrap();
+        }
+        for (path, bytes) in &disk.1 {
+            let path = self.data_dir(slot).join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
         }
     }
 
@@ -211,6 +223,13 @@ impl Drop for Cluster {
             .drain(..)
             .flatten()
             .for_each(|process| process.runtime.shutdown_background());
+    }
+}
+
+fn copy_files(root: &Path, path: &Path, copies: &mut BTreeMap<PathBuf, Vec<u8>>) {
+    copies.extend(fs::read(root.join(path)).ok().map(|bytes| (path.to_owned(), bytes)));
+    for entry in fs::read_dir(root.join(path)).into_iter().flatten().flatten() {
+        copy_files(root, &path.join(entry.file_name()), copies);
     }
 }
 

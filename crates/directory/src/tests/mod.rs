@@ -15,5 +15,6 @@ mod random_faults;
 mod random_restores;
 mod relay;
 mod revoked_keys;
+mod sealed_records;
 mod slow_links;
 pub mod trusting;

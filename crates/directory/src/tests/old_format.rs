@@ -8,7 +8,7 @@ use crate::*;
 #[tokio::test]
 async fn a_folder_of_the_first_release_opens_and_goes_on() {
     let (log, snapshot) = (include_bytes!("format1/log"), include_bytes!("format1/snapshot"));
-    let disk = Disk([("log", log.to_vec()), ("snapshot", snapshot.to_vec())].into());
+    let disk = Disk([("log", log.to_vec()), ("snapshot", snapshot.to_vec())].into(), [].into());
     let mut cluster = Cluster::start(1, 1000).await;
     cluster.kill(0).await;
     cluster.swap_disk(0, &disk);
@@ -52,7 +52,7 @@ fn the_removals_in_a_snapshot_of_the_second_format_are_handed_out() {
 #[tokio::test]
 async fn folders_of_the_fifth_format_recover_together_and_admit_a_replica() {
     let (log, snapshot) = (include_bytes!("format5/log"), include_bytes!("format5/snapshot"));
-    let disk = Disk([("log", log.to_vec()), ("snapshot", snapshot.to_vec())].into());
+    let disk = Disk([("log", log.to_vec()), ("snapshot", snapshot.to_vec())].into(), [].into());
     let mut cluster = Cluster::start(3, 8).await;
     cluster.restart(&[(0, Some(&disk)), (1, Some(&disk)), (2, Some(&disk))]).await;
     for seed in 4..=20 {

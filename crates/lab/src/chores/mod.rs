@@ -2,4 +2,5 @@
 
 pub mod index;
 pub mod log_scrub;
+pub mod lost_records;
 pub mod names;

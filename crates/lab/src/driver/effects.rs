@@ -42,12 +42,12 @@ impl Effects {
                 DirectoryChange::Rejoin => directory.rejoin().await,
                 DirectoryChange::Leave => directory.leave().await,
             }),
-            Action::Record(era, deposit) => {
+            Action::Record(era, deposit, checked) => {
                 let digest = deposit.digest;
                 Event::Recorded {
                     digest,
                     era,
-                    number: directory.in_era(era).record_deposit(deposit).await,
+                    number: directory.in_era(era).record_deposit_after(checked, deposit).await,
                 }
             }
             Action::Publish(era, count) => {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use directory::{RecordedDeposit, SealedName, extend_running_hash};
+use directory::{RecordedDeposit, SealedName, VOLUME, extend_running_hash};
 use library::Digest;
 
 /// One line of the ledger file.
@@ -207,6 +207,12 @@ impl Ledger {
     pub fn running_hash_at(&self, count: u32) -> Option<[u8; 32]> {
         let Some(place) = count.checked_sub(1) else { return Some([0; 32]) };
         Some(self.records.get(place as usize)?.1)
+    }
+
+    /// The running hash of as many of the directory's volumes as are known to lack this digest.
+    pub fn checked_without(&self, digest: &Digest) -> [u8; 32] {
+        let count = self.number_of(digest).map_or(self.count(), |number| number - 1);
+        self.running_hash_at(count - count % VOLUME).expect("the ledger has so many")
     }
 
     /// The number of the first of these records that has another digest here.

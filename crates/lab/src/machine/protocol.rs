@@ -121,8 +121,8 @@ pub enum Action {
     Read { after: u32 },
     /// Ends in [`Event::Changed`].
     Change(DirectoryChange),
-    /// Ends in [`Event::Recorded`].
-    Record(Era, NewDeposit),
+    /// With a running hash up to which no record has the digest. Ends in [`Event::Recorded`].
+    Record(Era, NewDeposit, [u8; 32]),
     /// Lets gateways count the deposits up to this one. Ends in [`Event::Published`].
     Publish(Era, u32),
     /// Ends in [`Event::Compared`].

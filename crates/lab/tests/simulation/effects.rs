@@ -40,13 +40,13 @@ impl World {
                 move |world| world.serve_change(lab, change).inspect(|_| world.after_change(id)),
                 move |world, outcome| world.send(id, Event::Changed(outcome.map(drop))),
             ),
-            Action::Record(era, deposit) => {
+            Action::Record(era, deposit, checked) => {
                 let digest = deposit.digest;
                 self.call_directory(
                     host,
                     move |world| {
                         world
-                            .change_lab(lab, Some(era), LabChange::Record(deposit))
+                            .change_lab(lab, Some(era), LabChange::RecordAfter(checked, deposit))
                             .inspect(|_| world.after_change(id))
                     },
                     move |world, number| world.send(id, Event::Recorded { digest, era, number }),

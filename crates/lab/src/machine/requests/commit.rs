@@ -146,7 +146,8 @@ impl Commit {
                 (Stage::Copied, None) => Stage::AwaitingEra(turn.after(ERA_TIMEOUT)),
                 (Stage::AwaitingEra(deadline), None) => match reconciler.era() {
                     Some(era) => {
-                        turn.act(Action::Record(era, self.deposit.clone()));
+                        let checked = inventory.ledger().checked_without(&digest);
+                        turn.act(Action::Record(era, self.deposit.clone(), checked));
                         Stage::Recording(era)
                     }
                     None if turn.has_reached(*deadline) => return Err(Refusal::NotReconciled),

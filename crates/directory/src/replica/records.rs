@@ -1,0 +1,125 @@
+//! Reads and writes that may need a lab's sealed records.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use spectra::LabId;
+use tokio::time::timeout;
+
+use super::Core;
+use crate::protocol::TIMEOUT;
+use crate::state::{Command, LabChange, Lookup, Outcome, RecordsChange, VOLUME, Volume, VolumeId};
+use crate::{DepositPage, DirectoryError, Era, RecordedDeposit, Revocation, SealedName};
+
+impl Core {
+    pub async fn deposit_page(
+        &self,
+        lab: LabId,
+        after: u32,
+    ) -> Result<DepositPage, DirectoryError> {
+        let id = {
+            let state = &self.machine.read().state;
+            match state.volume_after(lab, after) {
+                Some(id) => id,
+                None => return state.ledger(lab, after),
+            }
+        };
+        let volume = self.volume(id).await?;
+        self.machine.read().state.ledger_from(lab, after, &volume)
+    }
+
+    /// Only for a volume that is lost, since these records have no names.
+    pub async fn take_volume(
+        &self,
+        lab: LabId,
+        index: u32,
+        records: Vec<([u8; 32], u64)>,
+    ) -> Result<(), DirectoryError> {
+        if !self.volumes.lost_of(lab).contains(&index) {
+            return Ok(());
+        }
+        let record = |(number, (digest, spectra))| RecordedDeposit {
+            number,
+            digest,
+            name: SealedName::default(),
+            spectra,
+        };
+        let volume: Volume = (index * VOLUME + 1..).zip(records).map(record).collect();
+        let id = VolumeId { lab, index };
+        let bounds = self.machine.read().state.bounds(id);
+        if !bounds.is_some_and(|bounds| bounds.fit(&volume)) {
+            return Err(DirectoryError::Invalid("these are not the records that were lost".into()));
+        }
+        self.store(id, volume).await.map_err(DirectoryError::unavailable)
+    }
+
+    pub async fn change_lab(
+        self: &Arc<Core>,
+        lab: LabId,
+        era: Option<Era>,
+        mut change: LabChange,
+    ) -> Outcome {
+        if let Some(number) = self.machine.read().state.trim(lab, era, &mut change) {
+            return Ok(number);
+        }
+        match change {
+            LabChange::Publish(_) | LabChange::Leave => {
+                self.write(Command::ForLab { lab, era, change }).await
+            }
+            _ => self.change_records(lab, RecordsChange::ByLab(era, change)).await,
+        }
+    }
+
+    /// The caller has caught up.
+    pub async fn administer(self: &Arc<Core>, command: Command) -> Outcome {
+        command.validate()?;
+        match command {
+            Command::RetireDeposit { lab, number } => {
+                let lab = self.machine.read().state.id_of(&lab)?;
+                self.change_records(lab, RecordsChange::Retire(number)).await
+            }
+            Command::RevokeAgain(all) => self.revoke_again(all).await,
+            _ => self.write(command).await,
+        }
+    }
+
+    pub async fn revoke_again(self: &Arc<Core>, all: Vec<Revocation>) -> Outcome {
+        let (mut retirements, mut others) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for revocation in all {
+            match revocation {
+                Revocation::Retirement(lab, digest) => {
+                    retirements.entry(lab).or_default().push(digest);
+                }
+                other => others.push(other),
+            }
+        }
+        if !others.is_empty() {
+            self.write(Command::RevokeAgain(others)).await?;
+        }
+        for (lab, digests) in retirements {
+            self.change_records(lab, RecordsChange::RetireAgain(digests)).await?;
+        }
+        Ok(0)
+    }
+
+    async fn change_records(self: &Arc<Core>, lab: LabId, change: RecordsChange) -> Outcome {
+        let written = async {
+            let mut earlier = Lookup::default();
+            loop {
+                let mut search = self.machine.read().state.search(lab, &change, earlier);
+                while let Some(index) = search.next_volume() {
+                    search.look_through(&self.volume(VolumeId { lab, index }).await?);
+                }
+                earlier = search.lookup;
+                let (lookup, change) = (earlier.clone(), change.clone());
+                match self.write(Command::ChangeRecords { lab, lookup, change }).await {
+                    // Another volume was sealed meanwhile.
+                    Err(DirectoryError::Overtaken) => self.catch_up().await?,
+                    outcome => return outcome,
+                }
+            }
+        };
+        let too_slow = |_| DirectoryError::unavailable("the change was not recorded in time");
+        timeout(TIMEOUT, written).await.map_err(too_slow)?
+    }
+}

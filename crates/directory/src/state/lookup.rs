@@ -1,0 +1,168 @@
+//! Changes that may concern a sealed record. The replica that is asked reads the volumes first, and
+//! the entry carries what it found.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use spectra::LabId;
+
+use super::deposits::{Deposits, volume_of};
+use super::{Command, LabChange, Outcome, State};
+use crate::{DirectoryError, Era, RecordedDeposit, Revocation, SealedName};
+
+/// Logs hold this type: add variants at the end, and change no field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordsChange {
+    ByLab(Option<Era>, LabChange),
+    /// By the administrator.
+    Retire(u32),
+    /// Retirements that a node has given back, by digest.
+    RetireAgain(Vec<[u8; 32]>),
+}
+
+impl RecordsChange {
+    pub(super) fn weight(&self) -> usize {
+        match self {
+            RecordsChange::ByLab(_, change) => change.weight(),
+            RecordsChange::Retire(_) => 0,
+            RecordsChange::RetireAgain(digests) => size_of_val(&digests[..]),
+        }
+    }
+}
+
+/// What a search of a lab's first `volumes` has found. Logs hold this type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookup {
+    pub era: Era,
+    pub volumes: u32,
+    /// Without their names.
+    pub found: Vec<RecordedDeposit>,
+}
+
+/// A search that is under way.
+pub struct Search {
+    pub lookup: Lookup,
+    numbers: BTreeSet<u32>,
+    digests: BTreeSet<[u8; 32]>,
+    /// The digests are known to be in no volume before this one.
+    first_unchecked: u32,
+    /// The volumes from this one on have been dealt with.
+    done_from: u32,
+}
+
+impl Search {
+    /// The newest first, since most changes concern a recent deposit.
+    pub fn next_volume(&mut self) -> Option<u32> {
+        let has_digests = !self.digests.is_empty() && self.done_from > self.first_unchecked;
+        let for_digests = has_digests.then(|| self.done_from - 1);
+        let mut for_numbers = self.numbers.iter().rev().map(|number| volume_of(*number));
+        self.done_from = for_digests.max(for_numbers.find(|volume| *volume < self.done_from))?;
+        Some(self.done_from)
+    }
+
+    pub fn look_through(&mut self, volume: &[RecordedDeposit]) {
+        for record in volume {
+            if self.numbers.remove(&record.number) | self.digests.remove(&record.digest) {
+                let nameless = RecordedDeposit { name: SealedName::default(), ..*record };
+                self.lookup.found.push(nameless);
+            }
+        }
+    }
+}
+
+impl State {
+    /// Begins to look for the sealed records that `change` concerns, going on from an `earlier`
+    /// search for the same change if there was one.
+    pub fn search(&self, id: LabId, change: &RecordsChange, earlier: Lookup) -> Search {
+        let none = Deposits::default();
+        let deposits = self.labs.get(&id).map_or(&none, |lab| &lab.deposits);
+        let (mut numbers, mut digests, mut first_unchecked) = (Vec::new(), Vec::new(), 0);
+        match change {
+            RecordsChange::Retire(number) => numbers.push(*number),
+            RecordsChange::RetireAgain(all) => digests.extend(all),
+            RecordsChange::ByLab(_, change) => match change {
+                LabChange::Withdraw(number) => numbers.push(*number),
+                LabChange::Name(names) => digests.extend(names.iter().map(|(digest, _)| digest)),
+                LabChange::Record(new) | LabChange::RecordAndPublish(new) => {
+                    digests.push(new.digest);
+                }
+                LabChange::RecordAfter(checked, new) => {
+                    digests.push(new.digest);
+                    first_unchecked = deposits.volumes_up_to(checked);
+                }
+                // It continues the lab's ledger, in which no digest comes twice.
+                LabChange::Restore(lost, _) | LabChange::RestoreAndPublish(lost) => {
+                    numbers.extend((lost.first..=u32::MAX).take(lost.deposits.len()));
+                    numbers.extend(lost.retired.iter().chain(&lost.withdrawn));
+                }
+                LabChange::Leave | LabChange::Publish(_) => {}
+            },
+        }
+        // Open records may be sealed before the entry is applied. It is then refused, and made anew.
+        numbers.retain(|number| *number <= deposits.count() && deposits.get(*number).is_none());
+        digests.retain(|digest| deposits.number_of(digest).is_none());
+        let volumes = deposits.volumes();
+        let mut search = Search {
+            lookup: Lookup { era: self.eras.current, volumes, found: Vec::new() },
+            numbers: numbers.into_iter().collect(),
+            digests: digests.into_iter().collect(),
+            first_unchecked,
+            done_from: volumes,
+        };
+        if earlier.era == self.eras.current {
+            search.first_unchecked = first_unchecked.max(earlier.volumes);
+            search.look_through(&earlier.found);
+        }
+        search
+    }
+
+    /// Only these entries seal volumes, so the logs of earlier releases still find all they need.
+    pub(super) fn change_records(
+        &mut self,
+        id: LabId,
+        lookup: Lookup,
+        change: RecordsChange,
+    ) -> Outcome {
+        let volumes = self.labs.get(&id).map_or(0, |lab| lab.deposits.volumes());
+        if (lookup.era, lookup.volumes) != (self.eras.current, volumes) {
+            self.note_late_names(id, &change);
+            return Err(DirectoryError::Overtaken);
+        }
+        let mut loosened = Vec::new();
+        for record in lookup.found.into_iter().filter(|_| volumes > 0) {
+            let number = record.number;
+            loosened.extend(self.lab_mut(id).deposits.loosen(record).then_some(number));
+        }
+        let outcome = match change {
+            RecordsChange::ByLab(era, change) => self.apply_for_lab(id, era, change),
+            RecordsChange::Retire(number) => self.retire_for_good(id, number).map(|()| 0),
+            RecordsChange::RetireAgain(all) => {
+                all.into_iter().for_each(|one| self.revoke(Revocation::Retirement(id, one)));
+                Ok(0)
+            }
+        };
+        if self.labs.contains_key(&id) {
+            self.lab_mut(id).seal(loosened);
+        }
+        outcome
+    }
+
+    fn note_late_names(&mut self, id: LabId, change: &RecordsChange) {
+        if let RecordsChange::ByLab(_, change) = change {
+            self.erasures += u64::from(self.brings_erased_name(id, &mut change.clone()));
+        }
+    }
+
+    /// Whether it comes without a [`Lookup`], as in the logs of earlier releases, and needs one.
+    pub(super) fn lacks_lookup(&self, command: &Command) -> bool {
+        let has_volumes = |id| self.labs.get(id).is_some_and(|lab| lab.deposits.volumes() > 0);
+        match command {
+            Command::ForLab { change: LabChange::Publish(_) | LabChange::Leave, .. } => false,
+            Command::ForLab { lab, .. } | Command::RecordDeposit { lab, .. } => has_volumes(lab),
+            Command::RetireDeposit { lab, .. } => self.lab_ids.get(lab).is_some_and(has_volumes),
+            Command::RevokeAgain(all) => (all.iter())
+                .any(|one| matches!(one, Revocation::Retirement(lab, _) if has_volumes(lab))),
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What a replica's disk needs to know of the sealed records.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use spectra::LabId;
+
+use super::State;
+use super::deposits::{Bounds, Sealed, Volume, volume_of};
+use crate::{DepositPage, DirectoryError, RecordedDeposit};
+
+/// A lab's volumes are counted from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VolumeId {
+    pub lab: LabId,
+    pub index: u32,
+}
+
+/// The part of a snapshot that [`State`]'s own encoding leaves out.
+pub type SealedParts = BTreeMap<LabId, Sealed>;
+
+/// Which of a lab's names must be in no file.
+pub enum Erased<'a> {
+    All,
+    Numbers(&'a BTreeSet<u32>),
+}
+
+impl State {
+    pub fn sealed_parts(&self) -> BTreeMap<LabId, &Sealed> {
+        self.labs.iter().map(|(id, lab)| (*id, &lab.deposits.sealed)).collect()
+    }
+
+    /// Call [`State::rebuild_lookups`] next.
+    pub fn put_back(&mut self, parts: SealedParts) {
+        for (id, sealed) in parts {
+            if self.labs.contains_key(&id) {
+                self.lab_mut(id).deposits.sealed = sealed;
+            }
+        }
+    }
+
+    /// Nothing if there is no such volume.
+    pub fn bounds(&self, id: VolumeId) -> Option<Bounds> {
+        self.labs.get(&id.lab)?.deposits.bounds(id.index)
+    }
+
+    pub fn recent_volume(&self, id: VolumeId) -> Option<Volume> {
+        self.labs.get(&id.lab)?.deposits.recent().get(&id.index).cloned()
+    }
+
+    pub fn recent_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.labs.iter().flat_map(|(&lab, of)| {
+            of.deposits.recent().keys().map(move |&index| VolumeId { lab, index })
+        })
+    }
+
+    /// The volumes that only a file has.
+    pub fn filed_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.labs.iter().flat_map(|(&lab, of)| {
+            let is_filed = |index: &u32| !of.deposits.recent().contains_key(index);
+            (0..of.deposits.volumes()).filter(is_filed).map(move |index| VolumeId { lab, index })
+        })
+    }
+
+    /// For a volume whose file is durable.
+    pub fn leave_to_file(&mut self, id: VolumeId) {
+        if self.recent_volume(id).is_some() {
+            self.lab_mut(id.lab).deposits.leave_to_file(id.index);
+        }
+    }
+
+    pub fn erased_names(&self) -> impl Iterator<Item = (LabId, Erased<'_>)> {
+        self.labs.iter().map(|(id, lab)| {
+            (*id, if lab.revoked { Erased::All } else { Erased::Numbers(&lab.withdrawn) })
+        })
+    }
+
+    /// Nobody reads the records of a lab that is no longer a member.
+    pub fn is_read(&self, id: VolumeId) -> bool {
+        self.member(id.lab).is_ok()
+    }
+
+    /// The volume in which the page after this number begins, if it is sealed.
+    pub fn volume_after(&self, lab: LabId, after: u32) -> Option<VolumeId> {
+        let id = VolumeId { lab, index: volume_of(after.saturating_add(1)) };
+        self.bounds(id).map(|_| id)
+    }
+
+    /// As [`State::ledger`], for a page that begins in `volume`.
+    pub fn ledger_from(
+        &self,
+        id: LabId,
+        after: u32,
+        volume: &[RecordedDeposit],
+    ) -> Result<DepositPage, DirectoryError> {
+        let lab = self.member(id)?;
+        let overrules = |loose: &&RecordedDeposit| {
+            !loose.name.0.is_empty() || lab.withdrawn.contains(&loose.number)
+        };
+        let latest = volume.iter().filter(|record| record.number > after).map(|record| {
+            lab.deposits.get(record.number).filter(overrules).unwrap_or(record).clone()
+        });
+        Ok(DepositPage { deposits: latest.collect(), ..self.ledger(id, u32::MAX)? })
+    }
+}

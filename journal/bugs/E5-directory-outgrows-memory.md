@@ -1,0 +1,40 @@
+# E5: the directory outgrew any machine
+
+## How it showed
+
+Every record stayed in each replica's memory and in every snapshot. At the target's 2.9 million deposits a day, 16 GB would have been full within two
+weeks, and after a month no replica would have accepted a snapshot (`probes/directory_outgrows_any_machine.py`). A lab's 1,048,577th deposit was
+refused for good.
+
+## Cause
+
+A record cannot be dropped, since a lab on an empty disk reads it back, and the state had no other place for it. Applying an entry also
+looked records up by digest and by number, so all of them had to be at hand.
+
+## Fix
+
+[The design](../../docs/design/directory.md#where-the-older-records-lie) has the rules. In short:
+
+- A lab's records are sealed into volumes of 1,024, one file each. The state keeps a volume's running hash, the open records, and those that were retired or renamed.
+- Applying an entry reads no file. The replica that is asked searches the volumes first, and the entry carries what it found. So a damaged file cannot make
+  replicas decide differently, and no lab's search holds up the log. Only such entries seal, so the logs of earlier releases replay as they did.
+- A lab sends the running hash up to which it has checked its own ledger, and only later volumes are searched for a repeated file.
+- A snapshot is installed only once its files have been fetched and checked. A missing or damaged file comes from another replica, or else from the lab.
+- A snapshot may have any size, and a lab may record 16,777,216 deposits.
+
+## Tests
+
+`state/sealing_tests.rs` compares a state that seals with one that does not, over random changes, and takes a lab past the old limit.
+`tests/sealed_records.rs` has empty disks, kills during a fetch, damaged files, copies in either order, and a withdrawal stopped at each step. The directory's own tests
+have volumes of 4 records, so all its older fault tests now meet volumes too, and their copies of a disk include the new files.
+`probes/old_records_outlast_their_files.py` does the like with real processes and full volumes.
+
+With 1.5 million records, the leader had 149 MB resident and a snapshot of 35 MB, which is what it had with one million. A year's size is still extrapolated.
+
+## Cost
+
+- The files have format 7. The disk grows by about 100 GB and a million files a year at the target load, and each replica reads them all once a day.
+- Memory still grows, by 32 bytes for a volume and by about 200 for each deposit that is retired or withdrawn. A lab that loses the key to its names sends them all
+  again, and those stay in memory too. So a lab may withdraw at most 1,048,576 deposits, which is as many as it could have before.
+- Withdrawing an older deposit reads one file, and rewrites it on each replica. Renaming one, or giving back its retirement, may read all of the lab's files.
+- Each node of a lab asks every 20 s whether a volume is lost. One that it gives back has no names until the node next starts.
