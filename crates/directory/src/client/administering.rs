@@ -1,0 +1,111 @@
+//! The calls by which an administrator changes the members.
+
+use tokio::time::Instant;
+
+use super::{DirectoryClient, GIVE_UP, out_of_turn};
+use crate::protocol::{Reply, Request};
+use crate::state::{Amendment, Command, MAX_MEMBERS_AT_ONCE};
+use crate::{DirectoryError, NewLab, NewResearcher, Roster};
+
+impl DirectoryClient {
+    /// Adding a lab again only updates its contact.
+    pub async fn add_labs(&self, labs: Vec<NewLab>) -> Result<(), DirectoryError> {
+        for some in labs.chunks(MAX_MEMBERS_AT_ONCE) {
+            self.administer(Command::AddLabs(some.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    /// For a lab that is known never to have been a member, and so counts as confirmed at once.
+    pub async fn add_new_lab(&self, lab: NewLab) -> Result<(), DirectoryError> {
+        self.administer(Command::AddNewLab(lab)).await
+    }
+
+    pub async fn add_researchers(&self, all: Vec<NewResearcher>) -> Result<(), DirectoryError> {
+        for some in all.chunks(MAX_MEMBERS_AT_ONCE) {
+            self.amend(Amendment::AddResearchers(some.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives a deposit up for good. Its number is never used again.
+    pub async fn retire_deposit(&self, lab: &str, number: u32) -> Result<(), DirectoryError> {
+        self.administer(Command::RetireDeposit { lab: lab.to_owned(), number }).await
+    }
+
+    pub async fn revoke_lab(&self, name: &str) -> Result<(), DirectoryError> {
+        self.administer(Command::RevokeLab(name.to_owned())).await
+    }
+
+    pub async fn set_suspended(&self, lab: &str, suspended: bool) -> Result<(), DirectoryError> {
+        self.amend(Amendment::SetSuspended { lab: lab.to_owned(), suspended }).await
+    }
+
+    pub async fn revoke_researcher(&self, name: &str) -> Result<(), DirectoryError> {
+        self.amend(Amendment::RevokeResearcher(name.to_owned())).await
+    }
+
+    /// Puts researchers in a group, or takes them out of it.
+    pub async fn set_group(
+        &self,
+        group: &str,
+        researchers: &[String],
+        is_member: bool,
+    ) -> Result<(), DirectoryError> {
+        for some in researchers.chunks(MAX_MEMBERS_AT_ONCE) {
+            let (group, researchers) = (group.to_owned(), some.to_vec());
+            self.amend(Amendment::SetGroup { group, researchers, is_member }).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn revoke_certificate(&self, serial: u64) -> Result<(), DirectoryError> {
+        self.administer(Command::RevokeCertificate(serial)).await
+    }
+
+    /// Revokes every certificate of this name whose generation is `below` this one, and `serials`.
+    pub async fn revoke_name(
+        &self,
+        name: &str,
+        below: u32,
+        serials: Vec<u64>,
+    ) -> Result<(), DirectoryError> {
+        self.administer(Command::RevokeName { name: name.to_owned(), below, serials }).await
+    }
+
+    /// Records the hash of the `request` for which an invitation was used.
+    pub async fn use_invitation(
+        &self,
+        serial: u64,
+        request: [u8; 32],
+    ) -> Result<(), DirectoryError> {
+        self.administer(Command::UseInvitation { serial, request }).await
+    }
+
+    /// Linearizable; for administrators.
+    pub async fn roster(&self) -> Result<Roster, DirectoryError> {
+        match self.call(Request::Roster).await? {
+            Reply::Roster(roster) => Ok(roster),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    async fn administer(&self, command: Command) -> Result<(), DirectoryError> {
+        self.call(Request::Administer(command)).await.map(drop)
+    }
+
+    /// A removal whose sender is still waiting for it is no late copy, so it reads again.
+    async fn amend(&self, amendment: Amendment) -> Result<(), DirectoryError> {
+        let started = Instant::now();
+        loop {
+            let Reply::Cursor(read) = self.call(Request::Cursor).await? else {
+                return Err(out_of_turn());
+            };
+            let may_repeat = amendment.is_removal() && started.elapsed() < GIVE_UP;
+            match self.administer(Command::Amend { read, amendment: amendment.clone() }).await {
+                Err(DirectoryError::Overtaken) if may_repeat => {}
+                outcome => return outcome,
+            }
+        }
+    }
+}
