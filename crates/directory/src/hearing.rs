@@ -2,58 +2,96 @@
 //!
 //! Unlike a check-in this needs no majority, and it takes little time if there is no answer. So a
 //! node starts during an outage of the directory, and still learns all that can be learnt then.
+//!
+//! One answer may be wrong. A revoked replica can lie, and one that has just started cannot tell how
+//! much of its log is committed. So answers raise only suspicions, until a majority of replicas that
+//! are up to date *settles* the matter.
 
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use net::rpc::Client;
-use net::{Endpoint, Service};
+use net::{Endpoint, Identity, Revoked, Service};
 
-use crate::protocol::{MAX_REPLY, Reply, Request, Response, TIMEOUT};
+use crate::protocol::{MAX_REPLY, Reply, Request, Response};
 
 /// Twice what a new connection and a call take on the longest way, with slack.
 const PATIENCE: Duration = Duration::from_millis(2500);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Hearing {
     endpoint: Endpoint,
     replicas: Vec<Client<Request, Response>>,
 }
 
+struct Answer {
+    replica: Identity,
+    revoked: Revoked,
+    is_current: bool,
+}
+
 impl Hearing {
     pub fn new(endpoint: &Endpoint, replicas: &[String]) -> Hearing {
-        let link = |address| Client::new(endpoint.clone(), address, Service::Directory, MAX_REPLY);
+        let link =
+            |address| Client::new(endpoint.for_hearing(), address, Service::Directory, MAX_REPLY);
         Hearing { endpoint: endpoint.clone(), replicas: replicas.iter().map(link).collect() }
     }
 
-    /// Has the endpoint shut out all whom any replica does. It returns once a majority has
-    /// answered, one of them in touch with a leader, or no more answers are to be expected soon.
-    pub async fn ask(&self) {
-        // Each call has a task, so that an answer counts even if it comes late.
-        let calls = self.replicas.iter().cloned().map(|replica| {
-            let endpoint = self.endpoint.clone();
-            tokio::spawn(async move {
-                let response = replica.call(&Request::Revoked, TIMEOUT).await;
-                let Ok(Ok(Reply::Revoked { all, is_current })) = response else { return None };
-                endpoint.shut_out(all);
-                Some(is_current)
-            })
-        });
-        let mut calls: FuturesUnordered<_> = calls.collect();
-        let enough = async {
-            let mut answers = Vec::new();
-            while let Some(answer) = calls.next().await {
-                answers.extend(answer.ok().flatten());
-                if 2 * answers.len() > self.replicas.len() && answers.contains(&true) {
-                    break;
-                }
+    /// Has the endpoint turn away whom the replicas do, and says whether that is settled.
+    pub async fn ask(&self) -> bool {
+        let mut calls: FuturesUnordered<_> = self.replicas.iter().map(answer_of).collect();
+        let mut answers = Vec::new();
+        while let Some(answer) = calls.next().await {
+            answers.extend(answer);
+            let current = Vec::from_iter(credible(&answers).filter(|one| one.is_current));
+            let is_accused =
+                |one: &&Answer| current.iter().any(|it| it.revoked.covers(&one.replica));
+            if 2 * current.len() > self.replicas.len() && !current.iter().any(is_accused) {
+                current.iter().for_each(|one| self.endpoint.shut_out(one.revoked.clone()));
+                self.endpoint.drop_suspicions();
+                return true;
             }
-        };
-        let _ = tokio::time::timeout(PATIENCE, enough).await;
+        }
+        credible(&answers).for_each(|one| self.endpoint.suspect(one.revoked.clone()));
+        false
     }
 
-    /// Asks in the background, and holds the endpoint's other connections back meanwhile.
-    pub(crate) fn before_serving(self) {
-        self.endpoint.clone().hold_back_during(async move { self.ask().await });
+    /// Asks in the background until the matter is settled. The endpoint's other connections are held
+    /// back during the first round.
+    pub(crate) fn before_serving<Done: Future<Output = ()> + Send>(
+        self,
+        after_round: impl Fn() -> Done + Send + 'static,
+    ) {
+        self.endpoint.clone().hold_back_during(async move {
+            let mut is_settled = self.ask().await;
+            tokio::spawn(async move {
+                after_round().await;
+                while !is_settled {
+                    tokio::time::sleep(ASK_AGAIN_AFTER).await;
+                    is_settled = self.ask().await;
+                    after_round().await;
+                }
+            });
+        });
     }
+}
+
+async fn answer_of(link: &Client<Request, Response>) -> Option<Answer> {
+    match link.call_and_identify(&Request::Revoked, PATIENCE).await.ok()? {
+        (replica, Ok(Reply::Revoked { all, is_current })) => {
+            Some(Answer { replica, revoked: all, is_current })
+        }
+        _ => None,
+    }
+}
+
+/// Leaves out a replica that is called revoked by one that has fewer accusers than it has itself.
+/// Where it is one's word against another's, both stay, and so both come under suspicion.
+fn credible(answers: &[Answer]) -> impl Iterator<Item = &Answer> {
+    let accusers = |of| answers.iter().filter(move |answer| answer.revoked.covers(of));
+    answers.iter().filter(move |one| {
+        let own = accusers(&one.replica).count();
+        accusers(&one.replica).all(|accuser| accusers(&accuser.replica).count() >= own)
+    })
 }

@@ -28,6 +28,8 @@ pub struct HeldRevocations {
 #[derive(Default)]
 struct KnownSeals {
     seals: BTreeMap<Revocation, Seal>,
+    /// Whom the node turned away after its last hearing. It has no seals, and is never given back.
+    heard: Revoked,
     is_unsaved: bool,
 }
 
@@ -43,29 +45,28 @@ impl HeldRevocations {
         let bytes = file::read_if_present(&path)?;
         let mut records = file::body(&bytes)?.1;
         let seals = file::take_record(&mut records);
-        // What replicas said at earlier starts. It has no seals, and so is never given back.
-        let heard: Revoked = file::take_record(&mut records).unwrap_or_default();
+        let heard = file::take_record(&mut records).unwrap_or_default();
         if seals.is_none() && !bytes.is_empty() {
             tracing::warn!("ignoring the node's damaged copy of the revocations");
         }
-        let contents = KnownSeals { seals: seals.unwrap_or_default(), is_unsaved: false };
+        let contents = KnownSeals { seals: seals.unwrap_or_default(), heard, is_unsaved: false };
         endpoint.shut_out(contents.shut_out());
-        endpoint.shut_out(heard);
-        let known = endpoint.revoked();
-        Hearing::new(endpoint, replicas).before_serving();
+        endpoint.suspect(contents.heard.clone());
+        let hearing = Hearing::new(endpoint, replicas);
         let (endpoint, contents) = (endpoint.clone(), Mutex::new(contents));
         let held = Arc::new(HeldRevocations { endpoint, path, contents, saving: Mutex::default() });
-        tokio::spawn(held.clone().save_if_more_than(known));
+        let saver = held.clone();
+        hearing.before_serving(move || saver.clone().save_what_was_heard());
         Ok(held)
     }
 
     /// Without a majority there is no check-in, which would bring the same with seals.
-    async fn save_if_more_than(self: Arc<Self>, known: Revoked) {
-        self.endpoint.released().await;
-        if self.endpoint.revoked() != known {
-            self.contents().is_unsaved = true;
-            self.save().await;
-        }
+    async fn save_what_was_heard(self: Arc<Self>) {
+        let mut heard = self.endpoint.revoked();
+        heard.merge(self.endpoint.suspected());
+        let before = std::mem::replace(&mut self.contents().heard, heard.clone());
+        self.contents().is_unsaved |= before != heard;
+        self.save().await;
     }
 
     /// Takes in what the directory says. It reaches the disk at the node's next check-in.
@@ -137,7 +138,7 @@ impl HeldRevocations {
             let _alone = held.saving.lock();
             let mut bytes = file::header();
             file::push_record(&mut bytes, &held.contents().seals);
-            file::push_record(&mut bytes, &held.endpoint.revoked());
+            file::push_record(&mut bytes, &held.contents().heard);
             if let Err(error) = file::replace(&held.path, &bytes) {
                 tracing::warn!(%error, "cannot save the node's copy of the revocations");
                 held.contents().is_unsaved = true;

@@ -32,7 +32,14 @@ const LAB_LINKS_TO_A_LEAF: usize = 4;
 const LAB_LINKS_TO_A_REPLICA: usize = 16;
 
 #[derive(Clone)]
-pub struct Endpoint(Arc<Shared>);
+pub struct Endpoint(Arc<Shared>, Purpose);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Ordinary,
+    /// See [`Endpoint::for_hearing`].
+    Hearing,
+}
 
 struct Shared {
     config: NetConfig,
@@ -49,15 +56,35 @@ struct Shared {
 #[derive(Default)]
 struct Peers {
     revoked: Revoked,
+    /// Said to be revoked, by a source that may be wrong.
+    suspected: Revoked,
     dialled: Vec<Weak<Link>>,
     accepted: Vec<Weak<Link>>,
+    /// Dialled for a hearing.
+    asked: Vec<Weak<Link>>,
+}
+
+impl Peers {
+    fn turns_away(&self, peer: &Identity, purpose: Purpose) -> bool {
+        self.revoked.covers(peer) || (purpose == Purpose::Ordinary && self.suspected.covers(peer))
+    }
+
+    fn break_forbidden_links(&self) {
+        use Purpose::{Hearing, Ordinary};
+        let lists = [(&self.dialled, Ordinary), (&self.accepted, Ordinary), (&self.asked, Hearing)];
+        for (links, purpose) in lists {
+            let links = links.iter().filter_map(Weak::upgrade);
+            let forbidden = links.filter(|link| self.turns_away(&link.peer, purpose));
+            forbidden.for_each(|link| link.end(LinkEnd::Broken));
+        }
+    }
 }
 
 impl Endpoint {
     pub fn new(config: &NetConfig) -> Result<Self> {
         let tls = Tls::load(config)?;
         let wan = config.wan.as_ref().map(|wan| Wan::new(wan, &tls.identity.name)).transpose()?;
-        Ok(Self(Arc::new(Shared {
+        let shared = Shared {
             config: config.clone(),
             identity: tls.identity.clone(),
             tls: Mutex::new(Arc::new(tls)),
@@ -66,7 +93,8 @@ impl Endpoint {
             hosts: KnownHosts::default(),
             peers: Mutex::default(),
             is_held_back: watch::Sender::new(false),
-        })))
+        };
+        Ok(Self(Arc::new(shared), Purpose::Ordinary))
     }
 
     /// As of the node's start.
@@ -132,22 +160,42 @@ impl Endpoint {
     /// Turns these peers away too from now on, and breaks every connection with one of them.
     pub fn shut_out(&self, more: Revoked) {
         let mut peers = self.0.peers.lock();
-        let links = peers.dialled.iter().chain(&peers.accepted).filter_map(Weak::upgrade);
-        links.filter(|link| more.covers(&link.peer)).for_each(|link| link.end(LinkEnd::Broken));
         peers.revoked.merge(more);
+        peers.break_forbidden_links();
     }
 
-    /// All whom it turns away.
+    /// Like [`Endpoint::shut_out`], but only until [`Endpoint::drop_suspicions`].
+    pub fn suspect(&self, more: Revoked) {
+        let mut peers = self.0.peers.lock();
+        peers.suspected.merge(more);
+        peers.break_forbidden_links();
+    }
+
+    pub fn drop_suspicions(&self) {
+        self.0.peers.lock().suspected = Revoked::default();
+    }
+
+    pub fn suspected(&self) -> Revoked {
+        self.0.peers.lock().suspected.clone()
+    }
+
+    /// All whom it turns away for good.
     pub fn revoked(&self) -> Revoked {
         self.0.peers.lock().revoked.clone()
     }
 
     pub fn has_shut_out(&self, peer: &Identity) -> bool {
-        self.0.peers.lock().revoked.covers(peer)
+        self.0.peers.lock().turns_away(peer, self.1)
+    }
+
+    /// A handle for asking about revocations, and for nothing else. It is not held back, and it dials
+    /// suspects too, since only they can clear each other.
+    pub fn for_hearing(&self) -> Endpoint {
+        Endpoint(self.0.clone(), Purpose::Hearing)
     }
 
     /// Makes every new connection wait until `hearing` of revocations has ended, apart from those
-    /// with the directory, which is where they are heard of.
+    /// of hearings. A replica cannot tell these from its other callers', so it accepts them all.
     pub fn hold_back_during(&self, hearing: impl Future<Output = ()> + Send + 'static) {
         self.0.is_held_back.send_replace(true);
         let endpoint = self.clone();
@@ -164,7 +212,7 @@ impl Endpoint {
 
     /// Connects to `host:port`, or gives up 5 s after the name has been looked up.
     pub async fn dial(&self, address: &str, service: Service) -> Result<Connection> {
-        if service != Service::Directory {
+        if self.1 == Purpose::Ordinary {
             self.released().await;
         }
         let unreachable = |problem: String| NetError::Dial { address: address.into(), problem };
@@ -185,8 +233,11 @@ impl Endpoint {
             service.check(self.identity(), &peer)?;
             secured.greet(&Hello { service, site: self.0.wan.as_ref().map(Wan::site) }).await?;
             secured.greeting::<Welcome>().await?.map_err(NetError::Refused)?;
-            let connection = self
-                .register(secured, peer, service, Route::default(), |peers| &mut peers.dialled)?;
+            let list: fn(&mut Peers) -> &mut _ = match self.1 {
+                Purpose::Ordinary => |peers| &mut peers.dialled,
+                Purpose::Hearing => |peers| &mut peers.asked,
+            };
+            let connection = self.register(secured, peer, service, Route::default(), list)?;
             Ok(Connection { is_dialled: true, ..connection })
         };
         let outcome = timeout(HANDSHAKE_TIMEOUT, Box::pin(dial)).await;
@@ -280,7 +331,7 @@ impl Endpoint {
     fn admit(&self, peer: &Identity, hello: Hello) -> Result<Hello> {
         hello.service.check(peer, self.identity())?;
         let peers = self.0.peers.lock();
-        if peers.revoked.covers(peer) {
+        if peers.turns_away(peer, self.1) {
             return Err(NetError::Revoked(peer.to_string()));
         }
         let links = peers.accepted.iter().filter_map(Weak::upgrade);
@@ -299,7 +350,7 @@ impl Endpoint {
         list: fn(&mut Peers) -> &mut Vec<Weak<Link>>,
     ) -> Result<Connection> {
         let mut peers = self.0.peers.lock();
-        if peers.revoked.covers(&peer) {
+        if peers.turns_away(&peer, self.1) {
             return Err(NetError::Revoked(peer.to_string()));
         }
         let link = Arc::new(Link::new(peer, secured.session, self.0.counters.clone(), route));

@@ -15,7 +15,9 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
 
-use crate::{Connection, Endpoint, FrameReceiver, FrameSender, NetError, Result, Service};
+use crate::{
+    Connection, Endpoint, FrameReceiver, FrameSender, Identity, NetError, Result, Service,
+};
 
 /// Further requests of a connection wait in its socket.
 const MAX_CALLS_SERVED: usize = 256;
@@ -129,6 +131,20 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
 
     /// `limit` includes any dialling. After an error the peer may or may not have acted.
     pub async fn call(&self, request: &Request, limit: Duration) -> Result<Reply> {
+        Ok(self.exchange(request, limit).await?.1)
+    }
+
+    /// Like [`Client::call`], and says who replied.
+    pub async fn call_and_identify(
+        &self,
+        request: &Request,
+        limit: Duration,
+    ) -> Result<(Identity, Reply)> {
+        let (channel, reply) = self.exchange(request, limit).await?;
+        Ok((channel.peer.clone(), reply))
+    }
+
+    async fn exchange(&self, request: &Request, limit: Duration) -> Result<(Arc<Channel>, Reply)> {
         let deadline = tokio::time::Instant::now() + limit;
         let channel = tokio::time::timeout_at(deadline, self.dialer.channel()).await;
         let channel = channel.map_err(|_| NetError::TimedOut)??;
@@ -137,7 +153,7 @@ impl<Request: Serialize, Reply: DeserializeOwned> Client<Request, Reply> {
             return Err(NetError::TimedOut);
         };
         let (_, reply): (u64, Reply) = decode(&frame?)?;
-        Ok(reply)
+        Ok((channel, reply))
     }
 }
 
@@ -166,16 +182,19 @@ impl Dialer {
         let (endpoint, address) = (self.endpoint.clone(), self.address.clone());
         let (service, max_frame) = (self.service, self.max_frame);
         tokio::spawn(async move {
-            let (sender, receiver) = endpoint.dial(&address, service).await?.split(max_frame);
+            let connection = endpoint.dial(&address, service).await?;
+            let peer = connection.peer().clone();
+            let (sender, receiver) = connection.split(max_frame);
             let calls = Arc::new(Mutex::new(Calls::default()));
             tokio::spawn(route_replies(receiver, sender.clone(), calls.clone()));
-            Ok(Arc::new(Channel { sender, calls }))
+            Ok(Arc::new(Channel { peer, sender, calls }))
         })
     }
 }
 
 /// One connection and the calls waiting on it.
 struct Channel {
+    peer: Identity,
     sender: FrameSender,
     calls: Arc<Mutex<Calls>>,
 }

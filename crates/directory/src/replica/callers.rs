@@ -43,9 +43,14 @@ impl Core {
         Ok(())
     }
 
+    /// It passes on none of its suspicions, or one replica's lie could come to look like two's word.
     pub fn list_revoked(&self) -> Reply {
-        let (is_current, mut all) = (self.phase().is_serving(), self.endpoint.revoked());
+        let is_current = self.is_admitted() && self.shown_phase().is_serving();
+        let mut all = self.endpoint.revoked();
         all.merge(self.machine.read().state.shut_out());
+        if !is_current {
+            all.merge(self.revoked_on_disk.clone());
+        }
         Reply::Revoked { all, is_current }
     }
 }

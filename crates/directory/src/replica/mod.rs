@@ -101,8 +101,10 @@ impl Replica {
         let (log, machine) = opened.map_err(std::io::Error::other)??;
         let listing = machine.clone();
         let volumes = Volumes::new(storage::blocking(move || listing.missing_volumes()).await?);
-        endpoint.shut_out(machine.read().state.shut_out_after(log.commands()));
-        Hearing::new(&endpoint, &config.replicas).before_serving();
+        let revoked_on_disk = machine.read().state.shut_out_after(log.commands());
+        endpoint.shut_out(machine.read().state.shut_out());
+        endpoint.suspect(revoked_on_disk.clone());
+        Hearing::new(&endpoint, &config.replicas).before_serving(|| async {});
         let listener = endpoint.listen(&config.listen).await?;
         let peers = Peers::new(&endpoint, &config.replicas);
         let network = Network { peers: peers.clone(), stragglers: Arc::default() };
@@ -114,6 +116,7 @@ impl Replica {
         let core = Core {
             slot: config.slot,
             endpoint,
+            revoked_on_disk,
             snapshot_every: config.snapshot_every,
             network,
             peers,
@@ -220,6 +223,8 @@ impl RaftInstance {
 struct Core {
     slot: usize,
     endpoint: Endpoint,
+    /// As of its start, and including what may never have been committed.
+    revoked_on_disk: net::Revoked,
     snapshot_every: u64,
     network: Network,
     peers: Peers,

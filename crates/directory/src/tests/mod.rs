@@ -6,6 +6,7 @@ mod catching_up;
 mod cluster;
 mod eras;
 mod erasing;
+mod false_revocations;
 mod limits;
 mod members;
 mod old_disks;

@@ -1,0 +1,123 @@
+//! A key that the directory has not revoked is not shut out for good, whatever one replica says.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use net::{Endpoint, Identity, Revoked, Role, rpc};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::cluster::*;
+use crate::protocol::{MAX_REPLY, Reply, Request, Response};
+use crate::*;
+
+/// A revoked replica that keeps its address, and says that the other two and `gateway` are revoked.
+struct Liar {
+    identity: Identity,
+    /// What a node's settings list: its address, and those of two honest replicas.
+    replicas: Vec<String>,
+    was_trusted: Arc<AtomicBool>,
+}
+
+impl Liar {
+    async fn beside(cluster: &Cluster) -> Liar {
+        let (identity, admin) = (Identity::node(Role::Directory, "stolen"), cluster.admin());
+        persist(|| admin.revoke_certificate(identity.serial)).await;
+        let revision = persist(|| admin.roster()).await.revision;
+        let is_applied = || cluster.slots().all(|slot| cluster.status(slot).revision >= revision);
+        eventually("it is applied", || is_applied().then_some(())).await;
+
+        let mut listener = cluster.endpoint(&identity).listen("127.0.0.1:0").await.unwrap();
+        let replicas = [&[listener.local_addr().to_string()], &cluster.addresses[..2]].concat();
+        let was_trusted = Arc::new(AtomicBool::new(false));
+        let lie = {
+            let was_trusted = was_trusted.clone();
+            move |request| {
+                was_trusted.fetch_or(!matches!(request, Request::Revoked), Relaxed);
+                let names = ["directory-0", "directory-1", "gateway"].map(|name| (name.into(), 9));
+                let all = Revoked { names: names.into(), ..Revoked::default() };
+                std::future::ready(Response::Ok(Reply::Revoked { all, is_current: true }))
+            }
+        };
+        tokio::spawn(async move {
+            loop {
+                tokio::spawn(rpc::serve(listener.accept().await, MAX_REPLY, lie.clone()));
+            }
+        });
+        Liar { identity, replicas, was_trusted }
+    }
+
+    async fn is_seen_through_by(&self, node: &Endpoint) {
+        let gateway = Identity::node(Role::Gateway, "gateway");
+        let knows = || node.has_shut_out(&self.identity) && !node.has_shut_out(&gateway);
+        eventually("the node believes the honest replicas", || knows().then_some(())).await;
+    }
+}
+
+fn leaf(cluster: &Cluster) -> Endpoint {
+    cluster.endpoint(&Identity::node(Role::Aggregator, "leaf"))
+}
+
+/// So that the liar is heard first.
+async fn slow_way_to(address: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own_address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let far = TcpStream::connect(address.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                tokio::io::copy_bidirectional(&mut near, &mut far.await?).await
+            });
+        }
+    });
+    own_address
+}
+
+#[tokio::test]
+async fn a_starting_node_neither_believes_nor_calls_a_revoked_replica() {
+    let cluster = Cluster::start(3, 1000).await;
+    let (liar, node) = (Liar::beside(&cluster).await, leaf(&cluster));
+    let (mut replicas, folder) = (liar.replicas.clone(), tempfile::tempdir().unwrap());
+    for honest in &mut replicas[1..] {
+        *honest = slow_way_to(honest.clone()).await;
+    }
+    HeldRevocations::open(folder.path(), &node, &replicas).unwrap();
+    DirectoryClient::new(node.clone(), replicas).status().await;
+    liar.is_seen_through_by(&node).await;
+    assert!(!liar.was_trusted.load(Relaxed));
+}
+
+#[tokio::test]
+async fn a_node_that_heard_only_a_revoked_replica_recovers_when_the_others_return() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    let (liar, folder) = (Liar::beside(&cluster).await, tempfile::tempdir().unwrap());
+    for slot in 0..2 {
+        cluster.kill(slot).await;
+    }
+    let (node, restarted) = (leaf(&cluster), leaf(&cluster));
+    HeldRevocations::open(folder.path(), &node, &liar.replicas).unwrap();
+    eventually("it is saved", || folder.path().join("revocations").metadata().ok()).await;
+    HeldRevocations::open(folder.path(), &restarted, &liar.replicas).unwrap();
+
+    cluster.restart(&[(0, None), (1, None)]).await;
+    liar.is_seen_through_by(&node).await;
+    liar.is_seen_through_by(&restarted).await;
+}
+
+#[tokio::test]
+async fn a_revocation_that_is_in_the_log_and_never_took_effect_ends_once_a_majority_is_back() {
+    let mut cluster = Cluster::start(1, 1000).await;
+    let admin = cluster.admin();
+    // The id is taken, so both are logged and then refused.
+    let twin = NewLab { name: "twin".into(), ..new_lab(0) };
+    settled(|| admin.add_labs(vec![twin.clone()])).await.unwrap_err();
+    settled(|| admin.revoke_lab("twin")).await.unwrap_err();
+    cluster.restart(&[(0, None)]).await;
+    let (node, folder) = (leaf(&cluster), tempfile::tempdir().unwrap());
+    HeldRevocations::open(folder.path(), &node, &cluster.addresses).unwrap();
+    node.released().await;
+
+    eventually("the lab is let in", || (!node.has_shut_out(&lab_identity(0))).then_some(())).await;
+    assert_eq!(record(&cluster.lab(0), 1).await, 1);
+}
