@@ -11,14 +11,15 @@ const MIN_FIRST_HITS: u64 = 100;
 const MIN_SUSPECT_SHARE: f64 = 0.2;
 /// As odds, so that a lab with a third of the spectra can be implausible too.
 const MIN_SUSPECT_ODDS_RATIO: f64 = 10.0;
-/// A lab's size is its own word, so it is believed only up to this many times the next largest.
+/// A lab's size is its own word, so it is believed only up to this many times the median. Labs
+/// that lie together cannot move that, unless they are most of the mesh.
 const MAX_BELIEVED_LEAD: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct Conduct {
     first_hits: BTreeMap<LabId, u64>,
     all_first_hits: u64,
-    all_spectra: u64,
+    believed_spectra: u64,
     most_believed_spectra: u64,
     offences: BTreeMap<LabId, BTreeSet<Offence>>,
 }
@@ -29,13 +30,14 @@ impl Conduct {
         labs: &[LabSummary],
         witnesses: impl Iterator<Item = &'a LastCheckIn>,
     ) -> Conduct {
-        let mut sizes =
-            Vec::from_iter(labs.iter().filter(|lab| !lab.revoked).map(|lab| lab.spectra));
+        let holders = labs.iter().filter(|lab| !lab.revoked && lab.spectra > 0);
+        let mut sizes = Vec::from_iter(holders.map(|lab| lab.spectra));
         sizes.sort_unstable();
-        let next_largest = sizes.iter().rev().nth(1).filter(|&&spectra| spectra > 0);
+        let median = sizes.get(sizes.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let most_believed_spectra = median.saturating_mul(MAX_BELIEVED_LEAD);
         let mut conduct = Conduct {
-            all_spectra: sizes.iter().sum(),
-            most_believed_spectra: next_largest.map_or(u64::MAX, |next| next * MAX_BELIEVED_LEAD),
+            believed_spectra: sizes.iter().map(|size| most_believed_spectra.min(*size)).sum(),
+            most_believed_spectra,
             ..Conduct::default()
         };
         for LastCheckIn { report, .. } in witnesses {
@@ -58,11 +60,11 @@ impl Conduct {
     pub fn warnings(&self, lab: &LabSummary) -> Vec<String> {
         let believed = lab.spectra.min(self.most_believed_spectra);
         let doubted = lab.spectra - believed;
-        let held = believed as f64 / self.all_spectra.saturating_sub(doubted).max(1) as f64;
+        let held = believed as f64 / self.believed_spectra.max(1) as f64;
         let share = self.first_hit_share(lab.id).filter(|&share| is_implausible(share, held));
         let implausible = share.map(|share| {
             let size = match doubted {
-                0 => format!("with {:.1}% of the spectra", 100.0 * held),
+                0 => format!("with {} spectra", lab.spectra),
                 _ => format!("unless it really holds the {} spectra that it claims", lab.spectra),
             };
             format!("it has an implausible {:.0}% of the first hits, {size}", 100.0 * share)
@@ -88,7 +90,7 @@ mod tests {
 
     #[test]
     fn a_lab_cannot_excuse_its_first_hits_by_claiming_a_size() {
-        let warnings = |sizes: &[u64]| {
+        let warnings_at = |first_hits, sizes: &[u64]| {
             let summary = |(&spectra, id)| LabSummary {
                 id: LabId(id),
                 name: String::new(),
@@ -103,13 +105,18 @@ mod tests {
             };
             let labs = Vec::from_iter(sizes.iter().zip(0..).map(summary));
             let mut conduct = Conduct::of(&labs, [].into_iter());
-            (conduct.first_hits, conduct.all_first_hits) = ([(LabId(0), 950)].into(), 1000);
+            (conduct.first_hits, conduct.all_first_hits) = ([(LabId(0), first_hits)].into(), 1000);
             conduct.warnings(&labs[0]).concat()
         };
-        assert!(warnings(&[4_000_000_000, 1000, 1000, 1000]).contains("that it claims"));
+        let warnings = |sizes| warnings_at(950, sizes);
+        const HUGE: u64 = 4_000_000_000;
+        for lying in [&[HUGE, 1000, 1000, 1000][..], &[HUGE, HUGE, 1000, 1000, 1000]] {
+            assert!(warnings(lying).contains("that it claims"), "{lying:?}");
+        }
         for honest in [&[3000, 1000][..], &[1000], &[1000, 0]] {
             assert_eq!(warnings(honest), "");
         }
+        assert_eq!(warnings_at(400, &[1000, 1000, HUGE]), "", "a liar must frame no other lab");
     }
 
     #[test]
