@@ -64,7 +64,7 @@ pub(crate) fn best_match(
 }
 
 fn weigh<'a>(hit: &'a Hit, rank: usize, peaks: &Peaks, options: &SearchOptions) -> WeighedHit<'a> {
-    let composition = Composition::of(&hit.peptide).ok();
+    let composition = ions::composition_of(&hit.peptide);
     let ions = composition.as_ref().map_or(0, |parts| {
         let bonds =
             ions::found_at_each_bond(parts, hit.charge, peaks.positions(), options.fragment);

@@ -5,6 +5,15 @@ use spectra::FragmentTolerance;
 
 pub(crate) const PROTON: f64 = 1.007_276_467;
 const WATER: f64 = 18.010_564_684;
+/// Labs choose the labels, and a gateway weighs 2,000 of them just before a deadline.
+const MAX_RESIDUES: usize = 256;
+const MAX_MODIFICATIONS: usize = 32;
+
+/// `None` if a hit's label cannot be read, or is too large to weigh.
+pub(crate) fn composition_of(label: &str) -> Option<Composition> {
+    let parts = Composition::within(label, MAX_MODIFICATIONS).ok()?;
+    (parts.sequence.len() <= MAX_RESIDUES).then_some(parts)
+}
 
 /// The mass of a precursor without its protons.
 pub fn neutral_mass(mz: f64, charge: u8) -> f64 {

@@ -4,7 +4,6 @@
 //! that holds only one of the two orders offers no rival, so the margin cannot tell.
 
 use api::{PeptideMatch, QuerySpectrum};
-use formats::Composition;
 use spectra::FragmentTolerance;
 
 use crate::ions;
@@ -21,7 +20,7 @@ pub(crate) fn unproven(
     found: &PeptideMatch,
     tolerance: FragmentTolerance,
 ) -> Option<String> {
-    let peptide = Composition::of(&found.peptide).ok()?;
+    let peptide = ions::composition_of(&found.peptide)?;
     let bonds = ions::found_at_each_bond(&peptide, found.charge, trusted_peaks, tolerance);
     let masses = peptide.residue_masses();
     let ends = (1..=masses.len()).filter(|end| bonds.get(end - 1) != Some(&0));

@@ -59,6 +59,23 @@ fn a_mislabelled_entry_loses_to_the_peptide_whose_ions_are_there() {
 }
 
 #[test]
+fn no_ions_are_counted_for_a_label_that_would_take_long_to_weigh() {
+    let ions = |label: String| {
+        compete(&query(&IONS), &[hit(&label, 0.9)], &[]).target.unwrap().matched_ions
+    };
+    let around = |middle: &str, times| format!("LVNE{}LTEFAK", middle.repeat(times));
+    assert!(ions(around("A", 246)) > 0 && ions(around("A[+1.5]", 32)) > 0);
+    for costly in [
+        around("A", 247),
+        around("A[+1.5]", 33),
+        around("A[1|1|1|1]", 9),
+        format!("<[+1.5]@G>{}", around("G", 33)),
+    ] {
+        assert_eq!(ions(costly.clone()), 0, "{costly}");
+    }
+}
+
+#[test]
 fn a_near_isomer_is_a_rival_and_isoleucine_is_not() {
     let with = |rival| compete(&query(&IONS), &[hit("LVNELTEFAK", 0.9), hit(rival, 0.9)], &[]);
     assert_eq!(with("VLNELTEFAK").verdict, Verdict::Weak);

@@ -30,7 +30,13 @@ pub struct PlacedModification {
 
 impl Composition {
     pub fn of(peptide: &str) -> Result<Self, PeptideError> {
-        let mut draft = notation::parse(peptide)?;
+        Self::within(peptide, usize::MAX)
+    }
+
+    /// Like [`Composition::of`], but quickly refuses a peptide with more modifications than this.
+    /// One that is spelt in several ways counts once for each.
+    pub fn within(peptide: &str, max_modifications: usize) -> Result<Self, PeptideError> {
+        let mut draft = notation::parse_within(peptide, max_modifications)?;
         draft.modifications.sort_by_key(|(site, _)| *site);
         let describe = |(site, modification): &(Site, Modification)| PlacedModification {
             position: match site {

@@ -31,6 +31,11 @@ pub(crate) fn alternatives(list: &str) -> impl Iterator<Item = &str> {
 }
 
 pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {
+    parse_within(text, usize::MAX)
+}
+
+/// Nearly all the work is looking up the spellings of tags, so it gives up before that if they are many.
+pub(super) fn parse_within(text: &str, max_spellings: usize) -> Result<Draft, PeptideError> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(PeptideError::TooLong);
     }
@@ -48,7 +53,8 @@ pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {
     }
     let charge = scanner.read_back()?;
     scanner.spread_fixed()?;
-    if scanner.tags.len() > MAX_TAGS {
+    let spellings = scanner.tags.iter().flat_map(|(_, tag)| tag.split('|'));
+    if scanner.tags.len() > MAX_TAGS || spellings.count() > max_spellings {
         return Err(PeptideError::TooLong);
     }
     let Scanner { residues, tags, .. } = scanner;
