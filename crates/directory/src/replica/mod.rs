@@ -291,6 +291,10 @@ impl Core {
     fn contact(&self) -> (bool, Duration) {
         self.metrics(|metrics| {
             let leads = metrics.state == ServerState::Leader;
+            // Raft notes no contact while the only replica is idle.
+            if leads && self.peers.slots() == 1 {
+                return (true, Duration::ZERO);
+            }
             let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
             (leads, heard.map_or(Duration::MAX, |then| then.elapsed()))
         })

@@ -136,3 +136,10 @@ async fn a_labs_report_of_a_loss_is_only_its_word_and_hides_no_better_one() {
         assert_eq!(warning_after(node).await, format!("gateway found that {WENT_BACK}."));
     }
 }
+
+#[tokio::test]
+async fn a_directory_of_one_replica_goes_on_serving_while_it_is_idle() {
+    let cluster = Cluster::start(1, 1000).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_eq!(cluster.status(0).phase, Phase::Leading);
+}
