@@ -14,11 +14,11 @@ applied only once there is a leader. A connection that had got in by then was ne
 ## Fix
 
 - Before it listens, a replica shuts out every key that its snapshot or its log revokes (`State::shut_out_after`). It cannot know how much of
-  the log is committed, and takes all of it.
+  the log is committed, and takes all of it until a majority says otherwise.
 - It then asks the other replicas, as every node now does ([A4](A4-starting-node-serves-revoked-peer.md)). That covers an empty or an old disk.
 - It checks the caller of each call against its state, before and after (`replica/callers.rs`). An administrator's command, and a lab's change
   other than recording and publishing, first wait until the replica has caught up.
-- An endpoint's list of revoked peers only grows, so no source can undo another.
+- An endpoint's list of revoked peers only grows, so no source can undo another. What is not certain is kept apart from it.
 - The administrator's commands and the registrar ask the replicas too, and keep the answers in `revoked.json`.
 
 ## Tests
@@ -29,5 +29,7 @@ The first three in `directory/src/tests/revoked_keys.rs`, and `the_administrator
 ## Cost
 
 One more round trip to the leader for an administrator's command, a withdrawal and a lab's confirmation. A new request raised the wire version.
-A revocation that failed with "try again", and reached only the log of a replica that then restarted, is enforced by that replica and
-those who ask it, though the directory does not list it. Repeating the command makes them agree.
+
+## Review
+
+Both probes pass. A revocation that was in the log and never took effect was enforced for good, and spread. That is [F55](F55-false-revocations-at-a-start.md), and is fixed.

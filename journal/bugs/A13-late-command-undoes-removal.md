@@ -24,3 +24,8 @@ in `directory/src/state/revocation_tests.rs`.
 ## Cost
 
 One more read for each of these commands, and a new kind of entry in the log. Old entries apply as they did.
+
+## Review
+
+The probe passes. Late copies of each of the four commands were traced against their opposites, against their own first copy and across a restore,
+by reading. None gives back what was taken away.

@@ -29,3 +29,8 @@ The registrar records each used invitation in the directory, with the hash of th
 
 The directory's files have a new format, which adds kinds of record and changes none. `certify` and `invite` wait up to 2.5 s for silent replicas.
 An invitation that was used under an earlier release is still recorded only in the folder.
+
+## Review
+
+The probe passes. By reading, a name is covered after a restore of the folder, of the directory or of both, and when it is revoked twice.
+A name that nobody knows ends in an error. The generation of a new certificate now comes only from a settled answer, so a revoked replica cannot choose it.

@@ -13,11 +13,11 @@ accepted and dialled before their first check-in was answered.
 ## Fix
 
 Opening a node's copy of the revocations now also asks every replica whom it turns away (`directory/hearing.rs`). Until that is over,
-the endpoint holds back every connection, dialled or accepted, that is not with the directory. So the rule is in one place for all roles,
+the endpoint holds back every connection, dialled or accepted, but those of the question itself. So the rule is in one place for all roles,
 and ports are still bound as early as before.
 
-The question needs no majority. It is over when a majority has answered and one of them is in touch with a leader, when all have answered or
-failed, or after 2.5 s. An answer that comes later still counts. The answers are saved beside the node's sealed revocations.
+The question needs no majority. It is over when a majority that is up to date has answered, when all have answered or
+failed, or after 2.5 s. Without such a majority it is asked again later. The answers are saved beside the node's sealed revocations.
 A lab also checks in before it waits for its peers.
 
 A node that can reach no replica still starts with what it knows, as the promises about an outage of the directory require.
@@ -30,3 +30,7 @@ A node that can reach no replica still starts with what it knows, as the promise
 ## Cost
 
 Each start makes one short connection to every replica, and other links wait for that: four round trips, or 2.5 s if most replicas are silent.
+
+## Review
+
+The probe passes. A revoked replica that kept its address could feed false revocations to every starting node. That is [F55](F55-false-revocations-at-a-start.md), and is fixed.

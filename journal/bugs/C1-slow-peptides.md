@@ -32,3 +32,13 @@ A stored peptide is canonical, so it has no rule and meets none of the new limit
 ## Cost
 
 The web page sends its token with one more request. A fourth misspelt modification gets no suggestion.
+
+## Review
+
+Both probes pass, but the fix was incomplete. `/v1/identify` reads the labels of 2,000 hits after its cut-off, on a serving thread, and has about 0.1 s for that.
+With labels of 1 KB that a lab can send, reading them took from 0.25 to 0.9 s in a development build on a busy machine. So one lab could have had everybody's
+identifications refused.
+
+No ions are now counted for a label of over 256 residues or 32 modifications, and the parser gives up before it looks up any of too many
+modifications. Such a hit is still listed, and has no evidence, like one that cannot be read. The command line follows the same rule.
+The test is `no_ions_are_counted_for_a_label_that_would_take_long_to_weigh` in `identify`.

@@ -16,7 +16,7 @@ A lab's report cannot be ignored: after a whole mesh is restored, only labs know
 that lab's word, with what to do in each case. A report from a gateway or an aggregator replaces it, and so does a sealed revocation
 that is given back.
 
-A lab's size is believed up to three times that of the next largest lab. Two labs that lie together still escape the warning.
+A lab's size is believed up to three times the median of the labs that hold anything, in its own share and in the total.
 
 ## Tests
 
@@ -25,4 +25,12 @@ A lab's size is believed up to three times that of the next largest lab. Two lab
 
 ## Cost
 
-An honest lab that dwarfs all the others and wins nearly every search gets a warning, which names its claim. No format changed.
+An honest lab that dwarfs most others and wins a large share of the searches may get a warning, which names its claim. No format changed.
+
+## Review
+
+The first fix went by the next largest lab. Two labs that lied together escaped it. A liar's size also still counted in the total, so it could bring the warning on
+an honest lab. The median cures both, unless most labs lie, and the test now has both cases.
+
+A false report of a loss still appears, but all that `status` then says is true: which lab made the claim, that it gave no proof, and that the fault is that lab's if there
+was no restore. We left it so. Hiding it would also hide the only sign of a true loss after a whole mesh is restored.

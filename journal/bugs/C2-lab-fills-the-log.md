@@ -29,3 +29,8 @@ packed more into a message than a replica would take.
 ## Cost
 
 A lab restores at most about 10,000 records a second, if their names are the longest. No format changed.
+
+## Review
+
+The three probes still stage their scenes after the wire version changed, and pass. By reading, a lab's other requests that reach the log are small,
+or are logged only once.

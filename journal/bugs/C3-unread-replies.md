@@ -22,3 +22,7 @@ A lab's node keeps its 16 newest links to a replica, which bounds what waits in 
 ## Cost
 
 A lab with over four nodes that all read their records at one replica reads them in turns.
+
+## Review
+
+Both probes still stage their scenes after the wire version changed, and pass. By reading, a lab can ask for no large reply but a page of its records.

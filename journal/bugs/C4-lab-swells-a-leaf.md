@@ -24,3 +24,8 @@ Only the probe exercises the turns.
 ## Cost
 
 A leaf takes one more uncontended lock for each frame. The protocol is unchanged.
+
+## Review
+
+The probe still stages its scene after the wire version changed, and passes. An outline is not metered, so its decoding was read for growth:
+an envelope takes 64 bytes in the frame and in memory, and bins stay as they came.

@@ -24,3 +24,7 @@ for, and the probe measures the time.
 ## Cost
 
 An idle lab wakes every 3 s in place of every 15 s. For 2,000 labs that is about 670 check-ins a second in place of 130, shared among the replicas, and none goes through the log.
+
+## Review
+
+Both probes pass. By reading, every route of a gateway that searches or reads a body goes through the one function that checks the token again.

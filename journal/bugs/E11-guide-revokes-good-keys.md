@@ -25,3 +25,7 @@ the record again. The guide says how to restore the folder, and how to cure an e
 
 None. A serial number covers one key, so a repeated command does not cover a key that nobody had a record of. The first command's revocation of
 the name comes back from any node that heard of it.
+
+## Review
+
+Both probes pass. The changed probe is as strict as before: it repeats every serial number that was printed, and gives up if there is none.

@@ -24,3 +24,7 @@ in `net/src/authority.rs`.
 ## Cost
 
 A certificate that is signed while the clock is ahead lasts longer by that much. It can be revoked like any other.
+
+## Review
+
+Both probes pass. By reading, a renewal from a signer whose clock is ahead is valid at once, and one from a signer far behind is not installed.

@@ -1,0 +1,38 @@
+# F55: one replica's word shut good keys out for good
+
+## How it showed
+
+This came with the fixes of [A1](A1-revoked-keys-at-a-restart.md) and [A4](A4-starting-node-serves-revoked-peer.md), and was never in a release. Tests showed it in two ways.
+
+A revoked replica that kept its address told a starting node that the other replicas and a gateway were revoked. The node believed it, saved it,
+and never talked to an honest replica again. The node could also check in with the revoked replica before it had heard the others.
+
+A replica that restarted took every revocation in its log for a fact, even one that was never committed or was refused. It then turned away a
+lab that the roster listed as a member, and so did every node that asked it.
+
+## Cause
+
+An endpoint had one list of revoked peers, which only grew, and every replica's answer went straight into it.
+
+## Fix
+
+An endpoint now also has *suspicions*. They turn peers away too, but can be dropped (`directory/hearing.rs`).
+
+- Single answers, a node's saved copy of them, and a replica's own log raise only suspicions.
+- A majority of replicas that are up to date, and do not accuse each other, settles the matter. What they say holds for good, and all
+  suspicions end. Until then the node asks again after a second, and it asks suspects too.
+- An answer is left out if its sender is called revoked by a replica that has fewer accusers. Where it is one's word against another's,
+  the node uses neither until a third has answered.
+- A replica passes on no suspicion that it has from another.
+- A node's calls to the directory wait for the first round, as its other connections do.
+
+## Tests
+
+All three in `directory/src/tests/false_revocations.rs`.
+
+## Cost
+
+A node's first read of the directory waits for the first round: four round trips, or 2.5 s if no majority is up to date and a replica is silent.
+A node that reaches only a minority of the replicas goes on asking. No format changed.
+
+A node that reaches no honest replica cannot know that the one it reaches is revoked, and believes its check-ins, as it always has.
