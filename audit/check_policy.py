@@ -64,21 +64,12 @@ def access(history):
             now, lately = (choices.permissions(lab, who, start, search["got"]) for start in (at, at - 10))
             if lab in hit_labs and not now & allowing:
                 yield "A1", at, f"{what} gave hits, though its permission was {now}"
-            elif not reason and not lately & allowing and not may_be_unheard(history, lab, at):
+            elif not reason and not lately & allowing:
                 yield "A1", at, f"{what} is covered, though its permission was {lately}"
             is_rationed = min(choices.values((lab, "daily_budget"), DEFAULT_BUDGET, at, search["got"])) < DEFAULT_BUDGET \
                 and "standard" in now
             if reason == "declined" and now <= allowing and not is_rationed:
                 yield "A2", at, f"{what} declined, though its permission was {now}"
-
-
-def may_be_unheard(history, lab, at):
-    """A leaf or gateway that starts while a lab is down has not heard that it blocks anyone (privacy.md)."""
-    spells = [fault for fault in history["fault"]
-              if history.lab_nodes[lab] & set(fault["down"]) and fault["start"] <= at <= fault["end"] + 5]
-    return any(spell["start"] <= fault["end"] <= at and fault["kind"] in ("crash", "empty", "blackout")
-               and any(history.nodes[node]["role"] in ("gateway", "aggregator") for node in fault["down"])
-               for spell in spells for fault in history["fault"])
 
 
 def scope(history):

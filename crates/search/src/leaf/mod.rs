@@ -66,6 +66,8 @@ impl Tier for Leaf {
     type Link = LabLink;
     const SILENCE: Reason = Reason::Stalled;
     const PING_EVERY: Duration = ms(2000);
+    /// Here each child is a node of its own. Only one that is catching up will not do.
+    const DEAREST_OTHER_NODE: u8 = Route::DOWN / 2 - 1;
 
     /// At its tick, so that a lab's state is fetched from memory once for all the tick's requests.
     fn start_at(&mut self, fanout: &Fanout, now: Instant) -> Instant {

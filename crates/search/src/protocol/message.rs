@@ -122,7 +122,7 @@ impl Route {
 ///
 /// They never rule a lab out of such a search by its bins or ceilings, but ask it. Otherwise being
 /// covered or not would tell a researcher about a lab that wants to tell them nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum GuardedSearches {
     #[default]
     None,
@@ -264,6 +264,12 @@ pub struct Reply {
 impl Reply {
     /// A lab that has more retirements to tell of tells the rest when it is asked again.
     pub const MAX_ALSO_RETIRED: usize = 512;
+
+    /// A reply that says nothing yet. With it a lab tells its leaf that it has put the request
+    /// behind its ordinary work, so that the wait for the real reply is no sign of overload.
+    pub fn set_aside(id: u64) -> Reply {
+        Reply { id, ..Reply::default() }
+    }
 
     /// Says that all of a request's labs are missing.
     pub fn refusing(request: &Request, reason: Reason) -> Reply {

@@ -89,9 +89,14 @@ impl<Link> Children<Link> {
             self.paths.entry(route.lab).or_default().retain(|(through, _)| *through != id);
         }
         for route in &routes {
-            self.paths.entry(route.lab).or_default().push((id, route.cost));
-            if route.cost < Route::DOWN || !self.guards.contains_key(&route.lab) {
-                self.guards.insert(route.lab, route.guard);
+            let paths = self.paths.entry(route.lab).or_default();
+            paths.push((id, route.cost));
+            let guard = self.guards.entry(route.lab).or_insert(route.guard);
+            if route.cost < Route::DOWN {
+                *guard = route.guard;
+            } else if paths.iter().all(|&(_, cost)| cost >= Route::DOWN) {
+                // Nobody can tell which path heard the lab last.
+                *guard = route.guard.max(*guard);
             }
         }
         child.routes = routes;
@@ -116,23 +121,29 @@ impl<Link> Children<Link> {
         rated.min().map(|(cost, _, id)| (id, cost < SUSPECT_COST))
     }
 
-    /// Whether only the lab itself can say if it allows the search.
+    /// Whether only the lab itself can say if it allows the search. One that has not been heard of
+    /// since this node started may block anyone.
     pub fn might_decline(&self, lab: LabId, params: &BatchParams) -> bool {
         match self.guards.get(&lab) {
-            None | Some(GuardedSearches::None) => false,
+            Some(GuardedSearches::None) => false,
             Some(GuardedSearches::NonStandard) => !params.options.is_standard(),
-            Some(GuardedSearches::Any) => true,
+            None | Some(GuardedSearches::Any) => true,
         }
     }
 
-    /// The least loaded child that `allowed` lets through, and that is the first choice of one of
-    /// the lab's nodes. Any dearer path leads to one of the same nodes.
-    pub fn other_node(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<ChildId> {
+    /// The least loaded child that `allowed` lets through, among those that offer the lab for at most
+    /// `dearest`.
+    pub fn other_node(
+        &self,
+        lab: LabId,
+        dearest: u8,
+        allowed: impl Fn(ChildId) -> bool,
+    ) -> Option<ChildId> {
         let paths = self.paths.get(&lab)?.iter();
-        let first_choices = paths.filter(|&&(id, cost)| {
-            cost == 0 && allowed(id) && self.by_id[&id].health == Health::Live
+        let usable = paths.filter(|&&(id, cost)| {
+            cost <= dearest && allowed(id) && self.by_id[&id].health == Health::Live
         });
-        first_choices.map(|&(id, _)| id).min_by_key(|id| self.by_id[id].load)
+        usable.map(|&(id, _)| id).min_by_key(|id| self.by_id[id].load)
     }
 
     /// Goes down every path, since each of the lab's nodes may be behind.

@@ -22,6 +22,9 @@ impl<T: Tier> Dispatcher<'_, T> {
         let best = |lab| self.children.best(lab, |_| true).map(|(child, _)| child);
         let plan = fanout.slots.iter().map(|slot| best(slot.target.lab)).enumerate().collect();
         self.send(fanout, plan);
+        // A slow node is soon given up, which must not cost the lab its coverage if it has another.
+        let slow = fanout.slow.clone();
+        self.retry(fanout, &slow, SecondTry::Free);
     }
 
     /// Asks again for the open labs at `places` that are up on a path not yet tried.
@@ -31,7 +34,9 @@ impl<T: Tier> Dispatcher<'_, T> {
             let (lab, is_untried) = (slot.target.lab, |id| !slot.has_tried(id));
             let child = match how {
                 SecondTry::OtherNode if slot.awaits_any() => None,
-                SecondTry::OtherNode => self.children.other_node(lab, is_untried),
+                SecondTry::OtherNode => {
+                    self.children.other_node(lab, T::DEAREST_OTHER_NODE, is_untried)
+                }
                 _ => self.children.best(lab, is_untried).filter(|(_, up)| *up).map(|(id, _)| id),
             };
             Some((place, Some(child?)))

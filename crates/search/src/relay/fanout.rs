@@ -76,7 +76,7 @@ pub(crate) struct Fanout {
     /// slow.
     pub flush_at: Option<Instant>,
     /// The places of the labs that have a cut of their own, and when they may be given up.
-    slow: Vec<usize>,
+    pub slow: Vec<usize>,
     slow_until: Option<Instant>,
     /// In order of ordinal.
     pub slots: Vec<Slot>,

@@ -34,6 +34,9 @@ pub(crate) trait Tier {
     const SILENCE: Reason;
     /// How often a child that is being asked anyway is pinged.
     const PING_EVERY: Duration;
+    /// The dearest path that may lead to another of a lab's nodes. Above a leaf, a node's second
+    /// choice leads to the same node as its first.
+    const DEAREST_OTHER_NODE: u8 = 0;
 
     /// How long results are held back, to be merged with those of the labs not yet heard from.
     fn hold(&self) -> Duration {

@@ -1,0 +1,130 @@
+//! Which labs a gateway asks, and where else a lab is asked when one of its nodes cannot answer.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use spectra::{LabId, Query};
+use spectramesh_search::*;
+
+const LAB: LabId = LabId(0);
+const TICK: Duration = Duration::from_millis(10);
+
+fn one_query() -> PackedBatch {
+    let peaks = [(200_000, 255)].into_iter().collect();
+    PackedBatch::new(&[Query { key: 50_000_000, charge: 2, peaks }])
+}
+
+/// Why the lab is missing from a gateway's answer. It has no bin in the window. Each regional offers
+/// a route, and gives the outcome if it is asked.
+fn missing_at_a_gateway(regionals: &[(Route, Outcome)]) -> Option<Reason> {
+    let (mut now, mut view) = (Instant::now(), View::default());
+    let mut gateway = Coordinator::new(Tuning::default());
+    let children = Vec::from_iter(regionals.iter().map(|&(route, outcome)| {
+        let child = gateway.add_child(ChildKind::Aggregator, now);
+        gateway.handle_child_message(child, Up::Routes { version: 0, routes: vec![route] }, now);
+        (child, outcome)
+    }));
+    let (name, contact, retired) = ("lab".into(), "".into(), [].into());
+    view.set_member(Member { id: LAB, name, contact, deposits: 0, retired, is_confirmed: true });
+    let batch = view.route(BatchParams::default(), one_query(), &Selection::default());
+    gateway.submit(batch, now + 90 * TICK, now);
+    loop {
+        for command in gateway.poll(now) {
+            let Command::SendDown(child, frame) = command else { continue };
+            let Some(Down::Request(request)) = frame.last() else { continue };
+            let (_, outcome) = *children.iter().find(|(id, _)| *id == child).unwrap();
+            let reply =
+                Reply { id: request.id, outcomes: [(0, outcome)].into(), ..Reply::default() };
+            gateway.handle_child_message(child, Up::Reply(reply), now);
+        }
+        if let Some((_, answer)) = gateway.take_answers().pop() {
+            return answer.missing.get(&0).copied();
+        }
+        now += TICK;
+    }
+}
+
+fn blocking(cost: u8) -> Route {
+    Route { guard: GuardedSearches::Any, ..Route::new(LAB, cost) }
+}
+
+#[test]
+fn only_a_lab_that_is_known_to_block_nobody_is_ruled_out_by_its_bins() {
+    let gone = Outcome::Missing(Reason::Unreachable);
+    let (open, blocks) = ((Route::new(LAB, Route::DOWN), gone), (blocking(Route::DOWN), gone));
+    assert_eq!(missing_at_a_gateway(&[open]), None);
+    for regionals in [&[][..], &[blocks], &[open, blocks], &[blocks, open]] {
+        assert_eq!(missing_at_a_gateway(regionals), Some(Reason::Unreachable), "{regionals:?}");
+    }
+}
+
+#[test]
+fn a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another() {
+    for reason in [Reason::Behind, Reason::Damaged, Reason::Unproven] {
+        let [here, there] =
+            [Outcome::Missing(reason), Outcome::Covered].map(|it| (blocking(0), it));
+        assert_eq!(missing_at_a_gateway(&[here, here, there, there]), None, "{reason}");
+        assert_eq!(missing_at_a_gateway(&[here, here]), Some(reason));
+    }
+}
+
+/// The second node's first leaf is frozen, which that node has not noticed yet.
+#[test]
+fn a_leaf_asks_a_labs_other_node_when_one_is_slow_although_it_is_that_nodes_second_choice() {
+    let (start, mut leaf) = (Instant::now(), Aggregator::new(Tuning::default()));
+    let parent = leaf.add_parent(start);
+    let [slow, _] = [0, 1].map(|cost| {
+        let node = leaf.add_child(ChildKind::Lab(LAB), start);
+        leaf.handle_child_message(
+            node,
+            Up::Routes { version: 0, routes: vec![blocking(cost)] },
+            start,
+        );
+        node
+    });
+    let (mut due, mut outcomes) = (Vec::<(u32, ChildId, Up)>::new(), Vec::new());
+    for tick in 0..1000 {
+        let now = start + tick * TICK;
+        if tick % 5 == 0 {
+            let request = Request {
+                id: tick.into(),
+                budget_ms: 900,
+                is_first_wave: false,
+                params: BatchParams::default().into(),
+                targets: [Target::new(LAB, 0, Pin { deposits: 1, ..Pin::default() })].into(),
+                entries: QuerySubset::all(Arc::new(one_query())),
+            };
+            leaf.handle_parent_message(parent, Down::Request(request), now);
+        }
+        leaf.handle_child_message(slow, Up::Heartbeat, now);
+        for (_, node, message) in due.extract_if(.., |(at, ..)| *at <= tick) {
+            leaf.handle_child_message(node, message, now);
+        }
+        for command in leaf.poll(now) {
+            match command {
+                Command::SendDown(node, frame) => {
+                    due.extend(frame.into_iter().filter_map(|it| match it {
+                        Down::Timestamp { micros, is_ping: true } => {
+                            Some((tick, node, Up::Pong(micros)))
+                        }
+                        Down::Request(Request { id, .. }) => {
+                            let outcomes = [(0, Outcome::Covered)].into();
+                            let reply = Up::Reply(Reply { id, outcomes, ..Reply::default() });
+                            Some((tick + if node == slow { 60 } else { 0 }, node, reply))
+                        }
+                        _ => None,
+                    }))
+                }
+                Command::SendUp(_, frame) => {
+                    for message in frame {
+                        let Up::Reply(reply) = message else { continue };
+                        outcomes.extend(reply.outcomes.iter().map(|&(_, outcome)| outcome));
+                    }
+                }
+                Command::Disconnect(_) => panic!("the nodes are honest"),
+            }
+        }
+    }
+    assert!(outcomes.len() > 180);
+    assert!(outcomes.iter().all(|&outcome| outcome == Outcome::Covered), "{outcomes:?}");
+}
