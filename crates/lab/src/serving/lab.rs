@@ -21,7 +21,7 @@ pub struct Lab {
     pub driver: Arc<Driver>,
     pub access: Arc<AccessStore>,
     pub searches: Arc<SearchLog>,
-    pub search_threads: SearchThreads,
+    pub search_threads: Arc<SearchThreads>,
     pub peaks_service: PeaksService,
     pub leaf_preference: LeafPreference,
     pub link_health: LinkHealth,

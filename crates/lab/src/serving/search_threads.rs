@@ -5,16 +5,17 @@
 //! more. So nothing is guessed about the size of the lab or the speed of its machine.
 //!
 //! Costly jobs have threads of their own, of a lower priority, and so can never make an ordinary
-//! one wait.
+//! one wait. A job that [overruns](super::overruns) is moved there.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use index::Searcher;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 
-use super::search_job::SearchJob;
+use super::overruns::{Overruns, thread_cpu_time};
+use super::search_job::{SearchJob, Unfinished};
 use super::worker_pool::{SearchCost, WorkerPool};
 
 /// The arriving thread begins no further part of a job after this much CPU time,
@@ -28,15 +29,27 @@ pub struct SearchThreads {
     searcher: Mutex<Searcher>,
     ordinary: Arc<WorkerPool>,
     costly: Arc<WorkerPool>,
+    overruns: Overruns,
 }
 
 impl SearchThreads {
-    pub fn new(threads: usize) -> SearchThreads {
-        SearchThreads {
-            searcher: Mutex::default(),
-            ordinary: WorkerPool::new(SearchCost::Ordinary, threads.max(1)),
-            costly: WorkerPool::new(SearchCost::Costly, threads.div_ceil(4).max(1)),
-        }
+    pub fn new(threads: usize) -> Arc<SearchThreads> {
+        Arc::new_cyclic(|own: &Weak<SearchThreads>| {
+            let pool = |cost, threads: usize| {
+                let own = own.clone();
+                WorkerPool::new(cost, threads.max(1), move |searcher, job, part| {
+                    if let Some(own) = own.upgrade() {
+                        own.search_part(searcher, job, part, None);
+                    }
+                })
+            };
+            SearchThreads {
+                searcher: Mutex::default(),
+                ordinary: pool(SearchCost::Ordinary, threads),
+                costly: pool(SearchCost::Costly, threads.div_ceil(4)),
+                overruns: Overruns::default(),
+            }
+        })
     }
 
     /// Searches the job or queues it. Either way, it sends its own replies.
@@ -47,6 +60,9 @@ impl SearchThreads {
             // A short job, such as a first wave's, does not wait behind long ones.
             (&self.ordinary, job.is_short() || !self.ordinary.is_busy())
         };
+        if self.moves_overrunners(&job) {
+            return;
+        }
         let rest = if starts_here { self.start(&job) } else { Some(0) };
         if let Some(first) = rest {
             pool.add(job, first);
@@ -55,13 +71,16 @@ impl SearchThreads {
 
     /// Searches on this thread for a while, and returns the first entry that is left, if any.
     fn start(&self, job: &SearchJob) -> Option<usize> {
-        // Reading that clock is a system call, and most jobs of a thin lab have one part.
+        // By the wall clock, every thin lab of a busy machine would start threads, and grow by a
+        // tenth. This one takes a system call, and most jobs of a thin lab have one part.
         let started = if job.is_short() { Duration::ZERO } else { thread_cpu_time() };
         let (mut searcher, mut next) = (self.searcher.lock(), 0);
         loop {
             let part = job.part_from(next);
-            if job.search(&mut searcher, part.clone(), Some(LONGEST_INLINE_PART)).is_err() {
-                return Some(next);
+            match self.search_part(&mut searcher, job, part.clone(), Some(LONGEST_INLINE_PART)) {
+                Some(Unfinished::OutOfTime) => return Some(next),
+                Some(Unfinished::Overran) => return None,
+                None => {}
             }
             next = part.end;
             if next == job.entry_count() {
@@ -72,9 +91,41 @@ impl SearchThreads {
             }
         }
     }
-}
 
-/// By the wall clock, every thin lab of a busy machine would start threads, and grow by a tenth.
-fn thread_cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+    /// A job that has overrun is replaced by others, which are queued.
+    fn search_part(
+        &self,
+        searcher: &mut Searcher,
+        job: &SearchJob,
+        part: Range<usize>,
+        time_limit: Option<Duration>,
+    ) -> Option<Unfinished> {
+        if self.moves_overrunners(job) {
+            return Some(Unfinished::Overran);
+        }
+        let unfinished = job.search(searcher, part, time_limit).err();
+        if unfinished == Some(Unfinished::Overran) && !job.is_cancelled() {
+            // Among several researchers, the one to blame shows once each request is searched alone.
+            if job.researchers().all(|researcher| researcher == job.researcher()) {
+                self.overruns.note(job.researcher());
+            }
+            self.replace(job, true);
+        }
+        unfinished
+    }
+
+    /// Replaces an ordinary job that has a request of someone who has overrun lately.
+    fn moves_overrunners(&self, job: &SearchJob) -> bool {
+        let has_any = !job.is_costly() && job.researchers().any(|it| self.overruns.is_recent(it));
+        if has_any {
+            self.replace(job, false);
+        }
+        has_any
+    }
+
+    fn replace(&self, job: &SearchJob, apart: bool) {
+        for job in job.replace(|researcher| self.overruns.is_recent(researcher), apart) {
+            if job.is_costly() { &self.costly } else { &self.ordinary }.add(job, 0);
+        }
+    }
 }

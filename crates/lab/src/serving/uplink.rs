@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use net::{Connection, DualClockInstant, FrameReceiver, FrameSender};
-use search::{Down, HEARTBEAT, InboundLimit, LeafLink, Route, SearchableState, Up, wire};
+use search::{Down, HEARTBEAT, InboundLimit, LeafLink, Route, SearchableState, Up, pieces, wire};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
 use super::cancellation::Cancellations;
 use super::lab::Lab;
+use super::long_replies::LongReplies;
 use super::search_job::{JobContext, Replies, SearchJob};
 use crate::driver::Searchable;
 use crate::machine::Event;
@@ -95,8 +96,10 @@ async fn answer(
 ) -> anyhow::Result<()> {
     let (mut last_heartbeat, mut link) = (Instant::now(), LeafLink::new(lab.id));
     let (replies, mut cancellations) = (replies_to(sender.clone()), Cancellations::default());
+    let for_pieces = sender.clone();
+    let long_replies = LongReplies::new(move |piece| for_pieces.send_or_close(piece));
     loop {
-        let frame = if Arc::strong_count(&replies) == 1 {
+        let frame = if Arc::strong_count(&replies) == 1 && long_replies.is_idle() {
             let frame = receiver.next().await;
             last_heartbeat = Instant::now();
             frame
@@ -109,8 +112,20 @@ async fn answer(
             continue;
         };
         let Some(frame) = frame? else { return Ok(()) };
+        if frame == pieces::TAKEN {
+            long_replies.handle_taken(Instant::now());
+            continue;
+        }
         let messages = wire::decode_down(&frame)?;
-        handle_frame(&lab, &sender, &replies, &mut link, &mut cancellations, messages);
+        handle_frame(
+            &lab,
+            &sender,
+            &replies,
+            &long_replies,
+            &mut link,
+            &mut cancellations,
+            messages,
+        );
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }
@@ -128,6 +143,7 @@ fn handle_frame(
     lab: &Lab,
     sender: &FrameSender,
     replies: &Replies,
+    long_replies: &Arc<LongReplies>,
     link: &mut LeafLink,
     cancellations: &mut Cancellations,
     messages: Vec<Down>,
@@ -167,6 +183,8 @@ fn handle_frame(
         snapshot: searchable.snapshot,
         retired: searchable.retired,
         replies: replies.clone(),
+        long_replies: long_replies.clone(),
+        effort: lab.load.effort(),
         queue_delay: link.queue_delay(),
     };
     for requests in actions.searches {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use index::Searcher;
@@ -10,6 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use search::Reason;
 
 use super::search_job::SearchJob;
+use super::turns::send_to_the_back;
 use crate::niceness;
 
 /// An ordinary job has one thread, which is cheapest, and twice as many each time that it has
@@ -18,6 +20,7 @@ const DOUBLE_THREADS_AFTER: Duration = Duration::from_millis(30);
 /// A job that would wait longer could not be answered in time.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 const MAX_QUEUED_JOBS: usize = 1024;
+const MAX_COSTLY_JOBS_OF_ONE_RESEARCHER: usize = MAX_QUEUED_JOBS / 2;
 const COUNT_CORES_EVERY: Duration = Duration::from_secs(2);
 /// An idle thread ends after this long, and gives its memory back.
 const IDLE_THREAD: Duration = Duration::from_secs(10);
@@ -27,12 +30,19 @@ const IDLE_THREAD: Duration = Duration::from_secs(10);
 pub enum SearchCost {
     /// The oldest job goes first.
     Ordinary,
-    /// A part of each job goes in turn, so that one long search does not hold up a shorter one.
+    /// Researchers take turns, and so do each one's jobs, a part at a time. One part can take many
+    /// seconds, so there is one thread more than a single researcher may have.
     Costly,
 }
 
+type SearchPart = Box<dyn Fn(&mut Searcher, &SearchJob, Range<usize>) + Send + Sync>;
+
 pub struct WorkerPool {
+    /// Apart from the spare one for costly jobs.
     max_threads: usize,
+    search_part: SearchPart,
+    /// Tests put one here that fails.
+    pub(super) new_thread: fn() -> thread::Builder,
     cost: SearchCost,
     queue: Mutex<Queue>,
     has_work: Condvar,
@@ -45,6 +55,8 @@ struct Queue {
     /// The threads that are not waiting for work.
     awake: usize,
     cores: Option<(usize, Instant)>,
+    /// A costly job is here once for each thread that searches it.
+    running: Vec<Arc<SearchJob>>,
 }
 
 impl Queue {
@@ -54,7 +66,7 @@ impl Queue {
         self.cores.take_if(|(_, counted)| counted.elapsed() > COUNT_CORES_EVERY);
         self.cores
             .get_or_insert_with(|| {
-                (std::thread::available_parallelism().map_or(1, usize::from), Instant::now())
+                (thread::available_parallelism().map_or(1, usize::from), Instant::now())
             })
             .0
     }
@@ -67,9 +79,15 @@ struct QueuedJob {
 }
 
 impl WorkerPool {
-    pub fn new(cost: SearchCost, max_threads: usize) -> Arc<WorkerPool> {
+    pub fn new(
+        cost: SearchCost,
+        max_threads: usize,
+        search_part: impl Fn(&mut Searcher, &SearchJob, Range<usize>) + Send + Sync + 'static,
+    ) -> Arc<WorkerPool> {
         Arc::new(WorkerPool {
             max_threads,
+            search_part: Box::new(search_part),
+            new_thread: thread::Builder::new,
             cost,
             queue: Mutex::default(),
             has_work: Condvar::new(),
@@ -84,8 +102,13 @@ impl WorkerPool {
     pub fn add(self: &Arc<Self>, search_job: SearchJob, first: usize) {
         let mut queue = self.queue.lock();
         let is_late = |job: &QueuedJob| job.search_job.arrival.elapsed() > LONGEST_WAIT;
-        let is_behind =
-            self.cost == SearchCost::Ordinary && queue.jobs.front().is_some_and(is_late);
+        let is_theirs = |job: &&QueuedJob| job.search_job.researcher() == search_job.researcher();
+        let is_behind = match self.cost {
+            SearchCost::Ordinary => queue.jobs.front().is_some_and(is_late),
+            SearchCost::Costly => {
+                queue.jobs.iter().filter(is_theirs).count() >= MAX_COSTLY_JOBS_OF_ONE_RESEARCHER
+            }
+        };
         if is_behind || queue.jobs.len() >= MAX_QUEUED_JOBS {
             return search_job.refuse(Reason::Overloaded);
         }
@@ -93,24 +116,42 @@ impl WorkerPool {
         self.call_one_more(&mut queue);
     }
 
+    fn spare_threads(&self) -> usize {
+        usize::from(self.cost == SearchCost::Costly)
+    }
+
+    /// The place of the first job whose researcher may have another thread.
+    fn next_job(&self, queue: &mut Queue) -> Option<usize> {
+        let most = self.max_threads.min(queue.cores());
+        queue.jobs.iter().position(|job| {
+            let theirs = |it: &&Arc<SearchJob>| it.researcher() == job.search_job.researcher();
+            queue.running.iter().filter(theirs).count() < most
+        })
+    }
+
     /// Wakes or starts a thread, if the queue needs one more.
     fn call_one_more(self: &Arc<Self>, queue: &mut Queue) {
-        let Some(oldest) = queue.jobs.front() else { return };
-        let doublings = oldest.search_job.age().div_duration_f64(DOUBLE_THREADS_AFTER).floor();
+        let Some(next) = self.next_job(queue) else { return };
+        let age = queue.jobs[next].search_job.age();
+        let doublings = age.div_duration_f64(DOUBLE_THREADS_AFTER).floor();
         let is_needed = self.cost == SearchCost::Costly || (queue.awake as f64) < doublings.exp2();
-        if !is_needed || queue.awake >= queue.cores() {
+        if !is_needed || queue.awake >= queue.cores() + self.spare_threads() {
             return;
         }
         if self.has_work.notify_one() {
             return queue.awake += 1;
         }
-        if queue.threads == self.max_threads {
+        if queue.threads == self.max_threads + self.spare_threads() {
             return;
         }
         let pool = self.clone();
-        match std::thread::Builder::new().name("search".into()).spawn(move || pool.work()) {
+        match (self.new_thread)().name("search".into()).spawn(move || pool.work()) {
             Ok(_) => (queue.threads, queue.awake) = (queue.threads + 1, queue.awake + 1),
             Err(error) => tracing::warn!(%error, "cannot start a search thread"),
+        }
+        // Nobody would take these, and their age would get every later job refused.
+        if queue.threads == 0 {
+            queue.jobs.drain(..).for_each(|job| job.search_job.refuse(Reason::Overloaded));
         }
     }
 
@@ -120,18 +161,20 @@ impl WorkerPool {
         }
         let mut searcher = Searcher::default();
         while let Some((search_job, part)) = self.next_part() {
-            search_job.search(&mut searcher, part, None).expect("it has no time limit");
+            (self.search_part)(&mut searcher, &search_job, part);
+            let running = &mut self.queue.lock().running;
+            if let Some(place) = running.iter().position(|job| Arc::ptr_eq(job, &search_job)) {
+                running.swap_remove(place);
+            }
         }
     }
 
     fn next_part(self: &Arc<Self>) -> Option<(Arc<SearchJob>, Range<usize>)> {
         let mut queue = self.queue.lock();
         let mut job = loop {
-            if self.cost == SearchCost::Costly {
-                queue.jobs.retain(|job| !job.search_job.is_cancelled());
-            }
-            if queue.awake <= queue.cores()
-                && let Some(job) = queue.jobs.pop_front()
+            queue.jobs.retain(|job| !job.search_job.is_cancelled());
+            if queue.awake <= queue.cores() + self.spare_threads()
+                && let Some(job) = self.next_job(&mut queue).and_then(|at| queue.jobs.remove(at))
             {
                 break job;
             }
@@ -152,6 +195,11 @@ impl WorkerPool {
             _ if part.end == search_job.entry_count() => {}
             SearchCost::Ordinary => queue.jobs.push_front(job),
             SearchCost::Costly => queue.jobs.push_back(job),
+        }
+        if self.cost == SearchCost::Costly {
+            queue.running.push(search_job.clone());
+            let researcher = search_job.researcher();
+            send_to_the_back(&mut queue.jobs, |job| job.search_job.researcher() == researcher);
         }
         self.call_one_more(&mut queue);
         Some((search_job, part))

@@ -10,7 +10,7 @@ use directory::Offence;
 use net::{Connection, FrameReceiver, FrameSender, Received, striped};
 use parking_lot::Mutex;
 use search::wire::{self, WireError};
-use search::{Aggregator, ChildId, InboundLimit, ParentNode, Up};
+use search::{Aggregator, ChildId, InboundLimit, ParentNode, Up, pieces};
 use spectra::LabId;
 use tokio::sync::watch;
 
@@ -81,8 +81,17 @@ impl LabLinks {
         sender: &FrameSender,
         share: &NodeShare,
     ) -> anyhow::Result<()> {
+        let mut joiner = pieces::Joiner::default();
         while let Some(received) = receiver.next_or_part().await? {
-            let Received::Frame(frame) = received else {
+            let whole = match received {
+                Received::Frame(piece) if pieces::is_piece(&piece) => {
+                    sender.send_or_close(Bytes::from_static(pieces::TAKEN));
+                    joiner.add(&piece)?
+                }
+                Received::Frame(frame) => Some(frame),
+                _ => None,
+            };
+            let Some(frame) = whole else {
                 self.driver.hear_part_of_frame(child);
                 continue;
             };

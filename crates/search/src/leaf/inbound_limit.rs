@@ -11,6 +11,7 @@
 
 use std::time::{Duration, Instant};
 
+use crate::wire::FULL_FRAME_BYTES;
 use crate::{Hits, Outcome, Reason, Up};
 
 const CONNECTION: Duration = Duration::from_secs(1);
@@ -24,6 +25,8 @@ const NANOS_PER_OTHER_BYTE: u64 = 250;
 const MAX_SAVINGS: Duration = Duration::from_secs(16);
 /// Room for a modified peptide and a long USI. What a reply takes beyond that counts as long texts.
 const ORDINARY_HIT_BYTES: usize = 300;
+/// More than a lab's reply takes beside its hits.
+const REPLY_HEAD_BYTES: usize = 64;
 const LONG_TEXT_BYTES_A_SECOND: f64 = (8 << 20) as f64;
 const MAX_SAVINGS_FOR_LONG_TEXTS: Duration = Duration::from_secs(1);
 
@@ -76,6 +79,12 @@ impl InboundLimit {
             }
         }
         self.wait(now)
+    }
+
+    /// Whether a leaf could take these hits at all, with its savings full.
+    pub fn could_take(hits: &Hits, now: Instant) -> bool {
+        hits.byte_count() < FULL_FRAME_BYTES - REPLY_HEAD_BYTES
+            && InboundLimit::new(now).pay_for_long_texts(hits, now)
     }
 
     /// Returns false, and charges nothing, if too little is left.

@@ -135,7 +135,7 @@ impl Hits {
         self.count == 0
     }
 
-    pub(crate) fn byte_count(&self) -> usize {
+    pub fn byte_count(&self) -> usize {
         self.bytes.len()
     }
 

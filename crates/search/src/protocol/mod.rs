@@ -7,6 +7,7 @@ pub(crate) mod hits;
 pub(crate) mod message;
 mod metered;
 pub(crate) mod packed_batch;
+pub mod pieces;
 pub(crate) mod queue_delay;
 pub(crate) mod retirements;
 pub mod wire;

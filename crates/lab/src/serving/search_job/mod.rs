@@ -5,12 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use index::{IndexQuery, Scope, Searcher, Snapshot, Stopped};
+use index::{IndexQuery, Scope, Searcher, Snapshot};
 use parking_lot::Mutex;
-use search::{Hits, Outcome, Reason, Reply, Request, Retirements, Work, relative_cost};
+use search::{
+    Hits, InboundLimit, Outcome, Reason, Reply, Request, Retirements, Up, Work, relative_cost, wire,
+};
 use spectra::{HitRef, SearchOptions};
 
 use super::cancellation::Cancellations;
+use super::capacity_report::Effort;
+use super::long_replies::{LongReplies, LongReply};
+use super::overruns::{allowance, thread_cpu_time};
 
 /// The way up. Each unfinished job holds a reference, so their count says whether any is left.
 pub type Replies = Arc<dyn Fn(Vec<Reply>) + Send + Sync>;
@@ -22,6 +27,8 @@ pub struct JobContext {
     /// A pin says how many of them to leave out.
     pub retired: Retirements,
     pub replies: Replies,
+    pub long_replies: Arc<LongReplies>,
+    pub effort: Arc<Effort>,
     /// How long the frame waited before it was read.
     pub queue_delay: Duration,
 }
@@ -32,6 +39,16 @@ const PART_ENTRIES: f64 = 512.0;
 /// Room is made for so many hits of each query entry, without thresholds and with them.
 const FIRST_WAVE_HITS: usize = 8;
 const USUAL_HITS: usize = 2;
+/// No ordinary reply with texts of a usual length is longer.
+const ORDINARY_REPLY_BYTES: usize = 1 << 20;
+
+/// Why a part was not searched. It is as if it had not been begun.
+#[derive(Debug, PartialEq)]
+pub enum Unfinished {
+    OutOfTime,
+    /// An ordinary job has used far more processor time than its options call for.
+    Overran,
+}
 
 /// Invariant: all requests have one target, the same pin and the same options.
 pub struct SearchJob {
@@ -46,6 +63,8 @@ pub struct SearchJob {
     progress: Mutex<Progress>,
     /// Only a costly job has this, and such a job has one request.
     cancelled: Option<Arc<AtomicBool>>,
+    /// Other jobs have taken over its requests.
+    is_replaced: AtomicBool,
 }
 
 /// Where to find one of the job's queries.
@@ -68,9 +87,17 @@ impl SearchJob {
         context: JobContext,
         cancellations: &mut Cancellations,
     ) -> SearchJob {
-        let arrival = Instant::now();
         let cancelled =
             requests[0].params.is_costly().then(|| cancellations.register(requests[0].id));
+        SearchJob::arrived_at(Instant::now(), requests, context, cancelled)
+    }
+
+    fn arrived_at(
+        arrival: Instant,
+        requests: Vec<Request>,
+        context: JobContext,
+        cancelled: Option<Arc<AtomicBool>>,
+    ) -> SearchJob {
         let mut entries = Vec::with_capacity(requests.iter().map(|one| one.entries.len()).sum());
         for (request, owner) in requests.iter().zip(0..) {
             let places = 0..request.entries.len();
@@ -89,7 +116,36 @@ impl SearchJob {
             arrival,
             progress: Mutex::new(Progress { entries_done: 0, results }),
             cancelled,
+            is_replaced: AtomicBool::new(false),
         }
+    }
+
+    /// Ends an ordinary job, and returns those that start it again: a costly one for each request
+    /// of a researcher who `is_costly`, and ordinary ones for the rest, `apart` or together.
+    /// Only the first call returns any.
+    pub fn replace(&self, is_costly: impl Fn(&str) -> bool, apart: bool) -> Vec<SearchJob> {
+        if self.is_replaced.swap(true, Relaxed) {
+            return Vec::new();
+        }
+        let (costly, rest): (Vec<_>, Vec<_>) =
+            self.requests.iter().cloned().partition(|it| is_costly(&it.params.researcher));
+        if !costly.is_empty() {
+            (self.context.replies)(costly.iter().map(|it| Reply::set_aside(it.id)).collect());
+        }
+        let job = |requests: &[Request], cancelled| {
+            SearchJob::arrived_at(self.arrival, requests.to_vec(), self.context.clone(), cancelled)
+        };
+        let ordinary = rest.chunks(if apart { 1 } else { usize::MAX }).map(|some| job(some, None));
+        ordinary.chain(costly.chunks(1).map(|one| job(one, Some(Arc::default())))).collect()
+    }
+
+    /// That of its first request, which for a costly job is the only one.
+    pub fn researcher(&self) -> &str {
+        &self.requests[0].params.researcher
+    }
+
+    pub fn researchers(&self) -> impl Iterator<Item = &str> {
+        self.requests.iter().map(|request| &*request.params.researcher)
     }
 
     pub fn is_costly(&self) -> bool {
@@ -97,7 +153,7 @@ impl SearchJob {
     }
 
     pub fn is_cancelled(&self) -> bool {
-        self.cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed))
+        self.cancelled.as_deref().unwrap_or(&self.is_replaced).load(Relaxed)
     }
 
     /// How long the job has waited, on its way and here.
@@ -129,14 +185,13 @@ impl SearchJob {
         &self.requests[0].params.options
     }
 
-    /// Searches some of the query entries, and sends the replies if they were the last. If
-    /// `time_limit` runs out first, it is as if nothing had been done.
+    /// Searches some of the query entries, and sends the replies if they were the last.
     pub fn search(
         &self,
         searcher: &mut Searcher,
         part: Range<usize>,
         time_limit: Option<Duration>,
-    ) -> Result<(), Stopped> {
+    ) -> Result<(), Unfinished> {
         let started = Instant::now();
         let (mut owners, mut entries) =
             (Vec::with_capacity(part.len()), Vec::with_capacity(part.len()));
@@ -160,18 +215,29 @@ impl SearchJob {
             let keep_going = || Instant::now() < stop_at && !self.is_cancelled();
             match self.context.snapshot.count_peptide(peptide.as_bytes(), scope, keep_going) {
                 Ok(spectra) => self.reply_with_count(spectra),
-                Err(stopped) if stop_at < last_expiry => return Err(stopped),
+                Err(_) if stop_at < last_expiry => return Err(Unfinished::OutOfTime),
                 Err(_) => self.refuse(Reason::Deadline),
             }
             return Ok(());
         }
         let mut found = vec![Hits::default(); self.requests.len()];
+        let queries = entries.len() as f64 * relative_cost(self.options());
+        let (allowed, cpu_before) =
+            (allowance(queries, self.context.snapshot.spectra()), thread_cpu_time());
+        let mut has_overrun = false;
         let outcome = searcher.search(
             &self.context.snapshot,
             scope,
             self.options(),
             &entries,
-            &mut || Instant::now() < stop_at && !self.is_cancelled(),
+            &mut || {
+                let now = Instant::now();
+                // The second clock takes a system call.
+                has_overrun |= !self.is_costly()
+                    && now - started > allowed
+                    && thread_cpu_time() - cpu_before > allowed;
+                now < stop_at && !has_overrun && !self.is_cancelled()
+            },
             |entry, hit| {
                 let (owner, number) = owners[entry];
                 let (request, hits) = (&self.requests[owner], &mut found[owner]);
@@ -182,8 +248,14 @@ impl SearchJob {
                 hits.push(number, HitRef { lab: request.targets[0].ordinal, ..hit });
             },
         );
+        if has_overrun || self.is_replaced.load(Relaxed) {
+            return Err(Unfinished::Overran);
+        }
         if outcome.is_err() && stop_at < last_expiry {
-            return outcome;
+            return Err(Unfinished::OutOfTime);
+        }
+        if outcome.is_ok() && !self.is_costly() {
+            self.context.effort.add(entries.len(), thread_cpu_time() - cpu_before);
         }
 
         let mut progress = self.progress.lock();
@@ -217,14 +289,29 @@ impl SearchJob {
     }
 
     fn reply(&self, results: Vec<Result<Hits, Reason>>) {
-        let replies = self.requests.iter().zip(results).map(|(request, result)| match result {
-            Ok(hits) => {
-                let outcomes = [(request.targets[0].ordinal, Outcome::Covered)].into();
-                Reply { id: request.id, outcomes, hits, ..Reply::default() }
+        let (mut short, now) = (Vec::with_capacity(results.len()), Instant::now());
+        for ((request, &expires), result) in self.requests.iter().zip(&self.expiries).zip(results) {
+            let reply = match result {
+                Ok(hits) if InboundLimit::could_take(&hits, now) => {
+                    let outcomes = [(request.targets[0].ordinal, Outcome::Covered)].into();
+                    Reply { id: request.id, outcomes, hits, ..Reply::default() }
+                }
+                Ok(_) => Reply::refusing(request, Reason::Overloaded),
+                Err(reason) => Reply::refusing(request, reason),
+            };
+            let longest = if self.is_costly() { 0 } else { ORDINARY_REPLY_BYTES };
+            if reply.hits.is_empty() || reply.hits.byte_count() <= longest {
+                short.push(reply);
+                continue;
             }
-            Err(reason) => Reply::refusing(request, reason),
-        });
-        (self.context.replies)(replies.collect());
+            short.extend((!self.is_costly()).then(|| Reply::set_aside(request.id)));
+            let (params, cancelled) = (request.params.clone(), self.cancelled.clone());
+            let frame = wire::encode_up(&[Up::Reply(reply)]);
+            self.context.long_replies.add(LongReply { frame, params, expires, cancelled }, now);
+        }
+        if !short.is_empty() {
+            (self.context.replies)(short);
+        }
     }
 }
 

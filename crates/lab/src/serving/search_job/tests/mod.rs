@@ -9,6 +9,8 @@ use super::*;
 use crate::serving::search_threads::SearchThreads;
 use crate::serving::worker_pool::{SearchCost, WorkerPool};
 
+mod fairness;
+
 const LONG_ENOUGH_MS: u32 = 600_000;
 
 /// A lab of two deposits, and where its replies arrive.
@@ -19,8 +21,15 @@ fn lab(index: Index) -> (JobContext, Receiver<Vec<Reply>>) {
         (0..2_000).for_each(|n| builder.push(&source.entry(number, n)));
         index.install(number, [number as u8; 32], builder.finish().unwrap()).unwrap();
     }
+    serve(&index)
+}
+
+/// Long replies go nowhere.
+fn serve(index: &Index) -> (JobContext, Receiver<Vec<Reply>>) {
     let (sender, receiver) = channel();
     let context = JobContext {
+        long_replies: LongReplies::new(drop),
+        effort: Arc::default(),
         snapshot: index.snapshot(),
         retired: Default::default(),
         replies: Arc::new(move |replies| sender.send(replies).unwrap()),
@@ -50,6 +59,10 @@ fn request(id: u64) -> Request {
         .into(),
         entries: QuerySubset::all(Arc::new(PackedBatch::new(&queries))),
     }
+}
+
+fn search_plainly(searcher: &mut Searcher, job: &SearchJob, part: Range<usize>) {
+    job.search(searcher, part, None).unwrap();
 }
 
 fn job(context: &JobContext, requests: impl IntoIterator<Item = Request>) -> SearchJob {
@@ -92,7 +105,8 @@ fn check_a_job_of_four(index: Index, is_sorted: bool) {
     let job = job(&context, [request(1), request(2), expired, request(4)]);
     assert_eq!(job.entries.is_sorted_by_key(|entry| entry.precursor(&job.requests)), is_sorted);
     assert!(job.part_from(0).len() < 100, "each request is spread over many parts");
-    SearchThreads::new(3).search(job);
+    let threads = SearchThreads::new(3);
+    threads.search(job);
 
     let mut replies = replies.recv().unwrap();
     assert_eq!(replies.remove(2), Reply::refusing(&request(3), Reason::Deadline));
@@ -104,7 +118,7 @@ fn check_a_job_of_four(index: Index, is_sorted: bool) {
 fn jobs_that_queue_for_threads_are_each_answered_once() {
     let (context, replies) = lab(Index::in_memory());
     let jobs: Vec<_> = (0..12).map(|id| job(&context, [request(id)])).collect();
-    let pool = WorkerPool::new(SearchCost::Ordinary, 2);
+    let pool = WorkerPool::new(SearchCost::Ordinary, 2, search_plainly);
     // They count as new, however slowly this test runs.
     let arrival = Instant::now() + Duration::from_millis(LONG_ENOUGH_MS.into());
     jobs.into_iter().for_each(|job| pool.add(SearchJob { arrival, ..job }, 0));

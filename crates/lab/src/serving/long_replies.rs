@@ -1,0 +1,132 @@
+//! The replies that must not hold up the others on a link: those to costly searches, and any that
+//! are very long.
+//!
+//! They wait here, and go out in [`pieces`], no faster than the leaf takes those. So an ordinary
+//! reply finds a short queue before it, however thin the link is.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use search::{BatchParams, pieces};
+
+use super::turns::send_to_the_back;
+
+/// The window grows while pieces queue on the link for less than this, and shrinks otherwise.
+const SHORT_QUEUE: Duration = Duration::from_millis(20);
+/// In pieces.
+const LEAST_WINDOW: usize = 2;
+const FIRST_WINDOW: usize = 6;
+const MOST_WINDOW: usize = 128;
+
+pub struct LongReply {
+    pub frame: Bytes,
+    pub params: Arc<BatchParams>,
+    pub expires: Instant,
+    pub cancelled: Option<Arc<AtomicBool>>,
+}
+
+pub struct LongReplies {
+    send: Box<dyn Fn(Bytes) + Send + Sync>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    waiting: VecDeque<LongReply>,
+    /// What is left of the frame that is going out.
+    rest: Bytes,
+    /// When each piece left that the leaf has not taken yet.
+    in_flight: VecDeque<Instant>,
+    window: usize,
+    /// The shortest round trip of a piece since the link was last idle.
+    round_trip: Duration,
+}
+
+impl LongReplies {
+    pub fn new(send: impl Fn(Bytes) + Send + Sync + 'static) -> Arc<LongReplies> {
+        Arc::new(LongReplies { send: Box::new(send), state: Mutex::default() })
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.state.lock().in_flight.is_empty()
+    }
+
+    pub fn add(&self, reply: LongReply, now: Instant) {
+        let mut state = self.state.lock();
+        if state.in_flight.is_empty() {
+            (state.window, state.round_trip) = (FIRST_WINDOW, Duration::MAX);
+        }
+        state.waiting.push_back(reply);
+        self.fill_window(&mut state, now);
+    }
+
+    /// The leaf has taken a piece.
+    pub fn handle_taken(&self, now: Instant) {
+        let mut state = self.state.lock();
+        let Some(sent) = state.in_flight.pop_front() else { return };
+        state.round_trip = state.round_trip.min(now - sent);
+        let step = if now - sent - state.round_trip < SHORT_QUEUE { 1 } else { -1 };
+        state.window = state.window.saturating_add_signed(step).clamp(LEAST_WINDOW, MOST_WINDOW);
+        self.fill_window(&mut state, now);
+    }
+
+    fn fill_window(&self, state: &mut State, now: Instant) {
+        state.waiting.retain(|reply| {
+            now < reply.expires && !reply.cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed))
+        });
+        while state.in_flight.len() < state.window {
+            if state.rest.is_empty() {
+                let Some(LongReply { frame, params, .. }) = state.waiting.pop_front() else {
+                    return;
+                };
+                send_to_the_back(&mut state.waiting, |it| {
+                    it.params.researcher == params.researcher
+                });
+                state.rest = frame;
+            }
+            (self.send)(pieces::cut(&mut state.rest));
+            state.in_flight.push_back(now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    /// A piece takes so long on a link of 20 Mbit/s.
+    const PIECE_TIME: Duration = Duration::from_millis(13);
+
+    #[test]
+    fn a_thin_link_keeps_a_short_queue_and_researchers_take_turns_on_it() {
+        let ((sender, sent), mut now) = (channel(), Instant::now());
+        let replies = LongReplies::new(move |piece| sender.send(piece).unwrap());
+        for (number, researcher) in (0..).zip(["heavy", "heavy", "heavy", "light", "gone"]) {
+            let reply = LongReply {
+                frame: vec![number; 2_000_000].into(),
+                params: BatchParams { researcher: researcher.into(), ..Default::default() }.into(),
+                expires: now + Duration::from_secs(60),
+                cancelled: Some(Arc::new((researcher == "gone").into())),
+            };
+            replies.add(reply, now);
+        }
+        let (mut link, mut joiner) =
+            (VecDeque::from_iter(sent.try_iter()), pieces::Joiner::default());
+        let mut arrived = Vec::new();
+        while let Some(piece) = link.pop_front() {
+            assert!(link.len() < 10, "an ordinary reply would wait behind {} pieces", link.len());
+            arrived.extend(joiner.add(&piece).unwrap());
+            now += PIECE_TIME;
+            replies.handle_taken(now);
+            link.extend(sent.try_iter());
+        }
+        assert!(arrived == [0, 1, 3, 2].map(|number| vec![number; 2_000_000]));
+        assert!(replies.is_idle());
+    }
+}

@@ -1,0 +1,42 @@
+//! Searches that cost far more than their options say, as those for a very common peptide can.
+//!
+//! Only processor time counts, so a lab that is merely starved takes no search for one of these.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+/// For this long after an overrun, all its researcher's searches count as costly.
+const REMEMBERED_FOR: Duration = Duration::from_secs(10);
+const LEAST_ALLOWANCE: Duration = Duration::from_millis(10);
+/// For one query with the default options, in seconds: in any lab, and for each of its spectra.
+/// Together they are over ten times what such a query takes.
+const QUERY_ALLOWANCE: (f64, f64) = (4e-4, 5e-11);
+
+/// The processor time that the work of so many default queries may take.
+pub fn allowance(queries: f64, lab_spectra: u64) -> Duration {
+    let each = QUERY_ALLOWANCE.0 + QUERY_ALLOWANCE.1 * lab_spectra as f64;
+    LEAST_ALLOWANCE + Duration::from_secs_f64(queries * each)
+}
+
+pub fn thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// The researchers whose searches have overrun lately, and when.
+#[derive(Default)]
+pub struct Overruns(Mutex<HashMap<String, Instant>>);
+
+impl Overruns {
+    pub fn note(&self, researcher: &str) {
+        let mut all = self.0.lock();
+        all.retain(|_, at| at.elapsed() < REMEMBERED_FOR);
+        all.entry(researcher.to_owned()).or_insert_with(Instant::now);
+    }
+
+    pub fn is_recent(&self, researcher: &str) -> bool {
+        self.0.lock().get(researcher).is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
+    }
+}

@@ -1,0 +1,27 @@
+# C7: standard searches for a very common peptide kept a lab from everybody else
+
+## How it showed
+
+One batch every 3 s, with peaks at the edge of the tolerance of a peptide with 60,000 replicates, held a guarded lab's ordinary threads.
+`probes/standard_search_of_common_peptide_blocks_lab.py` shows it.
+
+## Cause
+
+A search's cost was judged by its options alone, and its real cost also depends on what the lab holds.
+
+## Fix
+
+Each part of an ordinary job has an allowance of processor time, in proportion to the work that its options call for. That is the work by which a
+gateway ranks a researcher, so whoever stays within it is shed fairly. A job that overruns starts again on the costly threads, and so do
+its researcher's other searches for 10 s. If the job was shared by several researchers, each request is first tried alone.
+
+The lab tells its leaf with an empty reply, so that the leaf does not take the wait for overload and shed the others.
+
+## Tests
+
+`a_standard_search_that_overruns_is_set_aside_and_still_answered`, in `lab/src/serving/search_job/tests/fairness.rs`.
+
+## Cost
+
+Two readings of the thread's clock for each part. The work done before an overrun is lost, which is about 0.2 s on each thread in a small lab, once in 10 s.
+A search that was moved is not cancelled when its client hangs up, but runs until its deadline at the latest.
