@@ -7,6 +7,7 @@ use api::{MeshFile, MeshNode};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
+use crate::certificates::shorten_certificate;
 use crate::fixture::{BINARY, TIMEOUT, eventually};
 
 pub fn spectramesh(words: &str) -> Command {
@@ -75,6 +76,37 @@ async fn up_stops_its_nodes_and_resumes() {
     if cfg!(target_os = "linux") {
         await_listening(&second.nodes, false).await;
     }
+}
+
+async fn stop(mut launcher: Child) {
+    signal(launcher.id().unwrap(), "TERM").await;
+    assert!(launcher.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn up_resumes_whichever_researchers_were_revoked() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut launcher, mesh) = up(dir.path(), "--labs 1 --researchers 2").await;
+    for researcher in mesh.researchers {
+        let mut revoke =
+            spectramesh(&format!("admin revoke-researcher {} --mesh", researcher.name));
+        assert!(revoke.arg(dir.path()).status().await.unwrap().success());
+        stop(launcher).await;
+        (launcher, _) = up(dir.path(), "--labs 1 --researchers 2").await;
+    }
+}
+
+#[tokio::test]
+async fn up_renews_certificates_that_have_expired() {
+    let dir = tempfile::tempdir().unwrap();
+    stop(up(dir.path(), "--labs 1").await.0).await;
+    let homes = ["admin", "nodes/directory-0", "nodes/lab-0000"].map(|home| dir.path().join(home));
+    let before = homes.clone().map(|home| shorten_certificate(dir.path(), &home, 0));
+
+    let _launcher = up(dir.path(), "--labs 1").await;
+    let after = homes.map(|home| net::Endpoint::new(&net::NetConfig::in_dir(&home)).unwrap());
+    assert!(after.iter().all(net::Endpoint::is_valid));
+    assert!(after.iter().map(net::Endpoint::identity).eq(&before), "a revocation would be undone");
 }
 
 #[tokio::test]

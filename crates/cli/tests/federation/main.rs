@@ -3,6 +3,8 @@
 mod access;
 mod admission;
 mod benchmark;
+#[path = "../common/certificates.rs"]
+mod certificates;
 mod costly;
 mod durability;
 mod exactness;

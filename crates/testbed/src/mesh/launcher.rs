@@ -193,7 +193,7 @@ impl Mesh {
 
     async fn await_readiness(&mut self, partial_will_do: bool) -> Result<(), LaunchError> {
         let local = self.local.clone();
-        let mut readiness = Readiness::new(&local);
+        let mut readiness = Readiness::new(&local, partial_will_do);
         if partial_will_do && let Ok(roster) = local.directory()?.roster().await {
             let former = roster.labs.into_iter().filter(|lab| lab.revoked);
             readiness.leave_out(former.map(|lab| lab.name).collect());

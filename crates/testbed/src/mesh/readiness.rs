@@ -18,6 +18,8 @@ pub struct Readiness<'a> {
     /// Labs that have left the mesh, or were revoked.
     former_labs: Vec<String>,
     probe: Bytes,
+    /// The mesh has run before, so its researchers' tokens may have been revoked or replaced.
+    is_resumed: bool,
 }
 
 #[derive(Debug)]
@@ -30,7 +32,7 @@ pub struct Lack {
 }
 
 impl<'a> Readiness<'a> {
-    pub fn new(mesh: &'a LocalMesh) -> Readiness<'a> {
+    pub fn new(mesh: &'a LocalMesh, is_resumed: bool) -> Readiness<'a> {
         let options = &mesh.plan.options;
         let queries = mesh.plan.queries(QueryMix::default());
         let spectra = (0..16).map(|n| QuerySpectrum::new(n.to_string(), queries.spectrum(n)));
@@ -43,7 +45,7 @@ impl<'a> Readiness<'a> {
         };
         let probe = serde_json::to_vec(&probe).expect("a request is valid JSON").into();
         let unheard = mesh.file.nodes.iter().collect();
-        Readiness { mesh, unheard, former_labs: Vec::new(), probe }
+        Readiness { mesh, unheard, former_labs: Vec::new(), probe, is_resumed }
     }
 
     pub fn leave_out(&mut self, former_labs: Vec<String>) {
@@ -79,24 +81,35 @@ impl<'a> Readiness<'a> {
         })
     }
 
-    async fn ask(&self, gateway: &str, body: Bytes) -> Result<SearchAnswer, String> {
-        let (url, token) = (format!("{gateway}/v1/search"), &self.mesh.file.researchers[0].token);
-        let reply = self.mesh.http.post(&url, token, body, TIME_LIMIT).await;
-        let reply = reply.map_err(|error| error.to_string())?;
-        serde_json::from_slice(&reply.body)
-            .map_err(|_| String::from_utf8_lossy(&reply.body).into_owned())
+    /// Asks with the first token that works, and gives nothing if none does.
+    async fn ask(&self, gateway: &str, body: Bytes) -> Result<Option<SearchAnswer>, String> {
+        let url = format!("{gateway}/v1/search");
+        for researcher in &self.mesh.file.researchers {
+            let reply =
+                self.mesh.http.post(&url, &researcher.token, body.clone(), TIME_LIMIT).await;
+            let reply = reply.map_err(|error| error.to_string())?;
+            if !(self.is_resumed && matches!(reply.status, 401 | 403)) {
+                return serde_json::from_slice(&reply.body)
+                    .map(Some)
+                    .map_err(|_| String::from_utf8_lossy(&reply.body).into_owned());
+            }
+        }
+        Ok(None)
     }
 
     /// A lab that declines the probe has been reached. Its count then comes from a spectrum without
     /// peaks, which costs no budget. One that declines even that is taken to be ready.
-    async fn probe(&self, gateway: &str) -> Result<SearchAnswer, String> {
+    async fn probe(&self, gateway: &str) -> Result<Option<SearchAnswer>, String> {
         const NO_PEAKS: &str = r#"{"spectra": [{"precursor_mz": 500, "mz": [], "intensity": []}]}"#;
-        let mut answer = self.ask(gateway, self.probe.clone()).await?;
+        let Some(mut answer) = self.ask(gateway, self.probe.clone()).await? else {
+            return Ok(None);
+        };
         let coverage = &mut answer.coverage;
         if coverage.declined.is_empty() {
-            return Ok(answer);
+            return Ok(Some(answer));
         }
-        let counts = self.ask(gateway, NO_PEAKS.into()).await?.coverage.covered;
+        let counts = self.ask(gateway, NO_PEAKS.into()).await?;
+        let counts = counts.map(|answer| answer.coverage.covered).unwrap_or_default();
         for (lab, _) in coverage.missing.extract_if(.., |_, why| why == Coverage::DECLINED) {
             let count = counts.get(&lab).copied().unwrap_or(u32::MAX);
             coverage.covered.insert(lab, count);
@@ -104,12 +117,13 @@ impl<'a> Readiness<'a> {
         if coverage.has_all_wanted() {
             answer.status = Status::Complete;
         }
-        Ok(answer)
+        Ok(Some(answer))
     }
 
     async fn probe_gateway(&self, gateway: &str) -> Option<Lack> {
         let answer = match self.probe(gateway).await {
-            Ok(answer) => answer,
+            // Without a token that works, the nodes' health is all that can be known.
+            Ok(answer) => answer?,
             Err(reply) => {
                 let description = format!("{gateway} does not answer: {reply}");
                 return Some(Lack { amount: u32::MAX.into(), description, answering: false });

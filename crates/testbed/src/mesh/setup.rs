@@ -5,7 +5,7 @@ use std::path::Path;
 
 use api::{MeshFile, MeshLab, MeshNode, MeshResearcher};
 use generator::QueryMix;
-use net::{Authority, Identity, NetConfig, Role, WanConfig};
+use net::{Authority, CertificateRequest, Endpoint, Identity, NetConfig, Role, WanConfig};
 use node::config::{
     AggregatorConfig, DirectoryConfig, GatewayConfig, LabConfig, NodeConfig, RoleConfig, Tuning,
 };
@@ -76,7 +76,8 @@ impl<'a> Setup<'a> {
         Ok(settings.save(self.folder.path())?)
     }
 
-    /// A certificate that is there stays, since it may have been revoked or renewed.
+    /// These nodes have no registrar, so a certificate that is there is renewed here. It keeps its key
+    /// and its serial number, since it may have been revoked.
     fn certify(
         &self,
         home: &Path,
@@ -84,10 +85,17 @@ impl<'a> Setup<'a> {
         https_host: Option<&String>,
     ) -> Result<NetConfig, LaunchError> {
         let config = NetConfig::in_dir(home);
-        if config.certificate.exists() {
-            return Ok(config);
+        let hosts = Vec::from_iter(https_host.cloned());
+        if !config.certificate.exists() {
+            return Ok(self.authority.issue(&identity, &hosts)?.save(home)?);
         }
-        Ok(self.authority.issue(&identity, https_host.cloned().as_slice())?.save(home)?)
+        let endpoint = Endpoint::new(&config)?;
+        if node::enrolment::is_due(endpoint.expires()) || !endpoint.is_valid() {
+            let key = fs::read_to_string(&config.key).map_err(LaunchError::at(&config.key))?;
+            let request = CertificateRequest::for_key(&key)?.request;
+            endpoint.install(&self.authority.sign(&request, endpoint.identity(), &hosts)?)?;
+        }
+        Ok(config)
     }
 
     fn token(&self, name: &str) -> String {
