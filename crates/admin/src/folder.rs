@@ -137,6 +137,17 @@ impl AdminFolder {
         Ok(all)
     }
 
+    /// The same, of any name.
+    pub(crate) fn all_certified(&self) -> anyhow::Result<Vec<Identity>> {
+        let (mut all, nodes) = (self.issued()?, self.path.join("nodes"));
+        if is_present(&nodes)? {
+            for entry in fs::read_dir(nodes)? {
+                all.extend(self.started_by_up(&entry?.file_name().to_string_lossy())?);
+            }
+        }
+        Ok(all)
+    }
+
     fn started_by_up(&self, node: &str) -> anyhow::Result<Option<Identity>> {
         let file = NetConfig::in_dir(&self.path.join("nodes").join(node)).certificate;
         is_present(&file)?.then(|| Ok(Identity::from_pem(&read_text(&file)?)?)).transpose()

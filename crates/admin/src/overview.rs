@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use directory::{DirectoryError, LabSummary, LastCheckIn, Phase, ReplicaStatus, Roster};
-use net::Role;
+use net::{Identity, Role};
 use serde::Serialize;
 
 use crate::AdminFolder;
@@ -18,7 +18,7 @@ pub struct Overview {
     /// Every replica, gateway, aggregator and member lab is doing its job.
     pub healthy: bool,
     pub directory: Vec<ReplicaLine>,
-    /// Those that have checked in within the last hour, from the top tier down.
+    /// Those that have checked in or were certified here, unless revoked, from the top tier down.
     pub nodes: Vec<NodeLine>,
     /// Nothing while the directory has no majority.
     pub labs: Option<Vec<LabLine>>,
@@ -68,14 +68,17 @@ impl AdminFolder {
         let (statuses, roster, mut last_check_ins) =
             tokio::join!(client.status(), client.roster(), client.last_check_ins());
         let roster = roster.ok();
-        let revoked = roster.as_ref().map(Roster::revoked).unwrap_or_default();
+        let mut revoked = roster.as_ref().map(Roster::revoked).unwrap_or_default();
+        revoked.merge(self.known_revoked()?);
         last_check_ins.retain(|seen| !revoked.covers(&seen.node));
 
         let directory: Vec<_> =
             self.settings.directory.iter().zip(statuses).map(replica_line).collect();
         let mut nodes: Vec<_> = last_check_ins.iter().filter_map(node_line).collect();
         nodes.sort_by_key(|(rank, _)| *rank);
-        let nodes: Vec<_> = nodes.into_iter().map(|(_, line)| line).collect();
+        let mut nodes: Vec<_> = nodes.into_iter().map(|(_, line)| line).collect();
+        let certified = self.all_certified()?.into_iter().filter(|node| !revoked.covers(node));
+        nodes.extend(unheard_lines(certified, &nodes));
         let labs = roster.as_ref().map(|roster| lab_lines(roster, &last_check_ins));
         let healthy = directory.iter().all(|line| line.trouble.is_none())
             && nodes.iter().all(|line| line.trouble.is_none())
@@ -113,6 +116,7 @@ fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
         Role::Gateway => (0, "gateway"),
         Role::Aggregator if seen.report.is_top_tier => (1, "regional"),
         Role::Aggregator => (2, "leaf"),
+        Role::Directory => (3, "directory"),
         _ => return None,
     };
     let (labs_up, trouble) = match seen.age < SILENT_AFTER {
@@ -120,6 +124,22 @@ fn node_line(seen: &LastCheckIn) -> Option<(u8, NodeLine)> {
         false => (0, Some(format!("silent for {} s", seen.age.as_secs()))),
     };
     Some((rank, NodeLine { name: seen.node.name.clone(), tier, labs_up, trouble }))
+}
+
+/// The replicas forget a node an hour after its last check-in, and when they restart.
+fn unheard_lines(certified: impl Iterator<Item = Identity>, heard: &[NodeLine]) -> Vec<NodeLine> {
+    let unheard: BTreeSet<_> = certified
+        .filter(|node| matches!(node.role, Role::Gateway | Role::Aggregator))
+        .filter(|node| heard.iter().all(|line| line.name != node.name))
+        .map(|node| (node.role.as_str(), node.name))
+        .collect();
+    let line = |(tier, name)| {
+        let trouble = format!(
+            "silent; if it is gone for good, run `spectramesh admin revoke-certificate {name}`"
+        );
+        NodeLine { name, tier, labs_up: 0, trouble: Some(trouble) }
+    };
+    unheard.into_iter().map(line).collect()
 }
 
 fn lab_lines(roster: &Roster, last_check_ins: &[LastCheckIn]) -> Vec<LabLine> {

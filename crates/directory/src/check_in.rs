@@ -2,7 +2,7 @@
 //! back. In each new era, the node gives back those that it holds and the directory lacks.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use net::{Endpoint, Role};
 use tokio::time::Instant;
@@ -15,6 +15,16 @@ use crate::{Cursor, DirectoryClient, HeldRevocations, News, NodeStatus};
 const WAIT: Duration = Duration::from_secs(2);
 const WAIT_AT_A_LAB: Duration = Duration::from_secs(4);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// Renewal begins with 90 days left, so by now it has failed for a long time.
+const LAST_DAYS_OF_A_CERTIFICATE: u64 = 14;
+
+/// What `spectramesh status` says of a node whose certificate is about to end.
+pub(crate) fn certificate_problem(endpoint: &Endpoint) -> Option<String> {
+    let left = endpoint.expires().duration_since(SystemTime::now()).unwrap_or_default();
+    let days = left.as_secs().div_ceil(24 * 3600);
+    (days <= LAST_DAYS_OF_A_CERTIFICATE)
+        .then(|| format!("its certificate ends within {days} days, and has not been renewed"))
+}
 
 pub async fn forever(
     endpoint: Endpoint,
@@ -39,7 +49,8 @@ pub async fn forever_with_hooks<Changed: Future<Output = ()>>(
     let (mut cursor, mut has_failed) = (None::<Cursor>, false);
     let jitter = |time: Duration| time.mul_f64(rand::random_range(0.5..1.0));
     loop {
-        let report = report();
+        let mut report = report();
+        report.problem = report.problem.or_else(|| certificate_problem(&endpoint));
         // So that the end of a problem is soon told.
         let wait = if report.problem.is_some() { WAIT } else { wait };
         // The first reply is not waited for, since the directory may lack something. Nor is that

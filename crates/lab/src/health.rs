@@ -9,11 +9,12 @@ use net::{Endpoint, Metrics};
 
 use crate::chores::index::ScrubCounts;
 use crate::driver::Driver;
-use crate::machine::{Event, Health, LabMachine, OperatorReport, Refusal};
+use crate::machine::{Event, Health, LabMachine, OperatorReport, Refusal, SearchStatus};
 use crate::serving::lab::Lab;
 
 /// How many deposits a health report names.
 const MAX_NAMED: usize = 20;
+const LACKS_PEER: &str = "it reaches none of the lab's other nodes, and so refuses deposits";
 
 /// Checks in with the directory, and at once whenever the node's health changes.
 pub async fn report_forever(
@@ -22,15 +23,15 @@ pub async fn report_forever(
     directory: DirectoryClient,
     revocations: Arc<HeldRevocations>,
 ) {
-    let health = || driver.status().borrow().health;
+    let trouble = || summary(&driver.status().borrow());
     let report = || {
         let unsaved = || driver.query(LabMachine::report).cannot_save_policy;
-        let problem = summary(health()).or_else(|| unsaved().map(|_| "it cannot save its policy"));
+        let problem = trouble().or_else(|| unsaved().map(|_| "it cannot save its policy"));
         NodeStatus { problem: problem.map(String::from), ..NodeStatus::default() }
     };
     let report_changed = || {
-        let reported = health();
-        driver.until(move |status| status.health != reported)
+        let reported = trouble();
+        driver.until(move |status| summary(status) != reported)
     };
     let on_reply = |&News { cursor, withdrawn, has_left, .. }: &News| {
         driver.send(Event::CheckedIn { era: cursor.era, withdrawn, has_left });
@@ -47,9 +48,9 @@ pub async fn report_forever(
 }
 
 /// What the mesh's administrator is told. `/healthz` has the details.
-fn summary(health: Health) -> Option<&'static str> {
-    match health {
-        Health::Sound => None,
+fn summary(status: &SearchStatus) -> Option<&'static str> {
+    match status.health {
+        Health::Sound => status.lacks_peer.then_some(LACKS_PEER),
         Health::CatchingUp => Some("it is starting, refilling or rebuilding its index"),
         Health::Stuck => Some("it lacks deposits, and cannot catch up"),
         Health::Damaged => Some("deposits must be restored"),
@@ -97,7 +98,9 @@ impl Monitored for LabMonitor {
     }
 
     fn warning(&self) -> Option<String> {
-        self.lab.load.warning()
+        // It can still be searched, and restarting it would not help.
+        let lacks_peer = self.lab.driver.status().borrow().lacks_peer;
+        lacks_peer.then(|| LACKS_PEER.to_owned()).or_else(|| self.lab.load.warning())
     }
 
     fn measure(&self, metrics: &mut Metrics) {

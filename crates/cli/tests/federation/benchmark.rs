@@ -36,6 +36,14 @@ async fn a_run_on_the_global_wan_has_no_wrong_answer() {
 }
 
 #[tokio::test]
+async fn a_run_whose_kill_never_happened_does_not_pass() {
+    let bench = "bench mesh --labs 1 --spectra-per-lab 1000 --wan lan --batches-per-s 2 --mean-batch 2 \
+                 --seconds 2 --warm-up 1 --no-stalls --no-deposits --kill-at 999";
+    let (_, figures) = figures(&mut spectramesh(bench)).await;
+    assert_eq!(figures["passed"], false, "{figures}");
+}
+
+#[tokio::test]
 async fn a_lab_whose_link_carries_next_to_nothing_is_missed_and_counted_apart() {
     let bench = format!(
         "bench mesh --labs 3 --lab-sizes 2x20000,30000 --researchers 20 --wan lan {LOAD} \

@@ -1,5 +1,7 @@
 //! What administrators and labs' operators do, through the commands, on real processes.
 
+#[path = "../common/certificates.rs"]
+mod certificates;
 mod files;
 mod hostile_labs;
 mod joining;

@@ -1,6 +1,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::certificates::shorten_certificate;
 use crate::operator::*;
 
 #[tokio::test]
@@ -33,6 +34,42 @@ async fn status_names_what_is_down() {
         },
     )
     .await;
+}
+
+fn trouble_of(status: &Value, node: &str) -> Option<String> {
+    let line = status["nodes"].as_array()?.iter().find(|line| line["name"] == node)?;
+    Some(line["trouble"].as_str()?.to_owned())
+}
+
+#[tokio::test]
+async fn status_remembers_a_dead_node_until_it_is_revoked() {
+    let mut operator = Operator::of_labs(1).await;
+    operator.mesh.kill("gateway-0-1");
+    let replicas = [0, 1, 2].map(|slot| format!("directory-{slot}"));
+    operator.mesh.restart_all(&replicas).unwrap();
+    let is_back = |status: &Value| status["labs"].is_array();
+    let status = eventually("the directory is back", async || operator.status(), is_back).await;
+    assert!(trouble_of(&status, "gateway-0-1").is_some(), "{status}");
+
+    operator.run("admin revoke-certificate gateway-0-1");
+    eventually("all is well", async || operator.status(), |status| status["healthy"] == true).await;
+}
+
+#[tokio::test]
+async fn status_names_certificates_that_are_about_to_end() {
+    let mut operator = Operator::of_labs(1).await;
+    let nodes = ["directory-0", "gateway-0-0"];
+    for node in nodes {
+        let folder = &operator.mesh.folder;
+        shorten_certificate(folder.path(), &folder.node(node), 3);
+        operator.mesh.restart(node).unwrap();
+    }
+    let is_named = |status: &Value, node| {
+        trouble_of(status, node).is_some_and(|text| text.contains("certificate ends within 3 days"))
+    };
+    let are_named = |status: &Value| nodes.iter().all(|node| is_named(status, *node));
+    let status = eventually("both are named", async || operator.status(), are_named).await;
+    assert_eq!(status["healthy"], false);
 }
 
 #[tokio::test]

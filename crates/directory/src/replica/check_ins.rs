@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Core;
+use crate::check_in::certificate_problem;
 use crate::{Cursor, DirectoryError, LastCheckIn, News, NodeStatus};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -43,7 +44,7 @@ impl CheckIns {
         latest.insert(node.serial, (node.clone(), report, Instant::now()));
     }
 
-    pub fn last_check_ins(&self) -> Vec<LastCheckIn> {
+    fn last_check_ins(&self) -> Vec<LastCheckIn> {
         let mut latest = self.latest.lock().expect("noting a report does not panic");
         latest.retain(|_, (_, _, at)| at.elapsed() < FORGOTTEN_AFTER);
         let all = latest.values().cloned();
@@ -52,6 +53,17 @@ impl CheckIns {
 }
 
 impl Core {
+    /// A replica checks in nowhere, so it lists itself if its certificate is about to end.
+    pub fn last_check_ins(&self) -> Vec<LastCheckIn> {
+        let mut all = self.check_ins.last_check_ins();
+        all.extend(certificate_problem(&self.endpoint).map(|problem| LastCheckIn {
+            node: self.endpoint.identity().clone(),
+            report: NodeStatus { problem: Some(problem), ..NodeStatus::default() },
+            age: Duration::ZERO,
+        }));
+        all
+    }
+
     pub async fn check_in(
         self: &Arc<Core>,
         node: &Identity,

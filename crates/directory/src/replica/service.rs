@@ -49,7 +49,7 @@ impl Core {
             }
             Request::LastCheckIns => {
                 require_admin(caller, "list the nodes")?;
-                Ok(Reply::LastCheckIns(self.check_ins.last_check_ins()))
+                Ok(Reply::LastCheckIns(self.last_check_ins()))
             }
             Request::Administer(
                 Command::RecordDeposit { .. }

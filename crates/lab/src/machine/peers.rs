@@ -67,6 +67,11 @@ impl Peers {
         self.all.len()
     }
 
+    /// False in a lab of one node.
+    pub fn are_all_down(&self) -> bool {
+        !self.all.is_empty() && self.all.iter().all(|peer| peer.is_down)
+    }
+
     /// Those that answered last time come first.
     pub fn by_promise(&self) -> Vec<PeerId> {
         let mut ids = Vec::from_iter(0..self.all.len());

@@ -29,7 +29,7 @@ pub struct Refill {
     retry_at: Option<Instant>,
     /// The peer whose fetch failed last is asked last. Its disk may hang while it answers all else.
     last_to_fail: Option<PeerId>,
-    /// Why the latest pass could not ask every peer.
+    /// Why a peer could not be asked, unless a file has come since.
     failure: Option<String>,
 }
 
@@ -73,7 +73,7 @@ impl Refill {
     ) {
         let mut pass = self.pass.take().expect("only a fetch that began can end");
         match outcome {
-            Ok(true) => (_, pass.lacking) = (pass.files.pop_front(), 0),
+            Ok(true) => (_, pass.lacking, self.failure) = (pass.files.pop_front(), 0, None),
             Ok(false) => pass.lacking += 1,
             Err(failure) => {
                 tracing::warn!(failure, "cannot refill");

@@ -29,6 +29,8 @@ pub struct SearchStatus {
     pub is_ready: bool,
     /// It has also settled the deposits that earlier runs left, and takes new ones.
     pub is_open: bool,
+    /// None of the lab's other nodes answers, so no deposit can get its second copy.
+    pub lacks_peer: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -133,6 +133,7 @@ impl Upkeep {
             may_serve: self.policy_catch_up.is_none() && !inventory.ledger().has_left(),
             is_ready,
             is_open: self.settler.is_open(),
+            lacks_peer: services.peers.are_all_down(),
         }
     }
 

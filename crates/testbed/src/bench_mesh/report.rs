@@ -275,6 +275,9 @@ impl Report {
             wrong,
             passed: wrong == 0
                 && unsent_batches == 0
+                && workload
+                    .kill_at
+                    .is_none_or(|at| at < workload.seconds && !all.killed.is_empty())
                 && batches.good_share >= GOOD_SHARE_NEEDED
                 && all.seconds >= workload.measured().end.as_secs_f64()
                 && acknowledged as f64 >= DEPOSIT_SHARE_NEEDED * all.deposits.due as f64,

@@ -50,6 +50,8 @@ impl fmt::Display for Report {
         }
         if !self.killed.is_empty() {
             writeln!(f, "killed {:?}", self.killed)?;
+        } else if self.workload.kill_at.is_some() {
+            writeln!(f, "nothing was killed: --kill-at must be less than --seconds")?;
         }
         if !self.killed.is_empty() || self.workload.cut_region.is_some() {
             let lossy = self.good_share_by_second.iter().enumerate();
