@@ -58,8 +58,8 @@ fn a_standard_search_that_overruns_is_set_aside_and_still_answered() {
 #[test]
 fn long_hits_stay_off_the_ordinary_way_and_those_that_no_leaf_takes_are_refused() {
     let lengthen = |number, entry: &mut Entry| {
-        entry.peptide = format!("{}{number}", "A".repeat(900)).into();
-        entry.usi = Some("r".repeat(900).into());
+        entry.peptide = format!("{}{number}", "A".repeat(900));
+        entry.usi = Some("r".repeat(900));
     };
     let (index, request) = replicates(100, 200, lengthen);
     let outcome = |options| {
