@@ -22,6 +22,8 @@ All replies shared one queue on the link. The costly threads took turns among jo
 `a_thin_link_keeps_a_short_queue_and_researchers_take_turns_on_it`, in `lab/src/serving/long_replies.rs`. `one_researcher_never_has_all_the_costly_threads` and
 `long_hits_stay_off_the_ordinary_way_and_those_that_no_leaf_takes_are_refused`, in `lab/src/serving/search_job/tests/fairness.rs`.
 
+`a_lab_that_runs_out_of_time_never_claims_coverage` plays a leaf, and so now joins pieces. It asserts what it did before.
+
 ## Cost
 
 The protocol between lab and leaf has three new kinds of frame. A reply of 2 MB takes about three round trips more. A leaf may hold 16 MiB more for each link,

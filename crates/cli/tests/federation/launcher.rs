@@ -90,7 +90,7 @@ async fn up_resumes_whichever_researchers_were_revoked() {
     for researcher in mesh.researchers {
         let mut revoke =
             spectramesh(&format!("admin revoke-researcher {} --mesh", researcher.name));
-        assert!(revoke.arg(dir.path()).status().await.unwrap().success());
+        assert!(revoke.arg(dir.path()).output().await.unwrap().status.success());
         stop(launcher).await;
         (launcher, _) = up(dir.path(), "--labs 1 --researchers 2").await;
     }

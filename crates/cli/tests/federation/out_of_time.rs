@@ -7,7 +7,7 @@ use net::{Endpoint, FrameReceiver, FrameSender};
 use node::config::{NodeConfig, RoleConfig};
 use search::{
     BatchParams, Down, Outcome, PackedBatch, Pin, QuerySubset, Reason, Reply, Request, Target, Up,
-    wire,
+    pieces, wire,
 };
 use spectra::{LabId, PrecursorTolerance, Query, SearchOptions};
 use testbed::mesh::MeshOptions;
@@ -30,8 +30,14 @@ async fn reply_to(
     (sender, receiver): &mut (FrameSender, FrameReceiver),
 ) -> Reply {
     sender.try_send_parts(wire::encode_down(&[Down::Request(request)])).unwrap();
+    let mut joiner = pieces::Joiner::default();
     loop {
-        let frame = receiver.next().await.unwrap().unwrap();
+        let mut frame = receiver.next().await.unwrap().unwrap();
+        if pieces::is_piece(&frame) {
+            sender.try_send(pieces::TAKEN.into()).unwrap();
+            let Some(whole) = joiner.add(&frame).unwrap() else { continue };
+            frame = whole;
+        }
         for message in wire::decode_up(&frame) {
             if let Up::Reply(reply) = message.unwrap() {
                 return reply;

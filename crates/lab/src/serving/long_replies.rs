@@ -46,6 +46,14 @@ struct State {
     round_trip: Duration,
 }
 
+impl State {
+    fn drop_unwanted(&mut self, now: Instant) {
+        self.waiting.retain(|reply| {
+            now < reply.expires && !reply.cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed))
+        });
+    }
+}
+
 impl LongReplies {
     pub fn new(send: impl Fn(Bytes) + Send + Sync + 'static) -> Arc<LongReplies> {
         Arc::new(LongReplies { send: Box::new(send), state: Mutex::default() })
@@ -60,6 +68,8 @@ impl LongReplies {
         if state.in_flight.is_empty() {
             (state.window, state.round_trip) = (FIRST_WINDOW, Duration::MAX);
         }
+        // Only those that wait can lose their use, so a reply on an idle link always leaves.
+        state.drop_unwanted(now);
         state.waiting.push_back(reply);
         self.fill_window(&mut state, now);
     }
@@ -71,13 +81,11 @@ impl LongReplies {
         state.round_trip = state.round_trip.min(now - sent);
         let step = if now - sent - state.round_trip < SHORT_QUEUE { 1 } else { -1 };
         state.window = state.window.saturating_add_signed(step).clamp(LEAST_WINDOW, MOST_WINDOW);
+        state.drop_unwanted(now);
         self.fill_window(&mut state, now);
     }
 
     fn fill_window(&self, state: &mut State, now: Instant) {
-        state.waiting.retain(|reply| {
-            now < reply.expires && !reply.cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed))
-        });
         while state.in_flight.len() < state.window {
             if state.rest.is_empty() {
                 let Some(LongReply { frame, params, .. }) = state.waiting.pop_front() else {
