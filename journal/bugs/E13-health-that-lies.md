@@ -32,6 +32,9 @@ certificate. All of a lab's processor time was scaled up, and divided by one if 
 - `time_that_did_not_go_into_searching_is_not_scaled_up`, in `lab/src/serving/capacity_report.rs`. The older test there now says that all its time went into searching, and expects the same figures.
 - `a_run_whose_kill_never_happened_does_not_pass`, in `cli/tests/federation/benchmark.rs`.
 
+`a_running_lab_renews_its_certificate_and_one_revocation_covers_both` required `status` to be content with a certificate of one day, and so required the bug.
+It now wants the lab covered and its certificate named, and `status` content after the renewal.
+
 ## Cost
 
 A gateway or aggregator that was retired, or certified and never started, is in trouble until its certificate is revoked. A folder that was restored from a backup knows

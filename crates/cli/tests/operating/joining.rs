@@ -57,8 +57,11 @@ async fn a_running_lab_renews_its_certificate_and_one_revocation_covers_both() {
 
     let lab = operator.start("hill", "node --config hill/node.toml");
     operator.await_text("hill.log", "cannot renew").await;
-    let reached = async || operator.status()["labs"][1]["trouble"].is_null();
-    eventually("the lab is reached", reached, |is| *is).await;
+    let covered =
+        async || operator.standard_search(&query).await["coverage"]["covered"]["hill"].clone();
+    eventually("the lab is reached", covered, |count| *count == 0).await;
+    let trouble = async || operator.status()["labs"][1]["trouble"].clone();
+    eventually("status warns", trouble, |it| it.to_string().contains("certificate ends")).await;
     let expiry = async || {
         let page = get(&format!("http://{listen}/metrics")).await.1;
         let line = page.lines().find_map(|line| line.strip_prefix("spectramesh_certificate_exp"));
@@ -71,9 +74,8 @@ async fn a_running_lab_renews_its_certificate_and_one_revocation_covers_both() {
     let log = operator.await_text("hill.log", "renewed the certificate").await;
     assert!(expiry().await > first_expiry + 300 * 24 * 3600);
     assert!(!log.contains("lost the link"), "{log}");
-    let covered =
-        async || operator.standard_search(&query).await["coverage"]["covered"]["hill"].clone();
     eventually("the lab is covered", covered, |count| *count == 0).await;
+    eventually("status is content", trouble, |it| it.is_null()).await;
 
     // Under the renewed certificate, which only a new process is sure to show.
     drop(lab);
