@@ -24,7 +24,7 @@ fn missing_at_a_gateway(regionals: &[(Route, Outcome)]) -> Option<Reason> {
         gateway.handle_child_message(child, Up::Routes { version: 0, routes: vec![route] }, now);
         (child, outcome)
     }));
-    let (name, contact, retired) = ("lab".into(), "".into(), [].into());
+    let (name, contact, retired) = ("lab".into(), "".into(), Default::default());
     view.set_member(Member { id: LAB, name, contact, deposits: 0, retired, is_confirmed: true });
     let batch = view.route(BatchParams::default(), one_query(), &Selection::default());
     gateway.submit(batch, now + 90 * TICK, now);
