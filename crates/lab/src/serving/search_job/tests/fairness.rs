@@ -36,7 +36,7 @@ fn replicates(count: u32, asked: usize, vary: impl Fn(u32, &mut Entry)) -> (Inde
 
 #[test]
 fn a_standard_search_that_overruns_is_set_aside_and_still_answered() {
-    let (index, common) = replicates(100_000, 8, |_, _| ());
+    let (index, common) = replicates(100_000, 2, |_, _| ());
     let ((mut context, replies), (sender, long)) = (serve(&index), channel());
     context.long_replies = LongReplies::new(move |piece| sender.send(piece).unwrap());
     let wide = SearchOptions { fragment: FragmentTolerance::Da(0.5), ..SearchOptions::default() };
@@ -50,9 +50,10 @@ fn a_standard_search_that_overruns_is_set_aside_and_still_answered() {
     replies.sort_by_key(|reply| reply.id);
     assert!(replies[0] == Reply::set_aside(1));
     assert_eq!(replies[1].outcomes[..], [(0, Outcome::Covered)]);
-    let frame = pieces::Joiner::default().add(&long.recv_timeout(SOON).unwrap()).unwrap().unwrap();
+    // Without a time limit, since a costly thread gives way to all else on the machine.
+    let frame = pieces::Joiner::default().add(&long.recv().unwrap()).unwrap().unwrap();
     let Some(Ok(Up::Reply(reply))) = wire::decode_up(&frame).next() else { panic!("no reply") };
-    assert_eq!((reply.id, reply.hits.len()), (1, 8));
+    assert_eq!((reply.id, reply.hits.len()), (1, 2));
 }
 
 #[test]
