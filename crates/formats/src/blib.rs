@@ -17,17 +17,21 @@ use crate::fields::{self, Charge};
 use crate::input::Input;
 use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
-use crate::record::{Parser, Record};
+use crate::record::{Doubts, Parser, Record};
 
 pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
 const MAX_FILE_BYTES: u64 = 64 << 30;
 /// Room for a row with both of its arrays.
 const MAX_ROW_BYTES: i32 = 16 * MAX_PEAKS as i32;
+/// SQLite has no checksums, and the last page of a long row holds nothing but the end of its arrays.
+/// It is never less than about 430 bytes full, so one array has this many zeros if it is zeroed.
+const ZEROED_PAGE: [u8; 200] = [0; 200];
 
 pub(crate) struct Blib {
     database: Connection,
     lists_modifications: bool,
     last_row: i64,
+    doubts: Doubts,
     /// Declared after the database, so that it is deleted after that is closed.
     _copy: Location,
 }
@@ -59,7 +63,12 @@ fn empty_database(scratch: Option<&Path>) -> io::Result<(File, Connection, Locat
 }
 
 impl Blib {
-    pub fn open(input: Input<'_>, file: &str, scratch: Option<&Path>) -> Result<Self, FileError> {
+    pub fn open(
+        input: Input<'_>,
+        file: &str,
+        scratch: Option<&Path>,
+        doubts: Doubts,
+    ) -> Result<Self, FileError> {
         let no_room = |error| {
             let folder = scratch.map_or("the folder that TMPDIR names", |_| "a temporary file");
             let reason = format!("it cannot be copied to {folder}: {error}");
@@ -80,7 +89,7 @@ impl Blib {
             let index = format!("CREATE INDEX by_spectrum_{table} ON {table} (RefSpectraID)");
             database.execute_batch(&index).map_err(unreadable)?;
         }
-        Ok(Self { database, lists_modifications, last_row: i64::MIN, _copy: location })
+        Ok(Self { database, lists_modifications, last_row: i64::MIN, doubts, _copy: location })
     }
 
     fn read_record(&mut self, index: u32) -> rusqlite::Result<Option<Record>> {
@@ -122,13 +131,22 @@ impl Blib {
         )?;
         let decode = |row: &Row<'_>| {
             let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
+            if self.doubts == Doubts::Refuse && (has_zeroed_page(mz) || has_zeroed_page(intensity))
+            {
+                let reason =
+                    "it has a block of zero bytes, as a crash leaves them; copy the file again";
+                return Ok(Some(Err(Fault::Array(reason.into()))));
+            }
             Ok(count.filter(|&count| count <= MAX_PEAKS).and_then(|count| {
                 let single = |bytes| f32::from_le_bytes(bytes).into();
-                numbers(mz, count, f64::from_le_bytes).zip(numbers(intensity, count, single))
+                numbers(mz, count, f64::from_le_bytes)
+                    .zip(numbers(intensity, count, single))
+                    .map(Ok)
             }))
         };
         let peaks = arrays.query_row([id], decode).optional()?.flatten();
-        Ok(peaks.ok_or_else(|| Fault::Array("it is missing, or does not fit numPeaks".into())))
+        Ok(peaks
+            .unwrap_or_else(|| Err(Fault::Array("it is missing, or does not fit numPeaks".into()))))
     }
 
     /// `peptideModSeq` may round a mass to one decimal. This table has it in full.
@@ -217,6 +235,11 @@ fn text(row: &Row<'_>, column: usize) -> rusqlite::Result<String> {
         ValueRef::Real(number) => number.to_string(),
         ValueRef::Text(bytes) | ValueRef::Blob(bytes) => fields::string(bytes),
     })
+}
+
+/// BiblioSpec would have compressed an array that really had so many zeros.
+fn has_zeroed_page(array: ValueRef<'_>) -> bool {
+    array.as_bytes().is_ok_and(|stored| memchr::memmem::find(stored, &ZEROED_PAGE).is_some())
 }
 
 /// BiblioSpec compresses an array only where that shrinks it, but other writers always do.

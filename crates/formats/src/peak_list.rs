@@ -16,6 +16,8 @@ pub(crate) struct PeakList {
     /// The file's unterminated last line is a peak that looks shortened.
     ragged: bool,
     unterminated: bool,
+    /// The file ends with a digit of the last intensity, so nothing shows that this is whole.
+    pub ends_in_number: bool,
     last_line: u64,
 }
 
@@ -50,6 +52,8 @@ impl PeakList {
                 }
                 _ => {
                     self.note_ending(tail, line.terminated);
+                    self.ends_in_number =
+                        !line.terminated && tail.is_empty() && line.untrimmed.ends_with(line.text);
                     return Ok(());
                 }
             }

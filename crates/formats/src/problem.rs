@@ -141,6 +141,11 @@ pub(crate) enum Fault {
          cut off; copy it again"
     )]
     MayBeCut,
+    #[error(
+        "the file ends here without a line break, so its last value may be cut off; copy it again, \
+         or add the line break if it is whole"
+    )]
+    EndMayBeCut,
     #[error("END IONS is missing before the next BEGIN IONS")]
     Unclosed,
     #[error("\"{0}\" belongs to no entry; the line that starts its entry is missing or damaged")]

@@ -99,6 +99,7 @@ pub(crate) struct Records<'a> {
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
+    doubts: Doubts,
 }
 
 impl<'a> Records<'a> {
@@ -118,12 +119,12 @@ impl<'a> Records<'a> {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines.into_input())),
             Format::MzXml => Box::new(mzxml::MzXml::new(lines.into_input())),
-            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch)?),
+            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch, doubts)?),
             Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format, doubts)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
         let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
-        Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0 })
+        Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0, doubts })
     }
 
     pub fn library_item(&mut self, record: Record) -> Result<LibraryItem, Finding> {
@@ -140,7 +141,7 @@ impl Iterator for Records<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut outcome = self.parser.as_mut()?.next_record(self.next_index).transpose();
-        match &outcome {
+        match &mut outcome {
             Some(Ok(_)) if self.next_index == u32::MAX => {
                 let excess = Fault::Excess("there are over 4 billion entries".into());
                 outcome = Some(Err(Finding::between_entries(excess, None)));
@@ -148,6 +149,10 @@ impl Iterator for Records<'_> {
             }
             Some(Ok(record)) => {
                 self.next_index += 1;
+                if record.peaks.ends_in_number && self.doubts == Doubts::Refuse {
+                    record.warning.get_or_insert(Fault::EndMayBeCut);
+                    record.may_be_cut.get_or_insert(Fault::EndMayBeCut);
+                }
                 if let Some(warning) = &record.warning
                     && self.warnings.len() < MAX_WARNINGS
                 {

@@ -45,7 +45,7 @@ pub struct PeptideRules {
     pub any_mass: bool,
 }
 
-/// What becomes of zero bytes in a text, of an MSP file's last entry if it lacks peaks, and of
+/// What becomes of zero bytes in a text or a blib's array, of a last entry that may be cut, and of
 /// modifications whose positions can be counted in two ways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubts {
@@ -81,8 +81,8 @@ pub(crate) struct Record {
     pub fault: Option<(Fault, Option<u64>)>,
     /// Why version 0.1 left out an entry that is now read.
     pub former_fault: Option<Fault>,
-    /// The file ends in its peaks, short of their count. It can be searched, but not deposited.
-    pub may_be_cut: bool,
+    /// Why the file's end may have cut its peaks short. It can be searched, but not deposited.
+    pub may_be_cut: Option<Fault>,
     /// An oddity that leaves the entry usable.
     pub warning: Option<Fault>,
 }
@@ -167,8 +167,8 @@ impl Record {
     ) -> Result<LibraryItem, Finding> {
         let index = self.index;
         // A decoy too, since the entries that were to follow it are lost.
-        if self.may_be_cut {
-            return Err(self.finding(Fault::MayBeCut));
+        if let Some(fault) = self.may_be_cut.take() {
+            return Err(self.finding(fault));
         }
         if self.decoy {
             return Ok(LibraryItem::Decoy { index });

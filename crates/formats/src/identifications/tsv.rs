@@ -100,6 +100,10 @@ impl TableReader<'_> {
         if !line.terminated && cells.len() < columns.count {
             return Err(Fault::CutOff.to_string());
         }
+        // A q-value of 0.85 that is cut to 0 would pass, and so would a decoy that has lost its mark.
+        if !line.terminated {
+            return Err(Fault::EndMayBeCut.to_string());
+        }
         let row = Row { cells, columns };
         let (run, spectrum, references) = match row.pin_id() {
             Some(id) => (run_path(&id.run), format!("index={}", id.position), id.references()),

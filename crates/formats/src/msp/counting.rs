@@ -49,16 +49,12 @@ impl Seen {
         record.peptide = match (zero, one) {
             (true, false) => return,
             (false, true) => Some(Ok(other.from_one)),
-            // NIST's notation does not tell the first residue from its terminus in any case.
-            (false, false) if names_only_the_start(&other.list) => return,
+            // Counted from 1, `0,M,Oxidation` would be on the N-terminus, where it cannot be.
+            (false, false) if other.from_one.has_implausible_n_terminus() => return,
             (false, false) => Some(Err(Fault::UnknownCounting(list))),
             (true, true) => Some(Err(Fault::MixedCounting(list))),
         };
     }
-}
-
-fn names_only_the_start(list: &str) -> bool {
-    list.split('/').skip(1).all(|item| item.starts_with("0,"))
 }
 
 pub(crate) struct Msp<'a> {

@@ -60,7 +60,8 @@ impl Entries<'_> {
                 if peaks.is_cut_off(announced) || self.is_spectrasts && breaks_off {
                     return Err(record.finding(Fault::CutOff));
                 }
-                record.may_be_cut = breaks_off && self.doubts == Doubts::Refuse;
+                let is_refused = breaks_off && self.doubts == Doubts::Refuse;
+                record.may_be_cut = is_refused.then_some(Fault::MayBeCut);
                 break;
             };
             let (text, number) = (line.text, line.number);

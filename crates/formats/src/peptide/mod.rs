@@ -139,6 +139,21 @@ impl Peptide {
         doubts
     }
 
+    /// Whether its N-terminus has several modifications, one that Unimod does not allow there, or a
+    /// reagent that a first cysteine would have taken sooner.
+    pub(crate) fn has_implausible_n_terminus(&self) -> bool {
+        let Ok(draft) = notation::parse(&self.proforma) else { return false };
+        let terminus = Site::NTerminus.within(&draft.residues);
+        let there = draft.modifications.iter().filter(|(site, _)| *site == Site::NTerminus);
+        match Vec::from_iter(there)[..] {
+            [(_, Modification::Known(known))] => {
+                !known.fits(terminus)
+                    || terminus.residue == b'C' && known.is_side_chain_of(b'C', false)
+            }
+            ref others => others.len() > 1,
+        }
+    }
+
     /// The neutral monoisotopic mass, less any modification whose mass is unknown.
     pub(crate) fn known_mass(&self) -> f64 {
         self.known_mass

@@ -56,6 +56,27 @@ fn every_cut_is_refused() {
 }
 
 #[test]
+fn no_zeroed_page_changes_an_entry_in_silence() {
+    let hex = |bytes: Vec<u8>| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    for peaks in [60, 85, 200u16] {
+        let mz = hex((0..peaks).flat_map(|it| (100.1 + f64::from(it)).to_le_bytes()).collect());
+        let heights = hex((0..peaks).flat_map(|it| (1.1 + f32::from(it)).to_le_bytes()).collect());
+        let file = blib(&format!(
+            "UPDATE RefSpectra SET numPeaks = {peaks} WHERE id = 9;
+             UPDATE RefSpectraPeaks SET peakMZ = x'{mz}', peakIntensity = x'{heights}'
+             WHERE RefSpectraID = 9"
+        ));
+        for page in (0..file.len()).step_by(512) {
+            let mut damaged = file.clone();
+            damaged[page..][..512].fill(0);
+            let Ok(reader) = read_library(&damaged[..], "file") else { continue };
+            let items = Vec::from_iter(reader);
+            assert!(items.iter().any(Result::is_err) || items == library(&file), "{peaks} {page}");
+        }
+    }
+}
+
+#[test]
 fn none_of_the_files_own_sql_is_run() {
     let endless = "DROP TABLE RefSpectra; CREATE VIEW RefSpectra AS
         WITH RECURSIVE n(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n) SELECT max(id) FROM n";

@@ -41,6 +41,23 @@ fn a_cut_inside_a_text_entry_is_noticed_unless_it_loses_no_number() {
 }
 
 #[test]
+fn an_entry_whose_last_number_may_be_cut_is_searched_with_a_warning_but_not_deposited() {
+    let msp = "Name: PEPK/2\nMW: 235.634\nNum peaks: 2\n200.1 5000\n300.1 7000";
+    let mzspeclib = "<mzSpecLib>\n<Spectrum=1>\nMS:1000744|selected ion m/z=235.634\n\
+        MS:1000041|charge state=2\nMS:1003059|number of peaks=2\n<Analyte=1>\n\
+        MS:1003169|proforma peptidoform sequence=PEPK\n<Peaks>\n200.1\t5000\n300.1\t7000";
+    for file in [msp, mzspeclib] {
+        let cut = &file[..file.len() - 2];
+        assert_problem(&library(cut)[0], "may be cut off");
+        let found = Inspection::of(cut.as_bytes(), "file").unwrap();
+        assert_eq!((found.spectra, found.warnings.len()), (1, 1));
+        for ending in ["\n", " ", ";"] {
+            assert!(library(format!("{file}{ending}"))[0].is_ok());
+        }
+    }
+}
+
+#[test]
 fn an_entry_that_is_cut_off_is_named_but_not_counted() {
     let found = Inspection::of(&MGF.as_bytes()[..MGF.len() - 12], "file").unwrap();
     let [problem] = &found.problems[..] else { panic!() };

@@ -82,7 +82,7 @@ fn each_engines_table_is_understood() {
         ),
     ] {
         assert_eq!(
-            summary(&table.replace(',', "\t"), &mzml(), "run.mzML"),
+            summary(&(table.replace(',', "\t") + "\n"), &mzml(), "run.mzML"),
             ["1 PEM[Oxidation]K/2"],
             "{engine}"
         );
@@ -182,6 +182,16 @@ fn a_table_from_another_run_annotates_nothing() {
     for (item, line) in items.iter().zip(2..) {
         assert_problem(item, &format!("table, line {line}: run.mzML has no spectrum"));
     }
+}
+
+#[test]
+fn a_table_that_may_be_cut_in_its_last_cell_is_refused() {
+    let table = "scan\tpeptide\tq\n7\tPEPK\t0.85\n";
+    for length in table.find("0.85").unwrap()..table.len() {
+        let error = annotate(&table[..length], MGF, "run.mgf").unwrap_err().to_string();
+        assert!(error.contains("may be cut off"), "{error}");
+    }
+    assert!(annotate(table, MGF, "run.mgf").is_ok());
 }
 
 #[test]

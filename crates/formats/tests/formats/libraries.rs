@@ -24,7 +24,7 @@ fn listed_modifications_find_their_sites() {
         ("VWK/2", "1/0,V,Acetyl", "[Acetyl]-VWK"),
         ("SWK/2", "1(0,S,Acetyl)", "[Acetyl]-SWK"),
         ("+42.011EM+15.995K/2", "2(0,[,Acetyl)(1,M,Oxidation)", "[Acetyl]-EM[Oxidation]K"),
-        ("KWK/2", "1/0,K,Acetyl", "K[Acetyl]WK"),
+        ("KWK/2", "1(0,K,Acetyl)", "K[Acetyl]WK"),
         ("KWR/2", "2/0,K,TMT6plex/0,K,TMT6plex", "[TMT6plex]-K[TMT6plex]WR"),
         ("CWK/2", "1/0,C,CAM", "C[Carbamidomethyl]WK"),
         ("MWK/2", "2/0,M,Oxidation/0,M,Acetyl", "[Acetyl]-M[Oxidation]WK"),
