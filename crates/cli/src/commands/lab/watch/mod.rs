@@ -26,7 +26,7 @@ use self::folder::Folder;
 use self::pairing::{Candidate, Step};
 use self::sending::{Failure, Outcome};
 use self::source::run_of;
-use self::state::{FILE_PREFIX, State};
+use self::state::{Earlier, FILE_PREFIX, State};
 use crate::depositor::{LabChoice, Selection, describe};
 use crate::output::{say, warn};
 
@@ -142,9 +142,13 @@ impl Watcher {
                 "{file} is left: a deposit of a run with this name or these bytes was withdrawn. \
                  {TO_PUBLISH}"
             )),
-            Ok(Outcome::Repeated(number)) => say(format_args!(
+            Ok(Outcome::Repeated(Earlier::Saved(number))) => say(format_args!(
                 "{file} is left: its run is deposit {number} already, which was made with other \
                  files or flags. {TO_PUBLISH}"
+            )),
+            Ok(Outcome::Repeated(Earlier::Unanswered)) => say(format_args!(
+                "{file} is left: its run was sent with other files or flags and got no answer, so \
+                 the lab may yet save that. Go back to those, and it is sent again. {TO_PUBLISH}"
             )),
             Ok(Outcome::Changed) => return false,
             Err(Failure::OfTheFile(error)) => warn(format_args!(

@@ -8,16 +8,15 @@ use client::Lab;
 use formats::{FileError, Problem};
 
 use super::pairing::Candidate;
-use super::source::{Source, digest_of};
-use super::state::State;
+use super::source::{Digest, Source, digest_of};
+use super::state::{Earlier, State};
 use crate::depositor::{Prepared, Selection, blames_the_file};
 
 pub enum Outcome {
     Saved(DepositReceipt),
     /// An earlier deposit of the run was withdrawn.
     Withdrawn,
-    /// The lab has the run already, as the deposit with this number.
-    Repeated(u32),
+    Repeated(Earlier),
     /// One of its files is being written again.
     Changed,
 }
@@ -65,9 +64,23 @@ pub async fn deposit(
     state.note_sending(&run, &digest).map_err(Failure::Passing)?;
     Ok(match earlier {
         _ if state.is_withdrawn(&run) => Outcome::Withdrawn,
-        Some(number) => Outcome::Repeated(number),
-        None => Outcome::Saved(prepared.send(lab).await?),
+        Some(earlier) => Outcome::Repeated(earlier),
+        None => Outcome::Saved(send(prepared, &digest, lab, state).await?),
     })
+}
+
+async fn send(
+    prepared: Prepared,
+    digest: &Digest,
+    lab: &Lab,
+    state: &mut State,
+) -> Result<DepositReceipt, Failure> {
+    state.note_unanswered(digest, true).map_err(Failure::Passing)?;
+    let answer = prepared.send(lab).await.map_err(Failure::from);
+    if !matches!(answer, Err(Failure::Passing(_))) {
+        state.note_unanswered(digest, false).map_err(Failure::Passing)?;
+    }
+    answer
 }
 
 /// Nothing is read from the folder after this, however long the lab makes the upload wait.

@@ -21,7 +21,7 @@ const VERSION: u32 = 2;
 /// Followed by the lab's name, it is the name of the file in the watched folder.
 pub const FILE_PREFIX: &str = ".spectramesh-watch-";
 
-/// It only ever grows.
+/// No entry is ever removed.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct RunDigests {
     version: u32,
@@ -30,8 +30,19 @@ struct RunDigests {
     /// What each of those deposits was made of.
     #[serde(default)]
     sources: BTreeMap<Digest, BTreeSet<Source>>,
+    /// Whether the last upload of each deposit has had neither a receipt nor a refusal.
+    #[serde(default)]
+    unanswered: BTreeMap<Digest, bool>,
     /// Kept, because a lab that goes back to a backup may forget them.
     withdrawn: BTreeSet<Digest>,
+}
+
+/// Another deposit of the same run.
+#[derive(Debug, PartialEq)]
+pub enum Earlier {
+    Saved(u32),
+    /// The lab does not list it yet, but may have it on a disk, and record it at any time.
+    Unanswered,
 }
 
 pub struct State {
@@ -58,7 +69,7 @@ impl State {
         self.deposits_of(run).any(|sent| self.contents.withdrawn.contains(sent))
     }
 
-    /// The number under which the lab has the run already, if that is not as this very `deposit`.
+    /// How the lab has the run already, if that is not as this very `deposit`.
     /// Only the lab's list can tell, since what was sent may have been refused, or saved without a
     /// receipt.
     pub fn deposited_otherwise(
@@ -66,7 +77,7 @@ impl State {
         run: &Source,
         deposit: &Digest,
         list: &DepositList,
-    ) -> Option<u32> {
+    ) -> Option<Earlier> {
         let sent: BTreeSet<_> = self.deposits_of(run).collect();
         let has_same_bytes = |earlier: &Digest| {
             self.contents.sent.get(&run.spectra.bytes).is_some_and(|all| all.contains(earlier))
@@ -80,7 +91,14 @@ impl State {
             return None;
         }
         let earlier = held.find(|it| sent.contains(&it.digest) && is_repeated(&it.digest));
-        earlier.map(|record| record.deposit)
+        let may_yet_be_saved = |other: &&Digest| {
+            *other != deposit
+                && self.contents.unanswered.get(*other) == Some(&true)
+                && is_repeated(other)
+                && list.deposits.iter().all(|record| record.digest != **other)
+        };
+        (earlier.map(|record| Earlier::Saved(record.deposit)))
+            .or_else(|| sent.iter().any(may_yet_be_saved).then_some(Earlier::Unanswered))
     }
 
     /// Must succeed before the deposit is sent, since it may be saved without a receipt.
@@ -89,6 +107,11 @@ impl State {
             self.contents.sent.entry(digest.clone()).or_default().insert(deposit.clone());
         }
         self.contents.sources.entry(deposit.clone()).or_default().insert(run.clone());
+        self.save()
+    }
+
+    pub fn note_unanswered(&mut self, deposit: &Digest, is_unanswered: bool) -> anyhow::Result<()> {
+        self.contents.unanswered.insert(deposit.clone(), is_unanswered);
         self.save()
     }
 
@@ -115,6 +138,9 @@ impl State {
                 .entry(deposit.clone())
                 .or_default()
                 .extend(sources.iter().cloned());
+        }
+        for (deposit, &is_unanswered) in &stored.unanswered {
+            self.contents.unanswered.entry(deposit.clone()).or_insert(is_unanswered);
         }
         self.contents.withdrawn.extend(stored.withdrawn.iter().cloned());
         if self.contents == stored {
@@ -177,6 +203,21 @@ mod tests {
     }
 
     #[test]
+    fn an_upload_without_an_answer_holds_back_its_run_with_any_other_table() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || State::open(folder.path().join("state")).unwrap();
+        let (first, spare) = (source("a.mgf=a a.tsv=rows"), source("a.mgf=a a.pin=spare"));
+        let earlier = |run, deposit: &str| {
+            open().deposited_otherwise(run, &deposit.into(), &DepositList::default())
+        };
+        open().note_sending(&first, &"1".into()).unwrap();
+        open().note_unanswered(&"1".into(), true).unwrap();
+        assert_eq!([earlier(&first, "1"), earlier(&spare, "2")], [None, Some(Earlier::Unanswered)]);
+        open().note_unanswered(&"1".into(), false).unwrap();
+        assert_eq!(earlier(&spare, "2"), None, "it was refused");
+    }
+
+    #[test]
     fn a_file_of_version_1_still_knows_its_runs() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("state");
@@ -190,7 +231,7 @@ mod tests {
         let record = DepositRecord { deposit: 7, digest: "1".into(), ..Default::default() };
         let list = DepositList { deposits: vec![record], ..Default::default() };
         let earlier = |deposit: &str, list| state.deposited_otherwise(&kept, &deposit.into(), list);
-        assert_eq!([earlier("1", &list), earlier("3", &list)], [None, Some(7)]);
+        assert_eq!([earlier("1", &list), earlier("3", &list)], [None, Some(Earlier::Saved(7))]);
         assert_eq!(earlier("3", &DepositList::default()), None, "it never arrived");
     }
 }
