@@ -120,7 +120,9 @@ class Mesh:
 
 @contextlib.contextmanager
 def running(folder, *flags):
-    up = subprocess.Popen([BINARY, "up", "--dir", folder, *flags])
+    # In a session of its own. The kernel wakes the stopped processes of a group that is orphaned, as ours is if the
+    # shell that started the tests in the background exits.
+    up = subprocess.Popen([BINARY, "up", "--dir", folder, *flags], start_new_session=True)
     try:
         eventually(lambda: up.poll() is not None or (folder / "mesh.json").exists(), "the mesh is up")
         yield Mesh(folder)
