@@ -1,5 +1,6 @@
 """No output calls a run complete, or even, that was not. The gateway's answers are altered to stage that."""
 
+import dataclasses
 import itertools
 
 import pandas
@@ -19,6 +20,10 @@ def retire_the_first_deposit(answer):
 
 def add_a_deposit(answer):
     answer["coverage"]["covered"]["lab-0000"] += 1
+
+
+def restore_the_directory(answer):
+    answer["coverage"]["era"] = "restored"
 
 
 def lose_the_directory(answer):
@@ -44,7 +49,9 @@ def identify(mesh, monkeypatch):
     return with_change
 
 
-@pytest.mark.parametrize("change, retired", [(add_a_deposit, {}), (retire_the_first_deposit, {"lab-0000": [1]})])
+@pytest.mark.parametrize(
+    "change, retired", [(add_a_deposit, {}), (restore_the_directory, {}), (retire_the_first_deposit, {"lab-0000": [1]})]
+)
 def test_a_change_during_a_run_is_marked_and_warned_of(identify, change, retired):
     with pytest.warns(UserWarning, match="uneven"):
         found = identify(change)
@@ -63,6 +70,17 @@ def test_a_retirement_during_a_run_is_named_though_the_answer_omits_the_list(ide
     monkeypatch.setattr(Gateways, "get", lambda *_: {"retired": [999, 1]})
     with pytest.warns(UserWarning, match="uneven"):
         assert identify(omit_the_list).coverage.retired_meanwhile == {"lab-0000": [1]}
+
+
+def test_the_counts_of_another_era_are_not_trusted(mesh):
+    client = spectramesh.Client(mesh.url, mesh.token)
+    now = client.search([SPECTRUM], deadline_ms=PATIENT)
+    assert now[0].hits and not client.search([SPECTRUM], after=now, deadline_ms=PATIENT)[0].hits
+    old = dataclasses.replace(now, coverage=dataclasses.replace(now.coverage, era="before a restore"))
+    with pytest.warns(UserWarning, match="all deposits are searched"):
+        assert client.search([SPECTRUM], after=old, deadline_ms=PATIENT)[0].hits == now[0].hits
+    with pytest.warns(UserWarning, match="the hits may differ"):
+        client.search([SPECTRUM], as_of=old)
 
 
 def test_every_row_shows_that_a_member_may_be_unlisted(identify):

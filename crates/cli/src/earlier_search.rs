@@ -1,4 +1,4 @@
-//! An earlier search's JSON, and repeating that search with `--as-of`.
+//! An earlier search's JSON: repeating that search with `--as-of`, and going on from it with `--after`.
 
 use std::fs::File;
 use std::io::BufReader;
@@ -6,8 +6,12 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Coverage, SearchRequest};
+use client::{Credentials, Gateways};
 use serde::Deserialize;
 use serde_json::{Map, Value};
+
+const NEW_ERA: &str = "the directory has been restarted or restored since, so a deposit's number may \
+                       have been given again";
 
 /// What is needed of the output of `search`, of `identify`'s summary, or of a gateway's answer.
 #[derive(Deserialize)]
@@ -100,6 +104,34 @@ impl EarlierSearch {
         }
     }
 
+    /// Takes `after` out of the request if this search's counts may no longer mean the same deposits.
+    pub fn drop_outdated_counts(
+        &self,
+        request: &mut SearchRequest,
+        credentials: &Credentials,
+    ) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let gateways = Gateways::new(credentials.clone())?;
+        if self.is_of_other_era(&runtime.block_on(gateways.current_coverage(request.deadline_ms))?)
+        {
+            eprintln!("warning: all deposits are searched in spite of --after, because {NEW_ERA}");
+            request.after = None;
+        }
+        Ok(())
+    }
+
+    /// Fails if an era began while the deposits after this search's were being searched.
+    pub fn check_counts(&self, request: &SearchRequest, coverage: &Coverage) -> anyhow::Result<()> {
+        let has_held = request.after.is_none() || !self.is_of_other_era(coverage);
+        ensure!(has_held, "--after may have missed deposits, because {NEW_ERA}; search again");
+        Ok(())
+    }
+
+    /// A file of an earlier release does not say, and an upgrade begins an era.
+    fn is_of_other_era(&self, now: &Coverage) -> bool {
+        self.coverage.era != now.era && self.coverage.covered.values().any(|&count| count > 0)
+    }
+
     /// Says why a repeated search may not have the same hits. Its coverage already names the labs
     /// that are missing.
     pub fn warn_of_differences(&self, request: &SearchRequest, coverage: &Coverage) {
@@ -128,6 +160,7 @@ impl EarlierSearch {
                     .to_owned(),
             );
         }
+        causes.extend(self.is_of_other_era(coverage).then(|| NEW_ERA.to_owned()));
         let mut name_labs = |what: &str, is_named: &dyn Fn(&str) -> bool| {
             let labs = earlier.covered.keys().map(String::as_str).filter(|lab| is_named(lab));
             let labs = Vec::from_iter(labs).join(", ");

@@ -29,14 +29,18 @@ impl LabSelection {
         self.as_of.as_deref().map(EarlierSearch::read_to_repeat).transpose()
     }
 
+    /// Reads the file given with `--after`.
+    pub fn search_to_go_on_from(&self) -> anyhow::Result<Option<EarlierSearch>> {
+        self.after.as_deref().map(EarlierSearch::read).transpose()
+    }
+
     /// A request with these options, but for `--as-of`, and nothing else.
-    pub fn request(&self) -> anyhow::Result<SearchRequest> {
-        let after = self.after.as_deref().map(EarlierSearch::read).transpose()?;
-        Ok(SearchRequest {
+    pub fn request(&self, after: Option<&EarlierSearch>) -> SearchRequest {
+        SearchRequest {
             labs: self.labs.clone(),
             exclude_labs: self.exclude_labs.clone(),
-            after: after.map(|run| run.coverage.covered),
+            after: after.map(|run| run.coverage.covered.clone()),
             ..SearchRequest::default()
-        })
+        }
     }
 }

@@ -73,6 +73,12 @@ impl RunSummary {
         self.add_retired(&answer.coverage);
         let (run, batch) = (&mut self.coverage, &answer.coverage);
         self.uneven_coverage |= self.spectra > 0 && run.covered != batch.covered;
+        if self.spectra == 0 {
+            run.era.clone_from(&batch.era);
+        } else if run.era != batch.era {
+            // The counts of two eras hold in neither.
+            (run.era, self.uneven_coverage) = (None, true);
+        }
         // A lab that joined or left meanwhile gave no deposits to the batches that do not name it.
         for (lab, deposits) in &mut run.covered {
             *deposits = batch.covered.get(lab).map_or(0, |covered| *covered.min(deposits));

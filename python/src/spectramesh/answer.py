@@ -34,6 +34,9 @@ class Coverage:
     retired_meanwhile: Mapping[str, Sequence[int]] = field(default_factory=dict)
     #: Lab to the `count` and `version` of a list that is too long to be in `retired`. See `Client.retired`.
     retired_omitted: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
+    #: It changes whenever the directory may have been restored from a backup. Only within one era is a deposit's
+    #: number sure to mean the same. A run that spans two has none.
+    era: str | None = None
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Coverage:
@@ -46,7 +49,8 @@ class Coverage:
             for lab in group["labs"]
         }
         retired, omitted, stale = labs.get("retired", {}), labs.get("retired_omitted", {}), labs.get("stale_members", False)
-        return cls(complete, labs["covered"], labs["missing"], retired, declined, stale, retired_omitted=omitted)
+        era = labs.get("era")
+        return cls(complete, labs["covered"], labs["missing"], retired, declined, stale, retired_omitted=omitted, era=era)
 
     @classmethod
     def common_to(cls, batches: Sequence[Coverage]) -> Coverage:
@@ -58,10 +62,12 @@ class Coverage:
         covered = {lab: min(batch.covered.get(lab, 0) for batch in batches) for lab in sorted(named)}
         retired, omitted = _all_retired(batches)
         stale = any(batch.stale_members for batch in batches)
-        uneven = any(batch._searched() != batches[0]._searched() for batch in batches[1:])
+        eras = {batch.era for batch in batches}
+        era = batches[0].era if len(eras) == 1 else None
+        uneven = len(eras) > 1 or any(batch._searched() != batches[0]._searched() for batch in batches[1:])
         meanwhile = {lab: late for lab, deposits in retired.items() if (late := _searched(batches, lab, deposits))}
         complete = all(batch.complete for batch in batches)
-        return cls(complete, covered, missing, retired, declined, stale, uneven, meanwhile, omitted)
+        return cls(complete, covered, missing, retired, declined, stale, uneven, meanwhile, omitted, era)
 
     def _retired_count(self, lab: str) -> int:
         return int(self.retired_omitted[lab]["count"]) if lab in self.retired_omitted else len(self.retired.get(lab, ()))

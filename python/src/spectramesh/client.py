@@ -24,6 +24,7 @@ BATCH_PEAKS = 250_000
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
 #: Counting the q-values of the longest run takes a gateway far less.
 Q_VALUES_TIMEOUT_MS = 60_000
+NEW_ERA = "the directory has been restarted or restored since, so a deposit's number may have been given again"
 RETIRED_TIMEOUT_MS = 30_000
 
 
@@ -98,7 +99,7 @@ class Client:
             "after": _counts(after),
         }
         options = _with_earlier_options(options, as_of)
-        return self._search_all("search", spectra, BATCH_SPECTRA, options, skip_invalid)[0]
+        return self._search_all("search", spectra, BATCH_SPECTRA, options, skip_invalid, as_of, after)[0]
 
     def identify(
         self,
@@ -140,7 +141,7 @@ class Client:
         options = _with_earlier_options(options, as_of)
         if options["isotope_errors"] is None:
             options["isotope_errors"] = IDENTIFY_ISOTOPE_ERRORS
-        answer, batches = self._search_all("identify", spectra, BATCH_SPECTRA // 2, options, skip_invalid)
+        answer, batches = self._search_all("identify", spectra, BATCH_SPECTRA // 2, options, skip_invalid, as_of, after)
         assessments = [assessment for batch in batches for assessment in batch["assessments"]]
         winners = [assessment["winner"] for assessment in assessments if assessment["winner"]]
         counted = self._gateways.post("q-values", {"winners": winners, "fdr": fdr}, Q_VALUES_TIMEOUT_MS)
@@ -183,11 +184,28 @@ class Client:
                     labs["retired"] = {**labs.get("retired", {}), lab: lists[key]}
                     labs["retired_omitted"] = {name: it for name, it in labs["retired_omitted"].items() if name != lab}
 
+    def _current_coverage(self, options: Mapping[str, Any]) -> Coverage:
+        """It costs no budget, because no lab is asked about a spectrum without peaks."""
+        deadline = {name: value for name, value in options.items() if name == "deadline_ms"}
+        empty = {"precursor_mz": 500.0, "mz": [], "intensity": []}
+        return Coverage._of(self._gateways.post("search", {"spectra": [empty], **deadline}))
+
     def _search_all(
-        self, endpoint: str, spectra: Any, batch_size: int, options: Mapping[str, Any], skip_invalid: bool
+        self,
+        endpoint: str,
+        spectra: Any,
+        batch_size: int,
+        options: Mapping[str, Any],
+        skip_invalid: bool,
+        as_of: Answer | Mapping[str, int] | None,
+        after: Answer | Mapping[str, int] | None,
     ) -> tuple[Answer, list[Any]]:
         """The answer, and each batch's as it came."""
         given = {name: value for name, value in options.items() if value is not None}
+        if isinstance(after, Answer) and _is_of_other_era(after, self._current_coverage(given)):
+            warnings.warn(f"all deposits are searched in spite of `after`, because {NEW_ERA}", stacklevel=3)
+            del given["after"]
+            after = None
         skipped: list[str] = []
         answers = []
         in_flight: deque[Future[Any]] = deque()
@@ -202,6 +220,10 @@ class Client:
 
         self._list_retired_meanwhile(answers)
         answer = Answer._of(answers, skipped, given)
+        if _is_of_other_era(after, answer.coverage):
+            raise MeshError(f"`after` may have missed deposits, because {NEW_ERA}; search again")
+        if _is_of_other_era(as_of, answer.coverage):
+            warnings.warn(f"the hits may differ from the earlier answer's, because {NEW_ERA}", stacklevel=3)
         if not answer.coverage.has_all_wanted:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
         elif answer.coverage.uneven:
@@ -219,6 +241,11 @@ def _counts(earlier: Answer | Mapping[str, int] | None) -> dict[str, int] | None
     if earlier is None:
         return None
     return dict(earlier.coverage.covered if isinstance(earlier, Answer) else earlier)
+
+
+def _is_of_other_era(earlier: Answer | Mapping[str, int] | None, now: Coverage) -> bool:
+    """Bare counts have no era, and are taken on trust."""
+    return isinstance(earlier, Answer) and earlier.coverage.era != now.era and any(earlier.coverage.covered.values())
 
 
 def _with_earlier_options(options: Mapping[str, Any], earlier: Answer | Mapping[str, int] | None) -> dict[str, Any]:

@@ -83,7 +83,11 @@ struct Options {
 }
 
 impl Options {
-    fn request(&self, earlier: Option<&EarlierSearch>) -> anyhow::Result<SearchRequest> {
+    fn request(
+        &self,
+        earlier: Option<&EarlierSearch>,
+        after: Option<&EarlierSearch>,
+    ) -> anyhow::Result<SearchRequest> {
         let request = SearchRequest {
             k: self.k,
             distinct: self.distinct.as_deref().map(|distinct| match distinct {
@@ -92,7 +96,7 @@ impl Options {
             }),
             min_score: self.min_score,
             deadline_ms: self.deadline_ms,
-            ..self.tolerances.set_in(self.labs.request()?)
+            ..self.tolerances.set_in(self.labs.request(after))
         };
         let request = match earlier {
             Some(earlier) => earlier.repeat(request),
@@ -155,13 +159,17 @@ fn draft_of(path: &Path) -> anyhow::Result<AtomicWriteFile> {
 
 fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
     let earlier = arguments.options.labs.search_to_repeat()?;
-    let plan = RunPlan {
-        options: arguments.options.request(earlier.as_ref())?,
+    let after = arguments.options.labs.search_to_go_on_from()?;
+    let mut plan = RunPlan {
+        options: arguments.options.request(earlier.as_ref(), after.as_ref())?,
         parallel: arguments.parallel.into(),
         complete_within: (arguments.require_complete)
             .then_some(Duration::from_secs(arguments.time_limit.into())),
     };
     let mut credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
+    if let Some(after) = &after {
+        after.drop_outdated_counts(&mut plan.options, &credentials)?;
+    }
     let progress = progress_bar(&arguments.files)?;
     let notices = progress.clone();
     credentials.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
@@ -190,6 +198,9 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
     })?;
     progress.finish_and_clear();
     ensure!(report.run.summary.spectra > 0, "there is no MS2 spectrum to search");
+    if let Some(after) = after {
+        after.check_counts(&plan.options, &report.run.summary.coverage)?;
+    }
     if let Some(earlier) = earlier {
         earlier.warn_of_differences(&plan.options, &report.run.summary.coverage);
     }

@@ -175,6 +175,36 @@ async fn a_number_that_was_given_again_between_two_rounds_is_searched_again() {
     assert_eq!(round(&federation).await, (0, vec![format!("{} lab-0000", WANTED[1])]));
 }
 
+#[tokio::test]
+async fn a_saved_search_is_not_taken_for_one_of_the_deposits_that_got_its_numbers() {
+    let mut federation = start(MeshOptions { labs: 1, ..Default::default() }).await;
+    let backup = tempfile::tempdir().unwrap();
+    reboot(&mut federation, |name, data| copy_folder(data, &backup.path().join(name)));
+    let run = async |federation: &Federation, line: &str| {
+        let line = format!("{line} wanted.mgf --require-complete --deadline-ms 30000");
+        let output = command(federation, &line).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    federation.deposit(0, library(WANTED[0], "lost")).await;
+    await_counts(&federation, &[1]).await;
+    run(&federation, "search -o old.json").await;
+    assert!(!run(&federation, "search --json --after old.json").await.contains(":lost:"));
+    assert!(!run(&federation, "search --as-of old.json").await.contains("warning"));
+
+    reboot(&mut federation, |name, data| {
+        std::fs::remove_dir_all(data).unwrap();
+        copy_folder(&backup.path().join(name), data);
+    });
+    assert_eq!(federation.deposit(0, library(WANTED[1], "new")).await, 1);
+    await_counts(&federation, &[1]).await;
+    assert!(run(&federation, "search --json --after old.json").await.contains(":new:"));
+    assert!(run(&federation, "search --as-of old.json").await.contains("restored since"));
+    run(&federation, "identify -o found --after old.json").await;
+    let matches = std::fs::read_to_string(federation.mesh.folder.path().join("found/psms.tsv"));
+    assert!(matches.unwrap().contains("lab-0000"));
+}
+
 /// While all nodes are down, `meddle` gets the name and the data folder of each.
 fn reboot(federation: &mut Federation, meddle: impl Fn(&str, &Path)) {
     let nodes = federation.mesh.file.nodes.clone();

@@ -88,13 +88,17 @@ struct Options {
 }
 
 impl Arguments {
-    fn settings(&self, earlier: Option<&EarlierSearch>) -> anyhow::Result<Settings> {
+    fn settings(
+        &self,
+        earlier: Option<&EarlierSearch>,
+        after: Option<&EarlierSearch>,
+    ) -> anyhow::Result<Settings> {
         let fdr = self.fdr.or_else(|| earlier?.fdr()).unwrap_or(api::DEFAULT_FDR);
         ensure!(fdr > 0.0 && fdr < 1.0, "--fdr must lie between 0 and 1; 0.01 is 1%");
         let given = &self.options;
         let mut request = SearchRequest {
             deadline_ms: given.deadline_ms,
-            ..given.tolerances.set_in(given.labs.request()?)
+            ..given.tolerances.set_in(given.labs.request(after))
         };
         if let Some(earlier) = earlier {
             // A match is judged only against the usual ten peptides, whatever a search had.
@@ -115,15 +119,21 @@ impl Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let earlier = arguments.options.labs.search_to_repeat()?;
-    let (settings, folder) = (arguments.settings(earlier.as_ref())?, &arguments.output);
+    let after = arguments.options.labs.search_to_go_on_from()?;
+    let mut settings = arguments.settings(earlier.as_ref(), after.as_ref())?;
+    let folder = &arguments.output;
     // Whatever can fail at once comes before the search, which spends the labs' budgets.
     let fasta = arguments.fasta.as_deref().map(open_fasta).transpose()?;
     let credentials = arguments.connection.to_gateways(arguments.researcher.as_deref())?;
+    if let Some(after) = &after {
+        after.drop_outdated_counts(&mut settings.request, &credentials)?;
+    }
     let search = what_is_searched(&settings, &credentials)?;
     let is_new = !folder.exists();
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
 
-    let outcome = identify_into_folder(&arguments, settings, credentials, &search, fasta, earlier);
+    let outcome =
+        identify_into_folder(&arguments, settings, credentials, &search, fasta, earlier, after);
     if outcome.is_err() {
         if folder.join(Checkpoint::FILE_NAME).exists() {
             eprintln!("The results so far are saved. Run the same command again to continue.");
@@ -162,6 +172,7 @@ fn identify_into_folder(
     search: &serde_json::Value,
     fasta: Option<impl BufRead>,
     earlier: Option<EarlierSearch>,
+    after: Option<EarlierSearch>,
 ) -> anyhow::Result<ExitCode> {
     let folder = &arguments.output;
     let cannot_write = || format!("cannot write in {}", folder.display());
@@ -183,6 +194,9 @@ fn identify_into_folder(
     let mut run = Identification::new(settings, scans, checkpoint.batches(), unchecked_labs)
         .with_context(|| format!("cannot use {}", folder.join(Checkpoint::FILE_NAME).display()))?;
     run.summary.skipped = skipped;
+    if let Some(after) = after {
+        after.check_counts(&request, &run.summary.coverage)?;
+    }
     if let Some(fasta) = fasta {
         run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
     }
