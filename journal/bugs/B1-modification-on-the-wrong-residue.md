@@ -13,7 +13,7 @@ NIST counts the positions of `Mods=` from 0, and MS2PIP 4 from 1. Each entry tri
 
 Each entry is read both ways. If only one way fits, that is evidence about the file. If both fit and give different peptides, the entry is held back until the next
 entry that gives evidence, for at most 32 MiB (`formats/src/msp/counting.rs`). It is then judged by all evidence so far and by its own tool's mark. If there is
-none, or the file counts both ways, it is refused. One case is still taken without evidence: a list that has only position 0, which NIST uses for the first residue and its terminus alike.
+none, or the file counts both ways, it is refused.
 
 ## Tests
 
@@ -24,5 +24,16 @@ none, or the file counts both ways, it is refused. One case is still taken witho
 - An entry with modifications is parsed twice. A small library without evidence or marks is refused, until its names show the modifications.
 - Saved deposits keep their wrong peptides. Withdraw such a library, and deposit it again with a changed byte, such as a blank line at its end.
 - The directory does not record which release read a deposit. If a lab loses every copy of such a deposit and restores it from the file, it gets the right peptides
-  under the old number. If entries would now be refused, it gets the old reading, so that the count stays.
+  under the old number, which is the open bug F69. If entries would now be refused, it gets the old reading, so that the count stays.
 - With `--fixed-modification` the rewritten file has other bytes now. Restore such a deposit with the command of the release that made it.
+
+## Review
+
+A list of only position 0 was still guessed, so `1/0,K,Acetyl` became `K[Acetyl]` in a file that may have meant `[Acetyl]-K`. It is now refused like any other, unless
+the modification makes no sense on the terminus (`position_0_is_refused_too_where_it_could_be_the_residue_or_the_terminus`). One row of `listed_modifications_find_their_sites`
+required that guess, and now has NIST's parentheses.
+
+`lab watch` of 8bd944f deposited such a library with `--fixed-modification`. After the upgrade its bytes differ, and `lab watch` left it, as it should.
+
+The changed restore was reproduced (`probes/restore_changes_an_old_deposits_peptides.py`), and is open as F69. The bytes cannot tell which release read them, so the fix is for
+the directory to record that with each new deposit, and for the readers to keep both the old counting and the old names of isomers.

@@ -23,3 +23,9 @@ of the earlier ones it has. If it has one, the run is left and named, unless one
 
 The state's file has version 2, and version 1 is still read. Each file is read once or twice more. Another run that has an earlier run's name, in another
 format, is left until it is deposited by hand.
+
+## Review
+
+An upload that got no answer can be recorded long afterwards, as when the lab's node starts again. If its table was swapped meanwhile, the lab's list did not show it yet, and the
+run was sent a second time. The state now notes which uploads have had no answer, and such a run is left and named until its old files and flags are back
+(`an_upload_without_an_answer_holds_back_its_run_with_any_other_table`). That also holds back a run whose first upload never arrived.

@@ -24,3 +24,8 @@ Python's coverage has `uneven` and `retired_meanwhile`, says so in its text, and
 ## Cost
 
 The tables have more columns, at their ends. In a busy mesh most long Python runs raise the warning. Unlike the command, Python's `identify` does not search a batch again.
+
+## Review
+
+`test_no_format_hides_a_missing_lab` failed once, because the lab that it had stopped answered. The shell that had started the tests in the background exited just then, and
+the kernel wakes the stopped processes of a group that is orphaned. The tests' mesh now has a session of its own.

@@ -24,3 +24,8 @@ with `Doubts::Ignore`. Saved deposits are searched from the lab's log, and are n
 ## Cost
 
 A file with a stray zero byte in a title is refused too. `tr -d '\0'` mends it.
+
+## Review
+
+A blib was still open to it. SQLite has no checksums, so zeroing the last page of a long row made its intensities 0 without a word. An uncompressed array with 200 zero bytes
+in a row now makes its entry faulty. `no_zeroed_page_changes_an_entry_in_silence` zeroes each page in turn. A writer that never compresses, and lists 50 intensities of 0 in a row, is refused too.

@@ -24,3 +24,11 @@ Three tests required the bug. `a_wrong_peak_count_is_a_warning` and `one_library
 ## Cost
 
 Such an excerpt needs `--skip-invalid`.
+
+## Review
+
+A cut inside the very last intensity still turned 7000 into 70, in MSP, sptxt and mzSpecLib, if the peaks have no annotations. Such a file is the same as a whole one without a final
+line break. So that entry is now faulty for a deposit, with the advice to add the line break, and a search warns of it
+(`an_entry_whose_last_number_may_be_cut_is_searched_with_a_warning_but_not_deposited`). Every real library that we have ends in a line break.
+
+The three changed tests were checked. Each took a file that may be cut for a whole one, and each still asserts all that it did.

@@ -21,4 +21,10 @@ An answer's coverage has the `era`. `follow` and a resumed `identify` search a b
 ## Cost
 
 An answer has one more field. An era also begins when most replicas restart and lose nothing. That, and the upgrade to this release, costs one search of all
-deposits and its budget. `search --after` and `--as-of` do not compare eras.
+deposits and its budget.
+
+## Review
+
+`--after` and `--as-of`, of `search` and `identify` and in Python, had the same mistake, and a run's summary lost its era. Now `--after` first asks for the era, and searches
+all deposits if it is another. `--as-of` warns. A run whose batches are of two eras is uneven. The tests are `a_saved_search_is_not_taken_for_one_of_the_deposits_that_got_its_numbers`
+and `test_the_counts_of_another_era_are_not_trusted`. It costs `--after` one more request, which spends no budget. Bare counts, given to Python or the API, have no era.

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""promises.md: "a number never changes its content". The directory records a deposit's bytes and its count of spectra, but not which release read them.
+A lab that has lost a deposit and restores it from its file reads it by today's rules, which put some modifications elsewhere (B1) or name them otherwise (B15)."""
+import base64, shutil, sys, time
+from pathlib import Path
+sys.dont_write_bytecode = True
+from scene import PEAKS, staged, until
+from client_kit import await_count, listed, need
+
+FILE = (b"Name: AGSPEK/2\nComment: Mods=1/3,S,Phospho Parent=334.636\nNum peaks: 1\n200.1 10\n\n"
+        b"Name: VDGSSPEK/2\nComment: Mods=1/4,S,Phospho Parent=449.681\nNum peaks: 4\n200.1 10\n300.2 20\n400.3 30\n520.4 40\n\n")
+# What a lab of commit 8bd944f saved for it.
+DIGEST = "d2147a33f0d192a88f20780c8529be475a81420f9f2f54bf159b78db20002418"
+SAVED = base64.b64decode("""
+SBQAAABTcGVjdHJhTWVzaCBkZXBvc2l0ARsMSO5CRwAAAAIAAAAiAAAAKLUv/SAgzQAAmEFHU1tQaG9zcGhvXVBFS1ZER1MBAOmY
+YfsPZsKy0VhEHwi6xsRMIrkdi+hXpj99YwGCJmqtvS3hgU0fAAAAB29sZC5tc3ACFDowAAABAAAAAAABABAAAABbQdRXAXbnv7Y=""")
+
+
+def reboot(meddle):
+    mesh.kill(node := mesh.nodes("lab")[0])
+    time.sleep(1)
+    meddle(Path(node["data_dir"]))
+    mesh.restart(node)
+
+
+def first_hit():
+    status, answer = mesh.search([{"precursor_mz": 449.681, "charge": 2, **PEAKS}], deadline_ms=5000)
+    return status == 200 and [(hit["deposit"], hit["peptide"]) for hit in answer["results"][0]["hits"][:1]]
+
+
+with staged("--labs", 1) as mesh:
+    reboot(lambda data: (data / "log" / f"{DIGEST}.deposit").write_bytes(SAVED))
+    await_count(mesh, "lab-0000", 1)
+    before = until("the old deposit is found", first_hit)
+    reboot(shutil.rmtree)
+    until("the lab asks for the file", lambda: any("restore" in row for row in listed(mesh)))
+    status, receipt = mesh.at_lab(0, "/v1/deposits?name=old.msp", FILE)
+    need(f"the file restores the deposit: {status} {receipt}", status == 200)
+    after = until("the restored deposit is found", first_hit)
+    print("before the loss:", before, "after the restore:", after, receipt)
+sys.exit(before != after)
