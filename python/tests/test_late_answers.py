@@ -1,16 +1,13 @@
 """None of our clients hands on an answer that is late or cut short, and each asks again with less time.
 
 `audit.late_answers` counts how often that happens by chance. Here a proxy stages it, until just after the deadline.
-It either holds a whole answer back, or stops the gateway as soon as an answer's head has come. The answer is
-too large for the sockets' buffers, so the gateway is then in the middle of writing it, and must not finish.
+It either holds a whole answer back, or passes on only half of it, as a gateway does at the deadline with an answer
+that is too large for its socket. Stopping the gateway would stage that only where `net.core.wmem_max` is small.
 """
 
-import contextlib
 import http.client
 import http.server
 import json
-import os
-import signal
 import threading
 import time
 from urllib.parse import urlsplit
@@ -36,14 +33,9 @@ class Proxy(http.server.BaseHTTPRequestHandler):
         response = gateway.getresponse()
         is_late = self.command == "POST" and response.status == 200 and not server.late_answers
         due = began + (DEADLINE_MS + LATE_BY_MS) / 1000
-        if is_late and server.stops_gateway:
-            os.kill(server.pid, signal.SIGSTOP)
-            time.sleep(max(0, due - time.monotonic()))
-            os.kill(server.pid, signal.SIGCONT)
-        answer = b""
-        with contextlib.suppress(ConnectionResetError):
-            while part := response.read1():
-                answer += part
+        answer = response.read()
+        if is_late and server.cuts:
+            answer = answer[: len(answer) // 2]
         if is_late:
             answer = answer.replace(b'"lab":"lab-', STAIN)
             server.late_answers.append((answer, len(answer) < int(response.getheader("Content-Length"))))
@@ -59,17 +51,16 @@ class Proxy(http.server.BaseHTTPRequestHandler):
     do_GET = do_POST = relay
 
 
-@pytest.fixture(params=["answer held back", "gateway stopped"])
+@pytest.fixture(params=["answer held back", "answer cut short"])
 def proxy(mesh, request):
     """Its address. Fails its test unless exactly one answer with hits was made late."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
-        (server.pid,) = [node["pid"] for node in mesh.manifest["nodes"] if node.get("status_url") == mesh.url]
         server.gateway, server.late_answers = urlsplit(mesh.url).netloc, []
-        server.stops_gateway, server.later_deadlines = request.param == "gateway stopped", []
+        server.cuts, server.later_deadlines = request.param == "answer cut short", []
         threading.Thread(target=server.serve_forever).start()
         yield f"http://127.0.0.1:{server.server_port}"
         server.shutdown()
-    assert [(STAIN in answer, is_cut) for answer, is_cut in server.late_answers] == [(True, server.stops_gateway)]
+    assert [(STAIN in answer, is_cut) for answer, is_cut in server.late_answers] == [(True, server.cuts)]
     assert server.later_deadlines[0] < DEADLINE_MS
 
 
