@@ -37,4 +37,5 @@ With 1.5 million records, the leader had 149 MB resident and a snapshot of 35 MB
 - Memory still grows, by 32 bytes for a volume and by about 200 for each deposit that is retired or withdrawn. A lab that loses the key to its names sends them all
   again, and those stay in memory too. So a lab may withdraw at most 1,048,576 deposits, which is as many as it could have before.
 - Withdrawing an older deposit reads one file, and rewrites it on each replica. Renaming one, or giving back its retirement, may read all of the lab's files.
-- Each node of a lab asks every 20 s whether a volume is lost. One that it gives back has no names until the node next starts.
+- Each node of a lab asks every 20 s whether a volume is lost. One that it gives back has no names until a node sends them, at its next start.
+- The running hash covers a volume's digests. Its names and sizes have only the file's checksum.

@@ -160,6 +160,12 @@ async fn a_copy_that_took_the_files_first_or_last_restores_every_record() {
     for seed in DEPOSITS + 1..=DEPOSITS + 6 {
         record(&lab, seed).await;
     }
+    let is_written = || cluster.copy_disk(slot).1.contains_key(&file(DEPOSITS / VOLUME));
+    eventually("there is a new file", || is_written().then_some(())).await;
+    // These change nothing, and bring snapshots.
+    for _ in 0..100 {
+        persist(|| lab.publish(1)).await;
+    }
     cluster.kill(slot).await;
     let late = cluster.copy_disk(slot);
     restart_all(&mut cluster, Some(&Disk(late.0, early.1))).await;
