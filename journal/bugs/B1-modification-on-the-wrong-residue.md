@@ -36,4 +36,5 @@ required that guess, and now has NIST's parentheses.
 `lab watch` of 8bd944f deposited such a library with `--fixed-modification`. After the upgrade its bytes differ, and `lab watch` left it, as it should.
 
 The changed restore was reproduced (`probes/restore_changes_an_old_deposits_peptides.py`), and is open as F69. The bytes cannot tell which release read them, so the fix is for
-the directory to record that with each new deposit, and for the readers to keep both the old counting and the old names of isomers.
+the directory to record that with each new deposit, and for the readers to keep both the old counting and the old names of isomers. Until then the receipt of such a restore has a
+warning, which is no fix (`a_restore_warns_if_an_earlier_release_would_have_read_other_peptides`).

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use crate::lines::Lines;
+use crate::peptide::Peptide;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::record::{Doubts, LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
 use crate::{Format, advice, blib, mgf, msp, mzml, mzspeclib, mzxml};
@@ -67,6 +68,11 @@ impl LibraryReader<'_> {
         self
     }
 
+    /// Whether an earlier release may have read another peptide for one of the entries so far.
+    pub fn has_revised_peptides(&self) -> bool {
+        self.0.has_revised_peptides
+    }
+
     /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
     pub fn warnings(&self) -> &[Problem] {
         &self.0.warnings
@@ -100,6 +106,7 @@ pub(crate) struct Records<'a> {
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
     doubts: Doubts,
+    has_revised_peptides: bool,
 }
 
 impl<'a> Records<'a> {
@@ -124,10 +131,21 @@ impl<'a> Records<'a> {
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
         let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
-        Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0, doubts })
+        Ok(Self {
+            file,
+            format,
+            rules,
+            warnings,
+            parser: Some(parser),
+            next_index: 0,
+            doubts,
+            has_revised_peptides: false,
+        })
     }
 
     pub fn library_item(&mut self, record: Record) -> Result<LibraryItem, Finding> {
+        self.has_revised_peptides |=
+            record.is_recounted || record.sound_peptide().is_some_and(Peptide::may_be_renamed);
         record.into_library_item(self.format, &self.rules, |warning| {
             if self.warnings.len() < MAX_WARNINGS {
                 self.warnings.push(warning.in_file(&self.file));

@@ -81,6 +81,8 @@ pub(crate) struct Record {
     pub fault: Option<(Fault, Option<u64>)>,
     /// Why version 0.1 left out an entry that is now read.
     pub former_fault: Option<Fault>,
+    /// Earlier releases put its modifications elsewhere.
+    pub is_recounted: bool,
     /// Why the file's end may have cut its peaks short. It can be searched, but not deposited.
     pub may_be_cut: Option<Fault>,
     /// An oddity that leaves the entry usable.

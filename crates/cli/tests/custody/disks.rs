@@ -157,6 +157,26 @@ async fn a_damaged_file_that_was_once_taken_can_still_be_restored() {
     }
 }
 
+#[tokio::test]
+async fn a_restore_warns_if_an_earlier_release_would_have_read_other_peptides() {
+    let entry = |name, list, mz| {
+        format!("Name: {name}/2\nComment: Mods={list} Parent={mz}\nNum peaks: 1\n200.1 5\n\n")
+    };
+    let sure = entry("AGSPEK", "1/3,S,Phospho", 334.636);
+    let recounted = entry("VDGSSPEK", "1/4,S,Phospho", 449.681) + &sure;
+    let files = [(sure, 0), (recounted, 1), (entry("PEPK[+70.0419]", "0", 270.655), 1)];
+    let mut lab = Lab::of_nodes(1).await;
+    let curator = lab.curator(LAB);
+    for (file, _) in files.clone() {
+        assert!(curator.save("name=a.msp", file.into_bytes()).await.warnings.is_empty());
+    }
+    lab.reboot(LAB, wipe);
+    assert_eq!(curator.to_restore().await, [1, 2, 3]);
+    for (file, warnings) in files {
+        assert_eq!(curator.save("name=a.msp", file.into_bytes()).await.warnings.len(), warnings);
+    }
+}
+
 /// Version 0.1 did not hold a peptide against its precursor.
 #[tokio::test]
 async fn a_deposit_that_would_now_be_refused_can_still_be_restored() {

@@ -48,7 +48,10 @@ impl Seen {
         let list = excerpt(&other.list);
         record.peptide = match (zero, one) {
             (true, false) => return,
-            (false, true) => Some(Ok(other.from_one)),
+            (false, true) => {
+                record.is_recounted = true;
+                Some(Ok(other.from_one))
+            }
             // Counted from 1, `0,M,Oxidation` would be on the N-terminus, where it cannot be.
             (false, false) if other.from_one.has_implausible_n_terminus() => return,
             (false, false) => Some(Err(Fault::UnknownCounting(list))),

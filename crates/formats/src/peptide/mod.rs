@@ -139,6 +139,11 @@ impl Peptide {
         doubts
     }
 
+    /// Whether it has a modification whose bare mass earlier releases gave an isomer's name.
+    pub(crate) fn may_be_renamed(&self) -> bool {
+        self.proforma.split(['[', ']']).any(|name| unimod::LIKELIER_ISOMERS.contains(&name))
+    }
+
     /// Whether its N-terminus has several modifications, one that Unimod does not allow there, or a
     /// reagent that a first cysteine would have taken sooner.
     pub(crate) fn has_implausible_n_terminus(&self) -> bool {

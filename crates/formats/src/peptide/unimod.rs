@@ -80,7 +80,8 @@ const USUAL: [(&str, &str); 36] = [
 
 /// Each has the very atoms of an artefact or a reagent that Unimod lists earlier, and is far more
 /// often what a search for that mass was after.
-const LIKELIER_ISOMERS: [&str; 5] = ["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"];
+pub(super) const LIKELIER_ISOMERS: [&str; 5] =
+    ["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"];
 
 #[derive(Debug)]
 pub(super) struct Known {

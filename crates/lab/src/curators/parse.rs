@@ -62,6 +62,7 @@ fn stage_by_rules(
         Err(library::Error::Damaged(_)) => None,
         secured => Some(secured?),
     };
+    let restored = recorded.as_ref().filter(|_| held.is_none()).map(|record| record.number);
     let file = upload.file.read().map_err(library::Error::from)?;
     let mut entries = Entries {
         reader: formats::read_library_in(upload.file.folder(), file, name, doubts)
@@ -91,6 +92,12 @@ fn stage_by_rules(
         });
     }
     entries.report.warnings = entries.reader.warnings().iter().map(ToString::to_string).collect();
+    if let Some(number) = restored.filter(|_| entries.reader.has_revised_peptides()) {
+        entries.report.warnings.push(format!(
+            "if an earlier release took deposit {number}, some of its modifications now have other \
+             places or names; then withdraw it, and deposit the file again with a changed byte"
+        ));
+    }
     Ok((staged??, entries.report))
 }
 
