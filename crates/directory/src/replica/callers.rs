@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use net::{Identity, NetError};
 
-use super::Core;
+use super::{Core, probation};
 use crate::DirectoryError;
 use crate::protocol::{Reply, Request, Response};
 use crate::state::LabChange;
@@ -29,9 +29,12 @@ impl Core {
             Request::ForLab(..) | Request::Administer(_) => self.catch_up().await?,
             _ => {}
         }
+        let is_on_probation = probation::applies_to(caller, &request);
+        self.check_probation(is_on_probation)?;
         self.check_caller(caller)?;
         let response = self.carry_out(caller, request).await;
         // A read has caught up by now, and may have met the revocation only then.
+        self.check_probation(is_on_probation)?;
         self.check_caller(caller).and(response)
     }
 

@@ -14,6 +14,7 @@ mod membership;
 pub(crate) mod network;
 mod peer_service;
 pub(crate) mod peers;
+mod probation;
 mod reach;
 mod records;
 mod recovery;
@@ -131,6 +132,7 @@ impl Replica {
             hopeful_until: Mutex::new(Instant::now()),
             notes: Mutex::default(),
             check_ins: CheckIns::default(),
+            probation: Default::default(),
         };
         Ok(Replica { core: Arc::new(core), listener })
     }
@@ -240,6 +242,7 @@ struct Core {
     hopeful_until: Mutex<Instant>,
     notes: Mutex<Notes>,
     check_ins: CheckIns,
+    probation: probation::Probation,
 }
 
 impl Core {

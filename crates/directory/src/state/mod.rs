@@ -147,6 +147,11 @@ impl State {
         Cursor { era: self.eras.current, revision: self.revision }
     }
 
+    /// The current era, unless it is the first, before which nothing can have been lost.
+    pub(crate) fn era_after_restart(&self) -> Option<Era> {
+        self.eras.ended().nth(1).map(|_| self.eras.current)
+    }
+
     pub(crate) fn eras(&self) -> &Eras {
         &self.eras
     }

@@ -129,3 +129,29 @@ async fn a_lab_would_get_past_two_frozen_replicas_within_ten_seconds() {
     }
     assert!(unheard_for <= Duration::from_secs(8), "the third replica needs time too");
 }
+
+#[tokio::test]
+async fn a_restored_directory_obeys_no_key_before_nodes_could_give_its_revocation_back() {
+    let mut cluster = Cluster::start(1, 1000).await;
+    let (deputy, lab) = (Identity::node(Role::Admin, "deputy"), lab_identity(0));
+    let (identity, folder) = (Identity::node(Role::Gateway, "g"), tempfile::tempdir().unwrap());
+    let held = HeldRevocations::open(folder.path(), &cluster.endpoint(&identity), &[]).unwrap();
+    let gateway = cluster.client(&identity);
+    record(&cluster.lab(0), 1).await;
+    let backup = cluster.copy_disk(0);
+    revoke(&cluster, 0, &[&deputy, &lab]).await;
+    held.merge(&persist(|| gateway.changes_since(Cursor::default())).await.revocations);
+
+    cluster.restart(&[(0, Some(&backup))]).await;
+    persist(|| gateway.changes_since(Cursor::default())).await;
+    let (deputy, lab) = (cluster.client(&deputy), cluster.client(&lab));
+    let give_back = async {
+        // The thieves are quicker than this gateway.
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        gateway.give_back(&held.missing_from(&[])).await
+    };
+    let (commanded, read, given) =
+        tokio::join!(deputy.revoke_certificate(1), lab.ledger(0), give_back);
+    given.unwrap();
+    assert!(commanded.is_err() && read.is_err(), "{commanded:?}, {read:?}");
+}

@@ -1,0 +1,26 @@
+# F30: a directory that had just been restored obeyed revoked keys
+
+## How it showed
+
+[The promise check](../promise-check.md) revoked a lab's key and an administrator's, and restored the directory from an earlier backup. A second later the lab's key read its records at
+every replica, and the administrator's made a token. A withdrawal would have worked too.
+
+## Cause
+
+The restored directory lacks the revocations until a node gives them back, and it served everybody from its first moment. A thief who kept trying was quicker than the nodes.
+
+## Fix
+
+For its first 2 s in each era but the first, a replica turns away labs and administrators with a passing error, which their clients retry (`directory/replica/probation.rs`).
+It still takes check-ins, revocations that are given back, and what a recovery needs. A running node tries the directory at least once a second, and every gateway, aggregator and lab holds the revoked keys.
+
+The directory cannot wait for every node, and cannot know whether one that is silent holds anything. So if none that heard of a revocation can reach it in those 2 s, it is like any node that is
+cut off, and obeys the key until one can. That is why the guide says to leave all other nodes running during a restore.
+
+## Tests
+
+`a_restored_directory_obeys_no_key_before_nodes_could_give_its_revocation_back`, and the episode `revocations` of the check.
+
+## Cost
+
+After a majority of the replicas restart, deposits, labs' confirmations and `admin` commands wait 2 s longer. A single replica that restarts sends them to the others for as long.
