@@ -18,9 +18,12 @@
 //! The same steps show that `n` was the whole count when those peers were asked. The promise allows
 //! an answer to lag by ten seconds, so the node goes on vouching for `n` for a while after its next
 //! deposit or withdrawal, which gives gateways the time to hear of it.
+//!
+//! Both rest on the node's clocks, which stand still if its machine is frozen. So neither counts
+//! anything from before `steady_since`, the time from which the asking leaf's clock bears them out.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use net::DualClockInstant;
 use search::Pin;
@@ -47,8 +50,9 @@ impl PeerLeases {
         self.asked_at.insert(peer, asked_at);
     }
 
-    pub fn suffice(&self, now: DualClockInstant) -> bool {
-        self.complete_as_of(now).is_some_and(|then| now.since(then) < LEASE)
+    pub fn suffice(&self, steady_since: Instant, now: DualClockInstant) -> bool {
+        self.complete_as_of(now)
+            .is_some_and(|then| then.monotonic >= steady_since && now.since(then) < LEASE)
     }
 
     /// The ledger knows of every deposit and withdrawal that was acknowledged before this time.
@@ -72,10 +76,11 @@ impl RecentDepositCounts {
     }
 
     /// Whether all that `pin` lacks was acknowledged so lately that an answer may leave it out.
-    pub fn excuse(&self, pin: Pin, now: DualClockInstant) -> bool {
+    pub fn excuse(&self, pin: Pin, steady_since: Instant, now: DualClockInstant) -> bool {
         self.0.iter().any(|&(counts, as_of)| {
             counts.deposits <= pin.deposits
                 && counts.retired <= pin.retired
+                && as_of.monotonic >= steady_since
                 && now.since(as_of) < PAST_COUNTS_LAST
         })
     }
@@ -87,23 +92,30 @@ mod tests {
 
     #[test]
     fn one_or_two_nodes_need_no_peer_lease() {
-        assert!(PeerLeases::among(0).suffice(DualClockInstant::now()));
-        assert!(PeerLeases::among(1).suffice(DualClockInstant::now()));
+        let now = DualClockInstant::now();
+        assert!(PeerLeases::among(0).suffice(now.monotonic, now));
+        assert!(PeerLeases::among(1).suffice(now.monotonic, now));
     }
 
     #[test]
     fn one_of_three_needs_a_peer_heard_lately_by_both_clocks() {
         let (mut peer_leases, asked) = (PeerLeases::among(2), DualClockInstant::now());
-        assert!(!peer_leases.suffice(asked));
+        assert!(!peer_leases.suffice(asked.monotonic, asked));
         peer_leases.note("b".into(), asked);
-        assert!(peer_leases.suffice(DualClockInstant {
-            monotonic: asked.monotonic + LEASE / 2,
-            wall: asked.wall + LEASE / 2
-        }));
+        assert!(peer_leases.suffice(
+            asked.monotonic,
+            DualClockInstant {
+                monotonic: asked.monotonic + LEASE / 2,
+                wall: asked.wall + LEASE / 2
+            }
+        ));
         let suspended = DualClockInstant { monotonic: asked.monotonic, wall: asked.wall + LEASE };
         let set_back =
             DualClockInstant { monotonic: asked.monotonic + LEASE, wall: asked.wall - LEASE };
-        assert!(!peer_leases.suffice(suspended) && !peer_leases.suffice(set_back));
+        assert!(
+            !peer_leases.suffice(asked.monotonic, suspended)
+                && !peer_leases.suffice(asked.monotonic, set_back)
+        );
     }
 
     fn after(start: DualClockInstant, seconds: u64) -> DualClockInstant {
@@ -129,10 +141,25 @@ mod tests {
             past.note(counts, after(start, second));
         }
         let pins = [pin(1, 0), pin(2, 0), pin(2, 1), pin(3, 0), pin(3, 1)];
-        let excused_at = |second| pins.map(|pin| past.excuse(pin, after(start, second)));
+        let excused_at =
+            |second| pins.map(|pin| past.excuse(pin, start.monotonic, after(start, second)));
         assert_eq!(excused_at(8), [false, true, true, true, true]);
         assert_eq!(excused_at(9), [false, false, false, true, true]);
         assert_eq!(excused_at(10), [false, false, false, false, true]);
+    }
+
+    #[test]
+    fn nothing_from_before_a_freeze_counts() {
+        let (start, pin) = (DualClockInstant::now(), Pin { deposits: 2, retired: 0, after: 0 });
+        let (mut peer_leases, mut past) = (PeerLeases::among(2), RecentDepositCounts::default());
+        let woken = after(start, 1);
+        let mut count_if_from = |then| {
+            peer_leases.note("b".into(), then);
+            past.note(pin, then);
+            [peer_leases.suffice(woken.monotonic, woken), past.excuse(pin, woken.monotonic, woken)]
+        };
+        assert_eq!(count_if_from(start), [false, false]);
+        assert_eq!(count_if_from(woken), [true, true]);
     }
 
     #[test]
@@ -140,8 +167,8 @@ mod tests {
         let (mut peer_leases, asked) = (PeerLeases::among(3), DualClockInstant::now());
         peer_leases.note("b".into(), asked);
         peer_leases.note("b".into(), asked);
-        assert!(!peer_leases.suffice(asked));
+        assert!(!peer_leases.suffice(asked.monotonic, asked));
         peer_leases.note("c".into(), asked);
-        assert!(peer_leases.suffice(asked));
+        assert!(peer_leases.suffice(asked.monotonic, asked));
     }
 }

@@ -235,18 +235,24 @@ impl LabMachine {
     }
 
     /// `Some(n)`: deposits 1 to `n` are published and searchable, and no other was acknowledged more
-    /// than 4 s ago. It needs no directory; `lease` has the argument.
-    pub fn leased_through(&self, now: DualClockInstant) -> Option<u32> {
+    /// than 4 s ago. It needs no directory; `lease` has the argument, and says what `steady_since` is for.
+    pub fn leased_through(&self, steady_since: Instant, now: DualClockInstant) -> Option<u32> {
         let Services { inventory, peers, .. } = &self.services;
         let SearchStatus { through, is_ready, .. } = self.status();
         let published = inventory.ledger().published();
-        (is_ready && through >= published && peers.leases.suffice(now)).then_some(published)
+        (is_ready && through >= published && peers.leases.suffice(steady_since, now))
+            .then_some(published)
     }
 
     /// Whether `pin` lacks nothing that was acknowledged 8 s ago, and counts only what is published.
-    pub fn was_complete_lately(&self, pin: Pin, now: DualClockInstant) -> bool {
+    pub fn was_complete_lately(
+        &self,
+        pin: Pin,
+        steady_since: Instant,
+        now: DualClockInstant,
+    ) -> bool {
         pin.deposits <= self.services.inventory.ledger().published()
-            && self.past_counts.excuse(pin, now)
+            && self.past_counts.excuse(pin, steady_since, now)
     }
 
     /// The record that a file has already, unless such a deposit would be refused.

@@ -3,6 +3,7 @@
 
 pub mod cancellation;
 pub mod capacity_report;
+pub mod clock_witness;
 pub mod lab;
 pub mod leaf_preference;
 pub mod link_health;

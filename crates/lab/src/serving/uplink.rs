@@ -9,6 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
 use super::cancellation::Cancellations;
+use super::clock_witness::ClockWitness;
 use super::lab::Lab;
 use super::long_replies::LongReplies;
 use super::search_job::{JobContext, Replies, SearchJob};
@@ -89,13 +90,24 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
     }
 }
 
+/// What a link's earlier frames have left behind.
+struct LinkMemory {
+    link: LeafLink,
+    witness: ClockWitness,
+    cancellations: Cancellations,
+}
+
 async fn answer(
     lab: Arc<Lab>,
     sender: FrameSender,
     mut receiver: FrameReceiver,
 ) -> anyhow::Result<()> {
-    let (mut last_heartbeat, mut link) = (Instant::now(), LeafLink::new(lab.id));
-    let (replies, mut cancellations) = (replies_to(sender.clone()), Cancellations::default());
+    let (mut last_heartbeat, replies) = (Instant::now(), replies_to(sender.clone()));
+    let mut memory = LinkMemory {
+        link: LeafLink::new(lab.id),
+        witness: ClockWitness::new(Instant::now()),
+        cancellations: Cancellations::default(),
+    };
     let for_pieces = sender.clone();
     let long_replies = LongReplies::new(move |piece| for_pieces.send_or_close(piece));
     loop {
@@ -117,15 +129,7 @@ async fn answer(
             continue;
         }
         let messages = wire::decode_down(&frame)?;
-        handle_frame(
-            &lab,
-            &sender,
-            &replies,
-            &long_replies,
-            &mut link,
-            &mut cancellations,
-            messages,
-        );
+        handle_frame(&lab, &sender, &replies, &long_replies, &mut memory, messages);
         // Lets the replies out before the next frame is searched.
         tokio::task::yield_now().await;
     }
@@ -144,11 +148,14 @@ fn handle_frame(
     sender: &FrameSender,
     replies: &Replies,
     long_replies: &Arc<LongReplies>,
-    link: &mut LeafLink,
-    cancellations: &mut Cancellations,
+    LinkMemory { link, witness, cancellations }: &mut LinkMemory,
     messages: Vec<Down>,
 ) {
+    if let Some(&Down::Timestamp { micros, .. }) = messages.first() {
+        witness.note_timestamp(micros, Instant::now());
+    }
     let searchable = lab.driver.searchable().borrow().clone();
+    let since = witness.steady_since();
     let state = SearchableState {
         through: searchable.through,
         era: searchable.era,
@@ -157,10 +164,11 @@ fn handle_frame(
         retired_at_least: searchable.retired_at_least,
         damaged: searchable.damaged,
         leased_count: &|| {
-            lab.driver.query(|machine| machine.leased_through(DualClockInstant::now()))
+            lab.driver.query(|machine| machine.leased_through(since, DualClockInstant::now()))
         },
         was_complete_lately: &|pin| {
-            lab.driver.query(|machine| machine.was_complete_lately(pin, DualClockInstant::now()))
+            lab.driver
+                .query(|machine| machine.was_complete_lately(pin, since, DualClockInstant::now()))
         },
     };
     let actions =

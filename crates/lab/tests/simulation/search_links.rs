@@ -16,6 +16,8 @@ use crate::world::{Host, NodeId, World, ms};
 struct Uplink {
     child: ChildId,
     link: LeafLink,
+    /// By the node's clock.
+    linked: Instant,
     /// The deposits that the leaf has an outline of.
     published: Option<(EraId, u32)>,
     route: Option<Route>,
@@ -150,9 +152,10 @@ impl World {
             return;
         };
         let Running { status, snapshot, access, .. } = running;
+        let linked = self.clock_of(id).monotonic;
         let uplink = self.tier.uplinks.entry(id).or_insert_with(|| {
             let child = self.tier.leaf.add_child(ChildKind::Lab(lab), self.now);
-            Uplink { child, link: LeafLink::new(lab), published: None, route: None }
+            Uplink { linked, child, link: LeafLink::new(lab), published: None, route: None }
         });
         let (mut messages, through) = (Vec::new(), status.through);
         let before =
@@ -188,6 +191,7 @@ impl World {
         let Some(uplink) = self.tier.uplinks.get_mut(&id) else { return };
         let Running { machine, status, snapshot, access, .. } =
             self.nodes[id].running.as_mut().unwrap();
+        let linked = uplink.linked;
         let state = SearchableState {
             through: status.through,
             era: status.era,
@@ -195,8 +199,8 @@ impl World {
             hinted: status.hinted,
             retired_at_least: status.retired_at_least,
             damaged: status.health == Health::Damaged,
-            leased_count: &|| machine.leased_through(now),
-            was_complete_lately: &|pin| machine.was_complete_lately(pin, now),
+            leased_count: &|| machine.leased_through(linked, now),
+            was_complete_lately: &|pin| machine.was_complete_lately(pin, linked, now),
         };
         let mut actions = uplink.link.handle_frame(messages, &state, access, now.monotonic);
         for request in actions.searches.iter().flatten() {
