@@ -73,6 +73,21 @@ async fn an_abandoned_snapshot_does_not_get_in_through_a_recovery() {
     assert_eq!(kept_out(&cluster).await, [2]);
 }
 
+#[tokio::test]
+async fn a_majority_of_abandoned_snapshots_waits_to_be_emptied() {
+    let (mut cluster, backup) = backed_up(20).await;
+    let abandoned = abandon(&mut cluster, &backup).await;
+    assert_ledger(&cluster.lab_through(&[2]), [1, 2, 3]).await;
+    cluster.restart(&[(0, Some(&abandoned)), (1, Some(&abandoned)), (2, None)]).await;
+    let names_both =
+        || cluster.status(2).waiting_for.contains("disks of slots [0, 1]").then_some(());
+    eventually("it asks for the operator", names_both).await;
+
+    cluster.restart(&[(0, Some(&Disk::default()))]).await;
+    assert_ledger(&cluster.lab_through(&[0]), [1, 2, 3]).await;
+    assert_eq!(kept_out(&cluster).await, [1]);
+}
+
 /// After a restart of all, and without snapshots, no replica knows what had been committed.
 async fn an_abandoned_log_is_overruled(has_an_era_of_its_own: bool) {
     let (mut cluster, backup) = backed_up(RARELY).await;

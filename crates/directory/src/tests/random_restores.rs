@@ -1,18 +1,23 @@
 //! Seeded restores, after which disks and replicas from every earlier history come back.
 //!
 //! Each fault begins in a healthy directory and leaves a majority of the disks good, or is a
-//! restore. So the outcome does not depend on timing: every replica either shows exactly the
-//! acknowledged deposits or asks to be emptied. `DIRECTORY_SEEDS=10..60` runs other seeds.
+//! restore. So the outcome does not depend on timing, even if crashes interrupt the recovery: every
+//! replica either shows exactly the acknowledged deposits or asks to be emptied.
+//! `DIRECTORY_SEEDS=10..60` runs other seeds.
+
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
 
 use super::abandoned_disks::{kept_out, restart_all, restart_leader};
 use super::cluster::*;
 use super::random_faults::seeds;
 
 const FAULTS_PER_SEED: usize = 16;
+const CRASHES_PER_FAULT: usize = 6;
 
 /// A copy of a disk, and the deposits that it holds.
 type Backup = (Disk, Vec<u32>);
@@ -108,9 +113,40 @@ impl Trial {
         }
         Vec::new()
     }
+
+    /// As `fault`, but replicas go on crashing while they recover, and a deposit is under way.
+    async fn interrupted_fault(&mut self) -> Vec<usize> {
+        let suspects = match self.random.random_range(0..5) {
+            0 | 1 => {
+                let (disk, deposits) = self.any_backup();
+                let all: Vec<_> = self.cluster.slots().map(|slot| (slot, Some(&disk))).collect();
+                self.cluster.restart(&all).await;
+                self.deposits = deposits;
+                Vec::new()
+            }
+            2 => self.restore_without_some().await,
+            _ => self.bring_back_old_disks().await,
+        };
+        self.deposits_ever += 1;
+        self.deposits.push(self.deposits_ever);
+        let lab = self.cluster.lab(0);
+        let (number, ()) = tokio::join!(record(&lab, self.deposits_ever), self.crash_repeatedly());
+        assert_eq!(number as usize, self.deposits.len());
+        suspects
+    }
+
+    async fn crash_repeatedly(&mut self) {
+        for _ in 0..CRASHES_PER_FAULT {
+            sleep(Duration::from_millis(self.random.random_range(0..20_u64).pow(2))).await;
+            let (few, most) = self.split();
+            let slots = if self.random.random() { few } else { most };
+            let on_own_disks: Vec<_> = slots.into_iter().map(|slot| (slot, None)).collect();
+            self.cluster.restart(&on_own_disks).await;
+        }
+    }
 }
 
-async fn run(seed: u64) {
+async fn run(seed: u64, fault: impl AsyncFn(&mut Trial) -> Vec<usize>) {
     let mut random = StdRng::seed_from_u64(seed);
     let slots = if seed % 3 == 2 { 5 } else { 3 };
     let cluster = Cluster::start(slots, *[8, 30, 1000].choose(&mut random).unwrap()).await;
@@ -118,7 +154,7 @@ async fn run(seed: u64) {
         Trial { random, cluster, deposits: Vec::new(), deposits_ever: 0, backups: Vec::new() };
     for _ in 0..FAULTS_PER_SEED {
         trial.back_up().await;
-        let suspects = trial.fault().await;
+        let suspects = fault(&mut trial).await;
         trial.deposit_some().await;
         let out = kept_out(&trial.cluster).await;
         assert!(out.iter().all(|slot| suspects.contains(slot)), "seed {seed}: {out:?} are out");
@@ -135,6 +171,14 @@ async fn run(seed: u64) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_disk_from_before_a_restore_changes_what_was_acknowledged_since() {
     for some in seeds().chunks(12) {
-        futures::future::join_all(some.iter().copied().map(run)).await;
+        futures::future::join_all(some.iter().map(|seed| run(*seed, Trial::fault))).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn crashes_in_the_middle_of_a_recovery_lose_nothing_and_need_no_operator() {
+    for some in seeds().chunks(12) {
+        futures::future::join_all(some.iter().map(|seed| run(*seed, Trial::interrupted_fault)))
+            .await;
     }
 }
