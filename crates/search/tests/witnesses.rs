@@ -134,6 +134,15 @@ fn labs_must_vouch_while_the_other_machine_is_silent() {
 }
 
 #[test]
+fn labs_must_vouch_if_the_directory_is_elsewhere_and_no_witness_is() {
+    for (machines, must_vouch) in [([HERE, HERE], true), ([HERE, ELSEWHERE], false)] {
+        let mut marks = Gateway::new(&machines).read_directory();
+        marks.allow_for_other_machines();
+        assert_eq!(marks.labs_must_vouch, must_vouch);
+    }
+}
+
+#[test]
 fn an_aggregator_that_was_paused_refutes_no_view() {
     let mut gateway = Gateway::new(&[HERE, HERE]);
     let marks = gateway.coordinator.mark_clocks(gateway.clock);

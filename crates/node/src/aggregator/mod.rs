@@ -10,12 +10,11 @@ use net::http::Monitored;
 use net::striped::{self, PendingStripes};
 use net::{Connection, Endpoint, Metrics, Role, redial};
 use search::wire::MAX_FRAME_BYTES;
-use search::{Aggregator, ParentNode, Route};
+use search::{Aggregator, MachineId, ParentNode, Route};
 
 use self::labs::LabLinks;
 use crate::config::{AggregatorConfig, NodeConfig};
 use crate::driver::Driver;
-use crate::machine_id;
 
 pub async fn run(
     node: &NodeConfig,
@@ -25,7 +24,9 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
     let mut listener = endpoint.listen(&config.listen).await?;
-    let driver = Driver::start(Aggregator::new(node.tuning.clone()).on_machine(machine_id::own()));
+    let driver = Driver::start(
+        Aggregator::new(node.tuning.clone()).on_machine(MachineId(net::machine_id())),
+    );
     let own = Arc::new(AggregatorStatus {
         driver: driver.clone(),
         is_top_tier: config.parents.is_empty(),

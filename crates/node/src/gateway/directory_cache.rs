@@ -153,7 +153,7 @@ pub(super) async fn follow(
     let (mut cursor, mut starts_over, mut has_warned) = (Cursor::default(), false, false);
     loop {
         let asked_at = DualClockInstant::now();
-        let clock_marks = gateway.driver.handle(|waiters, now| waiters.mark_clocks(now));
+        let mut clock_marks = gateway.driver.handle(|waiters, now| waiters.mark_clocks(now));
         let delta = match held.changes_since(&directory, cursor).await {
             Ok(delta) => delta,
             Err(DirectoryError::Rewound) => {
@@ -177,8 +177,11 @@ pub(super) async fn follow(
         (cursor, has_warned) = (delta.cursor, false);
 
         held.merge(&delta.revocations);
+        if delta.sole_machine != Some(net::machine_id()) {
+            clock_marks.allow_for_other_machines();
+        }
         let is_complete = delta.complete;
-        let as_of = is_complete.then_some((asked_at, clock_marks));
+        let as_of = is_complete.then_some((asked_at, Arc::new(clock_marks)));
         // Sorting a long list under the lock would hold up every search.
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
         let members = gateway.directory_cache.write().learn(delta, retired, &held);

@@ -8,12 +8,11 @@ use api::Problem;
 use net::Metrics;
 use search::{
     AdmissionError, Answer, Batch, BatchId, CatchUpHint, ClockMarks, ClockQuery, Coordinator,
-    ParentNode, PeaksFetch, PeaksReply, Priority, Testimony, Tuning,
+    MachineId, ParentNode, PeaksFetch, PeaksReply, Priority, Testimony, Tuning,
 };
 use tokio::sync::oneshot;
 
 use crate::driver::Machine;
-use crate::machine_id;
 
 pub struct Waiters {
     coordinator: Coordinator,
@@ -26,7 +25,7 @@ pub struct Waiters {
 impl Waiters {
     pub fn new(tuning: &Tuning) -> Waiters {
         Waiters {
-            coordinator: Coordinator::new(tuning.clone()).on_machine(machine_id::own()),
+            coordinator: Coordinator::new(tuning.clone()).on_machine(MachineId(net::machine_id())),
             batches: HashMap::new(),
             fetches: HashMap::new(),
             confirmations: Vec::new(),
@@ -58,8 +57,8 @@ impl Waiters {
         (id, receiver)
     }
 
-    pub fn mark_clocks(&mut self, now: Instant) -> Arc<ClockMarks> {
-        Arc::new(self.coordinator.mark_clocks(now))
+    pub fn mark_clocks(&mut self, now: Instant) -> ClockMarks {
+        self.coordinator.mark_clocks(now)
     }
 
     /// Whether the view with these marks has a witness left, and none against it.

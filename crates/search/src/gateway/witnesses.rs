@@ -28,9 +28,17 @@ pub struct ClockQuery(pub(crate) u64);
 #[derive(Clone, Debug, Default)]
 pub struct ClockMarks {
     leads: Vec<(ChildId, i64)>,
-    /// All witnesses on other machines were away. Those that are left would freeze with the
-    /// gateway, so the labs must vouch for their pins.
+    has_witness_elsewhere: bool,
+    /// The mesh has other machines, and no witness on one. Those that are left would freeze with
+    /// the gateway, so the labs must vouch for their pins.
     pub labs_must_vouch: bool,
+}
+
+impl ClockMarks {
+    /// The directory has a replica on another machine, so it may go on while this one is frozen.
+    pub fn allow_for_other_machines(&mut self) {
+        self.labs_must_vouch = !self.has_witness_elsewhere;
+    }
 }
 
 /// What the witnesses say of a view.
@@ -101,6 +109,7 @@ impl Witnesses {
             self.by_link.iter().filter(|(_, one)| !has_sound || one.machine != self.own_machine);
         ClockMarks {
             leads: chosen.map(|(&link, witness)| (link, witness.least_lead)).collect(),
+            has_witness_elsewhere: has_sound,
             labs_must_vouch: self.knows_other_machine && !has_sound,
         }
     }
