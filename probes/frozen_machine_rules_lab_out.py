@@ -11,7 +11,7 @@ from search_load import with_shiftable_clocks
 def stale_answers(frozen_aggregators):
     with staged("--labs", 1) as mesh:
         (boot_id := mesh.folder / "boot_id").write_text(str(uuid.uuid4()))
-        machine = [mesh.nodes("gateway")[0], *mesh.nodes("aggregator")[:frozen_aggregators]]
+        machine = [*mesh.nodes("aggregator")[:frozen_aggregators], mesh.nodes("gateway")[0]]
         for node in machine:
             node["argv"] = ["unshare", "-rm", "sh", "-c", 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', boot_id, *node["argv"]]
             _, shift_clocks = with_shiftable_clocks(mesh, node["name"])

@@ -33,5 +33,15 @@ only those on other machines count. While all of those are away, the labs vouch 
 - A gateway that reaches no aggregator covers no lab. It used to cover those that its bins ruled out.
 - Answers have `stale_members` for up to half a second after a gateway's first link comes up, and for a second or two after it loses its last witness.
 - The search protocol has two new messages, in version 12.
+- If the directory is on other machines and all aggregators are on the gateway's, the labs vouch for every batch, and none is ruled out. A page of changes and a replica's status each have one more field.
 
-A gateway that has never reached an aggregator on another machine takes its mesh for one that runs on a single machine.
+## Review
+
+`probes/frozen_machine_rules_lab_out.py` gives a gateway and some of its aggregators a boot id of their own, and freezes them together. Their links survive, and the lab with the new deposit
+is one that the old bins rule out. With an aggregator left on another machine, no answer was stale.
+
+With all of them on the gateway's machine, the bug was still there. A gateway that had never reached an aggregator elsewhere took the whole mesh for one machine, although the directory
+and the lab went on without it. The directory now says whether all its replicas are on one machine, and which. Unless that is the gateway's own, the labs must vouch while no witness is elsewhere.
+`labs_must_vouch_if_the_directory_is_elsewhere_and_no_witness_is` has the rule, and the probe fails without it.
+
+Labs had the same mistake, which is [F75](F75-frozen-lab-vouches.md). The directory has not, since a majority confirms each read anew. Look-ups and identifications take the same path as searches.

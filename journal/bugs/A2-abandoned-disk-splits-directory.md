@@ -39,3 +39,9 @@ In `crates/directory/src/tests/`, these fail without the fix:
 
 The directory's files have format 6: a snapshot lists the first entry of each leader, which is about 15 bytes for each election. Older files are converted.
 The replicas' messages have changed, so the wire version is 5. A recovery may now wait for the operator, where it used to guess.
+
+## Review
+
+`crashes_in_the_middle_of_a_recovery_lose_nothing_and_need_no_operator` goes on crashing replicas after a restore, a forced recovery or the return of old disks, while a deposit is under way.
+Nothing was lost, and no recovery waited for the operator. It does wait if a majority of the disks hold snapshots from before a restore, which is more than is promised.
+That wait now has a test, `a_majority_of_abandoned_snapshots_waits_to_be_emptied`, and a paragraph in the design.

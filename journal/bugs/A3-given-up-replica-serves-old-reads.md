@@ -30,3 +30,7 @@ names. A replica takes a new name before it joins another era. These are rules 1
 
 Such a replica stays out until its `data_dir` is emptied, even if it had no record that the others lack.
 [A2](A2-abandoned-disk-splits-directory.md) has the changes of format.
+
+## Review
+
+The probe passes. Replicas that were given up also stayed out when the others crashed again and again after their return (see [A2](A2-abandoned-disk-splits-directory.md#review)).

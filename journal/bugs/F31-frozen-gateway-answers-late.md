@@ -23,3 +23,8 @@ Only the client can tell. Ours drop an answer that comes after the deadline by t
 ## Tests
 
 `probes/frozen_gateway_answers_late.py` shows it, and is expected to fail. `python/tests/test_late_answers.py` shows that our clients drop late answers.
+
+## Review
+
+The argument holds: a freeze can always begin after the last message. One more round trip would shorten the time in which a freeze does harm from a batch's whole life to that round trip,
+but could not keep the promise.

@@ -1,0 +1,27 @@
+# F75: a lab that was frozen with its clocks vouched for an old pin
+
+## How it showed
+
+The review of [A15](A15-frozen-gateway.md) looked for the same mistake in labs. A lab acknowledged a deposit, and the directory stopped before the gateway had read it.
+The lab's machine was then frozen for 14 s, clocks too. For about a second after it woke, answers covered the lab and lacked that deposit, which was 15 s old.
+
+## Cause
+
+A node vouches for a pin that was complete up to 8 s ago, and a node of three also relies on what a peer said up to 4 s ago. It measured both by its own clocks alone.
+
+## Fix
+
+Every frame from a leaf already carries the leaf's stopwatch, read after the frame's requests began. The node now notes, for each link, since when that stopwatch has not gained 1.5 s
+on its own clock (`lab/serving/clock_witness.rs`). For requests on that link it relies on nothing that it knew before then. A link says nothing of the time before it was made.
+
+## Tests
+
+`nothing_from_before_a_freeze_counts` in `lab/machine/lease.rs` has the rule for both kinds of knowledge, and `clock_witness.rs` tests how a freeze is seen.
+`probes/frozen_lab_vouches_for_old_pin.py` freezes a real node, and fails without the fix. No probe freezes a node of three.
+
+## Cost
+
+It matters only while labs must vouch. On a new link, or after a queue of 1.5 s has drained, a node of three is `unproven` until it next hears a peer, which takes up to a second.
+A node also excuses no pin from before that moment, so the lab may miss the batches that are under way when its gateway learns the new count.
+
+A leaf that is frozen together with the lab shows nothing. Labs and leaves do not share machines outside of trials.
