@@ -30,3 +30,7 @@ by itself, and no test covers its way to `/healthz`.
 
 A transfer begins with one more round trip. The leader's log may grow to its limit of 120 MB during a transfer. That limit still wins,
 so a replica whose transfer lasts longer than it takes to fill the log must start again. Only smaller snapshots can cure that.
+
+## Review
+
+The probes of the dead replica and of the damaged snapshot pass again. The third could not keep up its load on a busy machine, in two runs, and the replica caught up within 20 s in both.
