@@ -4,7 +4,9 @@
 //! rustls cannot count backwards, but it hands over its keys when a connection is given up.
 //!
 //! Invariant: no byte of the records taken back has left this process, or ever does. The number is
-//! the cipher's nonce, so two records with one number must never both be seen.
+//! the cipher's nonce, so two records with one number must never both be seen. Records leave in the
+//! order of their numbers, and none passes those that are held back. So going back by as many as
+//! were held, and no more, cannot reach a number that has left.
 
 use rustls::crypto::cipher::OutboundPlainMessage;
 use rustls::{
@@ -16,6 +18,8 @@ use super::expiry::TakenBack;
 
 /// A warning, `close_notify`.
 const GOODBYE: &[u8] = &[1, 0];
+/// A record of a response begins with this, and then with the version 3.3.
+const APPLICATION_DATA: u8 = 23;
 
 /// The connection's last records.
 pub(crate) fn seal_refusal(tls: ServerConnection, taken_back: TakenBack) -> Option<Vec<u8>> {
@@ -47,13 +51,28 @@ pub(crate) fn seal_refusal(tls: ServerConnection, taken_back: TakenBack) -> Opti
     Some(records)
 }
 
-/// `None` unless all are whole.
+/// `None` unless all are whole. Bytes from the middle of a record could pass for too many.
 fn count_records(mut records: &[u8]) -> Option<u64> {
     let mut count = 0;
     while !records.is_empty() {
-        let (&[.., high, low], rest) = records.split_first_chunk::<5>()?;
+        let (&[APPLICATION_DATA, 3, 3, high, low], rest) = records.split_first_chunk()? else {
+            return None;
+        };
         records = rest.get(usize::from(u16::from_be_bytes([high, low]))..)?;
         count += 1;
     }
     Some(count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_whole_records_are_counted() {
+        let records = [[23, 3, 3, 0, 5], [0; 5], [23, 3, 3, 0, 5], [0; 5]].concat();
+        assert_eq!(count_records(&records), Some(2));
+        assert_eq!(count_records(&records[..19]), None);
+        assert_eq!(count_records(&records[5..]), None);
+    }
 }

@@ -8,10 +8,14 @@ use std::time::Instant;
 use axum::Extension;
 use axum::extract::Path;
 use axum::routing::get;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::version::{TLS12, TLS13};
-use rustls::{ClientConfig, ClientConnection, StreamOwned, SupportedProtocolVersion};
+use rustls::{
+    ClientConfig, ClientConnection, SignatureAlgorithm, StreamOwned, SupportedCipherSuite,
+    SupportedProtocolVersion,
+};
 
 use super::*;
 use crate::{Authority, Identity, Role};
@@ -53,6 +57,11 @@ fn router() -> Router {
 
 impl Server {
     async fn start(version: Version) -> Self {
+        Self::start_with(version, tls::provider().cipher_suites).await
+    }
+
+    /// Its clients offer only these suites.
+    async fn start_with(version: Version, cipher_suites: Vec<SupportedCipherSuite>) -> Self {
         let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::node(Role::Gateway, "g"));
         let credentials = Authority::generate().unwrap().issue(&identity, &["localhost".into()]);
         let config = credentials.unwrap().save(folder.path()).unwrap();
@@ -63,7 +72,7 @@ impl Server {
         let tls = version.map(|version| {
             let mut roots = rustls::RootCertStore::empty();
             roots.add(CertificateDer::from_pem_file(&config.authority).unwrap()).unwrap();
-            let provider = Arc::new(tls::provider());
+            let provider = Arc::new(CryptoProvider { cipher_suites, ..tls::provider() });
             let client = ClientConfig::builder_with_provider(provider);
             let client = client.with_protocol_versions(&[version]).unwrap();
             Arc::new(client.with_root_certificates(roots).with_no_client_auth())
@@ -142,6 +151,42 @@ async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
         let (head, body) = finish(first.await.unwrap(), stale).await;
         assert!(head.starts_with("HTTP/1.1 503") && body == "{}", "{version:?}: {head}");
     }
+}
+
+#[tokio::test]
+async fn a_refusal_can_be_read_under_every_cipher_suite() {
+    let suites = tls::provider().cipher_suites.into_iter();
+    for suite in suites.filter(|it| it.usable_for_signature_algorithm(SignatureAlgorithm::ECDSA)) {
+        let server = Server::start_with(Some(suite.version()), vec![suite]).await;
+        let (head, body) = server.get("/stale/100000").await;
+        assert!(head.starts_with("HTTP/1.1 503") && body == "{}", "{suite:?}: {head}");
+    }
+}
+
+/// The server's own change of keys goes out with its next response. If that is taken back, the
+/// client could read nothing under the new keys, and the old ones are gone.
+#[tokio::test]
+async fn no_refusal_is_sealed_across_a_change_of_keys() {
+    let server = Server::start(Some(&TLS13)).await;
+    let reply_after = move |earlier_requests: usize| {
+        let name = "localhost".try_into().unwrap();
+        let mut tls = ClientConnection::new(server.tls.clone().unwrap(), name).unwrap();
+        let mut socket = TcpStream::connect(server.address).unwrap();
+        tls.complete_io(&mut socket).unwrap();
+        tls.refresh_traffic_keys().unwrap();
+        let mut link = StreamOwned::new(tls, socket);
+        for _ in 0..earlier_requests {
+            link.write_all(b"GET /fresh/3 HTTP/1.1\r\n\r\n").unwrap();
+            assert!(link.read(&mut [0; 1000]).unwrap() > 0);
+        }
+        link.write_all(b"GET /stale/100000 HTTP/1.1\r\n\r\n").unwrap();
+        let mut reply = String::new();
+        link.read_to_string(&mut reply).map(|_| reply).map_err(|error| error.kind())
+    };
+    let [across, after] =
+        tokio::task::spawn_blocking(move || [0, 1].map(reply_after)).await.unwrap();
+    assert_eq!(across, Err(std::io::ErrorKind::ConnectionReset));
+    assert!(after.unwrap().starts_with("HTTP/1.1 503"));
 }
 
 async fn age_of(link: Box<dyn Link>, unsent: &str) -> Duration {

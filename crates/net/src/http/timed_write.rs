@@ -25,7 +25,7 @@ fn write_after_look(
         after_look();
         if is_in_time { Ok(()) } else { Err(io::Error::from(io::ErrorKind::TimedOut)) }
     };
-    #[cfg(target_os = "linux")]
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
     if let written @ 1.. = alarm::write(socket.as_fd(), bytes, limit, look)? {
         return Ok(written);
     }
@@ -34,7 +34,8 @@ fn write_after_look(
     Ok(rustix::io::write(socket, bytes)?)
 }
 
-#[cfg(target_os = "linux")]
+/// `nix` has no timers for one thread with musl.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[allow(unsafe_code, reason = "no safe interface lets a signal change a system call's argument")]
 mod alarm {
     use std::cell::RefCell;
@@ -119,7 +120,7 @@ mod alarm {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
 mod tests {
     use std::io::Read;
     use std::os::unix::net::UnixStream;
