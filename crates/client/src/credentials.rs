@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use reqwest::Url;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
@@ -74,8 +76,10 @@ impl Credentials {
         };
         let mut roots = rustls::RootCertStore::empty();
         roots.add_parsable_certificates(certificates);
+        // Starting with one that the nodes lack would cost a round trip.
+        let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
         #[allow(deprecated, reason = "the post-quantum provider needs cmake to build")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() });
         let versions = rustls::ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .map_err(|error| Error::Tls(error.to_string()))?;

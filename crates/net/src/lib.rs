@@ -49,4 +49,5 @@ pub use metrics::Metrics;
 pub use receiver::{FrameReceiver, Received};
 pub use redial::{redial, redial_and_report};
 pub use sender::{FrameSender, SendError};
+pub use tls::provider as tls_provider;
 pub use traffic::{SimulatorLag, Traffic};

@@ -105,7 +105,10 @@ fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
     PrivateKeyDer::from_pem_file(path).map_err(|error| NetError::file(path, error))
 }
 
+/// Without the key exchange P-384. A server that has it chooses it, in whatever order it is listed,
+/// at many times the work and, for most clients, one more round trip.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds in seconds")]
-pub(crate) fn provider() -> CryptoProvider {
-    ring::default_provider()
+pub fn provider() -> CryptoProvider {
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    CryptoProvider { kx_groups, ..ring::default_provider() }
 }

@@ -56,9 +56,7 @@ impl Http {
     }
 
     fn with_roots(roots: RootCertStore) -> Http {
-        #[allow(deprecated, reason = "it is the provider that the nodes use")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls = ClientConfig::builder_with_provider(provider)
+        let tls = ClientConfig::builder_with_provider(Arc::new(net::tls_provider()))
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")
             .with_root_certificates(roots)

@@ -9,11 +9,12 @@ use axum::Extension;
 use axum::extract::Path;
 use axum::routing::get;
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::version::{TLS12, TLS13};
 use rustls::{
-    ClientConfig, ClientConnection, SignatureAlgorithm, StreamOwned, SupportedCipherSuite,
+    ClientConfig, ClientConnection, HandshakeKind, SignatureAlgorithm, StreamOwned,
     SupportedProtocolVersion,
 };
 
@@ -57,11 +58,11 @@ fn router() -> Router {
 
 impl Server {
     async fn start(version: Version) -> Self {
-        Self::start_with(version, tls::provider().cipher_suites).await
+        Self::start_with(version, tls::provider()).await
     }
 
-    /// Its clients offer only these suites.
-    async fn start_with(version: Version, cipher_suites: Vec<SupportedCipherSuite>) -> Self {
+    /// Its clients offer what `provider` has.
+    async fn start_with(version: Version, provider: CryptoProvider) -> Self {
         let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::node(Role::Gateway, "g"));
         let credentials = Authority::generate().unwrap().issue(&identity, &["localhost".into()]);
         let config = credentials.unwrap().save(folder.path()).unwrap();
@@ -72,8 +73,7 @@ impl Server {
         let tls = version.map(|version| {
             let mut roots = rustls::RootCertStore::empty();
             roots.add(CertificateDer::from_pem_file(&config.authority).unwrap()).unwrap();
-            let provider = Arc::new(CryptoProvider { cipher_suites, ..tls::provider() });
-            let client = ClientConfig::builder_with_provider(provider);
+            let client = ClientConfig::builder_with_provider(Arc::new(provider));
             let client = client.with_protocol_versions(&[version]).unwrap();
             Arc::new(client.with_root_certificates(roots).with_no_client_auth())
         });
@@ -93,6 +93,15 @@ impl Server {
         let mut tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
         tls.write_tls(&mut socket).unwrap();
         Box::new(StreamOwned::new(tls, socket))
+    }
+
+    /// It blocks.
+    fn shake_hands(&self) -> StreamOwned<ClientConnection, TcpStream> {
+        let name = "localhost".try_into().unwrap();
+        let mut tls = ClientConnection::new(self.tls.clone().unwrap(), name).unwrap();
+        let mut socket = TcpStream::connect(self.address).unwrap();
+        tls.complete_io(&mut socket).unwrap();
+        StreamOwned::new(tls, socket)
     }
 
     async fn get(&self, path: &str) -> (String, String) {
@@ -157,7 +166,8 @@ async fn a_response_that_expires_before_it_is_written_becomes_a_refusal() {
 async fn a_refusal_can_be_read_under_every_cipher_suite() {
     let suites = tls::provider().cipher_suites.into_iter();
     for suite in suites.filter(|it| it.usable_for_signature_algorithm(SignatureAlgorithm::ECDSA)) {
-        let server = Server::start_with(Some(suite.version()), vec![suite]).await;
+        let provider = CryptoProvider { cipher_suites: vec![suite], ..tls::provider() };
+        let server = Server::start_with(Some(suite.version()), provider).await;
         let (head, body) = server.get("/stale/100000").await;
         assert!(head.starts_with("HTTP/1.1 503") && body == "{}", "{suite:?}: {head}");
     }
@@ -169,12 +179,8 @@ async fn a_refusal_can_be_read_under_every_cipher_suite() {
 async fn no_refusal_is_sealed_across_a_change_of_keys() {
     let server = Server::start(Some(&TLS13)).await;
     let reply_after = move |earlier_requests: usize| {
-        let name = "localhost".try_into().unwrap();
-        let mut tls = ClientConnection::new(server.tls.clone().unwrap(), name).unwrap();
-        let mut socket = TcpStream::connect(server.address).unwrap();
-        tls.complete_io(&mut socket).unwrap();
-        tls.refresh_traffic_keys().unwrap();
-        let mut link = StreamOwned::new(tls, socket);
+        let mut link = server.shake_hands();
+        link.conn.refresh_traffic_keys().unwrap();
         for _ in 0..earlier_requests {
             link.write_all(b"GET /fresh/3 HTTP/1.1\r\n\r\n").unwrap();
             assert!(link.read(&mut [0; 1000]).unwrap() > 0);
@@ -187,6 +193,17 @@ async fn no_refusal_is_sealed_across_a_change_of_keys() {
         tokio::task::spawn_blocking(move || [0, 1].map(reply_after)).await.unwrap();
     assert_eq!(across, Err(std::io::ErrorKind::ConnectionReset));
     assert!(after.unwrap().starts_with("HTTP/1.1 503"));
+}
+
+#[tokio::test]
+async fn a_usual_client_gets_the_cheap_key_exchange_that_it_begins_with() {
+    // As OpenSSL and browsers offer them.
+    let kx_groups = vec![X25519, SECP256R1, SECP384R1];
+    let server =
+        Server::start_with(Some(&TLS13), CryptoProvider { kx_groups, ..tls::provider() }).await;
+    let tls = tokio::task::spawn_blocking(move || server.shake_hands().conn).await.unwrap();
+    assert_eq!(tls.negotiated_key_exchange_group().unwrap().name(), X25519.name());
+    assert_eq!(tls.handshake_kind(), Some(HandshakeKind::Full));
 }
 
 async fn age_of(link: Box<dyn Link>, unsent: &str) -> Duration {
