@@ -60,4 +60,4 @@ Violations are matched to bugs by how they look, and not by tracing their causes
 - **F30. A directory that has just been restored obeys revoked keys,** until a node gives the revocation back. At 8bd944f a revoked administrator made a token in that moment. The same moment would let a lab's stolen key withdraw a deposit.
 - **F31. A gateway whose clocks stood still with it answers the requests that it held,** 13 s late. Nothing on its machine shows that time has passed.
 - **F32. A gateway on TLS falls behind for a second or two, again and again, at 70% of the limit.** Handshakes then take up to half a second, refusals come 2 s after the request, and labs are `unreachable`.
-  The gateway on plain HTTP beside it showed none of that. The cause is not known. The check's clients open a new connection whenever none is idle, so handshakes may feed on each other.
+  The gateway on plain HTTP beside it showed none of that. The check's clients open a new connection whenever none is idle, and [each handshake was costly](bugs/F32-tls-gateway-falls-behind.md).

@@ -21,3 +21,7 @@ The registrar takes two calls of one certificate at a time, for joins and renewa
 ## Cost
 
 A node may have two more uploads for each curator after the first. A third request with one invitation at the same time is told to try again.
+
+## Review
+
+Both tests fail when their bound is switched off: one certificate then queues 100 calls, and a second curator gets no place. Both probes pass. A place is held until the deposit is saved, even if its client hangs up.

@@ -18,7 +18,7 @@ The gateway looked at the clock and then wrote. A stop between the two made the 
 This takes two lines of `unsafe`, the first outside `index`. We found no safe way: the check has to be part of the system call, and Linux has no write with a latest time for TCP.
 
 **What no sender can promise** is the time after the call has begun. The kernel may preempt the call, a host may stop the whole machine inside it, and a link or a reader may hold the bytes.
-Any last check is followed by a step that can be delayed, so only the receiver can refuse a late answer, as our clients do. Systems other than Linux have only the look at the clock.
+Any last check is followed by a step that can be delayed, so only the receiver can refuse a late answer, as our clients do. Systems other than Linux with glibc have only the look at the clock.
 
 ## Tests
 
@@ -28,3 +28,20 @@ Any last check is followed by a step that can be delayed, so only the receiver c
 ## Cost
 
 Two more system calls for each answer, a timer for each thread, and a handler for `SIGURG`.
+
+## Review
+
+The refusal's record numbers were checked against the sources of rustls 0.23.49 and tokio-rustls 0.26.6. Records leave in the order of their numbers, and while a response is held, whatever
+is sealed later is held behind it. So counting back by the records that were held cannot reach a number that has left.
+
+| Case | What happens |
+|---|---|
+| One byte of the response has left | Nothing is taken back or sealed again |
+| An earlier response is still partly unwritten | The same. The held bytes may then begin inside a record, so the count now also demands a record's header at each step |
+| The keys change among the held records | Nothing has left under the new keys, the count falls below zero, and the connection is closed without a refusal. Our clients never change keys |
+| TLS 1.2 and 1.3, with each cipher | The client reads the 503 |
+
+`no_refusal_is_sealed_across_a_change_of_keys`, `a_refusal_can_be_read_under_every_cipher_suite` and `only_whole_records_are_counted` show these. Read that argument again whenever rustls gets a new major version.
+
+We found nothing unsound in the `unsafe` lines. The handler stores to one atomic of its own thread, the kernel only reads the buffer, and a stray `SIGURG` can only shorten a write to nothing, which is then made again after a look at the clock.
+But `nix` has no timer for one thread with musl, so by its source the crate could not have been built there. The alarm is now for glibc only. No build for musl or macOS was tried.

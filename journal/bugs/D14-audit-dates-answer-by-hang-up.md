@@ -24,3 +24,8 @@ where the gateway's time in the handshake is added.
 ## Cost
 
 None.
+
+## Review
+
+The old client was wrong: it read on until the hang-up, and dated the answer by that. The new one takes the kernel's stamp on the answer's last bytes, with no allowance, and T1 and T3 have only gained cases.
+The floods' ordinary batches no longer ask for a close, and their floods send what they did. The probe passes.

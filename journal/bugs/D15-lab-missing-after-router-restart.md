@@ -21,3 +21,8 @@ A link that had lasted 3 s is dialled again at once.
 ## Cost
 
 An idle link carries one probe a second, and carried one in two. A real partition of between 3.5 and 8 s now ends links that used to outlast it, so their labs send their outlines again.
+
+## Review
+
+Under 40 full batches a second over simulated far links, half of the aggregators, then all labs and then all gateways were paused for 6 s. No node logged a lost link. A link that only receives is safe too,
+since arriving data counts as an answer. The probe passes. A path that loses all packets for 3.5 s ends its links, as it is meant to.

@@ -28,3 +28,15 @@ The audit's T3 no longer excuses a cut answer in a surge.
 ## Cost
 
 One more copy of each answer. Before Linux 5.14 a socket's buffer no longer grows beyond twice `wmem_max`, which slows long answers to far clients until that is raised.
+
+## Review
+
+The fix is sound for an answer that fits. For one that does not, an ordinary reader still meets the bug, so **D5 stays open**. A gateway had `net.core.wmem_max` at 212,992, as older kernels do.
+A researcher who read 10 Mbit/s asked for 2.6 MB within a second, and three times of three got `200 OK` and half of it (`probes/long_answer_is_cut_on_a_slow_link.py`). The first probe passes.
+
+A link can slow down at any moment after the status has left, so no estimate closes that gap. Two rules would, and each is worse:
+
+- Refusing every answer that does not fit would refuse a full batch with `k` = 20 on those kernels, even on a fast link.
+- Writing on past the deadline would turn a cut answer, which every HTTP client notices, into a late one, which few do.
+
+An operator can close it by raising that setting. A process cannot, without privileges.

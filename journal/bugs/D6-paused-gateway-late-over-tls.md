@@ -22,3 +22,7 @@ The audit has `--tls`, counts the gateway's time in the handshake, and `audit/al
 ## Cost
 
 A request that came near the end of a pause has less time than it was owed, and after a long pause is refused. A gateway wakes 50 times a second.
+
+## Review
+
+The probe passes. By reading, a handshake with a second hello is counted whole, and a kept connection's later requests are not charged for it. No fault was found.

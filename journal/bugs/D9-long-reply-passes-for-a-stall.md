@@ -20,3 +20,7 @@ delays whole frames, and now also says when a long one is coming in. A lab gains
 ## Cost
 
 A batch whose reply is behind the long one now waits for it, at most until its cut-off, where it used to lose the lab.
+
+## Review
+
+The probe passes. A lab that trickles a frame gains nothing over one that sends heartbeats. The case between two aggregators shares the code, and still has no test of its own.

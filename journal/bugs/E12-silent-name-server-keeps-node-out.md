@@ -21,3 +21,7 @@ One limit of 5 s covered the look-up, each address in turn, and the handshake. T
 ## Cost
 
 A far host with several addresses may see a handshake that is then dropped.
+
+## Review
+
+The probe passes, and reading found no fault. A look-up that fails at once is still an error, and does not fall back on the last known addresses.
