@@ -21,6 +21,9 @@ A gateway that gets less processor time than its requests need still falls behin
 
 `a_usual_client_gets_the_cheap_key_exchange_that_it_begins_with`, in `net/src/http/tests.rs`.
 
+**The case that showed the bug has not yet been run on the fixed build.** The old build was tried once with clients that offer only X25519, on a machine so crowded that both gateways refused 98% of the batches.
+There the one on TLS still had 842 replies after more than 2 s, and its twin 22. So TLS may tip a starved gateway over even now, and `check --tls` on quiet cores must tell.
+
 ## Cost
 
 A client that knows only P-384 cannot connect. TLS 1.3 requires P-256 of every client. The mesh's keys and its cipher between nodes had a strength of 128 bits already.
