@@ -15,7 +15,7 @@ use crate::protocol::{MAX_REPLY, Reply, Request, Response, TIMEOUT};
 use crate::state::{LabChange, MAX_NAMES_AT_ONCE};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, NewDeposit, News, NodeStatus,
-    ReplicaStatus, Restoration, SealedName, SealedRevocation,
+    ReplicaStatus, Restoration, Revocation, SealedName, SealedRevocation,
 };
 use net::rpc::Client;
 
@@ -122,10 +122,17 @@ impl DirectoryClient {
 
     /// Puts back revocations that the directory has lost. It ignores any that it did not seal.
     pub async fn give_back(&self, all: &[SealedRevocation]) -> Result<(), DirectoryError> {
-        for some in all.chunks(MAX_REVOCATIONS_AT_ONCE) {
+        let (retirements, others): (Vec<_>, Vec<_>) = (all.iter().cloned())
+            .partition(|one| matches!(one.revocation, Revocation::Retirement(..)));
+        for some in others.chunks(MAX_REVOCATIONS_AT_ONCE) {
             self.call(Request::GiveBack(some.to_vec())).await?;
         }
-        Ok(())
+        // A retirement may have to wait for a file of its lab's records, and must hold up no other.
+        let mut outcome = Ok(());
+        for some in retirements.chunks(MAX_REVOCATIONS_AT_ONCE) {
+            outcome = outcome.and(self.call(Request::GiveBack(some.to_vec())).await.map(drop));
+        }
+        outcome
     }
 
     /// The lab's volumes of which no replica has a sound file, as far as one of them knows.

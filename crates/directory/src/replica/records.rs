@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use spectra::LabId;
+use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::Core;
@@ -96,19 +98,26 @@ impl Core {
         if !others.is_empty() {
             self.write(Command::RevokeAgain(others)).await?;
         }
-        for (lab, digests) in retirements {
-            self.change_records(lab, RecordsChange::RetireAgain(digests)).await?;
-        }
-        Ok(0)
+        // Side by side, since one lab's may have to wait for a file.
+        let retire = |(lab, digests)| self.change_records(lab, RecordsChange::RetireAgain(digests));
+        join_all(retirements.into_iter().map(retire)).await.into_iter().try_fold(0, |_, one| one)
     }
 
     async fn change_records(self: &Arc<Core>, lab: LabId, change: RecordsChange) -> Outcome {
+        // The administrator's searches do not wait behind the lab's own.
+        let turns = match change {
+            RecordsChange::ByLab(..) => self.volumes.turns_of(lab),
+            _ => Arc::default(),
+        };
         let written = async {
             let mut earlier = Lookup::default();
             loop {
                 let mut search = self.machine.read().state.search(lab, &change, earlier);
                 while let Some(index) = search.next_volume() {
+                    let _turn = turns.lock().await;
                     search.look_through(&self.volume(VolumeId { lab, index }).await?);
+                    // A volume that is in memory comes without a wait.
+                    yield_now().await;
                 }
                 earlier = search.lookup;
                 let (lookup, change) = (earlier.clone(), change.clone());

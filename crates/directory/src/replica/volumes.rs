@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,6 +22,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 5
 /// at 2,000 deposits a minute. So the copy of a running replica's folder lacks no file that its
 /// snapshot needs, in whatever order it was made.
 const OVERLAP: u64 = if cfg!(test) { 16 } else { 1 << 18 };
+/// A replica that starts does not know the revisions at which it wrote its files, and goes by their
+/// age. Otherwise one that is often restarted would keep every volume in memory.
+const OVERLAP_BEFORE_A_START: Duration = Duration::from_secs(6 * 60 * 60);
 const CHECK_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 /// A check rests this many times as long as it works.
 const REST: u32 = 4;
@@ -38,6 +41,8 @@ pub struct Volumes {
     lost: Mutex<BTreeSet<VolumeId>>,
     /// Callers take turns, so that one long search holds up no other lab.
     reads: Semaphore,
+    /// All of a lab's own searches together look through one volume at a time.
+    turns: Mutex<BTreeMap<LabId, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Volumes {
@@ -46,7 +51,12 @@ impl Volumes {
             lacking: Mutex::new(lacking),
             lost: Mutex::default(),
             reads: Semaphore::new(READS_AT_ONCE),
+            turns: Mutex::default(),
         }
+    }
+
+    pub fn turns_of(&self, lab: LabId) -> Arc<tokio::sync::Mutex<()>> {
+        self.turns.lock().expect("noting a lab does not panic").entry(lab).or_default().clone()
     }
 
     /// For operators.
@@ -80,8 +90,12 @@ impl Core {
         if let Some(volume) = self.own_volume(id).await {
             return Ok(volume);
         }
-        let lost =
-            || DirectoryError::unavailable("every replica has lost a file of the lab's records");
+        let lost = || {
+            DirectoryError::unavailable(format_args!(
+                "the replicas have lost the file records/{}/{}, which a node of that lab can give back",
+                id.lab.0, id.index
+            ))
+        };
         let bounds = self.machine.read().state.bounds(id).ok_or_else(lost)?;
         self.replacement(id, bounds).await?.ok_or_else(lost)
     }
@@ -127,6 +141,9 @@ impl Core {
                 match written_at.get(&id) {
                     Some(then) if revision < then + OVERLAP => {}
                     Some(_) if self.is_sound(id, bounds).await => self.machine.leave_to_file(id),
+                    None if self.was_filed_long_ago(id, volume.clone()).await => {
+                        self.machine.leave_to_file(id);
+                    }
                     _ => {
                         self.store(id, volume).await?;
                         written_at.insert(id, self.machine.read().state.revision());
@@ -134,6 +151,11 @@ impl Core {
                 }
             }
         }
+    }
+
+    async fn was_filed_long_ago(&self, id: VolumeId, volume: Volume) -> bool {
+        let age = self.in_archive(move |archive| archive.age_of_copy(id, &volume)).await;
+        age.is_ok_and(|age| age > Some(OVERLAP_BEFORE_A_START))
     }
 
     async fn repair_files(&self) -> io::Result<()> {
@@ -184,7 +206,8 @@ impl Core {
         }
     }
 
-    /// For a file that is not sound. Nothing if every other replica says that it has none either.
+    /// For a file that is not sound. Nothing if a majority of the replicas have none, and the others
+    /// are silent: to wait for those would let one replica that is down keep another out.
     pub async fn replacement(
         &self,
         id: VolumeId,
@@ -194,7 +217,7 @@ impl Core {
         if own.as_ref().is_some_and(|volume| bounds.fit(volume)) {
             return Ok(own);
         }
-        let (request, mut failure) = (PeerRequest::Volume(id), None);
+        let (request, mut failures) = (PeerRequest::Volume(id), Vec::new());
         let (leader, reached) = (self.leader().map(|one| one.slot()), self.peers.reached_lately());
         let mut slots: Vec<_> = (0..self.peers.slots()).filter(|slot| *slot != self.slot).collect();
         slots.sort_by_key(|slot| (!reached.contains(slot), Some(*slot) != leader));
@@ -204,10 +227,10 @@ impl Core {
                     return Ok(Some(records.into()));
                 }
                 Ok(_) => {}
-                Err(error) => failure = Some(error),
+                Err(error) => failures.push(error),
             }
         }
-        failure.map_or(Ok(None), Err)
+        if 2 * failures.len() < self.peers.slots() { Ok(None) } else { Err(failures.remove(0)) }
     }
 
     pub async fn is_sound(&self, id: VolumeId, bounds: Bounds) -> bool {

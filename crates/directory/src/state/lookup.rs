@@ -79,6 +79,8 @@ impl State {
         let (mut numbers, mut digests, mut first_unchecked) = (Vec::new(), Vec::new(), 0);
         match change {
             RecordsChange::Retire(number) => numbers.push(*number),
+            // Nobody searches a former lab, and nobody could give back a file that it has lost.
+            RecordsChange::RetireAgain(_) if self.member(id).is_err() => {}
             RecordsChange::RetireAgain(all) => digests.extend(all),
             RecordsChange::ByLab(_, change) => match change {
                 LabChange::Withdraw(number) => numbers.push(*number),

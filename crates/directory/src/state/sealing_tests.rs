@@ -186,6 +186,7 @@ fn a_lab_that_reached_the_old_limit_goes_on() {
     let deposits = (0..MAX_UNSEALED).map(deposit).collect();
     let all = Restoration { first: 1, deposits, ..Restoration::default() };
     state.apply(plain(by_lab(LabChange::Restore(all, 0)))).unwrap();
+    assert_eq!(state.ledger(LAB, 3).unwrap().deposits.len(), 1024, "a page is bounded");
     let next = by_lab(LabChange::Record(deposit(MAX_UNSEALED)));
     assert!(state.apply(plain(next.clone())).is_err(), "an old log must be read as it was then");
 

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 use std::{fs, io};
 
 use spectra::LabId;
@@ -62,6 +63,13 @@ impl Archive {
     pub fn read(&self, id: VolumeId, bounds: Bounds) -> io::Result<Option<Volume>> {
         let records = decode(&file::read_if_present(&self.path(id))?);
         Ok(records.filter(|records| bounds.fit(records)).map(Volume::from))
+    }
+
+    /// How long ago the file was written, if it has these very records.
+    pub fn age_of_copy(&self, id: VolumeId, volume: &Volume) -> io::Result<Option<Duration>> {
+        let age = fs::metadata(self.path(id))?.modified()?.elapsed().ok();
+        let records = decode(&fs::read(self.path(id))?);
+        Ok(age.filter(|_| records.as_deref() == Some(volume)))
     }
 
     /// Returns once the file is durable.

@@ -37,9 +37,13 @@ async fn deposits_are_numbered_once_each_and_reach_a_gateway() {
 async fn a_long_ledger_arrives_whole() {
     let cluster = Cluster::start(1, 1000).await;
     let lab = cluster.lab(0);
-    for round in 0..70 {
+    for round in 0..5 {
         futures::future::join_all((0..16).map(|each| record(&lab, round * 16 + each))).await;
     }
+    // In bulk, since each single deposit would be looked for in every volume.
+    let mut rest = Restoration { first: 81, ..Restoration::default() };
+    (80..1120).for_each(|seed| rest.push(deposit(seed)));
+    persist(|| lab.restore(rest.clone(), 1120)).await;
     let numbers = persist(|| lab.ledger(3)).await.deposits.into_iter().map(|each| each.number);
     assert!(numbers.eq(4..=1120));
 }

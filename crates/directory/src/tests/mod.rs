@@ -8,6 +8,7 @@ mod eras;
 mod erasing;
 mod false_revocations;
 mod limits;
+mod lost_files;
 mod members;
 mod old_disks;
 mod old_format;

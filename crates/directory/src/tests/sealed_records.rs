@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, SystemTime};
 
 use net::{Identity, Role};
 
@@ -10,20 +11,23 @@ use super::abandoned_disks::restart_all;
 use super::cluster::*;
 use crate::*;
 
-const DEPOSITS: u32 = 60;
+pub const DEPOSITS: u32 = 60;
 
-fn file(volume: u32) -> PathBuf {
+pub fn file(volume: u32) -> PathBuf {
     format!("records/0/{volume}").into()
 }
 
-fn snapshot_holds(disk: &Disk, seed: u32) -> bool {
+pub fn snapshot_holds(disk: &Disk, seed: u32) -> bool {
     let digest = deposit(seed).digest;
     disk.0.get("snapshot").is_none_or(|bytes| bytes.windows(32).any(|some| some == digest))
 }
 
 /// The first twelve deposits of lab 0 are in no snapshot and no log.
-async fn aged() -> Cluster {
-    let cluster = Cluster::start(3, 10).await;
+pub async fn aged() -> Cluster {
+    age(Cluster::start(3, 10).await).await
+}
+
+pub async fn age(cluster: Cluster) -> Cluster {
     let (lab, other, admin) = (cluster.lab(0), cluster.lab(1), cluster.admin());
     for seed in 1..=DEPOSITS {
         record(&lab, seed).await;
@@ -206,4 +210,27 @@ async fn a_withdrawn_name_leaves_its_file_at_whatever_step_a_replica_stopped() {
     }
     persist(|| lab.leave()).await;
     eventually("the names of a lab that left are gone", || all_hold(&cluster, &[])).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_often_restarts_still_leaves_volumes_to_their_files() {
+    let mut cluster = Cluster::start(1, 10).await;
+    let lab = cluster.lab(0);
+    for seed in 1..=VOLUME {
+        record(&lab, seed).await;
+    }
+    let path = cluster.data_dir(0).join(file(0));
+    let written = eventually("the file is there", || fs::File::open(&path).ok()).await;
+    cluster.kill(0).await;
+    written.set_modified(SystemTime::now() - Duration::from_secs(24 * 60 * 60)).unwrap();
+    cluster.boot(0).await;
+    // Publishing again changes nothing, and brings snapshots.
+    for round in 0.. {
+        persist(|| lab.publish(1)).await;
+        if round > 30 && !snapshot_holds(&cluster.copy_disk(0), 1) {
+            break;
+        }
+        assert!(round < 3000, "the snapshots keep the volume");
+    }
+    assert_ledger(&lab, 1..=VOLUME).await;
 }

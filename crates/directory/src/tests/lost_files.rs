@@ -1,0 +1,86 @@
+//! A file of records that no replica has, after a restore from a backup that lacked it. It must keep
+//! nothing else from working.
+
+use net::{Identity, Role};
+use spectra::LabId;
+
+use super::cluster::*;
+use super::sealed_records::{DEPOSITS, age, aged, file};
+use crate::*;
+
+async fn backup_without_a_file(cluster: &Cluster) -> Disk {
+    let mut backup = cluster.copy_disk(cluster.healed().await);
+    backup.1.remove(&file(1)).unwrap();
+    backup
+}
+
+async fn restore(cluster: &mut Cluster, backup: &Disk) {
+    cluster.restart(&Vec::from_iter(cluster.slots().map(|slot| (slot, Some(backup))))).await;
+    for slot in cluster.slots() {
+        answers(cluster, slot).await;
+    }
+}
+
+async fn answers(cluster: &Cluster, slot: usize) {
+    let lab = cluster.lab_through(&[slot]);
+    assert_eq!(persist(|| lab.ledger_page(DEPOSITS)).await.count, DEPOSITS);
+}
+
+async fn revocations(gateway: &DirectoryClient) -> Vec<SealedRevocation> {
+    persist(|| gateway.changes_since(Cursor::default())).await.revocations
+}
+
+#[tokio::test]
+async fn a_retirement_that_waits_for_the_file_holds_up_no_other_revocation() {
+    let mut cluster = aged().await;
+    let (admin, gateway) = (cluster.admin(), cluster.client(&Identity::node(Role::Gateway, "g")));
+    let other = cluster.lab(1);
+    let number = record(&other, 9000).await;
+    let backup = backup_without_a_file(&cluster).await;
+    persist(|| admin.retire_deposit("lab-0", 5)).await;
+    persist(|| admin.retire_deposit("lab-1", number)).await;
+    persist(|| admin.revoke_lab("lab-1")).await;
+    let heard = revocations(&gateway).await;
+    let [waiting, others @ ..] = &heard[..] else { panic!() };
+    assert_eq!(waiting.revocation, Revocation::Retirement(LabId(0), deposit(5).digest));
+    restore(&mut cluster, &backup).await;
+
+    // More than one call takes, and those that cannot be recorded come first.
+    let given = [&vec![waiting.clone(); 300], others].concat();
+    let is_back = |all: &[SealedRevocation]| others.iter().all(|one| all.contains(one));
+    for attempt in 0.. {
+        assert!(gateway.give_back(&given).await.is_err());
+        if is_back(&revocations(&gateway).await) {
+            break;
+        }
+        assert!(attempt < 3, "the other revocations stay lost");
+    }
+}
+
+#[tokio::test]
+async fn a_retirement_comes_back_without_the_file_once_its_lab_is_no_member() {
+    let mut cluster = aged().await;
+    let (admin, gateway) = (cluster.admin(), cluster.client(&Identity::node(Role::Gateway, "g")));
+    let backup = backup_without_a_file(&cluster).await;
+    persist(|| admin.retire_deposit("lab-0", 5)).await;
+    persist(|| admin.revoke_lab("lab-0")).await;
+    let heard = revocations(&gateway).await;
+    restore(&mut cluster, &backup).await;
+    persist(|| gateway.give_back(&heard)).await;
+}
+
+#[tokio::test]
+async fn five_replicas_that_lack_a_file_can_still_spare_two() {
+    let mut cluster = age(Cluster::start(5, 10).await).await;
+    let backup = backup_without_a_file(&cluster).await;
+    restore(&mut cluster, &backup).await;
+    cluster.kill(4).await;
+    cluster.restart(&[(3, Some(&Disk::default()))]).await;
+    answers(&cluster, 3).await;
+
+    let lab = cluster.lab_through(&[3]);
+    while persist(|| lab.lost_volumes()).await != [1] {}
+    let records = [5, 6, 7, 8].map(|seed| (deposit(seed).digest, 10));
+    persist(|| lab.give_volume(1, records.to_vec())).await;
+    cluster.healed().await;
+}

@@ -1,0 +1,22 @@
+# F91: a lost file and one replica that was down kept another out
+
+## How it showed
+
+In the review of [E5](E5-directory-outgrows-memory.md). Five replicas were restored from a backup that lacked a file, and one was stopped. Another, started on an empty disk,
+never caught up, and the lab was never asked for the file. A former lab's file stays lost, so such a directory could never again have spared two.
+
+## Cause
+
+A file counted as lost only once *every* other replica had said that it had none. Until then no snapshot was installed.
+
+## Fix
+
+It counts as lost once a majority have none and the others are silent. The replica goes on asking those, and fails its `/healthz` until it has the file.
+
+## Tests
+
+`five_replicas_that_lack_a_file_can_still_spare_two` in `directory/src/tests/lost_files.rs`.
+
+## Cost
+
+A lab may give back a volume, without its names, that a replica which is down still has.
