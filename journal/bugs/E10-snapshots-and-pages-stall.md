@@ -24,3 +24,7 @@ the writing of the next snapshot holds. The gateway asked for pages of 8 MB, gav
 
 A replica needs memory for one encoded snapshot all the time, and not only while it writes one. A gateway that starts takes one more page to reach the
 largest size, and after an outage of the directory it begins with small ones.
+
+## Review
+
+The change was read, and no fault was found. The test of a decayed snapshot has a new name and the same assertions.

@@ -39,3 +39,15 @@ With 1.5 million records, the leader had 149 MB resident and a snapshot of 35 MB
 - Withdrawing an older deposit reads one file, and rewrites it on each replica. Renaming one, or giving back its retirement, may read all of the lab's files.
 - Each node of a lab asks every 20 s whether a volume is lost. One that it gives back has no names until a node sends them, at its next start.
 - The running hash covers a volume's digests. Its names and sizes have only the file's checksum.
+
+## Review
+
+No way was found to lose or renumber a record. Three real replicas held over 300,000 records of one lab, and were killed at random syncs, renames and deletions, each time losing what was not synced.
+Meanwhile one had an empty disk, no files of records, or damaged ones, and all were restored beside the files of an abandoned history. Old digests were sent again, and old deposits withdrawn.
+After each round every replica gave exactly the acknowledged records, and the withdrawn names had left the disks. The kills were random, so not every step was met.
+
+Five faults of availability were found: [F90](F90-lost-file-blocks-revocations.md), [F91](F91-lost-file-keeps-a-replica-out.md), [F92](F92-restarts-keep-volumes-in-memory.md),
+[F93](F93-lab-searches-slow-the-directory.md) and [F94](F94-lost-file-blinds-gateways.md). The limits on a lab's deposits and withdrawals have still not been tried.
+
+With small volumes, `a_long_ledger_arrives_whole` no longer met the bound on a page of open records, which `a_lab_that_reached_the_old_limit_goes_on` now checks.
+It also records most of its deposits in bulk now, since each single one was looked for in every volume.
