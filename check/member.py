@@ -31,7 +31,7 @@ def swelling_restore():
 def swelling_reply(version):
     """A lab's reply to no request, with 32 MB of empty ceilings."""
     count = (16 << 20) - 16
-    return version + b"\x00\x01\x00\x00\x00" + number(count) + bytes(2 * count + 1)
+    return version + b"\x00\x01\x00\x00\x00" + number(count) + bytes(2 * count)
 
 
 def credentials(folder):

@@ -23,5 +23,15 @@ One reply has the lab's count and the next 512 retirements, and the gateway take
 
 ## Cost
 
-A reply has one more field, which is one byte when it is empty, and the wire version has changed. A lab can now tell a gateway more for the same effort,
+A reply in which a lab is ahead has one more field, and the wire version has changed. A lab can now tell a gateway more for the same effort,
 so a gateway keeps at most 100,000 retirements of a lab that the directory has not told it of.
+
+## Review
+
+The rule for `as_of` was read against the lease's argument, and gives no more than the 8 s that other pins have. A lab can speak only of its own retirements, but could make that costly,
+and could name deposit 0: see [F95](F95-a-lab-that-says-it-differs.md). The new field now follows only a reply in which a lab is ahead, so every other reply is as it was,
+and the probes that forge one send their first bytes again.
+
+`check` played `outage` (seed 2701) and `gateways_only` (seed 2702) once each, on a machine so busy that a sleeping process woke up to 2.5 s late. No healthy lab was `unproven`.
+Both runs broke LIV-1 and LIV-8, and the first broke FRE-3 in another way: the directory stopped after gateways had heard of a withdrawal and before its lab had,
+so that lab was `behind` for a second, until a hint reached it.

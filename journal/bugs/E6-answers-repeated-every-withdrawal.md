@@ -31,3 +31,8 @@ The index's test of exactness now gives its scope `[1, 3]` for `[3, 1]`, because
 
 An answer takes about 60 bytes for each omitted list. A gateway and a lab keep 4 more bytes for each retired deposit. A client from before this change takes an
 omitted list for an empty one. The summary of `search` says of an omitted list only that hits *may* be from a deposit that was retired during the run.
+
+## Review
+
+On a real mesh, 10,000 retirements were all listed, and 10,001 omitted the one long list. With `labs` or `as_of`, only what was covered counted. `GET /v1/retired` refused a bad token,
+and an unknown lab or version. `search`, `identify`, Python and the page in Chromium each showed the omitted list. Catch-up hints still had the whole list, which is [F95](F95-a-lab-that-says-it-differs.md).

@@ -23,3 +23,8 @@ The names are fetched once the node serves. A list waits for them, and is writte
 
 A node whose history differs from the directory's makes one more read. As before, a node lists nothing until it has read every record, and a node on an empty disk
 reads them all before it serves.
+
+## Review
+
+A lab of two nodes and 3,601 deposits, most of them in sealed volumes, was restarted with an old disk, with a restored directory, with both, and with a hole in both ledgers.
+Each time its list was the same as before, names included, a withdrawn deposit stayed away, and an old file got its old number.

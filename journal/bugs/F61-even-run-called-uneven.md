@@ -19,3 +19,7 @@ It compares how many each lab has retired. A list only grows, so that says wheth
 ## Cost
 
 None.
+
+## Review
+
+The comparison was read against listed and omitted lists, and batches in either order. A run of three batches on a mesh with both kinds of list was not called uneven.

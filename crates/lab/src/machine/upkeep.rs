@@ -60,8 +60,11 @@ impl Upkeep {
 
     pub fn on_hint(&mut self, hint: CatchUpHint, services: &mut Services, turn: &Turn) {
         services.reconciler.request();
-        if services.reconciler.is_silent(turn) && era_of(services) == Some(hint.era) {
-            self.hints = HintedRetirements(hint.retired);
+        if services.reconciler.is_silent(turn)
+            && era_of(services) == Some(hint.era)
+            && let Some(retired) = hint.completed_from(services.inventory.ledger().retired())
+        {
+            self.hints = HintedRetirements(retired);
         }
     }
 

@@ -292,6 +292,7 @@ impl World {
             let retired = world.directory.page(lab).unwrap_or_default().retired;
             let retired = retired.into_iter().chain([number]).collect();
             let hint = CatchUpHint {
+                skipped: 0,
                 lab: LabId(lab as u32),
                 era: EraId(world.directory.state.cursor().era.number()),
                 retired,

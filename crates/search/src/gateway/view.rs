@@ -167,7 +167,7 @@ impl View {
     /// For a lab that was `behind`. What is kept of an unconfirmed one may be of an earlier era.
     pub fn catch_up_hint(&self, lab: LabId) -> Option<CatchUpHint> {
         let member = self.roster.iter().find(|one| one.id == lab && one.is_confirmed)?;
-        Some(CatchUpHint { lab, era: self.era, retired: member.retired.in_order().clone() })
+        Some(CatchUpHint::new(lab, self.era, &member.retired))
     }
 
     /// The directory has gone back, and may no longer know that some of these labs exist.
@@ -191,7 +191,7 @@ impl View {
             member.deposits = member.deposits.max(deposits);
             if has_room
                 && !next.is_empty()
-                && member.retired == pinned.retired
+                && member.retired.is_same_as(&pinned.retired)
                 && let Some(longer) = member.retired.followed_by(next)
             {
                 member.retired = longer;

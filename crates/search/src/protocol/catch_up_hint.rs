@@ -15,8 +15,25 @@ use crate::EraId;
 pub struct CatchUpHint {
     pub lab: LabId,
     pub era: EraId,
-    /// In order of retirement.
+    /// So many of the lab's earliest retirements are left out.
+    pub skipped: u32,
+    /// The rest, in order of retirement.
     pub retired: Arc<[u32]>,
+}
+
+impl CatchUpHint {
+    /// A lab can ask for a hint every second, and it travels on the links that all batches share.
+    const MAX_RETIRED: usize = 4096;
+
+    pub fn new(lab: LabId, era: EraId, retired: &[u32]) -> CatchUpHint {
+        let skipped = retired.len().saturating_sub(Self::MAX_RETIRED);
+        CatchUpHint { lab, era, skipped: skipped as u32, retired: retired[skipped..].into() }
+    }
+
+    /// The whole list, if the lab's `own` has what was left out. A pin's checksum tells if it is right.
+    pub fn completed_from(&self, own: &[u32]) -> Option<Arc<[u32]>> {
+        Some([own.get(..self.skipped as usize)?, &self.retired].concat().into())
+    }
 }
 
 #[cfg(test)]
@@ -25,6 +42,15 @@ mod tests {
 
     use super::*;
     use crate::{ChildKind, Command, Coordinator, Down, ParentNode, Route, Tuning, Up, wire};
+
+    #[test]
+    fn a_hint_is_short_and_its_lab_has_the_rest() {
+        let retired = Vec::from_iter((1..=100_000).rev());
+        let hint = CatchUpHint::new(LabId(1), EraId(4), &retired);
+        assert!(wire::encode_down(&[Down::CatchUpHint(hint.clone())]).concat().len() < 16_000);
+        assert_eq!(hint.completed_from(&retired[..96_000]).unwrap()[..], retired);
+        assert_eq!(hint.completed_from(&retired[..95_000]), None);
+    }
 
     #[test]
     fn a_hint_reaches_every_node_of_its_lab_and_no_other_at_most_once_a_second() {
@@ -36,7 +62,7 @@ mod tests {
             coordinator.handle_child_message(child, Up::Routes { version: 0, routes }, now);
             child
         });
-        let catch_up_hint = CatchUpHint { lab: LabId(1), era: EraId(4), retired: [2].into() };
+        let catch_up_hint = CatchUpHint::new(LabId(1), EraId(4), &[2]);
         let mut hinted_at = |now| {
             coordinator.hint_catch_up(catch_up_hint.clone(), now);
             let mut hinted = Vec::new();

@@ -258,6 +258,8 @@ pub struct Reply {
     /// For labs that have not been heard: the highest score that each could give each query entry.
     pub ceilings: Vec<(u16, Vec<u32>)>,
     /// For labs that are [`Reason::Ahead`], in order: what each has retired next after its pin's.
+    /// On the wire it follows only a reply that has such a lab.
+    #[serde(skip)]
     pub also_retired: Vec<(u16, Vec<u32>)>,
 }
 

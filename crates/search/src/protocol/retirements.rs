@@ -1,6 +1,7 @@
 //! One lab's retired deposits. The list only grows, so no batch may have to go through it.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -56,10 +57,26 @@ impl Retirements {
         self.get(..length).filter(|first| retired_checksum(first) == checksum)
     }
 
-    /// Nothing if that would retire a deposit twice.
+    /// By length and checksum, as a pin is compared.
+    pub(crate) fn is_same_as(&self, other: &Retirements) -> bool {
+        (self.len(), self.checksum) == (other.len(), other.checksum)
+    }
+
+    /// Nothing if one of the `next` is no deposit's number, or would be retired twice. Finding that
+    /// out takes no longer for a long list, since a lab can say it for every batch.
     pub(crate) fn followed_by(&self, next: &[u32]) -> Option<Retirements> {
-        let longer = Retirements::from([self, next].concat());
-        longer.ascending.is_sorted_by(|one, next| one < next).then_some(longer)
+        let added = BTreeSet::from_iter(next.iter().copied());
+        if added.len() < next.len() || added.iter().any(|one| *one == 0 || self.contains(one)) {
+            return None;
+        }
+        let mut ascending = Vec::from_iter(self.ascending.iter().copied().chain(added));
+        // It merges the two runs.
+        ascending.sort();
+        Some(Retirements {
+            checksum: next.iter().fold(self.checksum, mix),
+            in_order: [self, next].concat().into(),
+            ascending: ascending.into(),
+        })
     }
 }
 
@@ -92,6 +109,10 @@ impl Deref for Retirements {
 }
 
 impl Reply {
+    pub(crate) fn has_lab_ahead(&self) -> bool {
+        self.outcomes.iter().any(|(_, it)| matches!(it, Outcome::Missing(Reason::Ahead(_))))
+    }
+
     /// Whether only labs that are ahead tell of retirements, each once and within the limit.
     pub(crate) fn are_retirements_plausible(&self) -> bool {
         self.also_retired.is_sorted_by(|one, next| one.0 < next.0)
@@ -114,8 +135,11 @@ fn is_ahead(outcomes: &[(u16, Outcome)], lab: u16) -> bool {
 
 /// Tells one list of retired deposits from another of the same length. It is 0 for the empty list.
 pub(crate) fn retired_checksum(retired: &[u32]) -> u32 {
-    let mix = |sum: u32, &number: &u32| (sum.rotate_left(13) ^ number).wrapping_mul(0x9E37_79B1);
     retired.iter().fold(0, mix)
+}
+
+fn mix(checksum: u32, &number: &u32) -> u32 {
+    (checksum.rotate_left(13) ^ number).wrapping_mul(0x9E37_79B1)
 }
 
 #[cfg(test)]
@@ -133,6 +157,14 @@ mod tests {
         assert_eq!(retired.as_it_was(2, earlier.checksum()), Some(&[7, 2][..]));
         assert_eq!(retired.as_it_was(2, retired.checksum()), None);
         assert_eq!(earlier.as_it_was(3, retired.checksum()), None);
-        assert_eq!(retired.followed_by(&[9, 2]), None);
+    }
+
+    #[test]
+    fn only_new_numbers_of_deposits_can_follow() {
+        let retired = Retirements::from(vec![7, 2]);
+        assert_eq!(retired.followed_by(&[9, 1]), Some(vec![7, 2, 9, 1].into()));
+        for next in [[9, 2], [9, 9], [9, 0]] {
+            assert_eq!(retired.followed_by(&next), None);
+        }
     }
 }

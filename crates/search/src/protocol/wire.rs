@@ -13,7 +13,7 @@ use crate::{
     Target, Up, Work,
 };
 
-const VERSION: u8 = 13;
+const VERSION: u8 = 14;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
@@ -167,7 +167,9 @@ fn rough_head_size(message: &Down) -> usize {
 fn rough_size(message: &Up) -> usize {
     match message {
         Up::Reply(reply) => {
-            32 + 4 * reply.outcomes.len() + 8 * reply.counts.len() + reply.hits.byte_count()
+            let retired: usize = reply.also_retired.iter().map(|(_, next)| next.len()).sum();
+            let numbers = reply.outcomes.len() + 2 * reply.counts.len() + retired;
+            32 + 4 * numbers + reply.hits.byte_count()
         }
         _ => 16,
     }
@@ -189,7 +191,25 @@ pub fn into_frames(mut messages: Vec<Up>) -> impl Iterator<Item = Vec<Up>> {
 pub fn encode_up(messages: &[Up]) -> Bytes {
     let mut frame = Vec::with_capacity(1 + messages.iter().map(rough_size).sum::<usize>());
     frame.push(VERSION);
-    messages.iter().fold(frame, append).into()
+    messages.iter().fold(frame, append_up).into()
+}
+
+fn append_up(frame: Vec<u8>, message: &Up) -> Vec<u8> {
+    let frame = append(frame, message);
+    match message {
+        Up::Reply(reply) if reply.has_lab_ahead() => append(frame, &reply.also_retired),
+        _ => frame,
+    }
+}
+
+fn take_up(input: &mut Metered) -> postcard::Result<Up> {
+    let mut message = input.take()?;
+    if let Up::Reply(reply) = &mut message
+        && reply.has_lab_ahead()
+    {
+        reply.also_retired = input.take()?;
+    }
+    Ok(message)
 }
 
 /// One message at a time, since a frame of tiny ones would take far more memory decoded. An
@@ -215,7 +235,7 @@ fn decode_within(frame: &[u8], field_bytes: usize) -> impl Iterator<Item = Resul
         let message = match (place, input.rest) {
             // It takes about as much in memory as in the frame.
             (0, [OUTLINE_TAG, ..]) => input.take_unmetered(),
-            _ => input.take(),
+            _ => take_up(&mut input),
         };
         let is_spent = input.field_bytes_left == 0;
         let message =
