@@ -22,3 +22,7 @@ The three tests `a_row_counter_...` in `merged_runs.rs`. Two fail without the fi
 ## Cost
 
 A run that was paired wrongly gives other bytes now, and so a new deposit. Withdraw the old one.
+
+## Review
+
+The fix let a date in a run's name beat a true `ScanNr`. That is mended with [F105](F105-date-taken-for-a-scan.md).

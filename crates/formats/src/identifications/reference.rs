@@ -52,7 +52,8 @@ pub(crate) fn scan_in(title: &str) -> Option<u64> {
     let first_and_last =
         dotted.windows(2).rev().find(|pair| pair[0].is_some() && pair[0] == pair[1]);
     match (first_and_last, &numbers('_').collect::<Vec<_>>()[..]) {
-        (Some(pair), _) => pair[0],
+        // The pair may be part of the run's name, as in `2024.05.05.HeLa_17_2_1`.
+        (Some(pair), _) => PercolatorId::parse(title).map(|id| id.scan).or(pair[0]),
         (None, &[.., scan, Some(1..=9), Some(1)]) => scan,
         _ => None,
     }

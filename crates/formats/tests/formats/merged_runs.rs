@@ -113,3 +113,16 @@ fn a_row_counter_in_a_pins_ids_does_not_beat_its_scans() {
     let table = counted_pin(&[("1", "AAK"), ("2", "EEK")]);
     assert_eq!(annotate(&table, &run, "run.mgf"), "0 EEK, 1 AAK");
 }
+
+#[test]
+fn a_date_in_the_name_of_a_run_is_not_taken_for_a_scan() {
+    let run = mgf(&[("a\nSCANS=5", 500.0), ("b\nSCANS=17", 500.0)]);
+    for table in [
+        "SpecId\tLabel\tScanNr\tPeptide\n2024.05.05.HeLa_17_2_1\t1\t17\tK.AAK.A\n",
+        "PSMId\tpeptide\n2024.05.05.HeLa_17_2_1\tK.AAK.A\n",
+        "PSMId\tpeptide\n2024.05.05.HeLa_17_2_2\tK.AAK.A\n",
+        "PSMId\tpeptide\n2024.05.05.HeLa.17.17.2_1\tK.AAK.A\n",
+    ] {
+        assert_eq!(annotate(table, &run, "2024.05.05.HeLa.mgf"), "1 AAK", "{table}");
+    }
+}

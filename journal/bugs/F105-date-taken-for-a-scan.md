@@ -1,0 +1,22 @@
+# F105: a date in a run's name was taken for the scan
+
+## How it showed
+
+Comet and Percolator call scan 17 of the run `2024.05.05.HeLa` `2024.05.05.HeLa_17_2_1`. Every such row was looked for at scan 5, and its peptide was put on that spectrum
+if the mass allowed it. Percolator's results always had this fault. A PIN had it since [B8](B8-row-counter-in-a-pin.md), which trusts an id over `ScanNr`.
+
+## Cause
+
+Two equal numbers between dots were read as in `run.17.17.2`, wherever in the id they stood.
+
+## Fix
+
+An id that ends as Percolator's do has its scan there.
+
+## Tests
+
+`a_date_in_the_name_of_a_run_is_not_taken_for_a_scan` in `merged_runs.rs`.
+
+## Cost
+
+A run that was paired wrongly gives other bytes now, and so a new deposit. Withdraw the old one.
