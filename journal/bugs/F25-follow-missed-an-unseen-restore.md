@@ -28,3 +28,6 @@ deposits and its budget.
 `--after` and `--as-of`, of `search` and `identify` and in Python, had the same mistake, and a run's summary lost its era. Now `--after` first asks for the era, and searches
 all deposits if it is another. `--as-of` warns. A run whose batches are of two eras is uneven. The tests are `a_saved_search_is_not_taken_for_one_of_the_deposits_that_got_its_numbers`
 and `test_the_counts_of_another_era_are_not_trusted`. It costs `--after` one more request, which spends no budget. Bare counts, given to Python or the API, have no era.
+
+That change also set aside counts that were written by hand, with a false warning, though nothing had restarted. A file with neither an era nor options is now taken on trust,
+as in Python (`bare_counts_are_of_no_other_era`). Restarting the replicas one by one kept the era, and `--after` its counts.

@@ -127,9 +127,12 @@ impl EarlierSearch {
         Ok(())
     }
 
-    /// A file of an earlier release does not say, and an upgrade begins an era.
+    /// Bare counts are taken on trust, as the API takes them. A search that an earlier release saved
+    /// has no era either, but an upgrade begins one.
     fn is_of_other_era(&self, now: &Coverage) -> bool {
-        self.coverage.era != now.era && self.coverage.covered.values().any(|&count| count > 0)
+        let Coverage { era, covered, .. } = &self.coverage;
+        let are_bare_counts = era.is_none() && self.options.is_none();
+        !are_bare_counts && *era != now.era && covered.values().any(|&count| count > 0)
     }
 
     /// Says why a repeated search may not have the same hits. Its coverage already names the labs
@@ -208,5 +211,12 @@ mod tests {
         let request = earlier.repeat(SearchRequest::default());
         assert_eq!(earlier.differences(&request, &retiring(3)).len(), 1);
         assert_eq!(earlier.differences(&request, &retiring(2)).len(), 2);
+    }
+
+    #[test]
+    fn bare_counts_are_of_no_other_era() {
+        let now = Coverage { era: Some("now".into()), ..Coverage::default() };
+        assert!(!earlier(json!({})).is_of_other_era(&now));
+        assert!(earlier(json!({"options": {}})).is_of_other_era(&now));
     }
 }
