@@ -9,7 +9,7 @@ const MOST_CONTACTS = 10;
 /** Whether the results' batches did not all search the same deposits. */
 export function isUneven(results) {
   const answers = [...new Set(results.map((result) => result.answer))];
-  const searched = ({ covered, retired, retired_omitted }) => JSON.stringify([covered, retired, retired_omitted]);
+  const searched = ({ era, covered, retired, retired_omitted }) => JSON.stringify([era, covered, retired, retired_omitted]);
   return new Set(answers.map(({ coverage }) => searched(coverage))).size > 1;
 }
 

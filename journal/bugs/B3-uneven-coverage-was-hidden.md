@@ -29,3 +29,6 @@ The tables have more columns, at their ends. In a busy mesh most long Python run
 
 `test_no_format_hides_a_missing_lab` failed once, because the lab that it had stopped answered. The shell that had started the tests in the background exited just then, and
 the kernel wakes the stopped processes of a group that is orphaned. The tests' mesh now has a session of its own.
+
+The page did not call a run uneven if a restore fell between its batches and left the counts as they were. It now compares their eras, as the commands and Python do
+(`test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same`).

@@ -112,6 +112,12 @@ def test_two_thousand_labs_fit_on_the_screen_and_their_text_stays_text(page, que
     expect(page.locator("#lab-notes")).to_contain_text("lab-1907: missing, stalled")
 
 
+def test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same(page):
+    is_uneven = """async (eras) => (await import("/web/coverage.js")).isUneven(
+        eras.map((era) => ({ answer: { coverage: { covered: { hill: 2 }, era } } })))"""
+    assert [page.evaluate(is_uneven, eras) for eras in (["a", "a"], ["a", "b"])] == [False, True]
+
+
 def entries_on(page, path):
     read = """async (field) => {
         const entries = [];
