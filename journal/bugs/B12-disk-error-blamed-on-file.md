@@ -23,3 +23,7 @@ such a file again, holds back the run whose table it may be, and repeats a faile
 ## Cost
 
 A file that can never be read is tried for ever.
+
+## Review
+
+`lab watch` was given a cut gzip file, an empty file, a named pipe, a folder, a dangling link and a loop of links. It named each once, tried only the links again, and deposited the sound run.

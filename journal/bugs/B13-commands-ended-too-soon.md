@@ -26,3 +26,7 @@ A command that cannot print exits with 1, and `lab watch` goes on without its lo
 
 A misspelt name takes a round trip to the directory, and gets 503 if the deadline is shorter than that. Such requests can make a gateway read the
 directory ten times a second, in place of twice.
+
+## Review
+
+With standard output on a full device, and then standard error too, `lookup`, `search`, `follow`, `status` and `deposit` each exit with 1.

@@ -25,3 +25,8 @@ There are three readers, and nothing held them to the same rules.
 
 Python raises an error for a file with no MGF entry, where it gave an empty answer. One difference is left, and it is not silent: pyteomics stops at an mzML spectrum with two
 charge states, where the other readers take the charge as unknown.
+
+## Review
+
+The three MGF readers were compared on some 1,300 files, each with one odd line. None dropped an entry in silence. They still differ on lines that no known tool writes: a charge
+that is only in an unusual `SEQ`, such as `PEPK/+3`; blanks that are not ASCII; and a peak that has a `=` in its remark and starts with `+` or `.`.

@@ -19,3 +19,7 @@ The reader passed over every byte of a sequence that is no letter.
 ## Cost
 
 None.
+
+## Review
+
+A gzipped FASTA file with zero bytes is refused too, and a sound one is still read.

@@ -19,4 +19,4 @@ Any last row without a line break refuses the table, and the error says to add o
 
 ## Cost
 
-A table that was made by hand may need a line break at its end. One that is cut exactly between two rows still cannot be told from a shorter one.
+A table that was made by hand, or saved by a spreadsheet, may need a line break at its end. One that is cut exactly between two rows still cannot be told from a shorter one.
