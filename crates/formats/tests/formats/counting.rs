@@ -70,6 +70,7 @@ fn only_so_many_entries_are_held_back() {
 #[test]
 fn position_0_is_refused_too_where_it_could_be_the_residue_or_the_terminus() {
     assert!(read(&[("KAAK", "1/0,K,Acetyl")])[0].contains("no entry near this one shows"));
+    assert_eq!(read(&[("KAAK", "1/0,K,Acetyl"), ("AMK", "1/1,M,Oxidation")])[0], "K[Acetyl]AAK");
     assert_eq!(read(&[("MAAK", "1/0,M,Oxidation")]), ["M[Oxidation]AAK"]);
     assert_eq!(read(&[("AAAK", "1/0,A,Acetyl")]), ["[Acetyl]-AAAK"]);
 }
