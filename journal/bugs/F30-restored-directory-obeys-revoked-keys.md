@@ -24,3 +24,10 @@ cut off, and obeys the key until one can. That is why the guide says to leave al
 ## Cost
 
 After a majority of the replicas restart, deposits, labs' confirmations and `admin` commands wait 2 s longer. A single replica that restarts sends them to the others for as long.
+
+## Review
+
+A new leader took a lab's records before it had applied its new era, and so before the 2 s began. A key that kept calling got a deposit recorded. A replica now turns
+labs and administrators away until it has applied its own admission, which follows the era: `a_restored_leader_records_nothing_for_a_lab_before_it_has_applied_its_new_era`.
+
+By reading, two things remain. The 2 s also run out if the majority is lost again within them. A revoked gateway can read the restored records meanwhile, which are older than its revocation.

@@ -36,3 +36,15 @@ A node's first read of the directory waits for the first round: four round trips
 A node that reaches only a minority of the replicas goes on asking. No format changed.
 
 A node that reaches no honest replica cannot know that the one it reaches is revoked, and believes its check-ins, as it always has.
+
+## Review
+
+Two more lies worked, and both are closed. Their tests are in the same file.
+
+- A replica whose log, and not yet its snapshot, had a peer's revocation still heard that peer at a start. The liar accused the other two, which then turned each other away,
+  so no majority could ever clear them and the directory stayed down. A replica now takes no suspicion from one that its own disk calls revoked.
+- A liar that answered at two of three addresses was a majority. Answers now count by name.
+
+A revoked replica still knows the key that seals revocations. We read this through, did not attack it, and left it. Its certificate cannot hand in anything, so a forgery needs a
+second key that is not revoked. The promise is that gateways and aggregators cannot make a revocation up, and the mesh gives them no way to. A replica is
+[trusted](../../docs/reference/privacy.md), and whoever held one could forge any record before it was revoked. A new seal key would also keep a backup from taking back any later revocation.

@@ -20,3 +20,7 @@ The only replica of a directory is in touch whenever it leads. A recovering repl
 ## Cost
 
 None.
+
+## Review
+
+With the fix switched off, the test fails.

@@ -23,6 +23,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub struct Hearing {
     endpoint: Endpoint,
     replicas: Vec<Client<Request, Response>>,
+    doubted: Revoked,
 }
 
 struct Answer {
@@ -35,14 +36,25 @@ impl Hearing {
     pub fn new(endpoint: &Endpoint, replicas: &[String]) -> Hearing {
         let link =
             |address| Client::new(endpoint.for_hearing(), address, Service::Directory, MAX_REPLY);
-        Hearing { endpoint: endpoint.clone(), replicas: replicas.iter().map(link).collect() }
+        let replicas = replicas.iter().map(link).collect();
+        Hearing { endpoint: endpoint.clone(), replicas, doubted: Revoked::default() }
+    }
+
+    /// The answers of these replicas raise no suspicion. Otherwise one that was revoked could make the
+    /// rest turn each other away when they restart, and no majority would ever clear them.
+    pub(crate) fn doubting(self, doubted: Revoked) -> Hearing {
+        Hearing { doubted, ..self }
     }
 
     /// Has the endpoint turn away whom the replicas do, and says whether that is settled.
     pub async fn ask(&self) -> bool {
         let mut calls: FuturesUnordered<_> = self.replicas.iter().map(answer_of).collect();
-        let mut answers = Vec::new();
+        let mut answers = Vec::<Answer>::new();
         while let Some(answer) = calls.next().await {
+            // One replica may answer at several addresses.
+            let is_new =
+                |new: &Answer| answers.iter().all(|it| it.replica.name != new.replica.name);
+            let answer = answer.filter(is_new);
             answers.extend(answer);
             let current = Vec::from_iter(credible(&answers).filter(|one| one.is_current));
             let is_accused =
@@ -53,6 +65,7 @@ impl Hearing {
                 return true;
             }
         }
+        answers.retain(|one| !self.doubted.covers(&one.replica));
         credible(&answers).for_each(|one| self.endpoint.suspect(one.revoked.clone()));
         false
     }

@@ -105,7 +105,8 @@ impl Replica {
         let revoked_on_disk = machine.read().state.shut_out_after(log.commands());
         endpoint.shut_out(machine.read().state.shut_out());
         endpoint.suspect(revoked_on_disk.clone());
-        Hearing::new(&endpoint, &config.replicas).before_serving(|| async {});
+        let hearing = Hearing::new(&endpoint, &config.replicas);
+        hearing.doubting(revoked_on_disk.clone()).before_serving(|| async {});
         let listener = endpoint.listen(&config.listen).await?;
         let peers = Peers::new(&endpoint, &config.replicas);
         let network = Network { peers: peers.clone(), stragglers: Arc::default() };

@@ -43,8 +43,11 @@ pub fn applies_to(caller: &Identity, request: &Request) -> bool {
 impl Core {
     /// Every call looks, so that the time runs from the first one of any node.
     pub(super) fn check_probation(&self, applies: bool) -> Result<(), DirectoryError> {
+        // A new leader takes calls before it has applied its admission, and so its era.
+        let is_admitted = self.is_admitted();
         let era = self.machine.read().state.era_after_restart();
-        if era.is_some_and(|era| self.probation.lasts(era, Instant::now())) && applies {
+        let lasts = era.is_some_and(|era| self.probation.lasts(era, Instant::now()));
+        if applies && (lasts || !is_admitted) {
             return Err(DirectoryError::unavailable(
                 "the directory has just restarted, and first hears which keys were revoked",
             ));

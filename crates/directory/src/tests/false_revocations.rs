@@ -21,13 +21,18 @@ struct Liar {
 
 impl Liar {
     async fn beside(cluster: &Cluster) -> Liar {
+        Liar::at("127.0.0.1:0", cluster).await
+    }
+
+    async fn at(address: &str, cluster: &Cluster) -> Liar {
         let (identity, admin) = (Identity::node(Role::Directory, "stolen"), cluster.admin());
         persist(|| admin.revoke_certificate(identity.serial)).await;
         let revision = persist(|| admin.roster()).await.revision;
-        let is_applied = || cluster.slots().all(|slot| cluster.status(slot).revision >= revision);
+        let running = || cluster.slots().filter(|slot| cluster.is_up(*slot));
+        let is_applied = || running().all(|slot| cluster.status(slot).revision >= revision);
         eventually("it is applied", || is_applied().then_some(())).await;
 
-        let mut listener = cluster.endpoint(&identity).listen("127.0.0.1:0").await.unwrap();
+        let mut listener = cluster.endpoint(&identity).listen(address).await.unwrap();
         let replicas = [&[listener.local_addr().to_string()], &cluster.addresses[..2]].concat();
         let was_trusted = Arc::new(AtomicBool::new(false));
         let lie = {
@@ -120,4 +125,32 @@ async fn a_revocation_that_is_in_the_log_and_never_took_effect_ends_once_a_major
 
     eventually("the lab is let in", || (!node.has_shut_out(&lab_identity(0))).then_some(())).await;
     assert_eq!(record(&cluster.lab(0), 1).await, 1);
+}
+
+#[tokio::test]
+async fn a_revoked_replica_cannot_set_the_others_against_each_other_when_they_restart() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    cluster.kill(2).await;
+    Liar::at(&cluster.addresses[2], &cluster).await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+
+    // It answers this only after its first hearing, in which the liar is the only other voice.
+    cluster.boot(0).await;
+    cluster.lab_through(&[0]).status().await;
+    cluster.boot(1).await;
+    let admin = cluster.admin();
+    persist(|| admin.force_recovery(vec![2])).await;
+    cluster.healed().await;
+}
+
+#[tokio::test]
+async fn a_revoked_replica_that_answers_at_two_addresses_is_no_majority() {
+    let cluster = Cluster::start(3, 1000).await;
+    let (liar, node) = (Liar::beside(&cluster).await, leaf(&cluster));
+    let mut replicas = liar.replicas.clone();
+    replicas[1] = replicas[0].clone();
+    replicas[2] = slow_way_to(replicas[2].clone()).await;
+    assert!(!Hearing::new(&node, &replicas).ask().await);
+    assert_eq!(node.revoked(), Revoked::default());
 }

@@ -1,11 +1,12 @@
 //! A revoked key gets nowhere, even at a node that has only just started.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use net::{Identity, NetError, Role, Service, rpc};
 
 use super::cluster::*;
-use crate::protocol::{MAX_REPLY, Reply, Request};
+use crate::protocol::{MAX_REPLY, Reply, Request, Response};
+use crate::state::LabChange;
 use crate::*;
 
 /// Waits until the replica has the keys' revocation in its state, and so in its log.
@@ -154,4 +155,36 @@ async fn a_restored_directory_obeys_no_key_before_nodes_could_give_its_revocatio
         tokio::join!(deputy.revoke_certificate(1), lab.ledger(0), give_back);
     given.unwrap();
     assert!(commanded.is_err() && read.is_err(), "{commanded:?}, {read:?}");
+}
+
+#[tokio::test]
+async fn a_restored_leader_records_nothing_for_a_lab_before_it_has_applied_its_new_era() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    let admin = cluster.admin();
+    let before = persist(|| admin.roster()).await.revision;
+    cluster.restart(&[(0, None), (1, None), (2, None)]).await;
+    // So many calls that some arrive between the election and the leader's first commit.
+    let mut callers = tokio::task::JoinSet::new();
+    for (seed, address) in (1..).zip(&cluster.addresses) {
+        let lab = cluster.endpoint(&lab_identity(0));
+        let link: rpc::Client<Request, Response> =
+            rpc::Client::new(lab, address, Service::Directory, MAX_REPLY);
+        let record = Request::ForLab(None, LabChange::Record(deposit(seed)));
+        callers.spawn(async move {
+            loop {
+                let _ = link.call(&record, Duration::from_secs(8)).await;
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        });
+    }
+    let (gateway, mut last_down) =
+        (cluster.client(&Identity::node(Role::Gateway, "g")), Instant::now());
+    while cluster.slots().all(|slot| cluster.status(slot).phase != Phase::Leading) {
+        last_down = Instant::now();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let revision = persist(|| gateway.changes_since(Cursor::default())).await.cursor.revision;
+    let is_in_time = last_down.elapsed() < Duration::from_millis(1900);
+    assert!(!is_in_time || revision == before);
 }
