@@ -13,18 +13,22 @@ The last two were found by reading, and reproduced in a test of the leaf alone.
 
 ## Fix
 
-When a lab is `behind`, `damaged` or `unproven`, a gateway asks the other regionals that offer it as a first choice. A regional now
-does so for `damaged` and `unproven` too. A leaf may shed to any other node that is not catching up, and what it asks of a slow node it asks of another as well.
-
-Asking again for a `stalled` lab was tried and dropped. Labs of a flooded mesh look stalled, and the simulation of overload then recovered too late.
-A stalled node's routes go down, so only the batches that are under way at that moment miss the other region.
+Each route names the node that it leads to. When a lab is `behind`, `damaged`, `unproven`, `stalled` or `overloaded`, a gateway asks a regional that names
+another node. A regional now tries other nodes for `damaged` and `unproven` too. A leaf may shed to any other node that is not catching up, and what it
+asks of a slow node it asks of another as well.
 
 ## Tests
 
-`a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another` and
+`a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another`, `a_regional_that_leads_to_the_same_node_is_not_asked_again`,
+`aggregators_name_the_node_of_their_cheapest_path_in_whatever_order_they_heard` and
 `a_leaf_asks_a_labs_other_node_when_one_is_slow_although_it_is_that_nodes_second_choice`, in `search/tests/choice_of_path.rs`.
 
 ## Cost
 
-A gateway cannot tell a regional's twin from another region, so a lab that is really behind costs one more round trip before it is given up.
-A slow node's work is done twice.
+A route is five bytes longer. A slow node's work is done twice, and charged once. A batch still lacks the lab if too little of its deadline is left for the second trip.
+
+## Review
+
+The first fix could not tell a regional's twin from another region. So it did not ask again for a `stalled` or `overloaded` lab, as that doubled the load of a
+flooded mesh, nor in a region that offered the lab only as a second choice. When a node stopped, 22 of 160 batches lacked its lab, and none if all nodes
+dialled one region (`probes/node_in_one_region_stalls.py`). Routes now name their nodes, so a lab of one node is never asked twice for this.

@@ -60,11 +60,24 @@ fn only_a_lab_that_is_known_to_block_nobody_is_ruled_out_by_its_bins() {
 
 #[test]
 fn a_lab_whose_node_in_one_region_cannot_answer_is_asked_in_another() {
-    for reason in [Reason::Behind, Reason::Damaged, Reason::Unproven] {
-        let [here, there] =
-            [Outcome::Missing(reason), Outcome::Covered].map(|it| (blocking(0), it));
-        assert_eq!(missing_at_a_gateway(&[here, here, there, there]), None, "{reason}");
+    use Reason::{Behind, Damaged, Overloaded, Stalled, Unproven};
+    for reason in [Behind, Damaged, Overloaded, Stalled, Unproven] {
+        let here = (blocking(0), Outcome::Missing(reason));
+        // That node's first leaf may be down.
+        for cost in [0, 1] {
+            let there = (Route { node: 1, ..blocking(cost) }, Outcome::Covered);
+            assert_eq!(missing_at_a_gateway(&[here, here, there, there]), None, "{reason}");
+        }
         assert_eq!(missing_at_a_gateway(&[here, here]), Some(reason));
+    }
+}
+
+/// The labs of a flooded mesh look stalled or overloaded, and must not get each batch twice.
+#[test]
+fn a_regional_that_leads_to_the_same_node_is_not_asked_again() {
+    for reason in [Reason::Overloaded, Reason::Stalled] {
+        let twins = [Outcome::Missing(reason), Outcome::Covered].map(|it| (blocking(0), it));
+        assert_eq!(missing_at_a_gateway(&twins), Some(reason));
     }
 }
 
@@ -127,4 +140,19 @@ fn a_leaf_asks_a_labs_other_node_when_one_is_slow_although_it_is_that_nodes_seco
     }
     assert!(outcomes.len() > 180);
     assert!(outcomes.iter().all(|&outcome| outcome == Outcome::Covered), "{outcomes:?}");
+}
+
+#[test]
+fn aggregators_name_the_node_of_their_cheapest_path_in_whatever_order_they_heard() {
+    let paths = [(1, 5), (0, 8), (0, 7)].map(|(cost, node)| Route { node, ..blocking(cost) });
+    for kind in [ChildKind::Lab(LAB), ChildKind::Aggregator] {
+        for order in [[0, 1, 2], [2, 1, 0]] {
+            let (now, mut aggregator) = (Instant::now(), Aggregator::new(Tuning::default()));
+            for routes in order.map(|place| vec![paths[place]]) {
+                let child = aggregator.add_child(kind, now);
+                aggregator.handle_child_message(child, Up::Routes { version: 0, routes }, now);
+            }
+            assert_eq!(aggregator.routes(), [paths[2]]);
+        }
+    }
 }

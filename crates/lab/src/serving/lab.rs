@@ -18,6 +18,8 @@ use crate::search_log::SearchLog;
 
 pub struct Lab {
     pub id: LabId,
+    /// Tells this node from the lab's others in its routes.
+    pub node: u32,
     pub driver: Arc<Driver>,
     pub access: Arc<AccessStore>,
     pub searches: Arc<SearchLog>,
@@ -41,6 +43,7 @@ impl Lab {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Arc::new(Lab {
             id,
+            node: rand::random(),
             driver,
             access,
             searches,

@@ -76,7 +76,7 @@ async fn publish(lab: &Lab, sender: &FrameSender, place: u8) -> anyhow::Result<(
         }
         let cost = Route::cost_of(choice.cost(), is_catching_up);
         let guard = *guards.borrow_and_update();
-        let route = Route { lab: lab.id, cost, guard };
+        let route = Route { lab: lab.id, cost, guard, node: lab.node };
         if offered.replace(route) != Some(route) {
             let routes = vec![route];
             sender.send(wire::encode_up(&[Up::Routes { version: 0, routes }])).await?;

@@ -178,7 +178,7 @@ impl World {
             });
         }
         let cost = Route::cost_of(0, status.health != Health::Sound);
-        let route = Route { lab, cost, guard: access.policy.guard() };
+        let route = Route { guard: access.policy.guard(), ..Route::new(lab, cost) };
         if uplink.route.replace(route) != Some(route) {
             messages.push(Up::Routes { version: 0, routes: vec![route] });
         }

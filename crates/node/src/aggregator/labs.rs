@@ -201,7 +201,7 @@ mod tests {
             timeout(Duration::from_secs(30), watch).await.is_ok()
         };
 
-        let routes = vec![Route { lab: LAB, cost: 0, guard: Default::default() }];
+        let routes = vec![Route::new(LAB, 0)];
         sender.try_send(wire::encode_up(&[Up::Routes { version: 0, routes }])).unwrap();
         assert!(comes_to_be_up(true).await);
         driver.handle(|leaf, now| {

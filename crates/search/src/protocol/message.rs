@@ -100,6 +100,9 @@ pub struct Route {
     /// 0 on the lab's first choice of path, 1 on its second, and so on up to [`Route::DOWN`].
     pub cost: u8,
     pub guard: GuardedSearches,
+    /// The lab's node at the end of the path, by a number that it drew when it started. Thus a
+    /// gateway can tell a regional's twin from another region.
+    pub node: u32,
 }
 
 impl Route {
@@ -114,7 +117,7 @@ impl Route {
 
     /// To a lab that declines nothing.
     pub fn new(lab: LabId, cost: u8) -> Route {
-        Route { lab, cost, guard: GuardedSearches::None }
+        Route { lab, cost, guard: GuardedSearches::None, node: 0 }
     }
 }
 

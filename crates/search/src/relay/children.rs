@@ -14,13 +14,21 @@ const SUSPECT_COST: u8 = Route::DOWN - 1;
 /// An avoided child is worse than a lab's second choice of path.
 const AVOIDED_COST: u8 = 2;
 
+/// What one child offers for one lab.
+#[derive(Clone, Copy)]
+struct Path {
+    child: ChildId,
+    cost: u8,
+    node: u32,
+}
+
 pub(crate) struct Children<Link> {
     /// Between polls, a child is changed only through [`Children::get_mut`].
     pub by_id: FxHashMap<ChildId, Child<Link>>,
     /// Those whose timers may have moved since the latest poll.
     changed: Vec<ChildId>,
     /// A lab stays listed after its last link is gone, since its ceilings are still known.
-    paths: FxHashMap<LabId, SmallVec<[(ChildId, u8); 4]>>,
+    paths: FxHashMap<LabId, SmallVec<[Path; 4]>>,
     /// The latest word on each lab. Its paths differ only while a change is on its way up.
     guards: FxHashMap<LabId, GuardedSearches>,
 }
@@ -86,15 +94,15 @@ impl<Link> Children<Link> {
     pub fn set_routes(&mut self, id: ChildId, routes: Vec<Route>) {
         let Some(child) = self.by_id.get_mut(&id) else { return };
         for route in &child.routes {
-            self.paths.entry(route.lab).or_default().retain(|(through, _)| *through != id);
+            self.paths.entry(route.lab).or_default().retain(|path| path.child != id);
         }
         for route in &routes {
             let paths = self.paths.entry(route.lab).or_default();
-            paths.push((id, route.cost));
+            paths.push(Path { child: id, cost: route.cost, node: route.node });
             let guard = self.guards.entry(route.lab).or_insert(route.guard);
             if route.cost < Route::DOWN {
                 *guard = route.guard;
-            } else if paths.iter().all(|&(_, cost)| cost >= Route::DOWN) {
+            } else if paths.iter().all(|path| path.cost >= Route::DOWN) {
                 // Nobody can tell which path heard the lab last.
                 *guard = route.guard.max(*guard);
             }
@@ -105,8 +113,8 @@ impl<Link> Children<Link> {
     /// The cheapest child for `lab` that `allowed` lets through and that is not on probation, and
     /// whether the lab is up that way. Among equals, the least loaded.
     pub fn best(&self, lab: LabId, allowed: impl Fn(ChildId) -> bool) -> Option<(ChildId, bool)> {
-        let paths = self.paths.get(&lab)?.iter().filter(|(id, _)| allowed(*id));
-        let rated = paths.filter_map(|&(id, cost)| {
+        let paths = self.paths.get(&lab)?.iter().filter(|path| allowed(path.child));
+        let rated = paths.filter_map(|&Path { child: id, cost, .. }| {
             let child = &self.by_id[&id];
             let cost = match child.health {
                 Health::Live if child.is_avoided && cost < SUSPECT_COST => {
@@ -140,15 +148,25 @@ impl<Link> Children<Link> {
         allowed: impl Fn(ChildId) -> bool,
     ) -> Option<ChildId> {
         let paths = self.paths.get(&lab)?.iter();
-        let usable = paths.filter(|&&(id, cost)| {
+        let usable = paths.filter(|&&Path { child: id, cost, .. }| {
             cost <= dearest && allowed(id) && self.by_id[&id].health == Health::Live
         });
-        usable.map(|&(id, _)| id).min_by_key(|id| self.by_id[id].load)
+        usable.map(|path| path.child).min_by_key(|id| self.by_id[id].load)
+    }
+
+    /// The best child that is up and leads to none of the nodes behind the children that were `tried`.
+    pub fn other_region(&self, lab: LabId, tried: impl Fn(ChildId) -> bool) -> Option<ChildId> {
+        let paths = self.paths.get(&lab)?;
+        let is_tried = |node| paths.iter().any(|path| path.node == node && tried(path.child));
+        let is_new = |id| paths.iter().any(|path| path.child == id && !is_tried(path.node));
+        self.best(lab, is_new).filter(|&(_, is_up)| is_up).map(|(id, _)| id)
     }
 
     /// Goes down every path, since each of the lab's nodes may be behind.
     pub fn hint_catch_up(&mut self, catch_up_hint: &CatchUpHint, now: Instant) {
-        for (id, _) in self.paths.get(&catch_up_hint.lab).cloned().unwrap_or_default() {
+        for Path { child: id, .. } in
+            self.paths.get(&catch_up_hint.lab).cloned().unwrap_or_default()
+        {
             if self.by_id[&id].health != Health::Stalled {
                 self.post(id, Down::CatchUpHint(catch_up_hint.clone()), now);
             }
@@ -162,17 +180,22 @@ impl<Link> Children<Link> {
 
     /// What this node offers the lab for. Absent if no child has ever offered it.
     pub fn cost(&self, lab: LabId) -> Option<u8> {
-        let cost = |&(id, cost): &(ChildId, u8)| match self.by_id[&id].health {
-            Health::Stalled => Route::DOWN,
-            Health::Live | Health::Suspect => cost,
+        self.offer(lab).map(|(cost, _)| cost)
+    }
+
+    /// The cost and the node of the cheapest path. Twins name the same node among equals.
+    fn offer(&self, lab: LabId) -> Option<(u8, u32)> {
+        let rate = |path: &Path| match self.by_id[&path.child].health {
+            Health::Stalled => (Route::DOWN, path.node),
+            Health::Live | Health::Suspect => (path.cost, path.node),
         };
-        Some(self.paths.get(&lab)?.iter().map(cost).min().unwrap_or(Route::DOWN))
+        Some(self.paths.get(&lab)?.iter().map(rate).min().unwrap_or((Route::DOWN, 0)))
     }
 
     /// What this node offers its own parents.
     pub fn routes(&self) -> impl Iterator<Item = Route> {
-        self.guards
-            .iter()
-            .filter_map(|(&lab, &guard)| Some(Route { lab, cost: self.cost(lab)?, guard }))
+        self.guards.iter().filter_map(|(&lab, &guard)| {
+            self.offer(lab).map(|(cost, node)| Route { lab, cost, guard, node })
+        })
     }
 }

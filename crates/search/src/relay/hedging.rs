@@ -27,7 +27,8 @@ impl<T: Tier> Relay<T> {
         }
         let late = failures.iter().filter(|(_, outcome)| *outcome == Outcome::Late).count();
         let is_crowd = |outcome| outcome == Outcome::Late && late > MAX_LATE_TOGETHER;
-        for how in [SecondTry::Free, SecondTry::Hedge, SecondTry::OtherNode] {
+        for how in [SecondTry::Free, SecondTry::Hedge, SecondTry::OtherNode, SecondTry::OtherRegion]
+        {
             let suits =
                 |outcome| dispatch.tier.second_try(outcome) == Some(how) && !is_crowd(outcome);
             let suited = failures.iter().filter(|(_, outcome)| suits(*outcome));

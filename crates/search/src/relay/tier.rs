@@ -22,6 +22,8 @@ pub(crate) enum SecondTry {
     Hedge,
     /// Only if another path leads to another of the lab's nodes.
     OtherNode,
+    /// Only if a child names another of the lab's nodes than those that were asked.
+    OtherRegion,
 }
 
 /// The child sent something that no honest one would.

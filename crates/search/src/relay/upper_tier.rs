@@ -62,17 +62,17 @@ impl Tier for UpperTier {
     }
 
     fn second_try(&self, outcome: Outcome) -> Option<SecondTry> {
-        use Reason::{Behind, Damaged, Stalled, Unproven};
-        let is_of_one_node = matches!(outcome, Outcome::Missing(Behind | Damaged | Unproven));
+        use Reason::{Behind, Damaged, Overloaded, Stalled, Unproven};
+        let is_of_one_node =
+            matches!(outcome, Outcome::Missing(Behind | Damaged | Overloaded | Stalled | Unproven));
         match outcome {
             Outcome::Missing(Reason::Unreachable) => Some(SecondTry::Hedge),
             // Its child has tried all of one region, but the lab's other nodes may dial another.
-            // A stalled node needs no such care, for its routes go down.
-            _ if *self == UpperTier::Gateway => is_of_one_node.then_some(SecondTry::OtherNode),
+            _ if *self == UpperTier::Gateway => is_of_one_node.then_some(SecondTry::OtherRegion),
             // The fault may lie in the path between the lab and one of its leaves, and the lab's
             // other nodes may have dialled other leaves.
             Outcome::Late | Outcome::Missing(Stalled | Behind) => Some(SecondTry::Hedge),
-            Outcome::Missing(Reason::Overloaded | Damaged | Unproven) => Some(SecondTry::OtherNode),
+            Outcome::Missing(Overloaded | Damaged | Unproven) => Some(SecondTry::OtherNode),
             _ => None,
         }
     }

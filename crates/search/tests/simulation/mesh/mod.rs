@@ -147,8 +147,8 @@ impl Mesh {
             Role::Lab(lab) => {
                 let lab = &self.labs[*lab];
                 leaf_link = Some(LeafLink::new(lab.id));
-                let routes =
-                    Up::Routes { version: 0, routes: vec![Route { lab: lab.id, cost, guard }] };
+                let route = Route { lab: lab.id, cost, guard, node: child as u32 };
+                let routes = Up::Routes { version: 0, routes: vec![route] };
                 (ChildKind::Lab(lab.id), None, vec![lab.publish(0, held), routes])
             }
             Role::Aggregator(relay) => (ChildKind::Aggregator, Some(relay.add_parent(now)), vec![]),
