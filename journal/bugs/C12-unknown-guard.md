@@ -21,3 +21,7 @@ The exception in `privacy.md` and the audit's `may_be_unheard` are gone.
 ## Cost
 
 A lab that is down when all the tiers above it restart, or that has never started, is missing from every answer, and not only from those that touch its bins.
+
+## Review
+
+No document promises that a lab which is down is covered, and `up` waits for every lab, also an empty one. The audit lost an excuse, and so is stricter.

@@ -25,3 +25,11 @@ The lab tells its leaf with an empty reply, so that the leaf does not take the w
 
 Two readings of the thread's clock for each part. The work done before an overrun is lost, which is about 0.2 s on each thread in a small lab, once in 10 s.
 A search that was moved is not cancelled when its client hangs up, but runs until its deadline at the latest.
+
+## Review
+
+Honest full batches were sent to a lab with the candidates of 20 million spectra, also while it had a quarter of a core, and all were covered and right.
+That lab had the allowance of 600,000 spectra, and the build was a slow one. In one run of two a batch was set aside, and it too was in time.
+A budget is charged when a frame arrives, so a job that starts again is not charged again. A replaced job never finishes its own parts, and so never replies.
+
+A researcher can still stay just within the allowance. That is [F100](F100-bursts-within-the-allowance.md), which is open.

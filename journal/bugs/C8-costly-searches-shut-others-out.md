@@ -28,3 +28,9 @@ All replies shared one queue on the link. The costly threads took turns among jo
 
 The protocol between lab and leaf has three new kinds of frame. A reply of 2 MB takes about three round trips more. A leaf may hold 16 MiB more for each link,
 and a lab may run one more thread.
+
+## Review
+
+The code was read for mixed replies, deadlock and growth. Pieces leave under one lock and for one frame at a time, and each link has its own joiner.
+A joined frame is decoded and paid for as any other. A node has at most four links to a leaf, so its unfinished frames add at most 64 MiB there.
+A frame that has begun is sent to its end even if nobody waits for it, which on a very thin link delays other costly replies, and no ordinary one.
