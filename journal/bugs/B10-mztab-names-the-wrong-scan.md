@@ -19,3 +19,7 @@ The reader, which knows the format, gives each spectrum its `native_id`: the id 
 ## Cost
 
 `identify` keeps one more short text in memory for each spectrum.
+
+## Review
+
+The probe was run again. The `results.mztab` of an MGF run also finds all its spectra when it is deposited with that run.

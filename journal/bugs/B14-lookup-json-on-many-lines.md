@@ -19,3 +19,7 @@ It prints one line. No other command indents its output.
 ## Cost
 
 None.
+
+## Review
+
+The last line of a real look-up is the whole answer, and no other command has an indenting writer.

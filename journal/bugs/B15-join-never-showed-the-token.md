@@ -19,3 +19,7 @@ The token is written to `unshown.token` before the configuration, and that file 
 ## Cost
 
 Between an interruption and the next run, the token lies beside the node's key, where only its owner can read it.
+
+## Review
+
+`join` was killed 32 times within 3 ms of writing the token or the configuration. Each second run showed the token, and removed its copy.

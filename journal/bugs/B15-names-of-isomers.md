@@ -20,3 +20,7 @@ Where pepXML's `description` names one of the isomers, that name is used. A bare
 ## Cost
 
 Saved deposits keep their old names, and are found by those. What [B1](B1-modification-on-the-wrong-residue.md#cost) says of restores holds here too, also for a run with identifications.
+
+## Review
+
+Look-ups by the bare masses on lysine give the preferred names. `K[Crotonaldehyde]`, `K[UNIMOD:253]` and `K[Carboxyethyl]` keep theirs, so old deposits can still be found.

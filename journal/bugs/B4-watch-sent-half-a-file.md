@@ -22,3 +22,7 @@ copying tool cannot set in advance. A plan that is over a second old is made aga
 ## Cost
 
 The folder for temporary files must have room for the largest library.
+
+## Review
+
+The probe was run again. A run whose table was completed later was deposited once and whole, and a change of its permissions added nothing.

@@ -22,3 +22,7 @@ The two tests in `follow/state.rs`, and `a_round_through_a_gateway_that_may_lack
 ## Cost
 
 Failing over to a gateway that lags may cost one search of all deposits, and its budget.
+
+## Review
+
+The code was read against withdrawals, suspensions, blocks and restores, and the probes were run again. No fault was found, and no new scene was staged.

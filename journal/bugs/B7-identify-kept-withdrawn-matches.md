@@ -23,3 +23,7 @@ now has fewer deposits than that batch covered.
 ## Cost
 
 A run is partial if a lab is missing only at its very end.
+
+## Review
+
+The code was read against withdrawals, suspensions, blocks and restores, and the probes were run again. No fault was found, and no new scene was staged.

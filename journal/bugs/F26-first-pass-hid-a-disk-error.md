@@ -20,3 +20,7 @@ An error of the disk in the first pass ends the reading, as `FileError::Disk`.
 ## Cost
 
 None.
+
+## Review
+
+The code was read for a later fault that might hide the disk's, and none was found. No new scene was staged.
