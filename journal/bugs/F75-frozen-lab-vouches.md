@@ -21,7 +21,14 @@ on its own clock (`lab/serving/clock_witness.rs`). For requests on that link it 
 
 ## Cost
 
-It matters only while labs must vouch. On a new link, or after a queue of 1.5 s has drained, a node of three is `unproven` until it next hears a peer, which takes up to a second.
+It matters only while labs must vouch. After a queue of 1.5 s has drained, a node of three is `unproven` on that link for one round trip to a peer.
 A node also excuses no pin from before that moment, so the lab may miss the batches that are under way when its gateway learns the new count.
 
 A leaf that is frozen together with the lab shows nothing. Labs and leaves do not share machines outside of trials.
+
+## Review
+
+The tests fail when either condition on `steady_since` is taken out, and when the witness is made blind. The fix left a lab of three `unproven` on each new link, which is [F113](F113-unproven-on-a-new-link.md).
+Frames that wait in a buffer, several freezes in a row and a clock that drifts were gone through by reading, and none lets old knowledge count.
+
+The witness takes the leaf's stopwatch to start when the node's end of the link does. A leaf that stalls between the two, while the lab is frozen before the first frame, would hide as much of that freeze. It was not staged.

@@ -55,6 +55,12 @@ impl PeerLeases {
             .is_some_and(|then| then.monotonic >= steady_since && now.since(then) < LEASE)
     }
 
+    /// Whether they would suffice, were they not from before `steady_since`.
+    pub fn predate(&self, steady_since: Instant, now: DualClockInstant) -> bool {
+        self.complete_as_of(now)
+            .is_some_and(|then| then.monotonic < steady_since && now.since(then) < LEASE)
+    }
+
     /// The ledger knows of every deposit and withdrawal that was acknowledged before this time.
     pub fn complete_as_of(&self, now: DualClockInstant) -> Option<DualClockInstant> {
         let Some(last_needed) = self.needed.checked_sub(1) else { return Some(now) };
@@ -160,6 +166,19 @@ mod tests {
         };
         assert_eq!(count_if_from(start), [false, false]);
         assert_eq!(count_if_from(woken), [true, true]);
+    }
+
+    #[test]
+    fn only_a_lease_that_still_runs_holds_up_a_new_link() {
+        let (mut peer_leases, start) = (PeerLeases::among(2), DualClockInstant::now());
+        let linked = after(start, 1);
+        assert!(!PeerLeases::among(1).predate(linked.monotonic, linked));
+        assert!(!peer_leases.predate(linked.monotonic, linked));
+        peer_leases.note("b".into(), start);
+        assert!(peer_leases.predate(linked.monotonic, linked));
+        assert!(!peer_leases.predate(linked.monotonic, after(start, 4)));
+        peer_leases.note("c".into(), linked);
+        assert!(!peer_leases.predate(linked.monotonic, linked));
     }
 
     #[test]

@@ -136,6 +136,7 @@ impl LabMachine {
             Event::Timer => {}
             Event::Request(id, request) => requests.begin(id, request, services, turn),
             Event::SyncRequested => reconciler.request(),
+            Event::LeaseWanted => _ = peers.ask_all(),
             Event::CheckedIn { era, withdrawn, has_left } => {
                 reconciler.on_check_in(era, withdrawn, has_left, inventory.ledger());
             }
@@ -242,6 +243,11 @@ impl LabMachine {
         let published = inventory.ledger().published();
         (is_ready && through >= published && peers.leases.suffice(steady_since, now))
             .then_some(published)
+    }
+
+    /// Whether the node has its peers' word, but only from before `steady_since`.
+    pub fn is_lease_older_than(&self, steady_since: Instant, now: DualClockInstant) -> bool {
+        self.services.peers.leases.predate(steady_since, now)
     }
 
     /// Whether `pin` lacks nothing that was acknowledged 8 s ago, and counts only what is published.

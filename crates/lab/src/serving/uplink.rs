@@ -1,12 +1,12 @@
 //! A lab's link to one of its leaves: its outline goes up, requests come down, and hits go back.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use net::{Connection, DualClockInstant, FrameReceiver, FrameSender};
 use search::{Down, HEARTBEAT, InboundLimit, LeafLink, Route, SearchableState, Up, pieces, wire};
 use tokio::task::JoinSet;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::cancellation::Cancellations;
 use super::clock_witness::ClockWitness;
@@ -18,20 +18,35 @@ use crate::machine::Event;
 
 /// A larger lab has so many spectra in each bin that its summary would rule nothing out.
 const MAX_SUMMARISED_SPECTRA: u64 = 1_000_000;
+/// Peers that do not answer keep a node off a new link for no longer than this.
+const LEASE_PATIENCE: Duration = Duration::from_secs(1);
+const LEASE_POLL: Duration = Duration::from_millis(5);
 
 /// `place` is 0 on the lab's first choice of leaf.
 pub(crate) async fn serve(lab: Arc<Lab>, connection: Connection, place: u8) -> anyhow::Result<()> {
     let _open = lab.link_health.open();
     let (sender, receiver) = connection.split(wire::MAX_FRAME_BYTES);
     // In a task of its own, so that a frame wakes nothing else. It ends when the set is dropped.
-    let mut answering = JoinSet::new();
-    answering.spawn(answer(lab.clone(), sender.clone(), receiver));
+    let (mut answering, linked) = (JoinSet::new(), Instant::now());
+    answering.spawn(answer(lab.clone(), sender.clone(), receiver, linked));
+    renew_lease(&lab, linked).await;
     let outcome = tokio::select! {
         outcome = publish(&lab, &sender, place) => outcome,
         Some(outcome) = answering.join_next() => outcome?,
     };
     sender.close();
     outcome
+}
+
+/// What its peers said before a link was made does not count on it. A node that offered itself at
+/// once would draw searches away from its other leaf, and could not vouch for them.
+async fn renew_lease(lab: &Lab, linked: Instant) {
+    lab.driver.send(Event::LeaseWanted);
+    while linked.elapsed() < LEASE_PATIENCE
+        && lab.driver.query(|machine| machine.is_lease_older_than(linked, DualClockInstant::now()))
+    {
+        sleep(LEASE_POLL).await;
+    }
 }
 
 /// Sends the lab's outline, offers the lab for searches, and then sends what each deposit adds.
@@ -101,11 +116,12 @@ async fn answer(
     lab: Arc<Lab>,
     sender: FrameSender,
     mut receiver: FrameReceiver,
+    linked: Instant,
 ) -> anyhow::Result<()> {
     let (mut last_heartbeat, replies) = (Instant::now(), replies_to(sender.clone()));
     let mut memory = LinkMemory {
         link: LeafLink::new(lab.id),
-        witness: ClockWitness::new(Instant::now()),
+        witness: ClockWitness::new(linked),
         cancellations: Cancellations::default(),
     };
     let for_pieces = sender.clone();
@@ -152,7 +168,11 @@ fn handle_frame(
     messages: Vec<Down>,
 ) {
     if let Some(&Down::Timestamp { micros, .. }) = messages.first() {
+        let before = witness.steady_since();
         witness.note_timestamp(micros, Instant::now());
+        if witness.steady_since() != before {
+            lab.driver.send(Event::LeaseWanted);
+        }
     }
     let searchable = lab.driver.searchable().borrow().clone();
     let since = witness.steady_since();
