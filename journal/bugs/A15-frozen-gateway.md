@@ -45,3 +45,5 @@ and the lab went on without it. The directory now says whether all its replicas 
 `labs_must_vouch_if_the_directory_is_elsewhere_and_no_witness_is` has the rule, and the probe fails without it.
 
 Labs had the same mistake, which is [F75](F75-frozen-lab-vouches.md). The directory has not, since a majority confirms each read anew. Look-ups and identifications take the same path as searches.
+
+A second review saw that test fail without its rule. It also found that a gateway which is frozen with the whole directory too still answers from its old view, which is [F114](F114-frozen-hub.md).
