@@ -20,7 +20,7 @@ None has been tried yet. Two are in sight:
   This does not help a mesh whose labs are frozen with it.
 - While no witness is elsewhere, a batch waits for a read of the directory that began after it came. That helps every mesh, and adds a read to each batch's time.
 
-A mesh that has an aggregator or a replica of the directory on a second machine does not have the bug.
+An aggregator on a second machine prevents it.
 
 ## Tests
 
