@@ -88,7 +88,7 @@ impl Tier for Leaf {
         let tick = if is_retry { self.ticks.next(true, now) } else { now };
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
-        let offer = (!params.is_costly() && !packed.is_empty()).then(|| {
+        let offer = fanout.may_be_shed().then(|| {
             let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
             self.shedder.note_work(params.priority, work, now);
             Offer { id: fanout.id, priority: params.priority, budget }
@@ -188,7 +188,7 @@ impl Tier for Leaf {
         self.ticks.stretch(usual_wait);
         for child in children.by_id.values_mut() {
             child.extra_patience = 2 * usual_wait;
-            child.suspect_at = child.link.shedder.suspect_at(child.last_heard);
+            child.excused_silence = child.link.shedder.excused_silence(child.last_heard);
         }
         backlog
     }

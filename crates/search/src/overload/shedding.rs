@@ -226,11 +226,12 @@ impl LabShedder {
         self.waking_until = Some(now + ACTIVE_FOR);
     }
 
-    /// When silence makes it suspect, if it is slow and owes a reply.
-    pub fn suspect_at(&self, last_heard: Instant) -> Option<Instant> {
+    /// From when to when its silence is excused, if it is slow and owes a reply.
+    pub fn excused_silence(&self, last_heard: Instant) -> Option<(Instant, Instant)> {
         let (_, due) = self.pending.front().filter(|_| self.is_slow())?;
         let silence = if self.has_replied_under_cut { SLOW_LAB_SILENCE } else { FIRST_SILENCE };
-        Some(last_heard.max(*due) + silence)
+        let since = last_heard.max(*due);
+        Some((since, since + silence))
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {

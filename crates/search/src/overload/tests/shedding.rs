@@ -126,7 +126,7 @@ fn a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it() {
     let mut leaf = Leaf::new(3);
     leaf.run(&[400, 0, 0], ms(3000));
     leaf.run(&[60_000, 0, 0], ms(3000));
-    let suspect_at = leaf.labs[0].0.suspect_at(leaf.now).unwrap();
+    let suspect_at = leaf.labs[0].0.excused_silence(leaf.now).unwrap().1;
     assert!((ms(10_000)..ms(30_000)).contains(&(suspect_at - leaf.now)));
 }
 
@@ -134,7 +134,7 @@ fn a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it() {
 fn a_lab_that_has_a_cut_only_for_its_silence_is_soon_suspect() {
     let (mut leaf, last_heard) = (Leaf::new(3), Instant::now());
     leaf.run(&[60_000, 0, 0], ms(2500));
-    assert!(leaf.labs[0].0.suspect_at(last_heard).unwrap() < leaf.now);
+    assert!(leaf.labs[0].0.excused_silence(last_heard).unwrap().1 < leaf.now);
 }
 
 #[test]
