@@ -32,4 +32,4 @@ A node whose ledger or budgets can never be read again stays down until its oper
 
 The probe passes. A link to a disk that is not mounted also gives "not found", and so passed for an absent ledger, or for a policy that
 blocks nobody. Such a link is now an error: `a_link_to_a_disk_that_is_not_mounted_does_not_let_everybody_in`.
-A `policy_file` in a folder that is merely empty still cannot be told from a new node's.
+A `policy_file` in a folder that is merely empty is [F86](F86-policy-on-an-unmounted-disk.md).

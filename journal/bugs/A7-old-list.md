@@ -32,5 +32,4 @@ needed the directory already.
 The three probes pass. `lab watch` now has a test too, which fails with the plain list:
 `watch_does_not_look_for_withdrawals_in_the_old_list_of_a_node_that_is_cut_off`.
 
-A deposit that got no receipt may be in no list yet, and be finished later. `withdraw DIGEST` then only warns that the lab has no such deposit.
-The curator must send the file again to learn its number.
+A deposit that got no receipt may be in no list yet, and be finished later. `withdraw DIGEST` then only warned: see [F85](F85-withdraw-passes-over-unsettled-deposit.md).

@@ -50,6 +50,10 @@ pub struct DepositList {
     /// 0, more deposits may turn out to need restoring.
     #[serde(default)]
     pub unchecked: u32,
+    /// Only in a confirmed list: a deposit that got no receipt may still be added, because a node of
+    /// the lab holds one, or did not answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsettled: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

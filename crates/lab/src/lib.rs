@@ -44,7 +44,7 @@ use crate::replication::peer::Peer;
 use crate::search_log::SearchLog;
 use crate::serving::lab::Lab;
 use crate::serving::uplink;
-use crate::storage::{Storage, policy_file};
+use crate::storage::Storage;
 
 /// Runs until `shutdown` is ready. It opens its own `library`, unless the caller has just filled one.
 pub async fn run(
@@ -128,7 +128,7 @@ async fn open_disk(
         let boot = Boot {
             peers: config.peers.len(),
             author: format!("{:016x}", rand::random::<u64>()),
-            decisions: policy_file::read(&storage.policy_path)?,
+            decisions: storage.policy_file.read()?,
             facts,
             is_ledger_whole,
             files: storage.library.digests(),

@@ -87,6 +87,19 @@ fn a_peers_block_that_cannot_be_saved_is_enforced_passed_on_and_saved_later() {
 }
 
 #[test]
+fn a_write_of_the_policy_that_hangs_is_reported_until_it_ends() {
+    let block = Request::ChangePolicy(edit(["ada".into()], Some(Permission::Blocked)));
+    let mut node = Node::start(0, Decisions::default());
+    node.machine.handle(Event::Request(RequestId(0), block), node.now);
+    node.wait(9);
+    assert_eq!(node.machine.report().cannot_save_policy, None);
+    node.wait(2);
+    assert!(node.machine.report().cannot_save_policy.is_some());
+    node.handle(Event::PolicySaved(Ok(())));
+    assert_eq!(node.machine.report().cannot_save_policy, None);
+}
+
+#[test]
 fn names_that_were_removed_long_ago_leave_room_for_a_block() {
     let guests = (0..30_000).map(|number| format!("guest-{number}"));
     let full = Decisions::default().edited(&edit(guests, None), "earlier");

@@ -91,3 +91,45 @@ fn files_keep_their_order_whenever_the_peer_starts() {
         assert!(machine.status().is_open);
     }
 }
+
+/// What a node that holds these files tells a curator and its peer, who answers as given or not at all.
+fn is_unsettled(files: Vec<Digest>, peer_holds_unsettled: Option<bool>) -> [bool; 2] {
+    let (mut now, mut told) = (DualClockInstant::now(), [None; 2]);
+    let mut machine = LabMachine::new(Boot { peers: 1, files, ..Boot::default() }, now);
+    let page = DepositPage { era: Era::numbered(1), is_confirmed: true, ..DepositPage::default() };
+    let requests = [Request::CatchUp, Request::Compare(SyncMessage::default())];
+    let mut due =
+        Vec::from_iter((0..).map(RequestId).zip(requests).map(|(id, it)| Event::Request(id, it)));
+    for _ in 0..100 {
+        now.monotonic += Duration::from_millis(100);
+        let events = std::mem::replace(&mut due, vec![Event::Timer]);
+        for action in events.into_iter().flat_map(|event| machine.handle(event, now)) {
+            match action {
+                Action::Read { .. } => due.push(Event::Read(Ok(page.clone()))),
+                Action::SaveLedger { .. } => due.push(Event::LedgerSaved(Ok(()))),
+                Action::Compare(peer, own) => {
+                    let answer = peer_holds_unsettled.map(|holds_unsettled| {
+                        ("peer".into(), SyncMessage { is_saved: true, holds_unsettled, ..own })
+                    });
+                    due.push(Event::Compared(peer, answer.ok_or("refused".into())));
+                }
+                Action::Reply(_, Ok(Response::CaughtUp { is_unsettled })) => {
+                    told[0] = Some(is_unsettled)
+                }
+                Action::Reply(_, Ok(Response::Compared(own))) => {
+                    told[1] = Some(own.holds_unsettled)
+                }
+                _ => {}
+            }
+        }
+    }
+    told.map(Option::unwrap)
+}
+
+#[test]
+fn a_confirmed_list_says_whether_any_node_may_hold_a_file_without_a_number() {
+    assert_eq!(is_unsettled(vec![], Some(false)), [false, false]);
+    assert_eq!(is_unsettled(vec![SMALL], Some(false)), [true, true]);
+    assert_eq!(is_unsettled(vec![], Some(true)), [true, false]);
+    assert_eq!(is_unsettled(vec![], None), [true, false]);
+}

@@ -61,7 +61,8 @@ impl FromStr for Deposit {
 }
 
 impl Deposit {
-    /// A deposit that is named by digest may be absent, because a restore has made the lab forget it.
+    /// A deposit that is named by digest may be absent, because a restore has made the lab forget it,
+    /// or because it has no number yet.
     fn find_in<'a>(&self, list: &'a DepositList) -> anyhow::Result<Option<&'a DepositRecord>> {
         let (lab, mut records) = (printable(&list.lab), list.deposits.iter());
         match self {
@@ -76,7 +77,7 @@ impl Deposit {
                     found.next().is_none(),
                     "several digests start with {start}; give more digits"
                 );
-                if first.is_none() {
+                if first.is_none() && !list.unsettled {
                     eprintln!("warning: {lab} has no deposit with the digest {start} to withdraw.");
                 }
                 Ok(first)
@@ -96,8 +97,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let patience = if unasked.is_some() { WAIT_FOR_LIST } else { Duration::MAX };
     let list =
         runtime.block_on(async { anyhow::Ok(timeout(patience, lab.confirmed_deposits()).await??) });
+    let mut may_appear = false;
     let (lab_name, chosen) = match (list, unasked) {
-        (Ok(list), _) => (list.lab.clone(), confirm(&arguments, &list)?),
+        (Ok(list), _) => {
+            let chosen = confirm(&arguments, &list)?;
+            may_appear = list.unsettled && chosen.len() < arguments.deposits.len();
+            (list.lab, chosen)
+        }
         // A node that is looking for deposits gives no list, and can withdraw all the same.
         (Err(_), Some(numbers)) => {
             (String::new(), numbers.into_iter().map(|n| (n, None)).collect())
@@ -116,6 +122,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "Hits stop within 10 s. Your own copies and backups of the lab are yours to delete."
         );
     }
+    ensure!(
+        !may_appear,
+        "not every digest is in the lab's list yet. A deposit that got no receipt may still appear, \
+         since a node of the lab holds one or does not answer; repeat this when all its nodes are up"
+    );
     if arguments.json {
         println!("{}", serde_json::json!({ "lab": lab_name, "withdrawn": numbers }));
     }

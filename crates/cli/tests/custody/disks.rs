@@ -231,6 +231,25 @@ async fn two_nodes_do_not_overwrite_each_others_policy() {
 }
 
 #[tokio::test]
+async fn an_empty_mount_point_does_not_let_everybody_in() {
+    let (mut lab, disk) = (Lab::of_nodes(1).await, tempfile::tempdir().unwrap());
+    let (policy, config) = (disk.path().join("policy.toml"), lab.mesh.folder.config(LAB));
+    lab.reboot(LAB, |_| {
+        let setting = format!("[role.lab]\npolicy_file = {policy:?}");
+        let text = fs::read_to_string(&config).unwrap().replace("[role.lab]", &setting);
+        fs::write(&config, text).unwrap();
+    });
+    let curator = lab.curator(LAB);
+    curator.deposit(1).await;
+    assert!(curator.command("policy block ada").status().await.unwrap().success());
+
+    lab.reboot(LAB, |_| fs::remove_file(&policy).unwrap());
+    eventually(async || lab.mesh.reap().pop().ok_or("it runs".into())).await;
+    let log = fs::read_to_string(lab.mesh.folder.log(LAB)).unwrap();
+    assert!(log.contains("mount its disk"), "{log}");
+}
+
+#[tokio::test]
 async fn a_log_that_is_removed_under_a_running_node_is_noticed_and_can_be_restored() {
     let lab = Lab::of_nodes(1).await;
     let curator = lab.curator(LAB);

@@ -212,6 +212,21 @@ async fn no_withdrawal_waits_for_the_confirmation_of_another() {
     assert!(command.wait().await.unwrap().success());
 }
 
+#[tokio::test]
+async fn withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold() {
+    let mut lab = Lab::of_nodes(2).await;
+    let first = lab.curator(NODES[0]);
+    first.deposit(1).await;
+    let withdraw = async || first.command("withdraw 0123456789ab --yes").output().await.unwrap();
+    lab.mesh.kill(NODES[1]);
+    let output = withdraw().await;
+    assert!(!output.status.success(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may still appear"), "{output:?}");
+    lab.mesh.restart(NODES[1]).unwrap();
+    eventually(async || withdraw().await.status.success().then_some(()).ok_or("it fails".into()))
+        .await;
+}
+
 /// A firewall that rejects looks just like this, and behind it the node would go on answering.
 #[tokio::test]
 async fn removals_are_recorded_but_not_confirmed_while_the_other_nodes_port_is_closed() {

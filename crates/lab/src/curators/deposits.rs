@@ -136,12 +136,14 @@ pub async fn list(
     headers: HeaderMap,
 ) -> Result<axum::response::Response, Problem> {
     api.authorize(&headers)?;
-    if parameters(query)?.confirmed {
-        api.driver.request(Request::CatchUp).await?;
+    let unsettled = if parameters(query)?.confirmed {
+        let caught_up = api.driver.request(Request::CatchUp).await?;
+        matches!(caught_up, Response::CaughtUp { is_unsettled: true })
     } else {
         // So that the next list shows a retirement, even at a lab that nobody searches.
         api.driver.send(Event::SyncRequested);
-    }
+        false
+    };
     // Whatever else stands in the way is said at once.
     api.driver.query(|machine| machine.begin_list())?;
     let mut has_names = api.driver.has_names().subscribe();
@@ -149,7 +151,9 @@ pub async fn list(
     named.await.map(drop).map_err(|_| Refusal::Unnamed)?;
     // A year's list takes seconds to write, and this thread also serves the searches.
     let own = api.clone();
-    let writing = move |_: &_| whole_list(&own).map(|list| Json(list).into_response());
+    let writing = move |_: &_| {
+        whole_list(&own).map(|list| Json(DepositList { unsettled, ..list }).into_response())
+    };
     Ok(api.driver.storage().blocking(writing).await?)
 }
 
@@ -168,7 +172,7 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
         }
     };
     let mut listing = api.driver.query(|machine| machine.begin_list())?;
-    let mut list = DepositList { lab: api.lab.clone(), deposits: Vec::new(), unchecked: 0 };
+    let mut list = DepositList { lab: api.lab.clone(), ..DepositList::default() };
     loop {
         let page = api.driver.query(|machine| machine.list_page(&mut listing))?;
         if page.is_empty() {

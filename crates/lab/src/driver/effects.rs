@@ -8,7 +8,7 @@ use library::{Digest, Error};
 
 use crate::machine::{Action, DirectoryChange, Event, FileDescription, LogOrIndex};
 use crate::replication::peer::Peer;
-use crate::storage::{Storage, policy_file};
+use crate::storage::Storage;
 
 /// Whom an action tells of what it has touched, before it ends.
 pub trait ProgressSink: Sync {
@@ -76,8 +76,7 @@ impl Effects {
                 Event::LedgerSaved(saving.await.map_err(|error| error.to_string()))
             }
             Action::SavePolicy(decisions) => {
-                let saving =
-                    storage.blocking(|disk| policy_file::write(&disk.policy_path, decisions));
+                let saving = storage.blocking(|disk| disk.policy_file.write(decisions));
                 Event::PolicySaved(saving.await.map_err(|error| format!("{error:#}")))
             }
             Action::Install(deposits) => {

@@ -38,6 +38,8 @@ struct Peer {
     answered: Ticket,
     /// This node then had all the peer's records and withdrawals.
     heard: Ticket,
+    /// The peer then also held no file without a number.
+    settled: Ticket,
     /// The peer's disk then had all the records that this node's ledger had when it asked.
     copied: Ticket,
     /// It had all else of that ledger too.
@@ -112,6 +114,16 @@ impl Peers {
         self.all.iter().all(|peer| peer.heard.max(peer.failed).max(peer.differed.0) >= ticket)
     }
 
+    /// Whether none of them has a deposit that this node knows no number for.
+    pub fn are_all_settled(&self, ticket: Ticket) -> bool {
+        self.all.iter().all(|peer| peer.settled >= ticket)
+    }
+
+    /// Whether one that answered last time has yet to do so again.
+    pub fn is_any_awaited(&self, ticket: Ticket) -> bool {
+        self.all.iter().any(|peer| !peer.is_down && peer.answered < ticket)
+    }
+
     /// By name, so that two addresses of one node count once.
     pub fn heard(&self, ticket: Ticket) -> usize {
         let heard = self.all.iter().filter(|peer| peer.heard >= ticket);
@@ -175,7 +187,7 @@ impl Peers {
         let peer = &mut self.all[id];
         let Question { round, asked_at, sent, has_sent_withdrawn } =
             peer.question.take().expect("only a question is answered");
-        let SyncMessage { summary: theirs, standing, is_saved, .. } = state;
+        let SyncMessage { summary: theirs, standing, is_saved, holds_unsettled, .. } = state;
         if std::mem::take(&mut peer.is_down) {
             tracing::info!(peer = name, "reached a peer");
         }
@@ -197,6 +209,9 @@ impl Peers {
             LedgerAgreement::Includes => peer.heard = round,
             LedgerAgreement::Lacks => {}
             LedgerAgreement::Differs(number) => peer.differed = (round, number),
+        }
+        if agreement == LedgerAgreement::Includes && !holds_unsettled {
+            peer.settled = round;
         }
         if has_copied {
             peer.copied = round;

@@ -3,7 +3,7 @@
 //! Invariant: a decision is in the file of some node before it is in force or is told to a peer. So
 //! this node's own edits wait for its disk, and what a peer tells it does not.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use search::{Decisions, Permission, PolicyEdit, PolicyVersion};
 
@@ -13,6 +13,15 @@ use super::rounds::{Rounds, Ticket};
 use super::sync_message::{Summary, SyncMessage};
 use super::turn::{RETRY, Turn};
 
+/// A write that takes longer is reported as a failure, though it may still end well.
+const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+
+struct Write {
+    decisions: Decisions,
+    /// With none, it is overdue.
+    due_at: Option<Instant>,
+}
+
 pub struct PolicyKeeper {
     /// Stands for this start of the node.
     author: String,
@@ -21,7 +30,7 @@ pub struct PolicyKeeper {
     in_force: Decisions,
     /// Includes `in_force`, and is what the next write saves.
     wanted: Decisions,
-    writing: Option<Decisions>,
+    writing: Option<Write>,
     writes: Rounds,
     /// Why the latest write that failed did so.
     failure: String,
@@ -44,9 +53,12 @@ impl PolicyKeeper {
         &self.in_force
     }
 
-    /// Why decisions that are in force cannot be saved, so that a restart would forget them.
-    pub fn failure(&self) -> Option<&String> {
-        self.retry_at.map(|_| &self.failure)
+    /// Why decisions cannot be saved that are in force or waited for, and that a restart would forget.
+    pub fn failure(&self) -> Option<String> {
+        if self.writing.as_ref().is_some_and(|write| write.due_at.is_none()) {
+            return Some(format!("a write has not ended after {WRITE_PATIENCE:?}"));
+        }
+        self.retry_at.map(|_| self.failure.clone())
     }
 
     /// Whether a write is due or under way.
@@ -110,18 +122,21 @@ impl PolicyKeeper {
     }
 
     pub fn step(&mut self, turn: &mut Turn) {
-        if self.writing.is_some() {
-            return;
-        }
-        if self.writes.is_awaited() || self.retry_at.is_some_and(|time| turn.has_reached(time)) {
+        if self.writing.is_none()
+            && (self.writes.is_awaited() || self.retry_at.is_some_and(|at| turn.has_reached(at)))
+        {
             self.writes.begin();
-            self.writing = Some(self.wanted.clone());
+            let due_at = Some(turn.after(WRITE_PATIENCE));
+            self.writing = Some(Write { decisions: self.wanted.clone(), due_at });
             turn.act(Action::SavePolicy(self.wanted.clone()));
+        }
+        if let Some(write) = &mut self.writing {
+            write.due_at.take_if(|time| turn.has_reached(*time));
         }
     }
 
     pub fn on_saved(&mut self, outcome: Result<(), String>, turn: &mut Turn) {
-        let written = self.writing.take().expect("only a write that began can end");
+        let written = self.writing.take().expect("only a write that began can end").decisions;
         match outcome {
             Ok(()) => {
                 assert!(written.includes(&self.saved), "no decision is ever forgotten");

@@ -45,6 +45,10 @@ pub enum Response {
     Done,
     /// The deposit's number.
     Saved(u32),
+    /// Whether the lab may hold a deposit that is in no list yet, and will be.
+    CaughtUp {
+        is_unsettled: bool,
+    },
     /// With the peers that do not have the new policy yet.
     PolicyChanged(Vec<PeerId>),
     Compared(Box<SyncMessage>),

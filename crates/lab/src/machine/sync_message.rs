@@ -40,6 +40,8 @@ pub struct SyncMessage {
     pub standing: LedgerTrust,
     /// In an answer: all that the summary says is on the sender's disk.
     pub is_saved: bool,
+    /// In an answer: the sender holds a file that has no number yet.
+    pub holds_unsettled: bool,
     /// The count and the running hash of the records that come before `records`.
     pub base: (u32, [u8; 32]),
     pub records: Vec<RecordedDeposit>,
@@ -70,6 +72,7 @@ impl SyncMessage {
         SyncMessage {
             standing,
             is_saved: false,
+            holds_unsettled: false,
             base: (base, ledger.running_hash_at(base).expect("it is within the count")),
             records: ledger.records_after(base).take(RECORDS_PER_MESSAGE).cloned().collect(),
             withdrawn: (theirs.withdrawn_sum != summary.withdrawn_sum)

@@ -150,7 +150,7 @@ impl Upkeep {
             has_left: inventory.ledger().has_left(),
             cannot_catch_up: self.cannot_catch_up(services).cloned(),
             cannot_erase: self.erasers.iter().find_map(Eraser::failure).cloned(),
-            cannot_save_policy: services.policy.failure().cloned(),
+            cannot_save_policy: services.policy.failure(),
         }
     }
 

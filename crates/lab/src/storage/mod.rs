@@ -6,7 +6,7 @@ mod owner;
 pub mod policy_file;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 
 use self::encrypted_names::EncryptedNames;
 use self::ledger_file::LedgerFile;
+use self::policy_file::PolicyFile;
 use crate::config::LabConfig;
 use crate::niceness;
 
@@ -27,7 +28,7 @@ pub struct Storage {
     pub library: Library,
     pub names: EncryptedNames,
     pub ledger_file: LedgerFile,
-    pub policy_path: PathBuf,
+    pub policy_file: PolicyFile,
 }
 
 impl Storage {
@@ -52,9 +53,9 @@ impl Storage {
         let key = &endpoint.config().key;
         let key =
             fs::read_to_string(key).with_context(|| format!("cannot read {}", key.display()))?;
-        let policy_path = config.policy_path(&endpoint.config().certificate);
+        let policy_file = PolicyFile::of(config, &endpoint.config().certificate, data_dir);
         let (names, ledger_file) = (EncryptedNames::of_node(&key), LedgerFile::in_folder(data_dir));
-        Ok(Storage { library, names, ledger_file, policy_path })
+        Ok(Storage { library, names, ledger_file, policy_file })
     }
 
     /// What the directory is told of a file.

@@ -3,12 +3,13 @@
 //! A decision that the file has seen and does not hold counts as replaced, at the node's peers too.
 //! So damage would spread, and a file that fails its checksum is not read at all.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use search::{Decisions, Policy};
 use serde::{Deserialize, Serialize};
 
+use crate::config::LabConfig;
 use crate::synced_file;
 
 const HEADING: &str = "# Who may search this lab. Change it with `spectramesh policy`.\n\n";
@@ -68,6 +69,53 @@ fn parse(text: &str) -> anyhow::Result<(Decisions, bool)> {
     }
 }
 
+/// Where a node keeps its policy.
+///
+/// Beside the certificate, it is on a disk that the node has just read. Elsewhere it may be on one
+/// that is not mounted, and so look like a new node's. A mark in `data_dir` tells the two apart.
+pub struct PolicyFile {
+    path: PathBuf,
+    mark: Option<PathBuf>,
+}
+
+impl PolicyFile {
+    pub fn of(config: &LabConfig, certificate: &Path, data_dir: &Path) -> PolicyFile {
+        let mark = config.policy_file.is_some().then(|| data_dir.join("has-policy"));
+        PolicyFile { path: config.policy_path(certificate), mark }
+    }
+
+    pub fn read(&self) -> anyhow::Result<Decisions> {
+        let decisions = read(&self.path)?;
+        if decisions != Decisions::default() {
+            self.leave_mark();
+        } else if let Some(mark) = &self.mark {
+            ensure!(
+                !mark.try_exists()? || self.path.try_exists()?,
+                "the lab's policy is missing from {}; mount its disk, restore the file, or copy it \
+                 from another node of the lab. To start without it, so that every researcher may \
+                 search the lab, remove {}",
+                self.path.display(),
+                mark.display()
+            );
+        }
+        Ok(decisions)
+    }
+
+    /// Durable when it returns.
+    pub fn write(&self, decisions: Decisions) -> anyhow::Result<()> {
+        write(&self.path, decisions).inspect(|()| self.leave_mark())
+    }
+
+    /// A full data disk must not stand in the way of a block. The next save or start tries again.
+    fn leave_mark(&self) {
+        if let Some(mark) = self.mark.as_ref().filter(|mark| !mark.exists())
+            && let Err(error) = net::replace_file(mark, "", 0o600)
+        {
+            tracing::warn!(%error, "cannot note in the node's data that it has a policy");
+        }
+    }
+}
+
 /// A file that is absent holds no decisions. One of an earlier format is given its checksum.
 pub fn read(path: &Path) -> anyhow::Result<Decisions> {
     let failure = || {
@@ -88,8 +136,7 @@ pub fn read(path: &Path) -> anyhow::Result<Decisions> {
     Ok(decisions)
 }
 
-/// Durable when it returns.
-pub fn write(path: &Path, decisions: Decisions) -> anyhow::Result<()> {
+fn write(path: &Path, decisions: Decisions) -> anyhow::Result<()> {
     let checksum = Some(checksum_of(&decisions)?);
     let text = toml::to_string(&StoredPolicy { format: FORMAT, checksum, decisions })?;
     Ok(net::replace_file(path, &format!("{HEADING}{text}"), 0o600)?)

@@ -2,31 +2,27 @@
 //! event until it has an answer.
 
 pub mod admission;
+mod catch_up;
 pub mod commit;
 pub mod comparison;
 mod confirmation;
 pub mod policy_change;
 mod removal;
 
-use std::time::Instant;
-
 use self::admission::Admission;
+use self::catch_up::CatchUp;
 use self::commit::Commit;
 use self::comparison::Comparison;
-use self::confirmation::DIRECTORY_TIMEOUT;
 use self::policy_change::PolicyChange;
 use self::removal::Removal;
 use super::protocol::{Action, Request, RequestId, Response};
-use super::refusal::Refusal;
-use super::rounds::Ticket;
 use super::services::Services;
 use super::turn::Turn;
 
 enum Progress {
     Admission(Admission),
     Commit(Commit),
-    /// With the pass of the reconciler that it waits for, and until when.
-    CatchUp(Ticket, Instant),
+    CatchUp(CatchUp),
     Removal(Removal),
     PolicyChange(PolicyChange),
     Comparison(Comparison),
@@ -46,9 +42,7 @@ impl Requests {
         let progress = match request {
             Request::Admit => Progress::Admission(Admission::begin(turn)),
             Request::Deposit(deposit) => Progress::Commit(Commit::new(deposit, true)),
-            Request::CatchUp => {
-                Progress::CatchUp(services.reconciler.ticket(), turn.after(DIRECTORY_TIMEOUT))
-            }
+            Request::CatchUp => Progress::CatchUp(CatchUp::begin(services, turn)),
             Request::Withdraw(deposit) => {
                 Progress::Removal(Removal::begin(Some(deposit), services, turn))
             }
@@ -79,10 +73,7 @@ impl Requests {
                 Progress::Commit(commit) => {
                     commit.step(services, turn).map(|number| number.map(Response::Saved))
                 }
-                Progress::CatchUp(ticket, deadline) => {
-                    let read = services.reconciler.outcome(*ticket, *deadline, turn);
-                    read.map(|read| done(read.map_err(Refusal::NotChecked)))
-                }
+                Progress::CatchUp(catch_up) => catch_up.step(services, turn),
                 Progress::Removal(removal) => removal.step(services, turn).map(done),
                 Progress::PolicyChange(change) => {
                     change.step(services, turn).map(|lacking| lacking.map(Response::PolicyChanged))

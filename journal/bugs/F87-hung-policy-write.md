@@ -1,0 +1,21 @@
+# F87: a node whose write of the policy hung passed for healthy
+
+## How it showed
+
+It was found by reading. A node that has not saved a change must fail `/healthz`, since a restart would forget the change. If the write neither ended nor failed, it gave 200 for good.
+
+## Cause
+
+Only a write's error counted as a failure.
+
+## Fix
+
+A write that has not ended after 10 s is reported as one that failed is, at `/healthz` and in `status`, until it ends.
+
+## Tests
+
+`a_write_of_the_policy_that_hangs_is_reported_until_it_ends`, in `lab/tests/policy.rs`.
+
+## Cost
+
+None.
