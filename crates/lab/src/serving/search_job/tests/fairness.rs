@@ -42,7 +42,10 @@ fn a_standard_search_that_overruns_is_set_aside_and_still_answered() {
     let wide = SearchOptions { fragment: FragmentTolerance::Da(0.5), ..SearchOptions::default() };
     let heavy = asked_by("heavy", wide.clone(), common);
     let threads = SearchThreads::new(2);
-    let both = job(&context, [heavy, asked_by("light", wide, request(2))]);
+    // A full batch would raise the job's allowance to about what the heavy request takes.
+    let query = Query::prepare(&World::new(1).queries(QueryMix::default()).spectrum(0));
+    let entries = QuerySubset::all(Arc::new(PackedBatch::new(&[query])));
+    let both = job(&context, [heavy, asked_by("light", wide, Request { entries, ..request(2) })]);
     // They count as new, however slowly this test runs.
     threads.search(SearchJob { arrival: Instant::now() + SOON, ..both });
 
