@@ -5,6 +5,8 @@ No outside party has audited or reviewed SpectraMesh. Every "independent" audit 
 One file for each key decision: the problem and how we knew, the options with their numbers and commits,
 what failed, and our wrong guesses. Designs that lost are in the history, at the commits named.
 
+[bugs/](bugs) has a page for each bug that has been found since, fixed or open.
+
 | The answer | |
 |---|---|
 | [score.md](score.md) | One score, to the last digit on every machine |
@@ -91,4 +93,4 @@ In the order in which we would take them on.
    making and merging hits about as much again, and the rest is spread thin ([sweep.md](sweep.md), [thresholds.md](thresholds.md)).
 5. **The width of the tiers has a fixed price,** about 25 cores for 256 leaves and 128 regionals, whatever the load ([full-size-run.md](full-size-run.md)).
 
-One breach of a promise is open too: [the gap before a gateway's write](overload.md#the-gap-before-the-write).
+The breaches of promises that are still open are in [bugs/](bugs).

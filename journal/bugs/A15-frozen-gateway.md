@@ -32,7 +32,7 @@ only those on other machines count. While all of those are away, the labs vouch 
 - Up to three small messages each way for a batch, and one to each aggregator twice a second. A batch that asks no lab now takes one round trip to the nearest witness.
 - A gateway that reaches no aggregator covers no lab. It used to cover those that its bins ruled out.
 - Answers have `stale_members` for up to half a second after a gateway's first link comes up, and for a second or two after it loses its last witness.
-- The search protocol has two new messages, in version 12.
+- The search protocol has two new messages.
 - If the directory is on other machines and all aggregators are on the gateway's, the labs vouch for every batch, and none is ruled out. A page of changes and a replica's status each have one more field.
 
 ## Review

@@ -22,7 +22,7 @@ and the others 0.3 of it:
 | 15 s | Held, and always steering | 3%, 95%, 2% | 92% |
 
 The first way breaks the promise that a full mesh refuses at once and that what it lets in stays complete, and does so at the default deadline of `identify`.
-In the second the cut overshoots. So the change was not kept.
+In the second the cut overshoots. So the change was not kept. It is in the history, as c41ca40.
 
 ## What to try next
 

@@ -31,5 +31,5 @@ standing queue is still seen as one. `probes/clock_jump_leaves_lab_missing.py` d
 
 ## Cost
 
-The search protocol is now version 12, so all nodes must be upgraded together. A node that was paused while its link was idle may search the requests of
+The search protocol has two new messages, so all nodes must be upgraded together. A node that was paused while its link was idle may search the requests of
 the first half second although they have expired. A slip of under 50 ms is still left to the drift.

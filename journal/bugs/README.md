@@ -1,0 +1,127 @@
+# The bugs
+
+One page for each bug: how it showed, its cause, the fix, its tests and what it cost. The bugs from A1 to E15 were reproduced at 8bd944f, and those with an F were found while
+they were being fixed. The ids have gaps. [The README](../../README.md#known-issues) says what a user would see of the open ones, and [the probes](../../probes) stage them.
+
+## Open
+
+| Id | What happened |
+|---|---|
+| C6 | [A long deadline escapes the control of overload](C6-long-deadline.md) |
+| D2 | [An idle mesh refuses most batches after a hiccup](D2-cut-outlives-its-cause.md) |
+| D3 | [Refusals last 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
+| D4 | [A slow lab that stopped held every look-up and costly search for 20 s](D4-stopped-slow-lab.md) |
+| D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
+| D7 | [A leaf with slow links to its labs is never avoided](D7-slow-leaf-is-never-avoided.md) |
+| D8 | [Asking one slow lab by name gets others refused](D8-one-slow-lab-gets-others-refused.md) |
+| D16 | [Overload is called `unreachable`](D16-overload-called-unreachable.md) |
+| F69 | [Restoring an old deposit from its file can change its peptides](F69-restore-changes-old-peptides.md) |
+| F94 | [A gateway waits for a file that only a lab which is down can give back](F94-lost-file-blinds-gateways.md) |
+| F100 | [Bursts of searches just within their allowance keep a lab from others](F100-bursts-within-the-allowance.md) |
+| F114 | [A gateway that is frozen with all its aggregators and the whole directory answers from its old view](F114-frozen-hub.md) |
+
+## Shown to have no fix
+
+| Id | What happened |
+|---|---|
+| F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
+
+## Fixed
+
+| Id | What happened |
+|---|---|
+| A1 | [Revoked keys worked while a replica restarted](A1-revoked-keys-at-a-restart.md) |
+| A2 | [One disk from before a restore split the directory for good](A2-abandoned-disk-splits-directory.md) |
+| A3 | [A replica that was given up woke, stayed healthy and served old reads](A3-given-up-replica-serves-old-reads.md) |
+| A4 | [A starting node served a revoked peer](A4-starting-node-serves-revoked-peer.md) |
+| A5 | [A withdrawal got 200, and the lab's other node went on giving the hits](A5-refused-connection.md) |
+| A6 | [`withdraw 1 --lab lab-0001` erased another lab's deposit](A6-ignored-flags.md) |
+| A7 | [`withdraw DIGEST` withdrew nothing, and `lab watch` deposited a withdrawn run again](A7-old-list.md) |
+| A8 | [Two nodes ran on one `data_dir`](A8-two-nodes-on-one-folder.md) |
+| A9 | [An old or swapped segment file passed every check](A9-segment-of-another-layer.md) |
+| A10 | [A ledger that could not be read was overwritten, and a withdrawn deposit came back](A10-unread-ledger.md) |
+| A11 | [A node that could not save a block ignored it](A11-unsaved-block.md) |
+| A12 | [One flipped bit in `policy.toml` deleted a block at both nodes](A12-policy-rot.md) |
+| A13 | [A delayed `add-to-group` or `reinstate-lab` undid a later removal](A13-late-command-undoes-removal.md) |
+| A14 | [Revoking by name succeeded, and missed the live key](A14-revocation-by-name-misses.md) |
+| A15 | [A frozen gateway answered from its old view](A15-frozen-gateway.md) |
+| A16 | [Withdrawn data stayed on the disk of a healthy node](A16-withdrawn-data-stays.md) |
+| A17 | [A log file that could not be opened never counted as lost](A17-unopenable-file-never-lost.md) |
+| A18 | [The daily check of the log read the page cache](A18-check-reads-the-cache.md) |
+| B1 | [MS2PIP 4's libraries got modifications on the wrong residue](B1-modification-on-the-wrong-residue.md) |
+| B2 | [Python and the web page dropped entries that the commands read](B2-python-drops-entries.md) |
+| B3 | [Python called a run complete, with a coverage that its hits contradicted](B3-uneven-coverage-was-hidden.md) |
+| B4 | [`lab watch` deposited a half-written file](B4-watch-sent-half-a-file.md) |
+| B5 | [Zeroed blocks dropped spectra without a word](B5-zeroed-blocks.md) |
+| B6 | [`follow` lost matches](B6-follow-lost-matches.md) |
+| B7 | [A resumed `identify` kept a withdrawn deposit's matches, and said `complete`](B7-identify-kept-withdrawn-matches.md) |
+| B8 | [A row counter in a PIN beat the exact title](B8-row-counter-in-a-pin.md) |
+| B9 | [An MSP file that was cut between two peak lines was deposited](B9-cut-msp.md) |
+| B10 | [mzTab named the wrong scan of an mzXML run](B10-mztab-names-the-wrong-scan.md) |
+| B11 | [`lab watch` deposited a run twice](B11-watch-deposited-a-run-twice.md) |
+| B12 | [A disk's passing error was blamed on the file](B12-disk-error-blamed-on-file.md) |
+| B13 | [Commands ended where they should have waited](B13-commands-ended-too-soon.md) |
+| B14 | [`lookup --json` did not end with one JSON object](B14-lookup-json-on-many-lines.md) |
+| B15 | [`join` could end without ever showing the curators' token](B15-join-never-showed-the-token.md); [Butyryl and Lactylation were named Crotonaldehyde and Carboxyethyl](B15-names-of-isomers.md) |
+| C1 | [One peptide of 1 KB stopped a gateway](C1-slow-peptides.md) |
+| C2 | [One lab filled every replica's memory and disk](C2-lab-fills-the-log.md) |
+| C3 | [A lab's unread replies filled a replica](C3-unread-replies.md) |
+| C4 | [Eight frames from one lab took a leaf to 2 GB](C4-lab-swells-a-leaf.md) |
+| C5 | [One lab's retirements stalled the directory](C5-retirements-stall-the-directory.md) |
+| C7 | [Standard searches for a very common peptide kept a lab from everybody else](C7-common-peptide-blocks-lab.md) |
+| C8 | [Costly searches shut others out of a lab](C8-costly-searches-shut-others-out.md) |
+| C9 | [Revocations took over 10 s](C9-revocations-take-over-10-s.md) |
+| C10 | [One curator stopped all deposits, and one invitation all joins](C10-one-client-stops-deposits-or-joins.md) |
+| C11 | [Every user of a lab's machine could read its index](C11-index-readable-by-every-user.md) |
+| C12 | [A blocked researcher learnt the bins of a lab that was down](C12-unknown-guard.md) |
+| C13 | [A day's budget was granted twice by a node whose midnight came late](C13-late-midnight.md) |
+| C14 | [`status` took a lab's word for a fact](C14-status-believes-a-lab.md) |
+| D1 | [A clock that slipped by 2 s removed a node for 18 minutes](D1-clock-slip.md) |
+| D6 | [A paused gateway answered late over TLS](D6-paused-gateway-late-over-tls.md) |
+| D9 | [A long reply passed for a stall](D9-long-reply-passes-for-a-stall.md) |
+| D10 | [Withdrawals hid a healthy lab from a gateway that was cut off](D10-withdrawals-hid-a-healthy-lab.md) |
+| D11 | [A lab was missing although another of its nodes was healthy](D11-other-node-never-asked.md) |
+| D12 | [One open search locked its researcher out](D12-open-search-locks-out.md); [One failed start of a thread left a lab `overloaded`](D12-thread-that-did-not-start.md) |
+| D13 | [A gateway that was stopped just as it wrote answered late](D13-stopped-gateway-answers-late.md) |
+| D14 | [The audit dated an answer by the hang-up that followed it](D14-audit-dates-answer-by-hang-up.md) |
+| D15 | [A lab stayed missing after its router forgot its connections](D15-lab-missing-after-router-restart.md) |
+| E1 | [One closed port at the leader stopped the directory](E1-closed-port-stops-directory.md) |
+| E2 | [Five replicas could not spare two](E2-five-replicas-cannot-spare-two.md) |
+| E3 | [A returning replica never caught up](E3-replica-never-catches-up.md) |
+| E4 | [One refused file, a slow link or a peer's hung disk stopped a lab's node](E4-copies-between-nodes.md) |
+| E5 | [The directory outgrew any machine](E5-directory-outgrows-memory.md) |
+| E6 | [Every answer repeated every withdrawal ever made](E6-answers-repeated-every-withdrawal.md) |
+| E7 | [An old lab restarted slowly, and listing its deposits stalled it](E7-old-lab-restarted-slowly.md) |
+| E8 | [A rebuild starved beside one busy process](E8-rebuild-starves.md) |
+| E9 | [A clock that was ahead once shut out the administrator, or the whole mesh](E9-certificates-from-the-future.md) |
+| E10 | [A snapshot stalled the directory, and a far gateway never read it](E10-snapshots-and-pages-stall.md) |
+| E11 | [Following the guide after a restore revoked good keys, and renewals dropped host names](E11-guide-revokes-good-keys.md) |
+| E12 | [A silent name server or address kept a node out](E12-silent-name-server-keeps-node-out.md) |
+| E13 | [`status`, `/healthz` and a benchmark said what was not so](E13-health-that-lies.md); [A removed `index/` stopped all deposits, while `/healthz` gave 200](E13-lost-index-folder.md) |
+| E14 | [`up` never resumed after a year, or once its first researcher was revoked](E14-up-does-not-resume.md) |
+| E15 | [An old policy took no block, and a full log of searches dropped new ones](E15-old-names-and-old-days.md) |
+| F17 | [`admin` and `join` took a file that they could not read for one that is absent](F17-unreadable-passes-for-absent.md) |
+| F18 | [A replica that could not rewrite its log stayed healthy, and kept withdrawn names](F18-replica-hides-failed-rewrite.md) |
+| F21 | [Zeroed blocks in a FASTA file gave peptides to the wrong protein](F21-zeroed-blocks-in-fasta.md) |
+| F25 | [`follow` lost matches after a restore that it had not seen](F25-follow-missed-an-unseen-restore.md) |
+| F26 | [An error of the disk could leave part of a run out of its deposit](F26-first-pass-hid-a-disk-error.md) |
+| F29 | [`as_of` with another gateway's counts found healthy labs `behind`](F29-as-of-from-another-gateway.md) |
+| F30 | [A directory that had just been restored obeyed revoked keys](F30-restored-directory-obeys-revoked-keys.md) |
+| F32 | [A gateway on TLS fell behind for seconds at 70% of the limit](F32-tls-gateway-falls-behind.md) |
+| F49 | [Two nodes could overwrite each other's policy](F49-shared-policy-file.md) |
+| F50 | [A removed `log/` stopped all deposits, while the lab passed for healthy](F50-removed-log.md) |
+| F55 | [One replica's word shut good keys out for good](F55-false-revocations-at-a-start.md) |
+| F56 | [A directory of one replica stopped serving when it was idle](F56-idle-single-replica-stops-serving.md) |
+| F61 | [An even run was called uneven](F61-even-run-called-uneven.md) |
+| F70 | [A table that was cut in its last cell got a rejected match deposited](F70-cut-table.md) |
+| F75 | [A lab that was frozen with its clocks vouched for an old pin](F75-frozen-lab-vouches.md) |
+| F85 | [`withdraw DIGEST` succeeded, and the deposit appeared afterwards](F85-withdraw-passes-over-unsettled-deposit.md) |
+| F86 | [A policy on a disk that was not mounted let everybody in](F86-policy-on-an-unmounted-disk.md) |
+| F87 | [A node whose write of the policy hung passed for healthy](F87-hung-policy-write.md) |
+| F90 | [One lost file of records kept revocations from coming back](F90-lost-file-blocks-revocations.md) |
+| F91 | [A lost file and one replica that was down kept another out](F91-lost-file-keeps-a-replica-out.md) |
+| F92 | [A replica that was often restarted kept every record in memory](F92-restarts-keep-volumes-in-memory.md) |
+| F93 | [One lab's searches of its own history slowed every other lab](F93-lab-searches-slow-the-directory.md) |
+| F95 | [A lab with many retirements cost the gateway its whole list by refusing](F95-a-lab-that-says-it-differs.md) |
+| F105 | [A date in a run's name was taken for the scan](F105-date-taken-for-a-scan.md) |
+| F113 | [A lab of three was `unproven` on a new link](F113-unproven-on-a-new-link.md) |
