@@ -61,3 +61,40 @@ Violations are matched to bugs by how they look, and not by tracing their causes
 - **F31. A gateway whose clocks stood still with it answers the requests that it held,** 13 s late. Nothing on its machine shows that time has passed.
 - **F32. A gateway on TLS falls behind for a second or two, again and again, at 70% of the limit.** Handshakes then take up to half a second, refusals come 2 s after the request, and labs are `unreachable`.
   The gateway on plain HTTP beside it showed none of that. The check's clients open a new connection whenever none is idle, and [each handshake was costly](bugs/F32-tls-gateway-falls-behind.md).
+
+## c33b169, after the last fixes
+
+The three parts ran side by side, on 8 cores each, and played every episode. **The machine was starved.** Its host took 40 to 50% of the processor time, the nodes' cores were hardly ever idle,
+and a sleeping process woke up to 2 s late. The measured limits were 57, 26 and 10 batches a second, against 1,024 at 8bd944f, and about three requests in four were refused.
+The old build was not run beside them, so these runs cannot show that the host is the only cause. They tell much about lost data and wrong answers, and little about refusals.
+
+| Seed | Part | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|
+| 4701 | 1 | 97 | 9,005 | 162,002 | 10,550 | 41 of 42 | 2: a breach of REM-2 was planted in an answer that covered no lab, where it was none |
+| 4702 | 2, five replicas | 83 | 6,231 | 85,443 | 8,758 | 42 of 42 | 1 |
+| 4703 | 3, TLS | | | | | Its rules were all applied, and its summary had not come yet | One of the check's threads crashed |
+
+No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked. F30 and D6 did not show, nor did F32's late answers, though the load was far below that which caused them.
+Violations are matched to bugs by how they look, and not by tracing their causes.
+
+| Promise | 4701 | 4702 | 4703 | What happened | Bug |
+|---|---|---|---|---|---|
+| TIM-1 | 2 | | 2 | A gateway that had been frozen with its clocks answered late | F31 |
+| TIM-5 | 6 | | | Batches waited for a slow lab that was then paused | D4 |
+| LIV-7, LIV-8 | 1,946 | 831 | 1,141 | Batches were refused at a quarter of the limit, where the nodes' cores were still full | Starvation, perhaps D2 and D3 |
+| LIV-1 | 5 | 5 | 5 | Most batches were refused or partial 5 s after an episode | Starvation, perhaps D3 |
+| LIV-1 to LIV-3, FRE-3 | 171 | 49 | 26 | Healthy labs were `unreachable` | D16 |
+| LIV-1 to LIV-3, FRE-3 | 502 | 353 | 72 | Healthy labs were `deadline`, `overloaded` or `stalled` | Starvation |
+| LIV-1 to LIV-3, FRE-3 | 9 | 644 | 3 | Healthy labs were `behind`: 439 times up to 12 s after a power cut everywhere, and 183 times in one second after three of five replicas had restarted | D16 |
+| FRE-3 | | 3 | | One lab was `unproven` 8 s after a restore, where 5 s are allowed | D16, probably |
+| LIV-1, LIV-3, LIV-4 | 329 | 299 | 333 | Healthy labs failed deposits, withdrawals or changes of policy, or took over 10 s for them | None; probably starvation |
+| SAV-9 | 1 | | 1 | A node had not refilled 150 s after it got an empty or old disk. Such work runs at a low priority | None; probably starvation |
+| TIM-2 | 112 | 2 | | Refusals came over a second after the deadline, 111 of them just after every node had restarted | None; probably starvation |
+| TIM-2 | 53 | | | A gateway took 5 s to start, where 4 s are allowed | None; probably starvation |
+| LIV-6 | | | 1 | A replica exited because its disk had failed, just after that fault's end | Allowed; the check's error |
+| COV-5, FRE-3, LIV-1, LIV-6, SAV-7 | | | 2,447 | One lab stayed `damaged`, because the thread that was depositing its lost files again had crashed | The check's crash, on F115 |
+
+- **[F115](bugs/F115-list-asks-for-a-withdrawn-file.md) is new.** A list asked for a nameless, withdrawn deposit to be restored, which the check did not expect.
+- **The second of `behind`** in 4702, at 354 s, came while the machine was calm. It ended as labs could record deposits again, so the 2 s for which [F30's fix](bugs/F30-restored-directory-obeys-revoked-keys.md) turns labs away may be its cause.
+- **F29** may be behind two of them, in one `as_of` batch with the other gateway's counts. The directory's leader had just been partly cut off, and the gateway waited half of the batch's time for it.
+- **The rows without a bug are not explained.** The check must be run again on cores that it has to itself.
