@@ -72,7 +72,7 @@ The old build was not run beside them, so these runs cannot show that the host i
 |---|---|---|---|---|---|---|---|
 | 4701 | 1 | 97 | 9,005 | 162,002 | 10,550 | 41 of 42 | 2: a breach of REM-2 was planted in an answer that covered no lab, where it was none |
 | 4702 | 2, five replicas | 83 | 6,231 | 85,443 | 8,758 | 42 of 42 | 1 |
-| 4703 | 3, TLS | | | | | Its rules were all applied, and its summary had not come yet | One of the check's threads crashed |
+| 4703 | 3, TLS | Not counted | | | | Not finished | None: one of the check's threads crashed, and the run was ended after its rules had been applied |
 
 No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked. F30 and D6 did not show, nor did F32's late answers, though the load was far below that which caused them.
 Violations are matched to bugs by how they look, and not by tracing their causes.
