@@ -31,3 +31,5 @@ A new leader took a lab's records before it had applied its new era, and so befo
 labs and administrators away until it has applied its own admission, which follows the era: `a_restored_leader_records_nothing_for_a_lab_before_it_has_applied_its_new_era`.
 
 By reading, two things remain. The 2 s also run out if the majority is lost again within them. A revoked gateway can read the restored records meanwhile, which are older than its revocation.
+
+The labs cannot read the directory in those 2 s either. [The check](../promise-check.md) saw healthy labs `behind` for a second after three of five replicas had restarted, which may be this fix's doing.

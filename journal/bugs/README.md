@@ -19,6 +19,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F94 | [A gateway waits for a file that only a lab which is down can give back](F94-lost-file-blinds-gateways.md) |
 | F100 | [Bursts of searches just within their allowance keep a lab from others](F100-bursts-within-the-allowance.md) |
 | F114 | [A gateway that is frozen with all its aggregators and the whole directory answers from its old view](F114-frozen-hub.md) |
+| F115 | [A lab's list asks for a file that is being withdrawn](F115-list-asks-for-a-withdrawn-file.md) |
 
 ## Shown to have no fix
 
