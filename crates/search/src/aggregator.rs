@@ -79,7 +79,7 @@ impl Aggregator {
 
     /// How far behind the labs below are.
     pub fn backlog(&self) -> Backlog {
-        Backlog::of_all(vec![self.labs.backlog(), self.aggregators.backlog()], FULL_AT)
+        Backlog::of_all(vec![self.labs.backlog(), self.aggregators.backlog()], FULL_AT, 0)
     }
 
     pub fn add_parent(&mut self, now: Instant) -> ParentId {
@@ -98,6 +98,8 @@ impl Aggregator {
     }
 
     pub fn handle_parent_message(&mut self, id: ParentId, message: Down, now: Instant) {
+        self.labs.forget_old_backlog(now);
+        self.aggregators.forget_old_backlog(now);
         let backlog =
             matches!(message, Down::Timestamp { is_ping: true, .. }).then(|| self.backlog());
         let Some(parent) = self.parents.get_mut(&id) else { return };

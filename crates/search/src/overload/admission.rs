@@ -7,11 +7,14 @@ use std::time::Instant;
 
 use super::aim::Aim;
 use super::backlog::Backlog;
+use super::capacity::KnownCapacity;
 use super::controller::{Controller, Gains};
 use super::priority::{Priority, ResearcherRates};
+use super::trial::Load;
 
 const GAINS: Gains = Gains {
     onset: 0.0,
+    needed_at: 0.29,
     burst: 0.2,
     proportional: 1.6,
     integral: 0.8,
@@ -31,6 +34,7 @@ pub(crate) struct Admission {
     weights: ResearcherRates,
     aim: Aim,
     controller: Controller,
+    capacity: KnownCapacity,
 }
 
 impl Default for Admission {
@@ -39,14 +43,19 @@ impl Default for Admission {
             weights: ResearcherRates::default(),
             aim: Aim::default(),
             controller: Controller::new(GAINS),
+            capacity: KnownCapacity::default(),
         }
     }
 }
 
 impl Admission {
     pub fn steer(&mut self, backlog: Backlog, now: Instant) {
+        // All gateways see the same use, and so put their cuts on trial together. But one that is left
+        // cutting alone must find room too, although the others' work fills the mesh's figure.
+        let own_part = (self.admitted_share() / backlog.lowest.rank().min(1.0)).min(1.0);
+        let used = own_part * self.capacity.update(backlog, now);
         let aim = self.aim.update(backlog, self.controller.cut(), now);
-        self.controller.steer(backlog.delay(), aim, backlog.lowest, now);
+        self.controller.steer(Load { delay: backlog.delay(), used }, aim, backlog.lowest, now);
     }
 
     /// The batch's size plays no part, so that it need not be read to be refused, and so that large

@@ -24,15 +24,36 @@ const DELAY_PER_LAG: f64 = 30.0;
 pub struct Backlog {
     /// In thousandths.
     delay: u16,
+    /// The part of that which a leaf's pings meet too, on their way to most of its labs.
+    link_delay: u16,
     /// How many labs it speaks for: those that have been asked lately.
     labs: u16,
+    /// The default spectra a second for which each of them is wanted.
+    work: u32,
     /// The lowest usual priority of their work.
     pub(super) lowest: Priority,
 }
 
 impl Backlog {
     pub(super) fn new(delay: f64, labs: usize, lowest: Priority) -> Backlog {
-        Backlog { delay: (delay * 1000.0) as u16, labs: labs.min(u16::MAX.into()) as u16, lowest }
+        let labs = labs.min(u16::MAX.into()) as u16;
+        Backlog { delay: (delay * 1000.0) as u16, link_delay: 0, labs, work: 0, lowest }
+    }
+
+    pub(super) fn with_link_delay(self, delay: f64) -> Backlog {
+        Backlog { link_delay: (delay * 1000.0) as u16, ..self }
+    }
+
+    pub(super) fn with_work(self, work: f64) -> Backlog {
+        Backlog { work: work as u32, ..self }
+    }
+
+    pub(super) fn work(self) -> f64 {
+        self.work.into()
+    }
+
+    pub(super) fn link_delay(self) -> f64 {
+        f64::from(self.link_delay) / 1000.0
     }
 
     /// The delay that its labs share.
@@ -42,11 +63,8 @@ impl Backlog {
 
     /// As seen through an aggregator that is itself so late.
     pub(super) fn behind(self, lag: Duration) -> Backlog {
-        Backlog::new(
-            self.delay() + lag.div_duration_f64(USUAL_BUDGET),
-            self.labs.into(),
-            self.lowest,
-        )
+        let delay = ((self.delay() + lag.div_duration_f64(USUAL_BUDGET)) * 1000.0) as u16;
+        Backlog { delay, link_delay: 0, ..self }
     }
 
     /// The part of its delay that goes with a lag of its aggregator.
@@ -55,21 +73,27 @@ impl Backlog {
     }
 
     pub(super) fn at_most(self, most: f64) -> Backlog {
-        Backlog::new(self.delay().min(most), self.labs.into(), self.lowest)
+        Backlog { delay: (self.delay().min(most) * 1000.0) as u16, ..self }
     }
 
-    /// The delay that over one lab in so many has.
-    pub(crate) fn of_all(mut parts: Vec<Backlog>, one_in: usize) -> Backlog {
+    /// The delay that over one lab in so many has. Those of `all_labs` that no part speaks for are
+    /// idle.
+    pub(crate) fn of_all(mut parts: Vec<Backlog>, one_in: usize, all_labs: usize) -> Backlog {
         parts.retain(|part| part.labs > 0);
         parts.sort_unstable_by_key(|part| std::cmp::Reverse(part.delay));
         let labs: usize = parts.iter().map(|part| usize::from(part.labs)).sum();
-        let mut ignored = labs / one_in;
+        let mut ignored = labs.max(all_labs) / one_in;
         let Some(deciding) = parts.iter().find(|part| {
             ignored.checked_sub(part.labs.into()).map(|rest| ignored = rest).is_none()
         }) else {
             return Backlog::default();
         };
-        let ranks = parts.iter().map(|part| part.lowest.rank() * f64::from(part.labs));
-        Backlog::new(deciding.delay(), labs, Priority::of_rank(ranks.sum::<f64>() / labs as f64))
+        let mean = |of: fn(&Backlog) -> f64| {
+            parts.iter().map(|part| of(part) * f64::from(part.labs)).sum::<f64>() / labs as f64
+        };
+        let lowest = Priority::of_rank(mean(|part| part.lowest.rank()));
+        let whole =
+            Backlog::new(deciding.delay(), labs, lowest).with_work(mean(|part| part.work()));
+        Backlog { link_delay: deciding.link_delay, ..whole }
     }
 }

@@ -2,13 +2,16 @@
 
 use std::time::{Duration, Instant};
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, USUAL_BUDGET};
 use crate::tuning::ms;
 
 /// The lag is an average over about this long, in which no pong counts as later than this.
 const MEMORY: Duration = ms(300);
 /// A lost packet can raise the lag over this too, but not for as long as [`MEMORY`].
 const TOLERATED_LAG: Duration = ms(60);
+/// A leaf is late too if its links to its labs are, since its twin has other links.
+/// If the twin does no better, the fault lies with the labs, and links are ignored for this long.
+const LINKS_IGNORED_FOR: Duration = ms(60_000);
 /// Only real work shows whether it has recovered, and that may spoil batches. So it is avoided for
 /// this long at first, and then this many times as long each time.
 const FIRST_AVOIDANCE: Duration = ms(5000);
@@ -25,12 +28,17 @@ const FRESH_FOR: Duration = ms(300);
 #[derive(Default)]
 pub(crate) struct AggregatorLoad {
     lag: Duration,
+    /// The same mean of the delay on its links.
+    link_lag: Duration,
     last_pong: Option<Instant>,
     backlog: Backlog,
     mean_delay: f64,
     lagging_since: Option<Instant>,
     /// Until when it was last avoided, and for how long.
     avoidance: Option<(Instant, Duration)>,
+    /// Whether that was for its links to its labs, more than for its own lag.
+    blames_links: bool,
+    links_ignored_until: Option<Instant>,
 }
 
 impl AggregatorLoad {
@@ -39,6 +47,9 @@ impl AggregatorLoad {
         let gap = now - self.last_pong.replace(now).unwrap_or(now);
         let weight = gap.min(MEMORY / 2).div_duration_f64(MEMORY);
         self.lag = self.lag.mul_f64(1.0 - weight) + lag.min(MEMORY).mul_f64(weight);
+        let is_ignored = self.links_ignored_until.is_some_and(|until| now < until);
+        let links = if is_ignored { 0.0 } else { self.backlog.link_delay() };
+        self.link_lag = self.link_lag.mul_f64(1.0 - weight) + USUAL_BUDGET.mul_f64(weight * links);
         let weight = gap.div_duration_f64(MEAN_OVER).min(0.5);
         self.mean_delay += weight * (self.backlog.delay() - self.mean_delay);
     }
@@ -50,6 +61,21 @@ impl AggregatorLoad {
     /// Absent if it has not been asked lately.
     pub fn lag(&self, now: Instant) -> Option<Duration> {
         self.last_pong.filter(|&pong| now - pong < FRESH_FOR).map(|_| self.lag)
+    }
+
+    /// What its twin would spare the work. A leaf that lags finds its labs' pongs late too.
+    pub fn lateness(&self) -> Duration {
+        self.lag.max(self.link_lag)
+    }
+
+    pub fn is_avoided_for_links(&self, now: Instant) -> bool {
+        self.blames_links && self.is_avoided(now)
+    }
+
+    /// For when a sibling's links are as late. Each move of the work would spoil batches for nothing.
+    pub fn ignore_links(&mut self, now: Instant) {
+        (self.avoidance, self.links_ignored_until) = (None, Some(now + LINKS_IGNORED_FOR));
+        self.link_lag = Duration::ZERO;
     }
 
     /// That of its labs, with its own lag added.
@@ -75,14 +101,15 @@ impl AggregatorLoad {
         }
     }
 
-    /// Whether to prefer any other path. `usual` is the lag of the relay's other children: if they
+    /// Whether to prefer any other path. `usual` is the lateness of the relay's other children: if they
     /// are late too, the fault is not this one's.
     pub fn review(&mut self, usual: Duration, now: Instant) -> bool {
         if self.is_avoided(now) {
             (self.lag, self.lagging_since) = (Duration::ZERO, None);
+            (self.link_lag, self.backlog) = (Duration::ZERO, self.backlog.with_link_delay(0.0));
             return true;
         }
-        let is_late = self.lag > usual + TOLERATED_LAG;
+        let is_late = self.lateness() > usual + TOLERATED_LAG;
         self.lagging_since = is_late.then(|| self.lagging_since.unwrap_or(now));
         let has_lasted = self
             .lagging_since
@@ -95,6 +122,7 @@ impl AggregatorLoad {
             let length = recent.map_or(FIRST_AVOIDANCE, |(_, length)| BACKOFF * length);
             let length = length.min(LONGEST_AVOIDANCE);
             self.avoidance = Some((now + length, length));
+            self.blames_links = self.link_lag > self.lag;
         }
         is_lagging
     }

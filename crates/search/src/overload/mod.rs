@@ -13,15 +13,23 @@
 //! that is slow has a twin, so its work is moved and not cut ([`lag`]).
 //!
 //! A *delay* here is the share of a request's time that it has spent waiting at a lab, so a
-//! researcher who sets a long deadline may queue for longer. Work is measured by one model of [`cost`].
+//! researcher who sets a long deadline may queue for longer, behind the others ([`holding`]). Work is
+//! measured by one model of [`cost`].
+//!
+//! Not every delay comes of load. A longer route is learnt ([`route_change`]), and a cut that may not
+//! be helping is put on [`trial`].
 
 pub(crate) mod admission;
 mod aim;
 pub(crate) mod backlog;
+mod capacity;
 mod controller;
 pub(crate) mod cost;
+mod holding;
 pub(crate) mod lag;
 pub(crate) mod priority;
+pub(crate) mod route_change;
 pub(crate) mod shedding;
 #[cfg(test)]
 mod tests;
+mod trial;

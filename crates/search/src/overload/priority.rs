@@ -13,11 +13,19 @@ use serde::{Deserialize, Serialize};
 /// A researcher who sends up to this many default spectra a second has the weight 1.
 const LIGHT_RATE: f64 = 500.0;
 const MAX_WEIGHT: f64 = 256.0;
+/// A cut that is lower than this stops only heavy researchers.
+pub(super) const HEAVY_ONLY: f64 = -0.5;
 /// A batch for only some labs is of no use without them, and costs the others nothing. Its rank is
 /// scaled by their share of the mesh, which counts as no less than this.
 const LEAST_LAB_SHARE: f64 = 1.0 / 16.0;
 /// Rates and means are taken over about this long.
 const MEMORY: Duration = Duration::from_secs(1);
+/// A batch counts as no more than a full one of the dearest standard search. Costly searches have
+/// limits of their own.
+const MOST_WORK: f64 = 5000.0;
+/// A refused batch is never read, so the size of the latest admitted one is believed for about this
+/// long. Otherwise one large batch would get all that follow it refused, however small they are.
+const SIZE_BELIEVED: Duration = Duration::from_secs(2);
 /// Its multiples fill the range from 0 to 1 more evenly than random numbers do.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
@@ -62,6 +70,7 @@ struct Sender {
     updated: Instant,
     /// A batch is ranked before it is read, so it is taken to be as large as the one before.
     latest_work: f64,
+    latest_admitted: Instant,
 }
 
 impl ResearcherRates {
@@ -71,16 +80,20 @@ impl ResearcherRates {
             self.researchers.retain(|_, sender| now - sender.updated < 10 * MEMORY);
             self.pruned = Some(now);
         }
-        let new = Sender { rate: 0.0, updated: now, latest_work: 1.0 };
+        let new = Sender { rate: 0.0, updated: now, latest_work: 1.0, latest_admitted: now };
         let sender = self.researchers.entry(researcher.into()).or_insert(new);
         let earlier = sender.rate * decay(now - sender.updated);
-        (sender.rate, sender.updated) = (earlier + sender.latest_work / MEMORY.as_secs_f64(), now);
+        let belief = (-(now - sender.latest_admitted).div_duration_f64(SIZE_BELIEVED)).exp();
+        let work = (sender.latest_work * belief).max(1.0);
+        (sender.rate, sender.updated) = (earlier + work / MEMORY.as_secs_f64(), now);
         self.draw = (self.draw + GOLDEN_RATIO).fract();
         (self.draw, (earlier / LIGHT_RATE).clamp(1.0, MAX_WEIGHT))
     }
 
     pub fn note_work(&mut self, researcher: &str, work: f64) {
-        self.researchers.get_mut(researcher).into_iter().for_each(|it| it.latest_work = work);
+        if let Some(sender) = self.researchers.get_mut(researcher) {
+            (sender.latest_work, sender.latest_admitted) = (work.min(MOST_WORK), sender.updated);
+        }
     }
 }
 
@@ -97,6 +110,10 @@ impl RecentPriorities {
         let kept = decay(now - self.updated.replace(now).unwrap_or(now));
         self.work = self.work * kept + work;
         self.work_times_rank = self.work_times_rank * kept + work * priority.rank();
+    }
+
+    pub fn work_per_second(&self, now: Instant) -> f64 {
+        self.work * decay(now - self.updated.unwrap_or(now)) / MEMORY.as_secs_f64()
     }
 
     /// The lowest usual priority, at which a cut should begin. Draws are even, so the highest rank

@@ -12,7 +12,10 @@ use std::time::{Duration, Instant};
 
 use super::backlog::{Backlog, USUAL_BUDGET};
 use super::controller::{Controller, Gains};
+use super::holding::{Held, HeldRequests};
 use super::priority::{Priority, RecentPriorities};
+use super::trial::Load;
+use crate::Request;
 use crate::tuning::ms;
 
 /// A leaf aims higher than gateways do, so it stops shedding once they refuse enough.
@@ -22,6 +25,7 @@ const LAB_AIM: f64 = 0.16;
 /// A leaf cuts only for a delay that lasts, although gateways have had time to refuse.
 const LEAF_GAINS: Gains = Gains {
     onset: 0.05,
+    needed_at: 0.36,
     burst: 0.4,
     proportional: 2.0,
     integral: 0.8,
@@ -30,6 +34,7 @@ const LEAF_GAINS: Gains = Gains {
 };
 const LAB_GAINS: Gains = Gains {
     onset: 0.19,
+    needed_at: 0.42,
     burst: 0.3,
     proportional: 1.5,
     integral: 1.0,
@@ -41,15 +46,12 @@ const SPREAD: f64 = 6.0;
 /// A lab that waits so much longer still, and for so long, is slow for reasons of its own.
 const OUTLIER_MARGIN: f64 = 0.1;
 const OUTLIER_AFTER: Duration = ms(1000);
+/// Labs are pinged more often only once most have this delay, since pongs cost a full machine CPU.
+const MOST_LATE: f64 = 0.35;
 /// Nothing is sent behind a request that has this delay, since it could not be answered in time.
 const HOPELESS_DELAY: f64 = 0.75;
 /// A slow lab is waited for during at least this share of a request's time.
 const LEAST_PATIENCE: f64 = 0.25;
-/// A slow lab may be silent for long, as when it takes in a deposit. Its other leaf does not know
-/// that it is slow, and would make every batch wait for it.
-const SLOW_LAB_SILENCE: Duration = ms(20_000);
-/// One that has not replied since its cut began has more likely stopped.
-const FIRST_SILENCE: Duration = ms(2000);
 /// The share of the usual wait that is kept from one look at the labs to the next.
 const USUAL_WAIT_KEPT: f64 = 0.97;
 /// The delay of a reply stands for this long, which spans the time between two frames.
@@ -67,6 +69,10 @@ pub(crate) struct Offer {
     pub priority: Priority,
     /// The time that the leaf has for it.
     pub budget: Duration,
+    /// If so, it is [held](super::holding) at the leaf while the lab is behind.
+    pub has_long_deadline: bool,
+    /// In default spectra, for each lab.
+    pub work: f64,
 }
 
 /// The cut that all labs of a leaf share.
@@ -76,14 +82,17 @@ pub(crate) struct LeafShedder {
     /// How many labs were active when the cut began.
     labs_behind_cut: usize,
     usual_wait: Duration,
+    are_most_late: bool,
     controller: Controller,
 }
 
 /// One node of a lab: how far behind it is, and its own cut.
 pub(crate) struct LabShedder {
-    /// Oldest first, each with the time at which a reply would be back if the lab took no time.
-    /// They outlive their batches, as the frames do.
-    pending: VecDeque<(Offer, Instant)>,
+    /// Oldest first. They outlive their batches, as the frames do.
+    pending: VecDeque<Pending>,
+    held: HeldRequests,
+    /// How late its latest pong was.
+    link_lag: Duration,
     /// The longest delay among the latest replies, and when that reply came.
     latest: Option<(f64, Instant)>,
     wanted: Option<Instant>,
@@ -94,6 +103,13 @@ pub(crate) struct LabShedder {
     controller: Controller,
 }
 
+/// A request that has been sent, and not answered.
+struct Pending {
+    offer: Offer,
+    /// When a reply would be back if the lab took no time.
+    due: Instant,
+}
+
 impl Default for LeafShedder {
     fn default() -> LeafShedder {
         LeafShedder {
@@ -101,6 +117,7 @@ impl Default for LeafShedder {
             slow_labs: 0,
             labs_behind_cut: 0,
             usual_wait: Duration::ZERO,
+            are_most_late: false,
             controller: Controller::new(LEAF_GAINS),
         }
     }
@@ -112,7 +129,8 @@ impl LeafShedder {
         self.recent.add(priority, work, now);
     }
 
-    /// Whether to send the request to `lab`. If so, its reply could be back at `due`.
+    /// Whether to send the request to `lab`. If so, its reply could be back at `due`. One with a long
+    /// deadline must then go through [`LabShedder::hold`].
     pub fn admit(
         &mut self,
         lab: &mut LabShedder,
@@ -121,15 +139,14 @@ impl LeafShedder {
         now: Instant,
     ) -> bool {
         lab.wanted = Some(now);
-        let is_hopeless = lab
-            .pending
-            .front()
-            .is_some_and(|(_, oldest)| offer.delay(*oldest, now) > HOPELESS_DELAY);
+        let is_hopeless =
+            lab.pending.front().is_some_and(|oldest| offer.delay(oldest.due, now) > HOPELESS_DELAY)
+                || offer.has_long_deadline && !lab.held.has_room_for(offer.priority);
         let is_sent = !is_hopeless
             && self.controller.lets_through(offer.priority, now)
             && lab.controller.lets_through(offer.priority, now);
-        if is_sent {
-            lab.pending.push_back((offer, due));
+        if is_sent && !offer.has_long_deadline {
+            lab.pending.push_back(Pending { offer, due });
         }
         is_sent
     }
@@ -144,6 +161,11 @@ impl LeafShedder {
     /// not count, for it may as well mean that the labs are cut off.
     pub fn usual_wait(&self) -> Duration {
         self.usual_wait
+    }
+
+    /// If so, they should be pinged often, to learn whether their links are the cause.
+    pub fn are_most_late(&self) -> bool {
+        self.are_most_late
     }
 
     /// Moves every cut, and returns what the tier above should know.
@@ -164,6 +186,9 @@ impl LeafShedder {
         let reported = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
         // A lab that is alone shares nothing here. Only a gateway can tell whether others are like it.
         let shared = if count > 1 { reported } else { 0.0 };
+        self.are_most_late = count > 1 && median > MOST_LATE;
+        let link_delay =
+            if self.are_most_late { median_link_delay(&labs, now).min(median) } else { 0.0 };
 
         // A leaf that stands by is asked only for late labs. Their cut must not meet all the others
         // when it takes over.
@@ -176,16 +201,28 @@ impl LeafShedder {
             USUAL_BUDGET.mul_f64(shared).max(self.usual_wait.mul_f64(USUAL_WAIT_KEPT));
 
         let lowest = self.recent.lowest();
-        self.controller.steer(shared, LEAF_AIM, lowest, now);
+        let used = labs.iter().any(|lab| lab.is_at_work(now)).into();
+        self.controller.steer(Load { delay: shared, used }, LEAF_AIM, lowest, now);
         for lab in labs {
             let is_far_behind = lab.replied(now) > Some(SPREAD * median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
             lab.has_replied_under_cut &= lab.is_slow();
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
-            lab.controller.steer((lab.delay(now) - not_its_own).max(0.0), LAB_AIM, lowest, now);
+            let (delay, used) =
+                ((lab.delay(now) - not_its_own).max(0.0), lab.is_at_work(now).into());
+            lab.controller.steer(Load { delay, used }, LAB_AIM, lowest, now);
         }
-        Backlog::new(reported, count, lowest)
+        let work = self.recent.work_per_second(now) / count.max(1) as f64;
+        Backlog::new(reported, count, lowest).with_link_delay(link_delay).with_work(work)
     }
+}
+
+/// How late the pongs are of most labs that have a say.
+fn median_link_delay(labs: &[&mut LabShedder], now: Instant) -> f64 {
+    let with_say = labs.iter().filter(|lab| lab.replied(now).is_some());
+    let mut lags: Vec<Duration> = with_say.map(|lab| lab.link_lag).collect();
+    let middle = (lags.len() - 1) / 2;
+    lags.select_nth_unstable(middle).1.div_duration_f64(USUAL_BUDGET)
 }
 
 impl Default for LabShedder {
@@ -193,6 +230,8 @@ impl Default for LabShedder {
         let controller = Controller::new(LAB_GAINS);
         LabShedder {
             pending: VecDeque::new(),
+            held: HeldRequests::default(),
+            link_lag: Duration::ZERO,
             latest: None,
             wanted: None,
             waking_until: None,
@@ -209,6 +248,10 @@ impl LabShedder {
         self.controller.cut().is_some()
     }
 
+    fn is_at_work(&self, now: Instant) -> bool {
+        self.pending.front().is_some_and(|oldest| oldest.due < now)
+    }
+
     /// Whether its delay is its own. It may still answer in time, and then needs no cut.
     fn is_outlier(&self, now: Instant) -> bool {
         self.is_slow() || self.far_behind_since.is_some_and(|since| now - since >= OUTLIER_AFTER)
@@ -218,37 +261,62 @@ impl LabShedder {
     fn replied(&self, now: Instant) -> Option<f64> {
         let has_say = self.wanted.is_some_and(|at| now - at < ACTIVE_FOR)
             && self.waking_until.is_none_or(|until| until < now);
-        has_say.then(|| self.faded(HELD_FOR, now))
+        has_say.then(|| self.faded(HELD_FOR, now).max(self.held.delay()))
     }
 
     /// It will answer its old requests when it wakes, and their delay says nothing of the load.
     pub fn note_stall(&mut self, now: Instant) {
         self.waking_until = Some(now + ACTIVE_FOR);
+        self.held = HeldRequests::default();
     }
 
-    /// When silence makes it suspect, if it is slow and owes a reply.
-    pub fn suspect_at(&self, last_heard: Instant) -> Option<Instant> {
-        let (_, due) = self.pending.front().filter(|_| self.is_slow())?;
-        let silence = if self.has_replied_under_cut { SLOW_LAB_SILENCE } else { FIRST_SILENCE };
-        Some(last_heard.max(*due) + silence)
+    /// Since when it has owed a reply in silence, if it is slow. One that has not replied since its
+    /// cut began is not slow: it has stopped.
+    pub fn slow_and_silent_since(&self, last_heard: Instant) -> Option<Instant> {
+        let oldest = self.pending.front().filter(|_| self.has_replied_under_cut)?;
+        Some(last_heard.max(oldest.due))
+    }
+
+    /// Takes an admitted request with a long deadline, which [`LabShedder::release`] gives back.
+    pub fn hold(&mut self, offer: Offer, request: Request, since: Instant) {
+        // Only some of the batch may concern this lab.
+        let work = offer.work * request.entries.len() as f64 / request.entries.pack().len() as f64;
+        self.held.add(Held { offer: Offer { work, ..offer }, request, since });
+    }
+
+    /// A held request that may leave `now`.
+    pub fn release(&mut self, round_trip: Duration, now: Instant) -> Option<Request> {
+        if self.held.is_empty() {
+            return None;
+        }
+        let offers = self.pending.iter().map(|pending| pending.offer);
+        let owed = offers.filter(|it| it.has_long_deadline).map(|offer| offer.work).sum();
+        let Held { offer, request, .. } = self.held.release(owed, now)?;
+        self.pending.push_back(Pending { offer, due: now + round_trip });
+        Some(request)
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
         self.has_replied_under_cut = self.is_slow();
         // Replies nearly always come in order.
-        let place = self.pending.iter().position(|(offer, _)| offer.id == id);
-        if let Some((offer, due)) = place.and_then(|place| self.pending.remove(place)) {
-            self.latest = Some((offer.delay(due, now).max(self.faded(Duration::ZERO, now)), now));
+        let place = self.pending.iter().position(|pending| pending.offer.id == id);
+        let Some(Pending { offer, due }) = place.and_then(|it| self.pending.remove(it)) else {
+            return;
+        };
+        self.latest = Some((offer.delay(due, now).max(self.faded(Duration::ZERO, now)), now));
+        if offer.has_long_deadline {
+            self.held.note_reply(offer.work, now.saturating_duration_since(due));
         }
     }
 
     /// The pong took `lag` longer than the round trip.
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
-        while self.pending.pop_front_if(|(_, due)| *due + LOST_AFTER + lag < now).is_some() {}
+        self.link_lag = lag;
+        while self.pending.pop_front_if(|oldest| oldest.due + LOST_AFTER + lag < now).is_some() {}
     }
 
     fn delay(&self, now: Instant) -> f64 {
-        let oldest = self.pending.front().map_or(0.0, |(offer, due)| offer.delay(*due, now));
+        let oldest = self.pending.front().map_or(0.0, |it| it.offer.delay(it.due, now));
         oldest.max(self.faded(HELD_FOR, now))
     }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 
 use super::fanout::Fanout;
+use crate::overload::route_change::RouteWatch;
 use crate::protocol::queue_delay::SlipDetector;
 use crate::tuning::{earlier, ms};
 use crate::{Down, QuerySubset, Request, Route, Target, Tuning};
@@ -23,6 +24,9 @@ const SETTLING_PING: Duration = ms(500);
 const LONGEST_ROUND_TRIP: Duration = ms(300);
 /// The estimate of a round trip rises by at most one part in this many of the time that passes.
 const ROUND_TRIP_RISE: u32 = 1000;
+/// A slow lab is suspect only after so much silence, as one frame can take long on its link. Its
+/// other leaf does not know that it is slow, and would make every batch wait for it.
+const SLOW_LAB_SILENCE: Duration = ms(2000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
@@ -50,8 +54,8 @@ pub(crate) struct Child<Link> {
     pub is_avoided: bool,
     /// It may be silent for this much longer than usual.
     pub extra_patience: Duration,
-    /// Replaces the usual rule for when silence makes it suspect.
-    pub suspect_at: Option<Instant>,
+    /// Set while it is a slow lab that owes a reply.
+    pub slow_and_silent_since: Option<Instant>,
     pub routes: Vec<Route>,
     pub routes_version: u64,
     outbox: Vec<Down>,
@@ -63,6 +67,7 @@ pub(crate) struct Child<Link> {
     /// With the time of the latest pong.
     round_trip: Option<(Duration, Instant)>,
     slips: SlipDetector,
+    route_watch: RouteWatch,
     pub last_heard: Instant,
     /// Frames are stamped with the time since this.
     connected: Instant,
@@ -79,7 +84,7 @@ impl<Link> Child<Link> {
             health: Health::Live,
             is_avoided: false,
             extra_patience: Duration::ZERO,
-            suspect_at: None,
+            slow_and_silent_since: None,
             routes: Vec::new(),
             routes_version: 0,
             outbox: Vec::new(),
@@ -88,6 +93,7 @@ impl<Link> Child<Link> {
             outstanding: VecDeque::new(),
             round_trip: None,
             slips: SlipDetector::default(),
+            route_watch: RouteWatch::default(),
             last_heard: now,
             connected: now,
             ping_every,
@@ -102,22 +108,50 @@ impl<Link> Child<Link> {
     }
 
     pub fn hear(&mut self, now: Instant) {
-        (self.last_heard, self.health, self.suspect_at) = (now, Health::Live, None);
+        (self.last_heard, self.health, self.slow_and_silent_since) = (now, Health::Live, None);
     }
 
     /// Returns how much longer than the round trip the pong took. Queues and losses only ever add
-    /// to a sample, so the estimate falls at once and rises slowly.
+    /// to a sample, so the estimate falls at once and rises slowly, unless the route has changed.
     pub fn handle_pong(&mut self, timestamp: u64, now: Instant) -> Duration {
         let sample = self.time_since(timestamp, now);
         self.slips.note_round_trip(sample, now);
         let highest = self.round_trip.map(|(known, then)| known + (now - then) / ROUND_TRIP_RISE);
-        let estimate = sample.min(self.slips.plausible_trip(highest.unwrap_or(sample)));
+        let mut estimate = sample.min(self.slips.plausible_trip(highest.unwrap_or(sample)));
+        if estimate < LONGEST_ROUND_TRIP {
+            estimate = self.watch_route(timestamp, sample, estimate, now);
+        }
         self.round_trip = Some((estimate, now));
         if now < self.connected + SETTLING {
             self.next_ping = self.next_ping.min(now + SETTLING_PING);
             self.send_at = earlier(self.send_at, Some(now + SETTLING_PING));
         }
         sample - estimate
+    }
+
+    /// Returns the round trip: the `known` one, or that of a new route.
+    fn watch_route(
+        &mut self,
+        stamp: u64,
+        trip: Duration,
+        known: Duration,
+        now: Instant,
+    ) -> Duration {
+        if let Some(new) = self.route_watch.note_pong(Duration::from_micros(stamp), trip, known) {
+            // The child takes the longer way for a queue too, until it is told to measure afresh.
+            self.slips = SlipDetector::default();
+            self.post(Down::ClockSlipped, now);
+            return new.min(LONGEST_ROUND_TRIP);
+        }
+        if self.route_watch.is_curious() {
+            self.ping_soon();
+        }
+        known
+    }
+
+    /// The next ping leaves with the first frame that is far enough behind the latest one.
+    pub fn ping_soon(&mut self) {
+        self.next_ping = self.next_ping.min(self.connected + self.route_watch.next_sample());
     }
 
     /// The child says that a frame waited. If it cannot have, one of the two clocks has slipped.
@@ -139,6 +173,18 @@ impl<Link> Child<Link> {
         entries: QuerySubset,
         sent: Instant,
     ) {
+        let request = self.expect(fanout, targets, entries, sent);
+        self.post(Down::Request(request), sent);
+    }
+
+    /// Counts such a request as owed, and leaves it to the caller to post.
+    pub fn expect(
+        &mut self,
+        fanout: &Fanout,
+        targets: SmallVec<[Target; 1]>,
+        entries: QuerySubset,
+        sent: Instant,
+    ) -> Request {
         let (id, is_first_wave, params) = (fanout.id, fanout.is_first_wave, fanout.params.clone());
         // Costly work waits behind all other work at a lab, and so must not make it look full.
         let each = if params.is_costly() { 1 } else { fanout.packed.len() };
@@ -148,8 +194,7 @@ impl<Link> Child<Link> {
         // Less than the whole trip, which is only an estimate.
         let trip = self.round_trip.map_or(Duration::ZERO, |_| self.round_trip() * 3 / 4);
         let budget_ms = fanout.expires.saturating_duration_since(sent + trip).as_millis() as u32;
-        let request = Request { id, budget_ms, is_first_wave, params, targets, entries };
-        self.post(Down::Request(request), sent);
+        Request { id, budget_ms, is_first_wave, params, targets, entries }
     }
 
     /// Queues a message that must leave by `due`. Whatever else is waiting leaves with it.
@@ -168,6 +213,11 @@ impl<Link> Child<Link> {
         if is_ping {
             self.next_ping = now + self.ping_every;
         }
+        let work = self.outbox.iter().map(|message| match message {
+            Down::Request(request) => request.entries.len() * request.targets.len(),
+            _ => 0,
+        });
+        self.route_watch.note_frame(Duration::from_micros(micros), is_ping, work.sum());
         self.send_at = None;
         self.outbox.insert(0, Down::Timestamp { micros, is_ping });
         // The next frame will be of about this size.
@@ -199,10 +249,23 @@ impl<Link> Child<Link> {
         if self.health != Health::Live {
             return Some(self.review_at);
         }
-        self.suspect_at.or_else(|| {
+        self.slow_and_silent_since.map(|since| since + SLOW_LAB_SILENCE).or_else(|| {
             let expected = self.last_heard.max(self.outstanding.front()?.since + self.round_trip());
             Some(expected + ms(tuning.hedge_after_ms) + self.round_trip() / 4 + self.extra_patience)
         })
+    }
+
+    /// What its health would be by now, if it were not excused for being slow.
+    pub fn health_unexcused(&self, now: Instant, tuning: &Tuning) -> Health {
+        let Some(since) = self.slow_and_silent_since else { return Health::Live };
+        let silence = now.saturating_duration_since(since + self.extra_patience);
+        if silence > ms(tuning.stalled_ms) + self.round_trip() {
+            Health::Stalled
+        } else if silence > ms(tuning.hedge_after_ms) + self.round_trip() / 4 {
+            Health::Suspect
+        } else {
+            Health::Live
+        }
     }
 
     /// Returns whether its health got worse.

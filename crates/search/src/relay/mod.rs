@@ -34,6 +34,7 @@ pub const HEARTBEAT: Duration = ms(50);
 /// Timers fire no closer together than this, since each looks at every fan-out.
 const TIMER_GRAIN: Duration = ms(5);
 const REVIEW_LOAD_EVERY: Duration = ms(20);
+const BACKLOG_VALID_FOR: Duration = ms(1000);
 
 /// What a relay asks of the node that holds it, or tells it. That node chose the numbers.
 pub(crate) enum RelayOutput {
@@ -100,6 +101,8 @@ impl<T: Tier> Relay<T> {
         if self.hear(id, message, now).is_err() {
             self.outputs.push(RelayOutput::Disconnect(id));
             self.forget_child(id, Reason::Invalid, now);
+        } else if let Some(child) = self.children.get_mut(id) {
+            T::release_held(child, now);
         }
     }
 
@@ -144,8 +147,12 @@ impl<T: Tier> Relay<T> {
     pub fn poll(&mut self, now: Instant) -> Vec<RelayOutput> {
         let is_load_due = self.load_reviewed.is_none_or(|then| then + REVIEW_LOAD_EVERY <= now);
         if is_load_due {
-            self.load_reviewed = Some(now);
+            let gap = now - self.load_reviewed.replace(now).unwrap_or(now);
             self.review_load(now);
+            // After a pause here, the children's replies are waiting in the sockets.
+            if gap <= 2 * HEARTBEAT {
+                self.give_up_on_silent_slow_labs(now);
+            }
         }
         let alarm = self.wake_at.take_if(|due| *due <= now);
         if let Some(due) = alarm {
@@ -198,6 +205,13 @@ impl<T: Tier> Relay<T> {
     /// How far behind the labs below were at the latest poll.
     pub fn backlog(&self) -> Backlog {
         self.backlog
+    }
+
+    /// An idle relay is not polled, so its backlog may date from an overload that is long over.
+    pub fn forget_old_backlog(&mut self, now: Instant) {
+        if self.load_reviewed.is_some_and(|then| then + BACKLOG_VALID_FOR < now) {
+            self.backlog = Backlog::default();
+        }
     }
 
     fn dispatch(&mut self, now: Instant) -> (Dispatcher<'_, T>, &mut FxHashMap<u64, Fanout>) {

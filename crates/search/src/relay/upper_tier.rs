@@ -99,19 +99,33 @@ impl Tier for UpperTier {
             UpperTier::Gateway => loads.clone().filter_map(|it| it.lagging_backlog(now)).collect(),
             _ => Vec::new(),
         };
-        let mut lags: Vec<Duration> = loads.filter_map(|load| load.lag(now)).collect();
+        let heard = loads.filter(|load| load.lag(now).is_some());
+        let mut lags: Vec<Duration> = heard.map(AggregatorLoad::lateness).collect();
         lags.sort_unstable();
         let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
         for child in children.by_id.values_mut() {
             child.is_avoided = child.link.review(usual, now);
         }
+        let loads = children.by_id.values_mut().map(|child| &mut child.link);
+        let with_late_links: Vec<_> = loads.filter(|load| load.is_avoided_for_links(now)).collect();
+        if with_late_links.len() > 1 {
+            with_late_links.into_iter().for_each(|load| load.ignore_links(now));
+        }
         if children.by_id.values().all(|child| child.is_avoided) {
             children.by_id.values_mut().for_each(|child| child.link.shorten_avoidance(now));
         }
+        let all_labs = if *self == UpperTier::Gateway { all_labs(children, now) } else { 0 };
         // One lab of several is never enough, although each of its regionals reports it.
         let one_in = |full_at| (children.lab_count() / 2).clamp(2, full_at);
-        let of_labs = Backlog::of_all(parts, one_in(FULL_AT));
-        let with_lag = Backlog::of_all(lagging, one_in(LAGGING_FULL_AT));
+        let of_labs = Backlog::of_all(parts, one_in(FULL_AT), all_labs);
+        let with_lag = Backlog::of_all(lagging, one_in(LAGGING_FULL_AT), all_labs);
         if with_lag.delay() > of_labs.delay() { with_lag } else { of_labs }
     }
+}
+
+/// The labs of the whole mesh, asked or not. Like the children's backlogs, it counts a lab once for
+/// each child that speaks for it.
+fn all_labs(children: &Children<AggregatorLoad>, now: Instant) -> usize {
+    let speaking = children.by_id.values().filter(|child| child.link.lag(now).is_some());
+    speaking.map(|child| child.routes.len()).sum::<usize>().max(children.lab_count())
 }

@@ -6,9 +6,11 @@
 mod federation;
 mod full_mesh;
 mod lab;
+mod long_deadlines;
 mod machine;
 mod mesh;
 mod record;
+mod recovery;
 mod slow_nodes;
 
 use std::time::Duration;

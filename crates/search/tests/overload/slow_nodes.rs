@@ -151,6 +151,36 @@ fn an_aggregator_that_is_slow_but_never_silent_is_avoided() {
 }
 
 #[test]
+fn a_leaf_whose_links_to_its_labs_are_congested_is_avoided() {
+    for rate in [20.0, 100.0] {
+        let mut federation = Federation::new(FORTY_EIGHT, seed());
+        federation.offer(rate, ms(2000));
+        // In half of the regions, those links carry a third of what is sent.
+        for &leaf in federation.leaves.iter().step_by(4) {
+            federation.mesh.congest_links_below(leaf, ms(30).div_f64(rate));
+        }
+        let record = federation.observe(rate, 10, 50);
+        println!("{record}");
+        assert!(record.good() >= 0.9 && record.refused() <= 0.02);
+    }
+}
+
+#[test]
+fn asking_one_slow_lab_by_name_gets_nobody_refused() {
+    let mut federation = Federation::new(FORTY_EIGHT, seed());
+    let node = federation.labs[0];
+    federation.mesh.lab(node).link_per_spectrum = us(1500);
+    federation.greedy_rate = 10.0;
+    federation.greedy_selection.labs = Some([String::from("lab-0000")].into_iter().collect());
+    let mut batches = federation.offer(0.0, ms(0));
+    for _ in 0..8 {
+        federation.offer(0.0, ms(3500));
+        batches.end = federation.offer(20.0, ms(500)).end;
+    }
+    assert_eq!(federation.record(batches, 0.0).refused(), 0.0);
+}
+
+#[test]
 fn an_avoided_leaf_gets_its_work_back_once_it_has_recovered() {
     let (mut federation, rate) = (Federation::new(FORTY_EIGHT, seed()), 100.0);
     let [leaf, standby] = [0, 1].map(|place| federation.leaves[place]);

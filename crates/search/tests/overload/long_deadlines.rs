@@ -1,0 +1,42 @@
+//! Work with a long deadline may queue for longer, but behind the others'.
+
+use crate::federation::{Federation, Shape};
+use crate::machine::Machine;
+use crate::{LARGE_SPREAD, ONE_MACHINE, ms, seed, us};
+
+#[test]
+fn a_researcher_with_a_long_deadline_takes_no_slow_lab_from_the_others() {
+    for (cut_off, is_link) in [(2500, true), (2500, false), (30_000, true), (30_000, false)] {
+        let mut federation = Federation::new(Shape { labs: 24, ..LARGE_SPREAD }, seed());
+        let node = federation.labs[0];
+        // It can serve about 40 batches a second.
+        match is_link {
+            true => federation.mesh.lab(node).link_per_spectrum = us(250),
+            false => federation.move_to(&[node], Machine::new(1, 0.15)),
+        }
+        (federation.greedy_rate, federation.greedy_cut_off) = (80.0, ms(cut_off));
+        // The others come so seldom that no cut could be steered by them.
+        let batches = federation.offer(1.0, ms(60_000));
+        federation.offer(1.0, ms(cut_off));
+        let (_, others) = federation.record(batches, 1.0).split();
+        assert!(others.good() >= 0.95, "{cut_off} ms, {is_link}: {others}");
+    }
+}
+
+#[test]
+fn a_flood_with_a_long_deadline_leaves_the_others_their_batches() {
+    for shape in [ONE_MACHINE, LARGE_SPREAD] {
+        for cut_off in [2000, 6000] {
+            let mut federation = Federation::new(shape, seed());
+            (federation.greedy_rate, federation.greedy_cut_off) = (2.0 * shape.peak, ms(cut_off));
+            let rate = 0.2 * shape.peak;
+            federation.offer(rate, ms(5000));
+            let batches = federation.offer(rate, ms(8000));
+            federation.offer(rate, ms(cut_off));
+            let (patient, others) = federation.record(batches, rate).split();
+            let complete = 2.0 * patient.complete();
+            println!("{cut_off} ms: {complete:.2} P, refused {:.2}; {others}", patient.refused());
+            assert!(others.good() >= 0.9);
+        }
+    }
+}
