@@ -21,6 +21,7 @@ use crate::{
     Route, Testimony, Tuning, Up, relative_cost,
 };
 
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(1);
 const HINT_EVERY: Duration = Duration::from_secs(1);
 /// First waves go to the same labs for this long. Those that meet in a tick then share a frame.
 const TURN_LENGTH: Duration = Duration::from_millis(250);
@@ -113,6 +114,7 @@ impl Coordinator {
         let lab_share = batch.targets.len() as f64 / batch.roster.len().max(1) as f64;
         let params = Arc::make_mut(&mut batch.params);
         params.priority = params.priority.for_lab_share(lab_share);
+        params.has_long_deadline = cut_off > now + DEFAULT_DEADLINE;
         let work = batch.packed.len() as f64 * relative_cost(&params.options);
         self.admission.note_work(&params.researcher, work);
 

@@ -21,7 +21,10 @@ use crate::relay::children::Children;
 use crate::relay::fanout::{Fanout, LabProgress};
 use crate::relay::tier::{Plan, SecondTry, Tier, Violation};
 use crate::tuning::ms;
-use crate::{Backlog, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, relative_cost};
+use crate::{
+    Backlog, BatchParams, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up,
+    relative_cost,
+};
 
 /// A request with less time than this cannot afford a whole tick.
 const SHORT_BUDGET: Duration = ms(150);
@@ -88,10 +91,11 @@ impl Tier for Leaf {
         let tick = if is_retry { self.ticks.next(true, now) } else { now };
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
-        let offer = (!params.is_costly() && !packed.is_empty()).then(|| {
-            let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
-            self.shedder.note_work(params.priority, work, now);
-            Offer { id: fanout.id, priority: params.priority, budget }
+        let offer = fanout.may_be_shed().then(|| {
+            let work = relative_cost(&params.options) * packed.len() as f64;
+            self.shedder.note_work(params.priority, work * plan.len() as f64, now);
+            let BatchParams { priority, has_long_deadline, .. } = *params;
+            Offer { id: fanout.id, priority, budget, has_long_deadline, work }
         });
 
         let mut shed = Vec::new();
@@ -126,7 +130,14 @@ impl Tier for Leaf {
             {
                 fanout.wait_briefly_for(place, now + budget.mul_f64(patience));
             }
-            child.ask(fanout, smallvec![target], entries, tick);
+            match offer.filter(|offer| offer.has_long_deadline) {
+                None => child.ask(fanout, smallvec![target], entries, tick),
+                Some(offer) => {
+                    let request = child.expect(fanout, smallvec![target], entries, tick);
+                    child.link.shedder.hold(offer, request, tick);
+                    Self::release_held(child, tick);
+                }
+            }
         }
         shed
     }
@@ -188,9 +199,16 @@ impl Tier for Leaf {
         self.ticks.stretch(usual_wait);
         for child in children.by_id.values_mut() {
             child.extra_patience = 2 * usual_wait;
-            child.suspect_at = child.link.shedder.suspect_at(child.last_heard);
+            child.excused_silence = child.link.shedder.excused_silence(child.last_heard);
         }
         backlog
+    }
+
+    fn release_held(child: &mut Child<LabLink>, now: Instant) {
+        let round_trip = child.round_trip();
+        while let Some(request) = child.link.shedder.release(round_trip, now) {
+            child.post(Down::Request(request), now);
+        }
     }
 
     fn before_frame(child: &mut Child<LabLink>, now: Instant) {

@@ -20,6 +20,7 @@ mod aim;
 pub(crate) mod backlog;
 mod controller;
 pub(crate) mod cost;
+mod holding;
 pub(crate) mod lag;
 pub(crate) mod priority;
 pub(crate) mod shedding;

@@ -18,6 +18,13 @@ const MAX_WEIGHT: f64 = 256.0;
 const LEAST_LAB_SHARE: f64 = 1.0 / 16.0;
 /// Rates and means are taken over about this long.
 const MEMORY: Duration = Duration::from_secs(1);
+/// A batch counts as no more than a full one of the dearest standard search. Costly searches have
+/// limits of their own.
+const MOST_WORK: f64 = 5000.0;
+const FULL_BATCH: f64 = 200.0;
+/// A refused batch is never read, so it counts as the latest admitted one. What that had beyond a full
+/// default batch is believed only for about this long, or it would get all that follow it refused.
+const SIZE_BELIEVED: Duration = Duration::from_secs(2);
 /// Its multiples fill the range from 0 to 1 more evenly than random numbers do.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
@@ -62,6 +69,7 @@ struct Sender {
     updated: Instant,
     /// A batch is ranked before it is read, so it is taken to be as large as the one before.
     latest_work: f64,
+    latest_admitted: Instant,
 }
 
 impl ResearcherRates {
@@ -71,16 +79,21 @@ impl ResearcherRates {
             self.researchers.retain(|_, sender| now - sender.updated < 10 * MEMORY);
             self.pruned = Some(now);
         }
-        let new = Sender { rate: 0.0, updated: now, latest_work: 1.0 };
+        let new = Sender { rate: 0.0, updated: now, latest_work: 1.0, latest_admitted: now };
         let sender = self.researchers.entry(researcher.into()).or_insert(new);
         let earlier = sender.rate * decay(now - sender.updated);
-        (sender.rate, sender.updated) = (earlier + sender.latest_work / MEMORY.as_secs_f64(), now);
+        let belief = (-(now - sender.latest_admitted).div_duration_f64(SIZE_BELIEVED)).exp();
+        let work = sender.latest_work.min(FULL_BATCH)
+            + (sender.latest_work - FULL_BATCH).max(0.0) * belief;
+        (sender.rate, sender.updated) = (earlier + work / MEMORY.as_secs_f64(), now);
         self.draw = (self.draw + GOLDEN_RATIO).fract();
         (self.draw, (earlier / LIGHT_RATE).clamp(1.0, MAX_WEIGHT))
     }
 
     pub fn note_work(&mut self, researcher: &str, work: f64) {
-        self.researchers.get_mut(researcher).into_iter().for_each(|it| it.latest_work = work);
+        if let Some(sender) = self.researchers.get_mut(researcher) {
+            (sender.latest_work, sender.latest_admitted) = (work.min(MOST_WORK), sender.updated);
+        }
     }
 }
 

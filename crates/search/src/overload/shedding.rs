@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 
 use super::backlog::{Backlog, USUAL_BUDGET};
 use super::controller::{Controller, Gains};
+use super::holding::{Held, HeldRequests};
 use super::priority::{Priority, RecentPriorities};
+use crate::Request;
 use crate::tuning::ms;
 
 /// A leaf aims higher than gateways do, so it stops shedding once they refuse enough.
@@ -67,6 +69,10 @@ pub(crate) struct Offer {
     pub priority: Priority,
     /// The time that the leaf has for it.
     pub budget: Duration,
+    /// If so, it is [held](super::holding) at the leaf while the lab is behind.
+    pub has_long_deadline: bool,
+    /// In default spectra, for each lab.
+    pub work: f64,
 }
 
 /// The cut that all labs of a leaf share.
@@ -81,9 +87,9 @@ pub(crate) struct LeafShedder {
 
 /// One node of a lab: how far behind it is, and its own cut.
 pub(crate) struct LabShedder {
-    /// Oldest first, each with the time at which a reply would be back if the lab took no time.
-    /// They outlive their batches, as the frames do.
-    pending: VecDeque<(Offer, Instant)>,
+    /// Oldest first. They outlive their batches, as the frames do.
+    pending: VecDeque<Pending>,
+    held: HeldRequests,
     /// The longest delay among the latest replies, and when that reply came.
     latest: Option<(f64, Instant)>,
     wanted: Option<Instant>,
@@ -92,6 +98,13 @@ pub(crate) struct LabShedder {
     far_behind_since: Option<Instant>,
     has_replied_under_cut: bool,
     controller: Controller,
+}
+
+/// A request that has been sent, and not answered.
+struct Pending {
+    offer: Offer,
+    /// When a reply would be back if the lab took no time.
+    due: Instant,
 }
 
 impl Default for LeafShedder {
@@ -112,7 +125,8 @@ impl LeafShedder {
         self.recent.add(priority, work, now);
     }
 
-    /// Whether to send the request to `lab`. If so, its reply could be back at `due`.
+    /// Whether to send the request to `lab`. If so, its reply could be back at `due`. One with a long
+    /// deadline must then go through [`LabShedder::hold`].
     pub fn admit(
         &mut self,
         lab: &mut LabShedder,
@@ -121,15 +135,14 @@ impl LeafShedder {
         now: Instant,
     ) -> bool {
         lab.wanted = Some(now);
-        let is_hopeless = lab
-            .pending
-            .front()
-            .is_some_and(|(_, oldest)| offer.delay(*oldest, now) > HOPELESS_DELAY);
+        let is_hopeless =
+            lab.pending.front().is_some_and(|oldest| offer.delay(oldest.due, now) > HOPELESS_DELAY)
+                || offer.has_long_deadline && !lab.held.has_room_for(offer.priority);
         let is_sent = !is_hopeless
             && self.controller.lets_through(offer.priority, now)
             && lab.controller.lets_through(offer.priority, now);
-        if is_sent {
-            lab.pending.push_back((offer, due));
+        if is_sent && !offer.has_long_deadline {
+            lab.pending.push_back(Pending { offer, due });
         }
         is_sent
     }
@@ -193,6 +206,7 @@ impl Default for LabShedder {
         let controller = Controller::new(LAB_GAINS);
         LabShedder {
             pending: VecDeque::new(),
+            held: HeldRequests::default(),
             latest: None,
             wanted: None,
             waking_until: None,
@@ -218,37 +232,61 @@ impl LabShedder {
     fn replied(&self, now: Instant) -> Option<f64> {
         let has_say = self.wanted.is_some_and(|at| now - at < ACTIVE_FOR)
             && self.waking_until.is_none_or(|until| until < now);
-        has_say.then(|| self.faded(HELD_FOR, now))
+        has_say.then(|| self.faded(HELD_FOR, now).max(self.held.delay()))
     }
 
     /// It will answer its old requests when it wakes, and their delay says nothing of the load.
     pub fn note_stall(&mut self, now: Instant) {
         self.waking_until = Some(now + ACTIVE_FOR);
+        self.held = HeldRequests::default();
     }
 
-    /// When silence makes it suspect, if it is slow and owes a reply.
-    pub fn suspect_at(&self, last_heard: Instant) -> Option<Instant> {
-        let (_, due) = self.pending.front().filter(|_| self.is_slow())?;
+    /// From when to when its silence is excused, if it is slow and owes a reply.
+    pub fn excused_silence(&self, last_heard: Instant) -> Option<(Instant, Instant)> {
+        let since = last_heard.max(self.pending.front().filter(|_| self.is_slow())?.due);
         let silence = if self.has_replied_under_cut { SLOW_LAB_SILENCE } else { FIRST_SILENCE };
-        Some(last_heard.max(*due) + silence)
+        Some((since, since + silence))
+    }
+
+    /// Takes an admitted request with a long deadline, which [`LabShedder::release`] gives back.
+    pub fn hold(&mut self, offer: Offer, request: Request, since: Instant) {
+        // Only some of the batch may concern this lab.
+        let work = offer.work * request.entries.len() as f64 / request.entries.pack().len() as f64;
+        self.held.add(Held { offer: Offer { work, ..offer }, request, since });
+    }
+
+    /// A held request that may leave `now`.
+    pub fn release(&mut self, round_trip: Duration, now: Instant) -> Option<Request> {
+        if self.held.is_empty() {
+            return None;
+        }
+        let offers = self.pending.iter().map(|pending| pending.offer);
+        let owed = offers.filter(|it| it.has_long_deadline).map(|offer| offer.work).sum();
+        let Held { offer, request, .. } = self.held.release(owed, now)?;
+        self.pending.push_back(Pending { offer, due: now + round_trip });
+        Some(request)
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
         self.has_replied_under_cut = self.is_slow();
         // Replies nearly always come in order.
-        let place = self.pending.iter().position(|(offer, _)| offer.id == id);
-        if let Some((offer, due)) = place.and_then(|place| self.pending.remove(place)) {
-            self.latest = Some((offer.delay(due, now).max(self.faded(Duration::ZERO, now)), now));
+        let place = self.pending.iter().position(|pending| pending.offer.id == id);
+        let Some(Pending { offer, due }) = place.and_then(|it| self.pending.remove(it)) else {
+            return;
+        };
+        self.latest = Some((offer.delay(due, now).max(self.faded(Duration::ZERO, now)), now));
+        if offer.has_long_deadline {
+            self.held.note_reply(offer.work, now.saturating_duration_since(due));
         }
     }
 
     /// The pong took `lag` longer than the round trip.
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
-        while self.pending.pop_front_if(|(_, due)| *due + LOST_AFTER + lag < now).is_some() {}
+        while self.pending.pop_front_if(|oldest| oldest.due + LOST_AFTER + lag < now).is_some() {}
     }
 
     fn delay(&self, now: Instant) -> f64 {
-        let oldest = self.pending.front().map_or(0.0, |(offer, due)| offer.delay(*due, now));
+        let oldest = self.pending.front().map_or(0.0, |it| it.offer.delay(it.due, now));
         oldest.max(self.faded(HELD_FOR, now))
     }
 

@@ -220,6 +220,9 @@ pub struct BatchParams {
     pub require_lease: bool,
     /// Given when the batch is admitted.
     pub priority: Priority,
+    /// The batch has more time than the default. Its requests may then queue for longer, but behind
+    /// the others, even a second try that has little time left.
+    pub has_long_deadline: bool,
     pub work: Work,
 }
 

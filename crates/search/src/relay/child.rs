@@ -50,8 +50,8 @@ pub(crate) struct Child<Link> {
     pub is_avoided: bool,
     /// It may be silent for this much longer than usual.
     pub extra_patience: Duration,
-    /// Replaces the usual rule for when silence makes it suspect.
-    pub suspect_at: Option<Instant>,
+    /// From when to when a slow lab may be silent. It replaces the usual rule for suspicion.
+    pub excused_silence: Option<(Instant, Instant)>,
     pub routes: Vec<Route>,
     pub routes_version: u64,
     outbox: Vec<Down>,
@@ -79,7 +79,7 @@ impl<Link> Child<Link> {
             health: Health::Live,
             is_avoided: false,
             extra_patience: Duration::ZERO,
-            suspect_at: None,
+            excused_silence: None,
             routes: Vec::new(),
             routes_version: 0,
             outbox: Vec::new(),
@@ -102,7 +102,7 @@ impl<Link> Child<Link> {
     }
 
     pub fn hear(&mut self, now: Instant) {
-        (self.last_heard, self.health, self.suspect_at) = (now, Health::Live, None);
+        (self.last_heard, self.health, self.excused_silence) = (now, Health::Live, None);
     }
 
     /// Returns how much longer than the round trip the pong took. Queues and losses only ever add
@@ -139,6 +139,18 @@ impl<Link> Child<Link> {
         entries: QuerySubset,
         sent: Instant,
     ) {
+        let request = self.expect(fanout, targets, entries, sent);
+        self.post(Down::Request(request), sent);
+    }
+
+    /// Counts such a request as owed, and leaves it to the caller to post.
+    pub fn expect(
+        &mut self,
+        fanout: &Fanout,
+        targets: SmallVec<[Target; 1]>,
+        entries: QuerySubset,
+        sent: Instant,
+    ) -> Request {
         let (id, is_first_wave, params) = (fanout.id, fanout.is_first_wave, fanout.params.clone());
         // Costly work waits behind all other work at a lab, and so must not make it look full.
         let each = if params.is_costly() { 1 } else { fanout.packed.len() };
@@ -148,8 +160,7 @@ impl<Link> Child<Link> {
         // Less than the whole trip, which is only an estimate.
         let trip = self.round_trip.map_or(Duration::ZERO, |_| self.round_trip() * 3 / 4);
         let budget_ms = fanout.expires.saturating_duration_since(sent + trip).as_millis() as u32;
-        let request = Request { id, budget_ms, is_first_wave, params, targets, entries };
-        self.post(Down::Request(request), sent);
+        Request { id, budget_ms, is_first_wave, params, targets, entries }
     }
 
     /// Queues a message that must leave by `due`. Whatever else is waiting leaves with it.
@@ -199,10 +210,23 @@ impl<Link> Child<Link> {
         if self.health != Health::Live {
             return Some(self.review_at);
         }
-        self.suspect_at.or_else(|| {
+        self.excused_silence.map(|(_, until)| until).or_else(|| {
             let expected = self.last_heard.max(self.outstanding.front()?.since + self.round_trip());
             Some(expected + ms(tuning.hedge_after_ms) + self.round_trip() / 4 + self.extra_patience)
         })
+    }
+
+    /// What its health would be by now, if it were not excused for being slow.
+    pub fn health_unexcused(&self, now: Instant, tuning: &Tuning) -> Health {
+        let Some((since, _)) = self.excused_silence else { return Health::Live };
+        let silence = now.saturating_duration_since(since + self.extra_patience);
+        if silence > ms(tuning.stalled_ms) + self.round_trip() {
+            Health::Stalled
+        } else if silence > ms(tuning.hedge_after_ms) + self.round_trip() / 4 {
+            Health::Suspect
+        } else {
+            Health::Live
+        }
     }
 
     /// Returns whether its health got worse.

@@ -128,6 +128,11 @@ impl Fanout {
         self.unsent.id
     }
 
+    /// Costly searches have limits of their own, and a request without spectra costs a lab nothing.
+    pub fn may_be_shed(&self) -> bool {
+        !self.params.is_costly() && !self.packed.is_empty()
+    }
+
     fn place_of(&self, ordinal: u16) -> Option<usize> {
         self.ordinals.binary_search(&ordinal).ok()
     }

@@ -3,13 +3,18 @@
 use std::time::{Duration, Instant};
 
 use super::child::Health;
-use super::fanout::LabProgress;
+use super::fanout::{Fanout, LabProgress};
 use super::tier::{SecondTry, Tier};
 use super::{HEARTBEAT, Relay, RelayOutput};
 use crate::{ChildId, Outcome, Reason};
 
 /// When more labs than this are late at once, load is the likely cause, and hedges would add to it.
 const MAX_LATE_TOGETHER: usize = 3;
+
+/// Which of a relay's fan-outs are meant.
+type Which = fn(&Fanout) -> bool;
+const ALL: Which = |_| true;
+const NEVER_SHED: Which = |fanout| !fanout.may_be_shed();
 
 impl<T: Tier> Relay<T> {
     /// A child has replied, and said that the labs at these places are late or missing.
@@ -51,7 +56,23 @@ impl<T: Tier> Relay<T> {
         let before = self.children.avoided();
         self.backlog = self.tier.review_load(&mut self.children, now);
         for id in self.children.avoided().into_iter().filter(|id| !before.contains(id)) {
-            self.hedge_all(id, now);
+            self.hedge(id, ALL, now);
+        }
+    }
+
+    /// A slow lab may be silent for longer only because batches are shed, and hardly wait for it.
+    /// Work that is never shed treats it as any other lab.
+    pub(super) fn give_up_on_silent_slow_labs(&mut self, now: Instant) {
+        let children = self.children.by_id.iter();
+        let all = children.map(|(&id, child)| (id, child.health_unexcused(now, &self.tuning)));
+        for (id, health) in all.filter(|(_, health)| *health != Health::Live).collect::<Vec<_>>() {
+            self.hedge(id, NEVER_SHED, now);
+            self.stop_waiting(
+                id,
+                (health == Health::Stalled).then_some(T::SILENCE),
+                NEVER_SHED,
+                now,
+            );
         }
     }
 
@@ -68,8 +89,8 @@ impl<T: Tier> Relay<T> {
         }
         for (id, is_stalled) in worsened {
             self.outputs.extend(is_stalled.then_some(RelayOutput::RoutesChanged));
-            self.hedge_all(id, now);
-            self.stop_waiting(id, is_stalled.then_some(T::SILENCE), now);
+            self.hedge(id, ALL, now);
+            self.stop_waiting(id, is_stalled.then_some(T::SILENCE), ALL, now);
         }
     }
 
@@ -77,16 +98,16 @@ impl<T: Tier> Relay<T> {
         self.children.set_routes(id, Vec::new());
         if self.children.by_id.remove(&id).is_some() {
             self.outputs.push(RelayOutput::RoutesChanged);
-            self.hedge_all(id, now);
-            self.stop_waiting(id, Some(reason), now);
+            self.hedge(id, ALL, now);
+            self.stop_waiting(id, Some(reason), ALL, now);
         }
     }
 
-    /// Asks others for all that only `child` owes.
-    fn hedge_all(&mut self, child: ChildId, now: Instant) {
+    /// Asks others for what only `child` owes.
+    fn hedge(&mut self, child: ChildId, which: Which, now: Instant) {
         let how = if self.has_child(child) { SecondTry::Hedge } else { SecondTry::Free };
         let (mut dispatch, fanouts) = self.dispatch(now);
-        for fanout in fanouts.values_mut() {
+        for fanout in fanouts.values_mut().filter(|fanout| which(fanout)) {
             let mut places = fanout.owed_by(child);
             places.retain(|&place| fanout.slots[place].awaited().all(|other| other == child));
             dispatch.retry(fanout, &places, how);
@@ -94,8 +115,15 @@ impl<T: Tier> Relay<T> {
     }
 
     /// Reports the labs that nobody else may answer for: as late, or with a `verdict` as missing.
-    fn stop_waiting(&mut self, child: ChildId, verdict: Option<Reason>, now: Instant) {
-        for id in self.fanouts.keys().copied().collect::<Vec<_>>() {
+    fn stop_waiting(
+        &mut self,
+        child: ChildId,
+        verdict: Option<Reason>,
+        which: Which,
+        now: Instant,
+    ) {
+        let meant = self.fanouts.values().filter(|fanout| which(fanout));
+        for id in meant.map(|fanout| fanout.id).collect::<Vec<_>>() {
             let Some(fanout) = self.fanouts.get_mut(&id) else { continue };
             let owed = fanout.owed_by(child);
             for &place in &owed {

@@ -100,6 +100,8 @@ impl<T: Tier> Relay<T> {
         if self.hear(id, message, now).is_err() {
             self.outputs.push(RelayOutput::Disconnect(id));
             self.forget_child(id, Reason::Invalid, now);
+        } else if let Some(child) = self.children.get_mut(id) {
+            T::release_held(child, now);
         }
     }
 
@@ -144,8 +146,12 @@ impl<T: Tier> Relay<T> {
     pub fn poll(&mut self, now: Instant) -> Vec<RelayOutput> {
         let is_load_due = self.load_reviewed.is_none_or(|then| then + REVIEW_LOAD_EVERY <= now);
         if is_load_due {
-            self.load_reviewed = Some(now);
+            let gap = now - self.load_reviewed.replace(now).unwrap_or(now);
             self.review_load(now);
+            // After a pause here, the children's replies are waiting in the sockets.
+            if gap <= 2 * HEARTBEAT {
+                self.give_up_on_silent_slow_labs(now);
+            }
         }
         let alarm = self.wake_at.take_if(|due| *due <= now);
         if let Some(due) = alarm {

@@ -81,6 +81,9 @@ pub(crate) trait Tier {
     /// Looks at the children's load, and says how far behind their labs are.
     fn review_load(&mut self, children: &mut Children<Self::Link>, now: Instant) -> Backlog;
 
+    /// May send what it has held back from a child, which now owes less.
+    fn release_held(_child: &mut Child<Self::Link>, _now: Instant) {}
+
     /// May add to a child's frame as it leaves.
     fn before_frame(_child: &mut Child<Self::Link>, _now: Instant) {}
 

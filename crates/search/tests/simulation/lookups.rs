@@ -9,13 +9,13 @@ use spectramesh_search::*;
 use crate::mesh::{Mesh, ms};
 use crate::{check, for_each_seed, pass_time, send_batch, strike};
 
-struct SentLookup {
-    id: BatchId,
+pub struct SentLookup {
+    pub id: BatchId,
     peptide: String,
     cut_off: Instant,
 }
 
-fn send_lookup(mesh: &mut Mesh, patience: Duration) -> SentLookup {
+pub fn send_lookup(mesh: &mut Mesh, patience: Duration) -> SentLookup {
     let mut view = View::default();
     for lab in &mesh.labs {
         view.add_bins(lab.id, &lab.outline(0, Pin { retired: 0, ..lab.recorded() }).bins);

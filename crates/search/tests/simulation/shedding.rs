@@ -7,6 +7,7 @@ use spectra::{Query, SearchOptions};
 use spectramesh_search::*;
 
 use crate::lab::{self, Lab};
+use crate::lookups::send_lookup;
 use crate::mesh::{GATEWAY, Mesh, NodeId, Role, ms};
 use crate::{Sent, check, for_each_seed, send_batch, strike};
 
@@ -188,6 +189,28 @@ fn labs_that_run_only_now_and_then_do_not_hold_up_the_others() {
     let settled = sent.into_iter().skip(40).flatten();
     let seen: Vec<Seen> = settled.map(|(name, sent)| federation.look(name, &sent)).collect();
     assert_others_are_unharmed(&seen, &undisturbed);
+}
+
+#[test]
+fn a_slow_lab_that_stops_holds_up_look_ups_no_longer_than_any_other_lab() {
+    let longest_wait = |per_entry: Duration| {
+        let mut federation = Federation::new();
+        federation.set_core(0..1, per_entry);
+        federation.offer(ms(5000), 0.0);
+        let (node, stopped) = (federation.nodes[0], federation.mesh.now);
+        federation.mesh.nodes[node].paused_until = stopped + ms(60_000);
+        let mut lookups = Vec::new();
+        for _ in 0..30 {
+            lookups.push((federation.mesh.now, send_lookup(&mut federation.mesh, ms(3000)).id));
+            federation.offer(ms(200), 0.0);
+        }
+        federation.mesh.run_for(ms(3000));
+        let answers = &federation.mesh.answers;
+        assert!(answers[&lookups[29].1].1.missing.values().eq([&Reason::Stalled]));
+        lookups.iter().map(|(sent, id)| answers[id].0 - *sent).max().unwrap()
+    };
+    let [quick, slow] = [Duration::ZERO, SLOW_CORE].map(longest_wait);
+    assert!(slow < quick + ms(200), "{slow:?} against {quick:?}");
 }
 
 #[test]

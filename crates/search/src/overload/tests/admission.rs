@@ -41,3 +41,14 @@ fn one_batch_after_an_open_search_hardly_moves_the_usual_priority() {
     recent.add(Priority::of_rank(draw * weight), 100.0, now);
     assert!(recent.lowest().rank() < 3.0);
 }
+
+/// A refused batch is not read, so its size is only a guess.
+#[test]
+fn one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused() {
+    let (mut weights, start) = (ResearcherRates::default(), Instant::now());
+    weights.draw("open", start);
+    weights.note_work("open", 200.0 * 100_000.0);
+    let later: Vec<f64> =
+        (1..30).map(|step| weights.draw("open", start + ms(750) * step).1).collect();
+    assert!(later[14..].iter().all(|&weight| weight == 1.0), "{later:?}");
+}

@@ -5,7 +5,9 @@ use super::priority;
 use crate::overload::shedding::{LabShedder, LeafShedder, Offer};
 use crate::tuning::ms;
 
-const BUDGET: Duration = ms(600);
+fn offer(id: u32, budget: Duration) -> Offer {
+    Offer { id: id.into(), priority: priority(id), budget, has_long_deadline: false, work: 1.0 }
+}
 
 /// A leaf whose labs each reply after a time of their own, however much they are sent.
 struct Leaf {
@@ -31,7 +33,7 @@ impl Leaf {
         for _ in 0..steps {
             (self.now, self.batches) = (self.now + ms(10), self.batches + 1);
             let (now, priority) = (self.now, priority(self.batches));
-            let offer = Offer { id: self.batches.into(), priority, budget: BUDGET };
+            let offer = offer(self.batches, ms(600));
             self.shedder.note_work(priority, 1.0, now);
             for (place, (lab, replies)) in self.labs.iter_mut().enumerate() {
                 if place < sent.len() && self.shedder.admit(lab, offer, now, now) {
@@ -126,7 +128,7 @@ fn a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it() {
     let mut leaf = Leaf::new(3);
     leaf.run(&[400, 0, 0], ms(3000));
     leaf.run(&[60_000, 0, 0], ms(3000));
-    let suspect_at = leaf.labs[0].0.suspect_at(leaf.now).unwrap();
+    let suspect_at = leaf.labs[0].0.excused_silence(leaf.now).unwrap().1;
     assert!((ms(10_000)..ms(30_000)).contains(&(suspect_at - leaf.now)));
 }
 
@@ -134,7 +136,7 @@ fn a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it() {
 fn a_lab_that_has_a_cut_only_for_its_silence_is_soon_suspect() {
     let (mut leaf, last_heard) = (Leaf::new(3), Instant::now());
     leaf.run(&[60_000, 0, 0], ms(2500));
-    assert!(leaf.labs[0].0.suspect_at(last_heard).unwrap() < leaf.now);
+    assert!(leaf.labs[0].0.excused_silence(last_heard).unwrap().1 < leaf.now);
 }
 
 #[test]
@@ -176,7 +178,7 @@ fn utilisation(declined_of_ten: u64) -> f64 {
     let (mut free_at, mut worked) = (start, Duration::ZERO);
     for id in 0..15_000 {
         let now = start + ms(2 * id);
-        let offer = Offer { id, priority: priority(id as u32), budget: ms(900) };
+        let offer = offer(id as u32, ms(900));
         leaf.shedder.note_work(offer.priority, 1.0, now);
         for (place, (lab, replies)) in leaf.labs.iter_mut().enumerate() {
             while let Some((at, id)) = replies.pop_front_if(|(at, _)| *at <= now) {
