@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""promises.md: "a number never changes its content". The directory records a deposit's bytes and its count of spectra, but not which release read them.
-A lab that has lost a deposit and restores it from its file reads it by today's rules, which put some modifications elsewhere (B1) or name them otherwise (B15)."""
+"""promises.md: "a number never changes its content". Today's rules put some modifications elsewhere (B1) or name them otherwise (B15).
+A lab that has lost an older deposit and restores it from its file must read it by the rules of that time."""
 import base64, shutil, sys, time
 from pathlib import Path
 sys.dont_write_bytecode = True

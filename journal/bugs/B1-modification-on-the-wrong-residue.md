@@ -23,8 +23,7 @@ none, or the file counts both ways, it is refused.
 
 - An entry with modifications is parsed twice. A small library without evidence or marks is refused, until its names show the modifications.
 - Saved deposits keep their wrong peptides. Withdraw such a library, and deposit it again with a changed byte, such as a blank line at its end.
-- The directory does not record which release read a deposit. If a lab loses every copy of such a deposit and restores it from the file, it gets the right peptides
-  under the old number, which is the open bug F69. If entries would now be refused, it gets the old reading, so that the count stays.
+- A restore of such a deposit from its file gives the same wrong peptides, since a number never changes its content ([F69](F69-restore-changes-old-peptides.md)).
 - With `--fixed-modification` the rewritten file has other bytes now. Restore such a deposit with the command of the release that made it.
 
 ## Review
@@ -35,6 +34,4 @@ required that guess, and now has NIST's parentheses.
 
 `lab watch` of 8bd944f deposited such a library with `--fixed-modification`. After the upgrade its bytes differ, and `lab watch` left it, as it should.
 
-The changed restore was reproduced (`probes/restore_changes_an_old_deposits_peptides.py`), and is open as F69. The bytes cannot tell which release read them, so the fix is for
-the directory to record that with each new deposit, and for the readers to keep both the old counting and the old names of isomers. Until then the receipt of such a restore has a
-warning, which is no fix (`a_restore_warns_if_an_earlier_release_would_have_read_other_peptides`).
+The changed restore was reproduced (`probes/restore_changes_an_old_deposits_peptides.py`), and is fixed as F69.

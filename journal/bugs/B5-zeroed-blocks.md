@@ -14,8 +14,8 @@ Zero bytes were accepted in any text that no reader parses: a comment, a title, 
 A zero byte in any text or XML file now ends the reading, and `--skip-invalid` does not excuse it, since nobody can say how many entries are lost. The check lies below
 all the formats, in `lines.rs` and `xml.rs`.
 
-A lab must still be able to restore what an earlier release took. If the bytes are those of a recorded deposit, and cannot be read or give another count, the lab reads them again
-with `Doubts::Ignore`. Saved deposits are searched from the lab's log, and are never parsed again.
+A lab must still be able to restore what an earlier release took. It reads such a file
+by the original rules ([F69](F69-restore-changes-old-peptides.md)). Saved deposits are searched from the lab's log, and are never parsed again.
 
 ## Tests
 

@@ -1,24 +1,37 @@
-# F69: restoring an old deposit from its file can change its peptides
-
-**It is open, and has a fix left to try.**
+# F69: restoring an old deposit from its file could change its peptides
 
 ## How it showed
 
 A library was deposited before the fixes of [B1](B1-modification-on-the-wrong-residue.md) and B15. Its lab lost its only disk, and the curator sent the file again.
-The deposit kept its number, but `VDGSS[Phospho]PEK` had become `VDGS[Phospho]SPEK`. The new peptide is the right one, yet a number must never change its content.
+The deposit kept its number, but `VDGSS[Phospho]PEK` had become `VDGS[Phospho]SPEK` (`probes/restore_changes_an_old_deposits_peptides.py`). The new peptide is the right one,
+yet a number must never change its content.
 
 ## Cause
 
-The directory records a deposit's digest and its count of spectra, and not the rules that read it. Those two fixes changed the rules. We keep them, since they end a wrong result that needed no fault at all.
+The directory recorded a deposit's digest and its count of spectra, and not the rules that read it. Those two fixes changed the rules. We keep them, since they end a wrong result that needed no fault at all.
 
-## The fix to try
+## Fix
 
-1. A log file says which rules read it. Files of format 1 mean the old ones.
-2. The deposit's record carries that too, taken from the log file, so that it outlasts a lost disk and a restore of the directory.
-3. The readers keep the old rules for restores. `Doubts::Ignore` has the old counting already, but the old choice among isomers must be passed down to `unimod::by_mass`.
+A deposit keeps its rules for good, and a restore reads the file by them. New deposits get the corrected rules.
 
-Until then the receipt of such a restore has a warning, which is no fix.
+- `formats/src/rulebook.rs` holds all that differs: zero bytes, a doubtful last entry, the counting of `Mods=`, the choice among isomers, and two limits on a peptide's notation.
+- A log file's format names its rules: 1 the original ones, and 2 the corrected ones. A file that is recorded only after the upgrade therefore gets the right record.
+- A record's count of spectra is below 2^32, and the next bit now names the rules (`Reading` in `directory/src/records.rs`). So every old record names the original rules as it stands, and no
+  log, snapshot or volume is converted. The rules travel wherever the count does: into the ledger, to peers, and back into a restored directory or a lost volume.
+
+The warning in the receipt is gone, and so is its test. [F145](F145-two-readings-of-one-file.md) was found on the way.
 
 ## Tests
 
-`probes/restore_changes_an_old_deposits_peptides.py` shows it, and is expected to fail.
+`each_deposit_is_restored_by_its_own_rules_even_after_the_directory_was` in `custody/old_deposits.rs`, and `formats/tests/formats/original_rules.rs`. The two older tests of restores moved
+to the first of these files, and now stage their old deposit with the original rules.
+
+A mesh of 8bd944f was also given the real files, cut and zeroed copies of them, and made-up libraries, and took 175. It was upgraded, its lab's disk was wiped, and the files were sent again.
+Every block of entries came back the same to the byte, though 80 of the files are read differently, or refused, as new deposits.
+
+## Cost
+
+- New log files have format 2, and the ledger's line for a new deposit ends in `corrected`. A record takes up to four more bytes.
+- A restored deposit has its wrong peptides again. [B1](B1-modification-on-the-wrong-residue.md#cost) says how to replace it.
+- Unreleased builds between the fix of B1 and this one used the corrected rules and recorded nothing. Their deposits are restored by the original rules if those give the recorded count,
+  and else by the corrected ones. So a restore can still change such a deposit's peptides, and nothing in its record could tell.

@@ -15,7 +15,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D7 | [A leaf with slow links to its labs is never avoided](D7-slow-leaf-is-never-avoided.md) |
 | D8 | [Asking one slow lab by name gets others refused](D8-one-slow-lab-gets-others-refused.md) |
 | D16 | [Overload is called `unreachable`](D16-overload-called-unreachable.md) |
-| F69 | [Restoring an old deposit from its file can change its peptides](F69-restore-changes-old-peptides.md) |
 | F94 | [A gateway waits for a file that only a lab which is down can give back](F94-lost-file-blinds-gateways.md) |
 | F100 | [Bursts of searches just within their allowance keep a lab from others](F100-bursts-within-the-allowance.md) |
 | F114 | [A gateway that is frozen with all its aggregators and the whole directory answers from its old view](F114-frozen-hub.md) |
@@ -114,6 +113,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F55 | [One replica's word shut good keys out for good](F55-false-revocations-at-a-start.md) |
 | F56 | [A directory of one replica stopped serving when it was idle](F56-idle-single-replica-stops-serving.md) |
 | F61 | [An even run was called uneven](F61-even-run-called-uneven.md) |
+| F69 | [Restoring an old deposit from its file could change its peptides](F69-restore-changes-old-peptides.md) |
 | F70 | [A table that was cut in its last cell got a rejected match deposited](F70-cut-table.md) |
 | F75 | [A lab that was frozen with its clocks vouched for an old pin](F75-frozen-lab-vouches.md) |
 | F85 | [`withdraw DIGEST` succeeded, and the deposit appeared afterwards](F85-withdraw-passes-over-unsettled-deposit.md) |

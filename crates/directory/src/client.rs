@@ -15,7 +15,7 @@ use crate::protocol::{MAX_REPLY, Reply, Request, Response, TIMEOUT};
 use crate::state::{LabChange, MAX_NAMES_AT_ONCE};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, NewDeposit, News, NodeStatus,
-    ReplicaStatus, Restoration, Revocation, SealedName, SealedRevocation,
+    Reading, ReplicaStatus, Restoration, Revocation, SealedName, SealedRevocation,
 };
 use net::rpc::Client;
 
@@ -143,11 +143,11 @@ impl DirectoryClient {
         }
     }
 
-    /// Puts one of those back: each record's digest, and how many spectra it has.
+    /// Puts one of those back: each record's digest, and how its file was read.
     pub async fn give_volume(
         &self,
         index: u32,
-        records: Vec<([u8; 32], u64)>,
+        records: Vec<([u8; 32], Reading)>,
     ) -> Result<(), DirectoryError> {
         self.ask_preferred(&Request::GiveVolume { index, records }).await.map(drop)
     }

@@ -10,14 +10,15 @@ use crate::raft::SnapshotMeta;
 use crate::replica::peers::{PeerRequest, PeerResponse};
 use crate::state::{Command, State};
 use crate::storage::{self, file};
-use crate::{NewDeposit, NewLab, NewResearcher, SealedName};
+use crate::{NewDeposit, NewLab, NewResearcher, Reading, SealedName};
 
 const LAB: LabId = LabId(1);
 
 fn commands() -> Vec<Command> {
     let (name, mut bins) = (|| "name".to_owned(), Bins::default());
     bins.insert(50_000_000, 2);
-    let deposit = NewDeposit { digest: [1; 32], name: SealedName(vec![3]), spectra: 5, bins };
+    let deposit =
+        NewDeposit { digest: [1; 32], name: SealedName(vec![3]), reading: Reading::of(5), bins };
     vec![
         Command::AddLabs(vec![NewLab { id: LAB, name: name(), contact: name() }]),
         Command::AddResearchers(vec![NewResearcher { name: name(), token_hash: [2; 32] }]),

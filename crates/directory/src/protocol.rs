@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::{Command, LabChange};
 use crate::{
-    Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, News, NodeStatus, ReplicaStatus,
-    Roster, SealedRevocation,
+    Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, News, NodeStatus, Reading,
+    ReplicaStatus, Roster, SealedRevocation,
 };
 
 /// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
@@ -38,7 +38,7 @@ pub enum Request {
     Revoked,
     Cursor,
     LostVolumes,
-    GiveVolume { index: u32, records: Vec<([u8; 32], u64)> },
+    GiveVolume { index: u32, records: Vec<([u8; 32], Reading)> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

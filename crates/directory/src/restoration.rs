@@ -36,8 +36,8 @@ impl Restoration {
     /// What the directory will have, if it accepts this.
     pub fn records(&self) -> Vec<RecordedDeposit> {
         let record = |(number, deposit): (u32, &NewDeposit)| {
-            let NewDeposit { digest, name, spectra, .. } = deposit.clone();
-            RecordedDeposit { number, digest, name, spectra }
+            let NewDeposit { digest, name, reading, .. } = deposit.clone();
+            RecordedDeposit { number, digest, name, reading }
         };
         (self.first..).zip(&self.deposits).map(record).collect()
     }

@@ -17,7 +17,8 @@ use crate::fields::{self, Charge};
 use crate::input::Input;
 use crate::peptide::{self, Peptide, SiteList};
 use crate::problem::{Fault, FileError, Finding, MAX_PEAKS};
-use crate::record::{Doubts, Parser, Record};
+use crate::record::{Parser, Record};
+use crate::rulebook::Rulebook;
 
 pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
 const MAX_FILE_BYTES: u64 = 64 << 30;
@@ -31,7 +32,7 @@ pub(crate) struct Blib {
     database: Connection,
     lists_modifications: bool,
     last_row: i64,
-    doubts: Doubts,
+    book: &'static Rulebook,
     /// Declared after the database, so that it is deleted after that is closed.
     _copy: Location,
 }
@@ -67,7 +68,7 @@ impl Blib {
         input: Input<'_>,
         file: &str,
         scratch: Option<&Path>,
-        doubts: Doubts,
+        book: &'static Rulebook,
     ) -> Result<Self, FileError> {
         let no_room = |error| {
             let folder = scratch.map_or("the folder that TMPDIR names", |_| "a temporary file");
@@ -89,7 +90,7 @@ impl Blib {
             let index = format!("CREATE INDEX by_spectrum_{table} ON {table} (RefSpectraID)");
             database.execute_batch(&index).map_err(unreadable)?;
         }
-        Ok(Self { database, lists_modifications, last_row: i64::MIN, doubts, _copy: location })
+        Ok(Self { database, lists_modifications, last_row: i64::MIN, book, _copy: location })
     }
 
     fn read_record(&mut self, index: u32) -> rusqlite::Result<Option<Record>> {
@@ -119,8 +120,10 @@ impl Blib {
         record.note(outcome, None);
         if !notation.is_empty() {
             let listed = self.modifications(id)?;
-            record
-                .add_peptide(&notation, Peptide::with_sites(&notation, SiteList::Placed(&listed)));
+            record.add_peptide(
+                &notation,
+                Peptide::by_book(&notation, SiteList::Placed(&listed), self.book),
+            );
         }
         Ok(Some(record))
     }
@@ -131,8 +134,7 @@ impl Blib {
         )?;
         let decode = |row: &Row<'_>| {
             let (mz, intensity) = (row.get_ref(0)?, row.get_ref(1)?);
-            if self.doubts == Doubts::Refuse && (has_zeroed_page(mz) || has_zeroed_page(intensity))
-            {
+            if self.book.refuses_zero_bytes && (has_zeroed_page(mz) || has_zeroed_page(intensity)) {
                 let reason =
                     "it has a block of zero bytes, as a crash leaves them; copy the file again";
                 return Ok(Some(Err(Fault::Array(reason.into()))));

@@ -39,6 +39,7 @@ mod peptide;
 mod problem;
 mod reader;
 mod record;
+mod rulebook;
 mod text;
 mod xml;
 
@@ -55,4 +56,4 @@ pub use peptide::{
 };
 pub use problem::{FileError, Problem};
 pub use reader::{LibraryReader, QueryReader, open, read_library, read_library_in, read_queries};
-pub use record::{Doubts, LibraryItem, NamedSpectrum, PeptideRules};
+pub use record::{LibraryItem, NamedSpectrum, PeptideRules};

@@ -4,7 +4,7 @@ use std::io::{self, Cursor, Read};
 
 use crate::input::{self, Input};
 use crate::problem::{Fault, FileError, Finding};
-use crate::record::Doubts;
+use crate::rulebook::{CORRECTED, Rulebook};
 
 const BUFFER_BYTES: usize = 128 << 10;
 /// A consensus spectrum's comment lists every sample behind it, and can reach a megabyte.
@@ -24,7 +24,7 @@ pub(crate) struct Lines<'a> {
     after_carriage_return: bool,
     /// Where the last line handed out began.
     last_start: usize,
-    doubts: Doubts,
+    pub book: &'static Rulebook,
 }
 
 pub(crate) struct Line<'a> {
@@ -49,12 +49,8 @@ impl<'a> Lines<'a> {
             number: 0,
             after_carriage_return: false,
             last_start: 0,
-            doubts: Doubts::Refuse,
+            book: &CORRECTED,
         })
-    }
-
-    pub fn with_doubts(self, doubts: Doubts) -> Self {
-        Self { doubts, ..self }
     }
 
     /// The next line that is not blank.
@@ -64,9 +60,9 @@ impl<'a> Lines<'a> {
         loop {
             let start = self.start;
             let unsearched = &self.buffer[start + searched..self.end];
-            let found = match self.doubts {
-                Doubts::Refuse => memchr::memchr3(b'\n', b'\r', 0, unsearched),
-                Doubts::Ignore => memchr::memchr2(b'\n', b'\r', unsearched),
+            let found = match self.book.refuses_zero_bytes {
+                true => memchr::memchr3(b'\n', b'\r', 0, unsearched),
+                false => memchr::memchr2(b'\n', b'\r', unsearched),
             };
             let stop = match (found, &self.ending) {
                 (Some(offset), _) if unsearched[offset] == 0 => {

@@ -11,6 +11,7 @@ use crate::peak_list::is_peak;
 use crate::peptide::{self, Peptide};
 use crate::problem::{Fault, Finding};
 use crate::record::{Parser, Record};
+use crate::rulebook::Rulebook;
 use crate::text::{excerpt, leading_integer};
 
 const BEGIN: &str = "BEGIN IONS";
@@ -136,7 +137,7 @@ impl Parser for Mgf<'_> {
             };
             record.note(outcome, Some(number));
         }
-        header.finish(&mut record, &self.default_charge);
+        header.finish(&mut record, &self.default_charge, self.lines.book);
         Ok(Some(record))
     }
 }
@@ -228,11 +229,11 @@ impl Header {
         Ok(())
     }
 
-    fn finish(self, record: &mut Record, default_charge: &Result<Charge, Fault>) {
+    fn finish(self, record: &mut Record, default_charge: &Result<Charge, Fault>, book: &Rulebook) {
         let mut modifications = self.pride_modifications.split(';');
         for text in self.sequences.iter().flat_map(|list| peptide::alternatives(list)) {
             let listed = peptide::SiteList::Pride(modifications.next().unwrap_or_default());
-            record.add_peptide(text, Peptide::with_sites(text, listed));
+            record.add_peptide(text, Peptide::by_book(text, listed, book));
         }
         if self.sequence_lines_differ {
             record.peptide = Some(Err(Fault::SeveralPeptides));

@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use crate::fields::{self, Charge, is, split_at, starts_with};
 use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
-use crate::peptide::{PROTON, Peptide};
+use crate::peptide::{PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
 use crate::record::{Parser, Record};
+use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 
 /// The attribute sets stay in memory, and are applied to entry after entry.
@@ -112,15 +113,15 @@ pub(crate) struct MzSpecLib<'a> {
     sets: Sets,
 }
 
-#[derive(Default)]
 struct Sets {
     by_name: HashMap<(Section, Vec<u8>), Attributes>,
     bytes: usize,
+    book: &'static Rulebook,
 }
 
 impl<'a> MzSpecLib<'a> {
     pub fn new(lines: Lines<'a>) -> Self {
-        Self { lines, sets: Sets::default() }
+        Self { sets: Sets { by_name: HashMap::new(), bytes: 0, book: lines.book }, lines }
     }
 
     /// Finds the next `<Spectrum=N>`, and learns the attribute sets on the way.
@@ -226,7 +227,7 @@ impl Sets {
             own.inherit(all);
         }
         if let Some(text) = own.proforma.as_ref().or(own.stripped_sequence.as_ref()) {
-            record.add_peptide(text, Peptide::parse(text));
+            record.add_peptide(text, Peptide::by_book(text, SiteList::NONE, self.book));
         }
         entry.inherit(&own);
         record.title.clone_from(&entry.name);

@@ -4,10 +4,12 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
+use spectra::ReadingRules;
+
 use crate::lines::Lines;
-use crate::peptide::Peptide;
 use crate::problem::{Fault, FileError, Finding, Problem};
-use crate::record::{Doubts, LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
+use crate::record::{LibraryItem, NamedSpectrum, Parser, PeptideRules, Record};
+use crate::rulebook::{CORRECTED, Rulebook};
 use crate::{Format, advice, blib, mgf, msp, mzml, mzspeclib, mzxml};
 
 const MAX_WARNINGS: usize = 100;
@@ -44,9 +46,9 @@ pub fn read_library_in<'a>(
     scratch: &Path,
     source: impl Read + Send + 'a,
     file_name: &str,
-    doubts: Doubts,
+    rules: ReadingRules,
 ) -> Result<LibraryReader<'a>, FileError> {
-    Records::open_in(Some(scratch), source, file_name, doubts).map(LibraryReader)
+    Records::open_in(Some(scratch), source, file_name, Rulebook::of(rules)).map(LibraryReader)
 }
 
 /// After a problem that is neither `fatal` nor `cut_off`, it goes on with the next entry.
@@ -66,11 +68,6 @@ impl LibraryReader<'_> {
     pub fn with_rules(mut self, rules: PeptideRules) -> Self {
         self.0.rules = rules;
         self
-    }
-
-    /// Whether an earlier release may have read another peptide for one of the entries so far.
-    pub fn has_revised_peptides(&self) -> bool {
-        self.0.has_revised_peptides
     }
 
     /// The first hundred oddities in entries that were read all the same, such as a wrong peak count.
@@ -105,47 +102,36 @@ pub(crate) struct Records<'a> {
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
-    doubts: Doubts,
-    has_revised_peptides: bool,
+    book: &'static Rulebook,
 }
 
 impl<'a> Records<'a> {
     pub fn open(source: impl Read + Send + 'a, file: &str) -> Result<Self, FileError> {
-        Self::open_in(None, source, file, Doubts::Refuse)
+        Self::open_in(None, source, file, &CORRECTED)
     }
 
     fn open_in(
         scratch: Option<&Path>,
         source: impl Read + Send + 'a,
         file: &str,
-        doubts: Doubts,
+        book: &'static Rulebook,
     ) -> Result<Self, FileError> {
-        let mut lines = Lines::open(source, file)?.with_doubts(doubts);
+        let mut lines = Lines::open(source, file)?;
+        lines.book = book;
         let format = Format::detect(&mut lines, file)?;
         let parser: Box<dyn Parser + 'a> = match format {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
             Format::MzMl => Box::new(mzml::MzMl::new(lines.into_input())),
             Format::MzXml => Box::new(mzxml::MzXml::new(lines.into_input())),
-            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch, doubts)?),
-            Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format, doubts)),
+            Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch, book)?),
+            Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
         let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
-        Ok(Self {
-            file,
-            format,
-            rules,
-            warnings,
-            parser: Some(parser),
-            next_index: 0,
-            doubts,
-            has_revised_peptides: false,
-        })
+        Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0, book })
     }
 
     pub fn library_item(&mut self, record: Record) -> Result<LibraryItem, Finding> {
-        self.has_revised_peptides |=
-            record.is_recounted || record.sound_peptide().is_some_and(Peptide::may_be_renamed);
         record.into_library_item(self.format, &self.rules, |warning| {
             if self.warnings.len() < MAX_WARNINGS {
                 self.warnings.push(warning.in_file(&self.file));
@@ -167,7 +153,7 @@ impl Iterator for Records<'_> {
             }
             Some(Ok(record)) => {
                 self.next_index += 1;
-                if record.peaks.ends_in_number && self.doubts == Doubts::Refuse {
+                if record.peaks.ends_in_number && self.book.refuses_doubtful_end {
                     record.warning.get_or_insert(Fault::EndMayBeCut);
                     record.may_be_cut.get_or_insert(Fault::EndMayBeCut);
                 }

@@ -45,15 +45,6 @@ pub struct PeptideRules {
     pub any_mass: bool,
 }
 
-/// What becomes of zero bytes in a text or a blib's array, of a last entry that may be cut, and of
-/// modifications whose positions can be counted in two ways.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Doubts {
-    Refuse,
-    /// As earlier releases did. For restoring their deposits.
-    Ignore,
-}
-
 /// One format's parser. An `Err` is a fault outside any whole entry.
 pub(crate) trait Parser: Send {
     fn next_record(&mut self, index: u32) -> Result<Option<Record>, Finding>;
@@ -81,8 +72,6 @@ pub(crate) struct Record {
     pub fault: Option<(Fault, Option<u64>)>,
     /// Why version 0.1 left out an entry that is now read.
     pub former_fault: Option<Fault>,
-    /// Earlier releases put its modifications elsewhere.
-    pub is_recounted: bool,
     /// Why the file's end may have cut its peaks short. It can be searched, but not deposited.
     pub may_be_cut: Option<Fault>,
     /// An oddity that leaves the entry usable.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{DepositPage, Era, RecordedDeposit, extend_running_hash};
+use directory::{DepositPage, Era, Reading, RecordedDeposit, extend_running_hash};
 use net::DualClockInstant;
 use spectramesh_lab::machine::*;
 
@@ -49,7 +49,7 @@ fn outcome_of(action: Action, is_peer_up: bool) -> Option<Event> {
 fn records_after(after: u32) -> DepositPage {
     let record = |number: u32| {
         let (digest, name) = ([number as u8; 32], Default::default());
-        RecordedDeposit { number, digest, name, spectra: 1 }
+        RecordedDeposit { number, digest, name, reading: Reading::of(1) }
     };
     DepositPage {
         count: 2,

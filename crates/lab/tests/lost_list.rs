@@ -1,6 +1,6 @@
 //! One list names all that a curator must send again.
 
-use directory::{DepositPage, Era, RecordedDeposit, extend_running_hash};
+use directory::{DepositPage, Era, Reading, RecordedDeposit, extend_running_hash};
 use net::DualClockInstant;
 use spectramesh_lab::machine::{Action, Boot, Event, LabMachine};
 
@@ -11,7 +11,12 @@ fn a_list_waits_until_a_lost_deposit_is_published() {
     let page = DepositPage {
         count: 1,
         running_hash: extend_running_hash(&[0; 32], &digest),
-        deposits: vec![RecordedDeposit { number: 1, digest, name: Default::default(), spectra: 1 }],
+        deposits: vec![RecordedDeposit {
+            number: 1,
+            digest,
+            name: Default::default(),
+            reading: Reading::of(1),
+        }],
         era: Era::numbered(1),
         is_confirmed: true,
         ..DepositPage::default()

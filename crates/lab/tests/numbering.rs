@@ -1,6 +1,6 @@
 //! The index gives deposits their old numbers when the directory and the ledger have both lost them.
 
-use directory::{DepositPage, Era, NewDeposit};
+use directory::{DepositPage, Era, NewDeposit, Reading};
 use library::Digest;
 use net::DualClockInstant;
 use spectramesh_lab::machine::{
@@ -15,7 +15,7 @@ const AS_SERVED: [Digest; 3] = [FILES[2], FILES[1], FILES[0]];
 fn describe(digest: Digest) -> FileDescription {
     let (name, bins) = Default::default();
     FileDescription {
-        deposit: NewDeposit { digest, name, spectra: 1, bins },
+        deposit: NewDeposit { digest, name, reading: Reading::of(1), bins },
         order: digest[0].into(),
     }
 }

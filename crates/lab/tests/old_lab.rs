@@ -1,6 +1,6 @@
 //! A lab with many deposits starts without reading them again, and lists them a page at a time.
 
-use directory::{DepositPage, Era, RecordedDeposit, SealedName, extend_running_hash};
+use directory::{DepositPage, Era, Reading, RecordedDeposit, SealedName, extend_running_hash};
 use net::DualClockInstant;
 use spectramesh_lab::machine::{Action, Boot, Event, Fact, LabMachine};
 
@@ -9,7 +9,7 @@ const DEPOSITS: u32 = 5000;
 fn record(number: u32, history: u8) -> RecordedDeposit {
     let mut digest = [history; 32];
     digest[..4].copy_from_slice(&number.to_le_bytes());
-    RecordedDeposit { number, digest, name: SealedName::default(), spectra: 1 }
+    RecordedDeposit { number, digest, name: SealedName::default(), reading: Reading::of(1) }
 }
 
 fn records() -> Vec<RecordedDeposit> {

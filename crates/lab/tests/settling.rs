@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{DepositPage, Era, NewDeposit};
+use directory::{DepositPage, Era, NewDeposit, Reading};
 use library::Digest;
 use net::DualClockInstant;
 use spectramesh_lab::machine::*;
@@ -12,7 +12,7 @@ const SMALL: Digest = [2; 32];
 
 fn describe(digest: Digest) -> FileDescription {
     let (name, bins) = Default::default();
-    let deposit = NewDeposit { digest, name, spectra: 1, bins };
+    let deposit = NewDeposit { digest, name, reading: Reading::of(1), bins };
     FileDescription { deposit, order: digest[0].into() }
 }
 

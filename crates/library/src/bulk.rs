@@ -5,9 +5,9 @@ use std::sync::Mutex;
 use std::thread;
 
 use index::Sorter;
-use spectra::Entry;
+use spectra::{Entry, ReadingRules};
 
-use crate::{Digest, Error, Library};
+use crate::{Digest, Error, Library, Manifest};
 
 /// Each has a run of the index's sort in hand, so more would show in a lab's peak of memory.
 const MAX_THREADS: usize = 16;
@@ -33,9 +33,12 @@ impl Library {
         self.build(&numbers, threads, |nth, sorter| {
             let Prefilled { number, ref name, digest } = deposits[nth];
             let entries = entries_of(number)?.map(Ok::<_, Infallible>);
+            let rules = ReadingRules::default();
             let Ok((writer, spectra)) =
-                self.write(digest, entries, |one| sorter.push(number, one))?;
-            let manifest = self.commit(writer, name, spectra, sorter.take_bins(), number)?;
+                self.write(digest, rules, entries, |one| sorter.push(number, one))?;
+            let (name, bins) = (name.clone(), sorter.take_bins());
+            let manifest =
+                self.commit(writer, Manifest { name, spectra, bins, order: number, rules })?;
             self.prefilled.lock().unwrap().insert(digest, manifest);
             Ok(Some((digest, spectra)))
         })

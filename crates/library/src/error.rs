@@ -13,6 +13,8 @@ pub enum Damage {
     Corrupt,
     #[error("its file cannot be read: {0}")]
     Unreadable(String),
+    #[error("this copy was read from its file by other rules than the one that was recorded")]
+    OtherRules,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -24,7 +26,7 @@ pub enum Error {
     #[error("the deposit must be restored: {0}")]
     Damaged(#[from] Damage),
     #[error(
-        "a deposit's file is whole, but has format {0} and this program reads format {current}; run the release that wrote it",
+        "a deposit's file is whole, but has format {0} and this program reads those up to {current}; run the release that wrote it",
         current = format::VERSION
     )]
     Version(u8),

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use index::{Index, Staged};
-use spectra::{Bins, Entry};
+use spectra::{Entry, ReadingRules};
 
 use crate::disk::{Disk, RealDisk};
 use crate::drafts::TempFile;
@@ -55,14 +55,27 @@ impl Library {
         digest: Digest,
         entries: impl Iterator<Item = Result<Entry, E>>,
     ) -> Result<Result<Manifest, E>, Error> {
+        self.stage_as_read_by(ReadingRules::default(), name, digest, entries)
+    }
+
+    /// The same for a deposit that is restored, and so may have older rules.
+    pub fn stage_as_read_by<E>(
+        &self,
+        rules: ReadingRules,
+        name: &str,
+        digest: Digest,
+        entries: impl Iterator<Item = Result<Entry, E>>,
+    ) -> Result<Result<Manifest, E>, Error> {
         let order = self.log.file_count() as u32 + 1;
         let mut builder = self.index.builder();
-        let (writer, spectra) = match self.write(digest, entries, |entry| builder.push(entry))? {
-            Ok(written) => written,
-            Err(problem) => return Ok(Err(problem)),
-        };
+        let (writer, spectra) =
+            match self.write(digest, rules, entries, |entry| builder.push(entry))? {
+                Ok(written) => written,
+                Err(problem) => return Ok(Err(problem)),
+            };
         let segment = builder.finish()?;
-        let manifest = self.commit(writer, name, spectra, segment.bins().clone(), order)?;
+        let (name, bins) = (name.to_owned(), segment.bins().clone());
+        let manifest = self.commit(writer, Manifest { name, spectra, bins, order, rules })?;
         self.staged.lock().unwrap().insert(digest, segment);
         Ok(Ok(manifest))
     }
@@ -71,10 +84,11 @@ impl Library {
     pub(crate) fn write<E>(
         &self,
         digest: Digest,
+        rules: ReadingRules,
         entries: impl Iterator<Item = Result<Entry, E>>,
         mut also: impl FnMut(&Entry),
     ) -> Result<Result<(DepositWriter, u64), E>, Error> {
-        let mut writer = DepositWriter::new(self.temp_file()?, digest)?;
+        let mut writer = DepositWriter::new(self.temp_file()?, digest, rules)?;
         let mut spectra = 0;
         for entry in entries {
             let entry = match entry {
@@ -92,14 +106,10 @@ impl Library {
     pub(crate) fn commit(
         &self,
         writer: DepositWriter,
-        name: &str,
-        spectra: u64,
-        bins: Bins,
-        order: u32,
+        manifest: Manifest,
     ) -> Result<Manifest, Error> {
-        let (digest, manifest) =
-            (writer.digest, Manifest { name: name.to_owned(), spectra, bins, order });
-        self.log.commit(writer.finish(&manifest)?, &digest, name)?;
+        let digest = writer.digest;
+        self.log.commit(writer.finish(&manifest)?, &digest, &manifest.name)?;
         Ok(manifest)
     }
 
@@ -186,6 +196,14 @@ impl Library {
     /// Every deposit that the log [`holds`](Self::holds), in no order.
     pub fn digests(&self) -> Vec<Digest> {
         self.log.digests()
+    }
+
+    /// The same bytes may have been read twice, before an upgrade and after it. Only the reading that
+    /// was recorded is the deposit, so after this a copy of the other can no longer be installed.
+    pub fn require_rules(&self, digest: &Digest, recorded: ReadingRules) {
+        if self.log.rejects_rules(digest, recorded) {
+            self.unstage(digest);
+        }
     }
 
     /// Makes a deposit searchable under its number. Doing so again changes nothing.

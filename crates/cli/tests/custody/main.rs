@@ -8,6 +8,7 @@ mod hostile;
 mod index;
 mod lab;
 mod naming;
+mod old_deposits;
 mod removals;
 mod replicas;
 mod withdrawing;

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::Core;
 use crate::protocol::TIMEOUT;
 use crate::state::{Command, LabChange, Lookup, Outcome, RecordsChange, VOLUME, Volume, VolumeId};
-use crate::{DepositPage, DirectoryError, Era, RecordedDeposit, Revocation, SealedName};
+use crate::{DepositPage, DirectoryError, Era, Reading, RecordedDeposit, Revocation, SealedName};
 
 impl Core {
     pub async fn deposit_page(
@@ -35,16 +35,16 @@ impl Core {
         &self,
         lab: LabId,
         index: u32,
-        records: Vec<([u8; 32], u64)>,
+        records: Vec<([u8; 32], Reading)>,
     ) -> Result<(), DirectoryError> {
         if !self.volumes.lost_of(lab).contains(&index) {
             return Ok(());
         }
-        let record = |(number, (digest, spectra))| RecordedDeposit {
+        let record = |(number, (digest, reading))| RecordedDeposit {
             number,
             digest,
             name: SealedName::default(),
-            spectra,
+            reading,
         };
         let volume: Volume = (index * VOLUME + 1..).zip(records).map(record).collect();
         let id = VolumeId { lab, index };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RecordedDeposit, SealedName, extend_running_hash};
+use crate::{Reading, RecordedDeposit, SealedName, extend_running_hash};
 
 /// The records in a volume. The crate's own tests have small ones, so that every fault meets some.
 pub const VOLUME: u32 = if cfg!(test) { 4 } else { 1024 };
@@ -122,9 +122,9 @@ impl Deposits {
         place.and_then(|place| self.open.get(place as usize..)).unwrap_or_default()
     }
 
-    pub fn push(&mut self, digest: [u8; 32], name: SealedName, spectra: u64) {
+    pub fn push(&mut self, digest: [u8; 32], name: SealedName, reading: Reading) {
         let number = self.count() + 1;
-        self.open.push(RecordedDeposit { number, digest, name, spectra });
+        self.open.push(RecordedDeposit { number, digest, name, reading });
         self.numbers.insert((digest, number));
         self.running_hash = extend_running_hash(&self.running_hash, &digest);
     }

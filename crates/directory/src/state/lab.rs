@@ -74,9 +74,9 @@ impl Lab {
 
     /// Returns the bins that are new to the lab.
     pub fn record(&mut self, deposit: NewDeposit) -> Bins {
-        let NewDeposit { digest, name, spectra, bins } = deposit;
-        self.deposits.push(digest, name, spectra);
-        self.spectra += spectra;
+        let NewDeposit { digest, name, reading, bins } = deposit;
+        self.deposits.push(digest, name, reading);
+        self.spectra += reading.spectra();
         self.unknown_bins(bins)
     }
 
@@ -84,7 +84,7 @@ impl Lab {
         self.retired.push(number);
         self.retired_set.insert(number);
         let record = self.deposits.get(number).expect("the caller has looked the record up");
-        self.spectra = self.spectra.saturating_sub(record.spectra);
+        self.spectra = self.spectra.saturating_sub(record.reading.spectra());
     }
 
     /// For a deposit that is retired. Says whether this was news.

@@ -46,7 +46,10 @@ impl LabChange {
             require(name.0.len() <= MAX_SEALED_NAME, "a deposit's encrypted name is too long")
         };
         let check = |deposit: &NewDeposit| {
-            require(deposit.spectra <= u64::from(u32::MAX), "a deposit has too many spectra")?;
+            require(
+                deposit.reading.spectra() <= u64::from(u32::MAX),
+                "a deposit has too many spectra",
+            )?;
             check_name(&deposit.name)
         };
         match self {

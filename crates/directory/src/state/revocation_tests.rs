@@ -3,7 +3,7 @@
 use spectra::LabId;
 
 use super::*;
-use crate::{SealedRevocation, token_hash};
+use crate::{Reading, SealedRevocation, token_hash};
 
 fn add_lab(id: u32) -> Command {
     let lab = NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };
@@ -68,7 +68,7 @@ fn a_lab_that_was_forgotten_comes_back_as_it_was_removed() {
 fn a_retirement_hits_its_own_deposit_whatever_number_that_has() {
     let record = |digest| {
         let (name, bins) = Default::default();
-        let deposit = NewDeposit { digest: [digest; 32], name, spectra: 1, bins };
+        let deposit = NewDeposit { digest: [digest; 32], name, reading: Reading::of(1), bins };
         Command::ForLab { lab: LabId(0), era: None, change: LabChange::Record(deposit) }
     };
     let retire = |number| Command::RetireDeposit { lab: "lab-0".into(), number };

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::revocation::SealKey;
-use crate::{RecordedDeposit, Restoration, SealedName, extend_running_hash};
+use crate::{Reading, RecordedDeposit, Restoration, SealedName, extend_running_hash};
 
 const LAB: LabId = LabId(0);
 
@@ -21,7 +21,12 @@ fn digest(seed: u32) -> [u8; 32] {
 
 fn deposit(seed: u32) -> NewDeposit {
     let name = SealedName(seed.to_le_bytes().into());
-    NewDeposit { digest: digest(seed), name, spectra: u64::from(seed) + 1, bins: Bins::default() }
+    NewDeposit {
+        digest: digest(seed),
+        name,
+        reading: Reading::of(u64::from(seed) + 1),
+        bins: Bins::default(),
+    }
 }
 
 fn by_lab(change: LabChange) -> RecordsChange {

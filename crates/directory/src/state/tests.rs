@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::protocol::Request;
-use crate::{Restoration, SealedName, token_hash};
+use crate::{Reading, Restoration, SealedName, token_hash};
 
 fn with_labs(count: u32) -> State {
     let lab = |id| NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };
@@ -21,7 +21,7 @@ fn bins(numbers: impl IntoIterator<Item = u32>) -> Bins {
 
 fn deposit(state: &mut State, lab: u32, bins: Bins) -> u32 {
     let digest = *blake3::hash(&state.revision.to_le_bytes()).as_bytes();
-    let deposit = NewDeposit { digest, name: SealedName::default(), spectra: 1, bins };
+    let deposit = NewDeposit { digest, name: SealedName::default(), reading: Reading::of(1), bins };
     state.apply(Command::RecordDeposit { lab: LabId(lab), deposit }).unwrap()
 }
 
@@ -52,7 +52,8 @@ fn requests() -> Vec<Vec<u8>> {
         Command::RevokeResearcher("ada".into()),
         Command::RevokeCertificate(5),
     ];
-    let deposit = NewDeposit { digest: [1; 32], name: SealedName(vec![7; 3]), spectra: 5, bins };
+    let deposit =
+        NewDeposit { digest: [1; 32], name: SealedName(vec![7; 3]), reading: Reading::of(5), bins };
     let changes = [
         LabChange::Name(vec![(deposit.digest, deposit.name.clone())]),
         LabChange::Restore(

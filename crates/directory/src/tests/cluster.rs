@@ -281,7 +281,12 @@ pub fn deposit(seed: u32) -> NewDeposit {
     let mut bins = Bins::default();
     bins.insert(seed * 2000, 2);
     let digest = *blake3::hash(&seed.to_le_bytes()).as_bytes();
-    NewDeposit { digest, name: SealedName(format!("run-{seed}.mgf").into()), spectra: 10, bins }
+    NewDeposit {
+        digest,
+        name: SealedName(format!("run-{seed}.mgf").into()),
+        reading: Reading::of(10),
+        bins,
+    }
 }
 
 /// Publishes it too.

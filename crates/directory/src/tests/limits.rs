@@ -11,7 +11,7 @@ use crate::*;
 #[test]
 fn no_change_of_a_lab_is_larger_than_its_weight() {
     let name = SealedName(vec![0; MAX_SEALED_NAME]);
-    let named = NewDeposit { name: name.clone(), spectra: u64::MAX, ..deposit(0) };
+    let named = NewDeposit { name: name.clone(), reading: Reading::of(u64::MAX), ..deposit(0) };
     let restore = |restoration| LabChange::Restore(restoration, u32::MAX);
     for change in [
         restore(Restoration { retired: vec![u32::MAX; 2048], ..Restoration::default() }),

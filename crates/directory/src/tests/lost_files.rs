@@ -80,7 +80,7 @@ async fn five_replicas_that_lack_a_file_can_still_spare_two() {
 
     let lab = cluster.lab_through(&[3]);
     while persist(|| lab.lost_volumes()).await != [1] {}
-    let records = [5, 6, 7, 8].map(|seed| (deposit(seed).digest, 10));
+    let records = [5, 6, 7, 8].map(|seed| (deposit(seed).digest, deposit(seed).reading));
     persist(|| lab.give_volume(1, records.to_vec())).await;
     cluster.healed().await;
 }

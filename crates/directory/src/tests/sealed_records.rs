@@ -148,7 +148,8 @@ async fn a_file_that_all_have_lost_keeps_no_replica_out_and_comes_back_from_its_
 
     let lab = cluster.lab_through(&[0]);
     while persist(|| lab.lost_volumes()).await != [1] {}
-    let records = |seeds: [u32; 4]| seeds.map(|seed| (deposit(seed).digest, 10)).to_vec();
+    let records =
+        |seeds: [u32; 4]| seeds.map(|seed| (deposit(seed).digest, deposit(seed).reading)).to_vec();
     assert!(settled(|| lab.give_volume(1, records([5, 6, 8, 7]))).await.is_err());
     persist(|| lab.give_volume(1, records([5, 6, 7, 8]))).await;
     let names = [5, 6, 7, 8].map(|seed| (deposit(seed).digest, deposit(seed).name));

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use super::Entries;
 use crate::peptide::{Origin, Peptide};
 use crate::problem::{Fault, Finding};
-use crate::record::{Doubts, Parser, Record};
+use crate::record::{Parser, Record};
 use crate::text::excerpt;
 
 /// How far to read ahead for an entry that tells. This is room for some 10,000.
@@ -48,10 +48,7 @@ impl Seen {
         let list = excerpt(&other.list);
         record.peptide = match (zero, one) {
             (true, false) => return,
-            (false, true) => {
-                record.is_recounted = true;
-                Some(Ok(other.from_one))
-            }
+            (false, true) => Some(Ok(other.from_one)),
             // Counted from 1, `0,M,Oxidation` would be on the N-terminus, where it cannot be.
             (false, false) if other.from_one.has_implausible_n_terminus() => return,
             (false, false) => Some(Err(Fault::UnknownCounting(list))),
@@ -84,11 +81,11 @@ impl<'a> Msp<'a> {
                         Counting::Only(origin) => {
                             (self.seen, tells) = (self.seen.and(origin), true)
                         }
-                        Counting::Either(other) if self.entries.doubts == Doubts::Refuse => {
+                        Counting::Either(other) => {
                             held_bytes += other.list.len();
                             unsettled.push((self.ready.len(), other));
                         }
-                        _ => {}
+                        Counting::Nothing => {}
                     }
                     held_bytes += variable_bytes(&record);
                     index = index.saturating_add(1);

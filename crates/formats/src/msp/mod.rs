@@ -9,14 +9,15 @@ use crate::lines::{Line, Lines};
 use crate::peak_list::is_peak;
 use crate::peptide::{Origin, PROTON, Peptide, SiteList};
 use crate::problem::{Fault, Finding};
-use crate::record::{Doubts, Record};
+use crate::record::Record;
+use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 
 const NAME: &str = "Name:";
 
-pub(crate) fn parser(lines: Lines<'_>, format: Format, doubts: Doubts) -> Msp<'_> {
+pub(crate) fn parser(lines: Lines<'_>, format: Format) -> Msp<'_> {
     let is_spectrasts = format == Format::Sptxt;
-    Msp::of(Entries { lines, stray_reported: false, is_spectrasts, doubts })
+    Msp::of(Entries { lines, stray_reported: false, is_spectrasts })
 }
 
 struct Entries<'a> {
@@ -25,7 +26,6 @@ struct Entries<'a> {
     stray_reported: bool,
     /// SpectraST never miscounts. MSP excerpts that stop inside their last list are in common use.
     is_spectrasts: bool,
-    doubts: Doubts,
 }
 
 impl Entries<'_> {
@@ -60,7 +60,7 @@ impl Entries<'_> {
                 if peaks.is_cut_off(announced) || self.is_spectrasts && breaks_off {
                     return Err(record.finding(Fault::CutOff));
                 }
-                let is_refused = breaks_off && self.doubts == Doubts::Refuse;
+                let is_refused = breaks_off && self.lines.book.refuses_doubtful_end;
                 record.may_be_cut = is_refused.then_some(Fault::MayBeCut);
                 break;
             };
@@ -84,7 +84,7 @@ impl Entries<'_> {
             };
             record.note(outcome, Some(number));
         }
-        let counting = header.finish(&mut record);
+        let counting = header.finish(&mut record, self.lines.book);
         Ok(Some((record, counting)))
     }
 }
@@ -153,15 +153,21 @@ impl Header {
         outcome
     }
 
-    fn add_peptide(&self, record: &mut Record) -> Counting {
+    fn add_peptide(&self, record: &mut Record, book: &Rulebook) -> Counting {
         let Some(name) = record.title.clone() else { return Counting::Nothing };
         let notation = name.strip_prefix("DECOY_").unwrap_or(&name);
         record.decoy |= notation.len() < name.len();
         let listed = self.modifications.as_deref().or_else(|| list_in_name(notation));
         let listed = listed.unwrap_or_default();
-        let counted_from = |origin| Peptide::with_sites(notation, SiteList::Nist(listed, origin));
-        let (from_zero, from_one) =
-            (counted_from(Origin::Zero), listed.contains(',').then(|| counted_from(Origin::One)));
+        let read = |list| Peptide::by_book(notation, list, book);
+        let counted_from = |origin| read(SiteList::Nist(listed, origin));
+        let (from_zero, from_one) = match book.counts_by_file {
+            true => (
+                counted_from(Origin::Zero),
+                listed.contains(',').then(|| counted_from(Origin::One)),
+            ),
+            false => (read(SiteList::NistFirstFit(listed)), None),
+        };
         let (mut peptide, counting) = match (from_zero, from_one) {
             (Ok(zero), Some(Ok(from_one))) if zero != from_one => {
                 let writer = self.writer.or(is_nists(notation, listed).then_some(Origin::Zero));
@@ -173,7 +179,7 @@ impl Header {
             (alike, _) => (alike, Counting::Nothing),
         };
         if let Err(error) = &peptide
-            && let Ok(by_place) = Peptide::with_sites(notation, SiteList::MisspeltNist(listed))
+            && let Ok(by_place) = read(SiteList::MisspeltNist(listed))
             && !by_place.has_hidden_mass()
         {
             let (text, error) = (excerpt(notation), error.clone());
@@ -185,8 +191,8 @@ impl Header {
         counting
     }
 
-    fn finish(self, record: &mut Record) -> Counting {
-        let counting = self.add_peptide(record);
+    fn finish(self, record: &mut Record, book: &Rulebook) -> Counting {
+        let counting = self.add_peptide(record, book);
         record.charge = record.charge.or(record.peptide_charge());
         record.precursor_mz = record.precursor_mz.or(self.parent);
         if record.precursor_mz.is_none() {

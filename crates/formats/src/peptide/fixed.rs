@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use super::modification::{Modification, Termini, resolve};
 use super::{Draft, Site};
+use crate::rulebook::CORRECTED;
 
 /// A name or a signed mass, and its sites: `Carbamidomethyl@C`, `+229.1629@K,N-term`.
 #[derive(Clone, Debug)]
@@ -42,7 +43,7 @@ impl FromStr for FixedModification {
             Target::Residue(residue) => (Site::Residue(1), residue),
             Target::CTerminus => (Site::CTerminus, b'X'),
         };
-        match resolve(name, site, &[b'X', residue, b'X'], Termini::Distinct) {
+        match resolve(name, site, &[b'X', residue, b'X'], Termini::Distinct, &CORRECTED) {
             Ok((_, modification)) if modification.mass().is_some() => {
                 Ok(Self { modification, targets })
             }

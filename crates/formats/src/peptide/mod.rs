@@ -22,6 +22,7 @@ pub(crate) use self::modification::{mass_of, other_isomer, shift};
 pub(crate) use self::notation::alternatives;
 pub(crate) use self::precursor::Mismatch;
 pub(crate) use self::site_list::{Origin, SiteList};
+use crate::rulebook::{CORRECTED, Rulebook};
 use crate::text::excerpt;
 
 pub(crate) const PROTON: f64 = 1.007_276_466_621;
@@ -39,7 +40,7 @@ pub enum PeptideError {
     TooLong,
     #[error(
         "its fixed modifications take over {} bytes when they are written at every site",
-        notation::MAX_TEXT_BYTES
+        CORRECTED.max_spread_bytes
     )]
     RulesTooLong,
     #[error("it is several peptides")]
@@ -79,11 +80,20 @@ impl Peptide {
 
     /// For formats that list the modifications apart from the sequence.
     pub(crate) fn with_sites(text: &str, list: SiteList<'_>) -> Result<Self, PeptideError> {
+        Self::by_book(text, list, &CORRECTED)
+    }
+
+    /// The same for a library, which may be that of an old deposit.
+    pub(crate) fn by_book(
+        text: &str,
+        list: SiteList<'_>,
+        book: &Rulebook,
+    ) -> Result<Self, PeptideError> {
         if matches!(list, SiteList::Placed(listed) if listed.len() > MAX_LISTED) {
             return Err(PeptideError::TooLong);
         }
-        let mut draft = notation::parse(text)?;
-        draft.add_listed(list.parse(&draft.residues)?);
+        let mut draft = notation::parse_within(text, usize::MAX, book)?;
+        draft.add_listed(list.parse(&draft.residues, book)?);
         draft.finish()
     }
 
@@ -92,7 +102,7 @@ impl Peptide {
     pub(crate) fn with_any_list(text: &str, list: &str) -> Result<Self, PeptideError> {
         let mut draft = notation::parse(text)?;
         match SiteList::recognise(list, draft.modifications.is_empty()) {
-            Some(sites) => draft.add_listed(sites.parse(&draft.residues)?),
+            Some(sites) => draft.add_listed(sites.parse(&draft.residues, &CORRECTED)?),
             None if site_list::count_words(list) <= draft.modifications.len() => {}
             None => return Err(PeptideError::UnknownList(excerpt(list))),
         }
@@ -137,11 +147,6 @@ impl Peptide {
         doubts.sort();
         doubts.dedup();
         doubts
-    }
-
-    /// Whether it has a modification whose bare mass earlier releases gave an isomer's name.
-    pub(crate) fn may_be_renamed(&self) -> bool {
-        self.proforma.split(['[', ']']).any(|name| unimod::LIKELIER_ISOMERS.contains(&name))
     }
 
     /// Whether its N-terminus has several modifications, one that Unimod does not allow there, or a

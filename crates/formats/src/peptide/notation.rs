@@ -2,12 +2,11 @@
 
 use super::modification::{Termini, resolve};
 use super::{Draft, PeptideError, Site};
+use crate::rulebook::{CORRECTED, Rulebook};
 use crate::text::excerpt;
 
 /// Wordy spellings shrink when they become canonical, so the input may be longer than the result.
-pub(super) const MAX_TEXT_BYTES: usize = 4 * spectra::Entry::MAX_PEPTIDE_BYTES;
-/// No more fit in a canonical peptide, where each takes a letter and two brackets.
-const MAX_TAGS: usize = spectra::Entry::MAX_PEPTIDE_BYTES / 3;
+const MAX_TEXT_BYTES: usize = 4 * spectra::Entry::MAX_PEPTIDE_BYTES;
 
 /// Splits `PEPK,PEM[a,b]K` at the commas and semicolons outside brackets.
 pub(crate) fn alternatives(list: &str) -> impl Iterator<Item = &str> {
@@ -31,11 +30,15 @@ pub(crate) fn alternatives(list: &str) -> impl Iterator<Item = &str> {
 }
 
 pub(super) fn parse(text: &str) -> Result<Draft, PeptideError> {
-    parse_within(text, usize::MAX)
+    parse_within(text, usize::MAX, &CORRECTED)
 }
 
 /// Nearly all the work is looking up the spellings of tags, so it gives up before that if they are many.
-pub(super) fn parse_within(text: &str, max_spellings: usize) -> Result<Draft, PeptideError> {
+pub(super) fn parse_within(
+    text: &str,
+    max_spellings: usize,
+    book: &Rulebook,
+) -> Result<Draft, PeptideError> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(PeptideError::TooLong);
     }
@@ -52,13 +55,13 @@ pub(super) fn parse_within(text: &str, max_spellings: usize) -> Result<Draft, Pe
         });
     }
     let charge = scanner.read_back()?;
-    scanner.spread_fixed()?;
+    scanner.spread_fixed(book.max_spread_bytes)?;
     let spellings = scanner.tags.iter().flat_map(|(_, tag)| tag.split('|'));
-    if scanner.tags.len() > MAX_TAGS || spellings.count() > max_spellings {
+    if scanner.tags.len() > book.max_tags || spellings.count() > max_spellings {
         return Err(PeptideError::TooLong);
     }
     let Scanner { residues, tags, .. } = scanner;
-    let resolve = |(site, tag)| resolve(tag, site, &residues, Termini::Distinct);
+    let resolve = |(site, tag)| resolve(tag, site, &residues, Termini::Distinct, book);
     let modifications = tags.into_iter().map(resolve).collect::<Result<_, _>>()?;
     Ok(Draft { residues, modifications, charge })
 }
@@ -192,9 +195,7 @@ impl<'a> Scanner<'a> {
         Ok(Some(charge).filter(|&charge| charge > 0))
     }
 
-    /// A rule may stand for no more text than could have been written out. So the work of resolving
-    /// the tags stays within that of the longest text.
-    fn spread_fixed(&mut self) -> Result<(), PeptideError> {
+    fn spread_fixed(&mut self, max_bytes: usize) -> Result<(), PeptideError> {
         let mut spread_bytes = 0;
         for &(tag, targets) in &self.fixed {
             for target in targets.split(',') {
@@ -210,7 +211,7 @@ impl<'a> Scanner<'a> {
                     _ => return Err(PeptideError::Unexpected(excerpt(target))),
                 }
                 spread_bytes += (self.tags.len() - before) * (tag.len() + "[]".len());
-                if spread_bytes > MAX_TEXT_BYTES {
+                if spread_bytes > max_bytes {
                     return Err(PeptideError::RulesTooLong);
                 }
             }

@@ -4,6 +4,7 @@ use super::modification::{Modification, Termini, resolve, shift};
 use super::notation::bracketed;
 use super::unimod::Known;
 use super::{PeptideError, Place, Placed, Site};
+use crate::rulebook::Rulebook;
 use crate::text::{excerpt, leading_integer};
 
 const MAX_LIST_BYTES: usize = 8 * spectra::Entry::MAX_PEPTIDE_BYTES;
@@ -19,6 +20,8 @@ pub(crate) enum Origin {
 pub(crate) enum SiteList<'a> {
     /// `Mods=2/3,T,Phospho/7,C,CAM` or `Mods=2(3,T,Phospho)(7,C,CAM)`.
     Nist(&'a str, Origin),
+    /// The same, counting from 0 if that fits, and else from 1.
+    NistFirstFit(&'a str),
     /// The same, where a wrong letter is forgiven if Unimod allows the modification at its position.
     MisspeltNist(&'a str),
     /// `0-UNIMOD:1,13-MOD:00425` in mzTab and PRIDE's MGF. 0 is the N-terminus.
@@ -36,11 +39,17 @@ pub(crate) enum SiteList<'a> {
 impl<'a> SiteList<'a> {
     /// The position of a modification whose site is unknown.
     pub(crate) const UNLOCALISED: i64 = i64::MIN;
+    pub(crate) const NONE: Self = Self::Placed(&[]);
 
-    pub(super) fn parse(self, residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
+    pub(super) fn parse(
+        self,
+        residues: &[u8],
+        book: &Rulebook,
+    ) -> Result<Vec<Placed>, PeptideError> {
         let list = match self {
-            Self::Placed(list) => return placed(list, residues),
+            Self::Placed(list) => return placed(list, residues, book),
             Self::Nist(list, _)
+            | Self::NistFirstFit(list)
             | Self::MisspeltNist(list)
             | Self::Pride(list)
             | Self::FragPipe(list)
@@ -50,20 +59,23 @@ impl<'a> SiteList<'a> {
         match (self, list.trim()) {
             (_, "" | "0" | "null") => Ok(Vec::new()),
             _ if list.len() > MAX_LIST_BYTES => Err(PeptideError::TooLong),
-            (Self::Nist(_, origin), list) => nist(list, residues, Some(origin)),
-            (Self::MisspeltNist(_), list) => nist(list, residues, None),
+            (Self::Nist(_, origin), list) => nist(list, residues, &[origin], book),
+            (Self::NistFirstFit(_), list) => {
+                nist(list, residues, &[Origin::Zero, Origin::One], book)
+            }
+            (Self::MisspeltNist(_), list) => nist(list, residues, &[], book),
             // `USER03` is free for any use.
             (Self::Pride(_), list) if !Self::is_prides(list) => Ok(Vec::new()),
             (Self::Pride(_), list) => {
-                super::alternatives(list).map(|item| pride(item, residues)).collect()
+                super::alternatives(list).map(|item| pride(item, residues, book)).collect()
             }
             (Self::FragPipe(_), list) => {
-                list.split(',').map(|item| fragpipe(item.trim(), residues)).collect()
+                list.split(',').map(|item| fragpipe(item.trim(), residues, book)).collect()
             }
-            (Self::Discoverer(_), list) => {
-                super::alternatives(list).map(|item| discoverer(item.trim(), residues)).collect()
-            }
-            (_, list) => list.split(',').map(|item| comet(item.trim(), residues)).collect(),
+            (Self::Discoverer(_), list) => super::alternatives(list)
+                .map(|item| discoverer(item.trim(), residues, book))
+                .collect(),
+            (_, list) => list.split(',').map(|item| comet(item.trim(), residues, book)).collect(),
         }
     }
 
@@ -111,8 +123,13 @@ fn misfit(item: &str) -> PeptideError {
     PeptideError::Site(excerpt(item))
 }
 
-/// Without an `origin`, the letters may be misspelt.
-fn nist(list: &str, residues: &[u8], origin: Option<Origin>) -> Result<Vec<Placed>, PeptideError> {
+/// The first of the `origins` that fits is taken. Without any, the letters may be misspelt.
+fn nist(
+    list: &str,
+    residues: &[u8],
+    origins: &[Origin],
+    book: &Rulebook,
+) -> Result<Vec<Placed>, PeptideError> {
     let mut rest = list.trim_start_matches(|letter: char| letter.is_ascii_digit());
     let announced = &list[..list.len() - rest.len()];
     let mut items = Vec::new();
@@ -149,7 +166,7 @@ fn nist(list: &str, residues: &[u8], origin: Option<Origin>) -> Result<Vec<Place
                     || !matches!(site, Site::Residue(_)) && !is_residue(letter)
             };
             let is_allowed = |name: &str, site| match (
-                resolve(name, site, residues, Termini::Conflated),
+                resolve(name, site, residues, Termini::Conflated, book),
                 forgiven,
             ) {
                 (Ok((site, Modification::Known(known))), Some(allows)) => {
@@ -167,10 +184,12 @@ fn nist(list: &str, residues: &[u8], origin: Option<Origin>) -> Result<Vec<Place
         };
     // Without the letters, only one way of counting may fit.
     let by_place = |allows| [sites_by(&from_zero, Some(allows)), sites_by(&from_one, Some(allows))];
-    let sites = match origin {
-        Some(Origin::Zero) => sites_by(&from_zero, None),
-        Some(Origin::One) => sites_by(&from_one, None),
-        None => {
+    let sites = match origins {
+        [_, ..] => origins.iter().find_map(|origin| match origin {
+            Origin::Zero => sites_by(&from_zero, None),
+            Origin::One => sites_by(&from_one, None),
+        }),
+        [] => {
             let on_side_chain: Allows = |known, place| known.is_side_chain_of(place.residue, false);
             let mut readings =
                 [on_side_chain, Known::is_common_at, Known::fits].map(by_place).into_iter();
@@ -182,7 +201,7 @@ fn nist(list: &str, residues: &[u8], origin: Option<Origin>) -> Result<Vec<Place
 
     let mut placed: Vec<Placed> = Vec::new();
     for (site, (_, _, name)) in sites.into_iter().zip(entries) {
-        add_once(&mut placed, resolve(name, site, residues, Termini::Conflated)?);
+        add_once(&mut placed, resolve(name, site, residues, Termini::Conflated, book)?);
     }
     Ok(placed)
 }
@@ -214,7 +233,7 @@ fn counted_from_one(position: i64, residues: &[u8]) -> Option<Site> {
 }
 
 /// mzTab may add scores to positions, and offer several: `3[MS,MS:1001876,probability,0.8]|4-UNIMOD:21`.
-fn pride(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
+fn pride(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, PeptideError> {
     let item = item.trim();
     let mut depth = 0;
     let dash = item.find(|letter| {
@@ -235,10 +254,10 @@ fn pride(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
     };
     // A fragment's neutral loss may follow the name.
     let name = name.split_once("|[").map_or(name, |(name, _)| name);
-    resolve(name.strip_prefix("CHEMMOD:").unwrap_or(name), site, residues, Termini::Distinct)
+    resolve(name.strip_prefix("CHEMMOD:").unwrap_or(name), site, residues, Termini::Distinct, book)
 }
 
-fn fragpipe(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
+fn fragpipe(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, PeptideError> {
     let (position, mass) =
         item.strip_suffix(')').and_then(|item| item.split_once('(')).ok_or_else(|| misfit(item))?;
     let site = match position {
@@ -247,11 +266,11 @@ fn fragpipe(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
         _ => leading_integer(position)
             .and_then(|position| counted_from_one(position as i64, residues)),
     };
-    shift_at(mass, site.ok_or_else(|| misfit(item))?, residues)
+    shift_at(mass, site.ok_or_else(|| misfit(item))?, residues, book)
 }
 
 /// The protein's terminus has a remark before its modification: `N-Term(Prot)(Acetyl)`.
-fn discoverer(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
+fn discoverer(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, PeptideError> {
     let (position, name) =
         item.strip_suffix(')').and_then(|item| item.split_once('(')).ok_or_else(|| misfit(item))?;
     let site = match position {
@@ -263,11 +282,11 @@ fn discoverer(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
         }),
     };
     let name = name.strip_prefix("Prot)(").unwrap_or(name);
-    resolve(name, site.ok_or_else(|| misfit(item))?, residues, Termini::Distinct)
+    resolve(name, site.ok_or_else(|| misfit(item))?, residues, Termini::Distinct, book)
 }
 
 /// A last letter puts it on a terminus: a small one the peptide's, a capital the protein's.
-fn comet(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
+fn comet(item: &str, residues: &[u8], book: &Rulebook) -> Result<Placed, PeptideError> {
     let (site, mass) = match item.split('_').collect::<Vec<_>>()[..] {
         [_, _, mass, "n" | "N"] => (Some(Site::NTerminus), mass),
         [_, _, mass, "c" | "C"] => (Some(Site::CTerminus), mass),
@@ -276,16 +295,25 @@ fn comet(item: &str, residues: &[u8]) -> Result<Placed, PeptideError> {
         }
         _ => return Err(misfit(item)),
     };
-    shift_at(mass, site.ok_or_else(|| misfit(item))?, residues)
+    shift_at(mass, site.ok_or_else(|| misfit(item))?, residues, book)
 }
 
 /// In these lists a mass without a sign is a shift too.
-fn shift_at(mass: &str, site: Site, residues: &[u8]) -> Result<Placed, PeptideError> {
+fn shift_at(
+    mass: &str,
+    site: Site,
+    residues: &[u8],
+    book: &Rulebook,
+) -> Result<Placed, PeptideError> {
     let shift = if mass.starts_with(['+', '-']) { mass.to_owned() } else { format!("+{mass}") };
-    resolve(&shift, site, residues, Termini::Distinct)
+    resolve(&shift, site, residues, Termini::Distinct, book)
 }
 
-fn placed(list: &[(i64, String)], residues: &[u8]) -> Result<Vec<Placed>, PeptideError> {
+fn placed(
+    list: &[(i64, String)],
+    residues: &[u8],
+    book: &Rulebook,
+) -> Result<Vec<Placed>, PeptideError> {
     let terminus_is_free = list.iter().all(|(position, _)| *position != 0);
     let mut placed = Vec::new();
     for (position, name) in list {
@@ -297,14 +325,14 @@ fn placed(list: &[(i64, String)], residues: &[u8]) -> Result<Vec<Placed>, Peptid
         let summed = mass.filter(|_| site == Site::Residue(0) && terminus_is_free);
         match summed.and_then(|mass| split_sum(mass, residues[0])) {
             Some((terminal, side_chain)) => {
-                placed.push(shift_at(&shift(terminal, 4), Site::NTerminus, residues)?);
-                placed.push(shift_at(&shift(side_chain, 4), site, residues)?);
+                placed.push(shift_at(&shift(terminal, 4), Site::NTerminus, residues, book)?);
+                placed.push(shift_at(&shift(side_chain, 4), site, residues, book)?);
             }
             None if mass == Some(0.0) => {}
             None if terminus_is_free => {
-                add_once(&mut placed, resolve(name, site, residues, Termini::Distinct)?);
+                add_once(&mut placed, resolve(name, site, residues, Termini::Distinct, book)?);
             }
-            None => placed.push(resolve(name, site, residues, Termini::Distinct)?),
+            None => placed.push(resolve(name, site, residues, Termini::Distinct, book)?),
         }
     }
     Ok(placed)

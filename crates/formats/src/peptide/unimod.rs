@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use super::{Place, Site};
+use crate::rulebook::Rulebook;
 
 const TABLE: &str = include_str!("../../data/modifications.tsv");
 
@@ -77,11 +78,6 @@ const USUAL: [(&str, &str); 36] = [
     ("Succinyl", "K"),
     ("Cation:Na", "D E c"),
 ];
-
-/// Each has the very atoms of an artefact or a reagent that Unimod lists earlier, and is far more
-/// often what a search for that mass was after.
-pub(super) const LIKELIER_ISOMERS: [&str; 5] =
-    ["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"];
 
 #[derive(Debug)]
 pub(super) struct Known {
@@ -163,7 +159,12 @@ pub(super) fn by_accession(accession: u32) -> Option<&'static Known> {
 }
 
 /// The modification that a mass shift at a place means, given how many decimals were written.
-pub(super) fn by_mass(shift: f64, decimals: usize, place: Place) -> Option<&'static Known> {
+pub(super) fn by_mass(
+    shift: f64,
+    decimals: usize,
+    place: Place,
+    book: &Rulebook,
+) -> Option<&'static Known> {
     // Some tools cut the last digit off instead of rounding it, and some keep masses in 32 bits.
     let tolerance = [0.5, 0.1, 0.01, 0.001][decimals.min(3)];
     let miss = |known: &Known| (known.mass - shift).abs();
@@ -178,7 +179,7 @@ pub(super) fn by_mass(shift: f64, decimals: usize, place: Place) -> Option<&'sta
     let first = UNIMOD.masses.partition_point(|(mass, _)| mass - shift < -tolerance);
     let close = UNIMOD.masses[first..].iter().take_while(|(mass, _)| mass - shift <= tolerance);
     let fitting = close.map(|&(_, index)| &UNIMOD.all[index]).filter(|known| known.fits(place));
-    let rank = |known: &Known| (!LIKELIER_ISOMERS.contains(&known.name), known.accession);
+    let rank = |known: &Known| (!book.likelier_isomers.contains(&known.name), known.accession);
     fitting.min_by(|a, b| miss(a).total_cmp(&miss(b)).then(rank(a).cmp(&rank(b))))
 }
 

@@ -16,6 +16,7 @@ mod mutations;
 mod mzml;
 mod mzxml;
 mod odd_files;
+mod original_rules;
 mod peptides;
 mod precursors;
 mod real_files;

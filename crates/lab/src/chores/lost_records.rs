@@ -18,7 +18,7 @@ pub async fn give_back_forever(driver: Arc<Driver>, directory: DirectoryClient) 
         for volume in directory.lost_volumes().await.unwrap_or_default() {
             let records = driver.query(|machine| {
                 let later = machine.records_after(volume * VOLUME);
-                later.take(VOLUME as usize).map(|one| (one.digest, one.spectra)).collect()
+                later.take(VOLUME as usize).map(|one| (one.digest, one.reading)).collect()
             });
             if let Err(error) = directory.give_volume(volume, records).await {
                 tracing::warn!(volume, %error, "cannot give the directory records that it has lost");

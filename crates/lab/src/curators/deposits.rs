@@ -11,7 +11,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use directory::MAX_DEPOSIT_NAME;
-use library::Digest;
+use library::{Damage, Digest};
 use serde::Deserialize;
 
 use super::context::{CuratorApi, parameters};
@@ -77,10 +77,17 @@ async fn save(
     driver.note_file(digest);
     let (manifest, ParseReport { decoys, skipped, problems, warnings }) = staged?;
 
-    let (spectra, described) = (manifest.spectra, driver.storage().describe(digest, manifest));
+    let (spectra, rules) = (manifest.spectra, manifest.rules);
+    let described = driver.storage().describe(digest, manifest);
     let Response::Saved(deposit) = driver.request(Request::Deposit(described)).await? else {
         unreachable!("a deposit is answered with its number")
     };
+    // This node may not have known of the record. Sent again, the file is read by that record's rules.
+    if driver
+        .query(|machine| machine.record_of(&digest).is_some_and(|it| it.reading.rules() != rules))
+    {
+        return Err(library::Error::from(Damage::OtherRules).into());
+    }
     tracing::info!(deposit, spectra, is_new, "saved a deposit");
     let (lab, digest) = (api.lab.clone(), library::hex(&digest));
     Ok((
@@ -164,7 +171,7 @@ fn whole_list(api: &CuratorApi) -> Result<DepositList, Refusal> {
         DepositRecord {
             deposit: record.number,
             name: name.filter(|_| !is_withdrawn).unwrap_or_default(),
-            spectra: record.spectra,
+            spectra: record.reading.spectra(),
             digest: library::hex(&record.digest),
             retired: is_retired,
             withdrawn: is_withdrawn,

@@ -1,9 +1,9 @@
 //! From an uploaded file to a staged deposit. All of this blocks.
 
 use directory::RecordedDeposit;
-use formats::{Doubts, FileError, LibraryItem, LibraryReader, PeptideRules};
+use formats::{FileError, LibraryItem, LibraryReader, PeptideRules};
 use library::{Library, Manifest};
-use spectra::Entry;
+use spectra::{Entry, ReadingRules};
 
 use super::error::DepositError;
 use super::upload::Upload;
@@ -33,18 +33,23 @@ pub fn stage(
     request: DepositRequest,
     recorded: Option<RecordedDeposit>,
 ) -> Result<(Manifest, ParseReport), DepositError> {
-    let read = |doubts, any_mass| {
-        let rules = PeptideRules { any_mass, ..PeptideRules::default() };
-        stage_by_rules(library, &request, recorded.clone(), rules, doubts)
+    let held = match library.verify_and_sync(&request.upload.digest) {
+        Err(library::Error::Damaged(_)) => None,
+        secured => Some(secured?),
     };
-    // Earlier releases took more, and their deposits must stay restorable. Version 0.1 even took a
-    // peptide whatever its precursor.
-    let mut staged = read(Doubts::Refuse, false);
-    for any_mass in [false, true] {
-        if let Err(DepositError::ReadDifferently { .. } | DepositError::Unreadable(_)) = staged
-            && recorded.is_some()
+    let read = |rules, any_mass| {
+        stage_by_rules(library, &request, recorded.clone(), held.clone(), rules, any_mass)
+    };
+    let known = recorded.as_ref().map(|record| record.reading.rules());
+    let rules = known.or(held.as_ref().map(|manifest| manifest.rules)).unwrap_or_default();
+    let mut staged = read(rules, false);
+    // An old record does not say which build made it, so its count must tell. Version 0.1 took a
+    // peptide whatever its precursor, and a few builds had the corrected rules and did not record that.
+    for (rules, any_mass) in [(ReadingRules::Original, true), (ReadingRules::Corrected, false)] {
+        if let Err(DepositError::ReadDifferently { .. }) = staged
+            && known == Some(ReadingRules::Original)
         {
-            staged = read(Doubts::Ignore, any_mass);
+            staged = read(rules, any_mass);
         }
     }
     staged
@@ -54,23 +59,20 @@ fn stage_by_rules(
     library: &Library,
     request: &DepositRequest,
     recorded: Option<RecordedDeposit>,
-    rules: PeptideRules,
-    doubts: Doubts,
+    held: Option<Manifest>,
+    rules: ReadingRules,
+    any_mass: bool,
 ) -> Result<(Manifest, ParseReport), DepositError> {
     let DepositRequest { name, skip_invalid, upload } = request;
-    let held = match library.verify_and_sync(&upload.digest) {
-        Err(library::Error::Damaged(_)) => None,
-        secured => Some(secured?),
-    };
-    let restored = recorded.as_ref().filter(|_| held.is_none()).map(|record| record.number);
+    let noted_rules = recorded.as_ref().map_or(rules, |record| record.reading.rules());
     let file = upload.file.read().map_err(library::Error::from)?;
     let mut entries = Entries {
-        reader: formats::read_library_in(upload.file.folder(), file, name, doubts)
+        reader: formats::read_library_in(upload.file.folder(), file, name, rules)
             .map_err(|error| match error {
                 FileError::Disk { reason, .. } => DepositError::Disk(reason),
                 faulty => DepositError::Unreadable(faulty.to_string()),
             })?
-            .with_rules(rules),
+            .with_rules(PeptideRules { any_mass, ..PeptideRules::default() }),
         // Bytes that were taken once are taken again, so nobody need recall the flags of old.
         skip_invalid: *skip_invalid || recorded.is_some() || held.is_some(),
         recorded,
@@ -79,7 +81,7 @@ fn stage_by_rules(
     };
     let staged = match held {
         Some(manifest) => Ok(entries.try_for_each(|entry| entry.map(drop)).map(|()| manifest)),
-        None => library.stage(name, upload.digest, &mut entries),
+        None => library.stage_as_read_by(noted_rules, name, upload.digest, &mut entries),
     };
     let ParseReport { decoys, skipped, problems, .. } = &entries.report;
     if let Err(library::Error::Empty) = staged {
@@ -92,12 +94,6 @@ fn stage_by_rules(
         });
     }
     entries.report.warnings = entries.reader.warnings().iter().map(ToString::to_string).collect();
-    if let Some(number) = restored.filter(|_| entries.reader.has_revised_peptides()) {
-        entries.report.warnings.push(format!(
-            "if an earlier release took deposit {number}, some of its modifications now have other \
-             places or names; then withdraw it, and deposit the file again with a changed byte"
-        ));
-    }
     Ok((staged??, entries.report))
 }
 
@@ -138,8 +134,8 @@ impl Iterator for Entries {
                 }
             }
         }
-        let RecordedDeposit { number, spectra: recorded, .. } = self.recorded.take()?;
-        let found = self.found;
+        let RecordedDeposit { number, reading, .. } = self.recorded.take()?;
+        let (recorded, found) = (reading.spectra(), self.found);
         (found != recorded).then_some(Err(DepositError::ReadDifferently {
             number,
             recorded,

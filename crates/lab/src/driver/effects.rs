@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use directory::DirectoryClient;
 use library::{Digest, Error};
+use spectra::ReadingRules;
 
 use crate::machine::{Action, DirectoryChange, Event, FileDescription, LogOrIndex};
 use crate::replication::peer::Peer;
@@ -13,6 +14,8 @@ use crate::storage::Storage;
 /// Whom an action tells of what it has touched, before it ends.
 pub trait ProgressSink: Sync {
     fn file(&self, digest: Digest);
+    /// The rules that the ledger has for a deposit.
+    fn recorded_rules(&self, digest: &Digest) -> Option<ReadingRules>;
     fn index(&self) -> impl Future<Output = ()> + Send;
 }
 
@@ -128,6 +131,12 @@ impl Effects {
         all: &[(u32, Digest)],
         progress: &impl ProgressSink,
     ) -> Result<(), String> {
+        let with_rules = |&(_, digest): &_| Some((digest, progress.recorded_rules(&digest)?));
+        let recorded = Vec::from_iter(all.iter().filter_map(with_rules));
+        let checking = self.storage.blocking(move |disk| {
+            recorded.iter().for_each(|(digest, rules)| disk.library.require_rules(digest, *rules));
+        });
+        checking.await;
         if all.len() > 1 {
             let (all, threads) =
                 (all.to_vec(), std::thread::available_parallelism().map_or(1, usize::from));

@@ -12,6 +12,7 @@ use library::Digest;
 use net::DualClockInstant;
 use parking_lot::Mutex;
 use search::{EraId, Retirements};
+use spectra::ReadingRules;
 use tokio::sync::{oneshot, watch};
 
 use self::effects::{Effects, ProgressSink};
@@ -222,6 +223,10 @@ impl Driver {
 impl ProgressSink for Arc<Driver> {
     fn file(&self, digest: Digest) {
         self.note_file(digest);
+    }
+
+    fn recorded_rules(&self, digest: &Digest) -> Option<ReadingRules> {
+        self.query(|machine| machine.record_of(digest).map(|record| record.reading.rules()))
     }
 
     async fn index(&self) {

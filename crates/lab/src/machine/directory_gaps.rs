@@ -44,12 +44,12 @@ pub fn build(
     files.retain(|file| !ledger.is_withdrawn(&file.deposit.digest));
     inventory.sort_for_recording(&mut files);
     let mut files = files.into_iter().map(|file| file.deposit).peekable();
-    for RecordedDeposit { number, digest, name, spectra } in ledger.records_after(page.count) {
+    for RecordedDeposit { number, digest, name, reading } in ledger.records_after(page.count) {
         let file = files.next_if(|file| file.digest == *digest);
         lost.push(file.unwrap_or_else(|| {
             // A peer may have the file, or the operator. With every bin it is never ruled out.
             let bins = if ledger.is_retired(*number) { Bins::default() } else { Bins::all() };
-            NewDeposit { digest: *digest, name: name.clone(), spectra: *spectra, bins }
+            NewDeposit { digest: *digest, name: name.clone(), reading: *reading, bins }
         }));
     }
     files.for_each(|file| lost.push(file));

@@ -271,7 +271,7 @@ mod tests {
 
     fn record(number: u32) -> RecordedDeposit {
         let (digest, name) = ([number as u8; 32], SealedName::default());
-        RecordedDeposit { number, digest, name, spectra: 1 }
+        RecordedDeposit { number, digest, name, reading: directory::Reading::of(1) }
     }
 
     #[test]

@@ -263,9 +263,13 @@ impl LabMachine {
 
     /// The record that a file has already, unless such a deposit would be refused.
     pub fn check_deposit(&self, digest: &Digest) -> Result<Option<RecordedDeposit>, Refusal> {
+        commit::refuse_removed(digest, self.services.inventory.ledger())?;
+        Ok(self.record_of(digest).cloned())
+    }
+
+    pub fn record_of(&self, digest: &Digest) -> Option<&RecordedDeposit> {
         let ledger = self.services.inventory.ledger();
-        commit::refuse_removed(digest, ledger)?;
-        Ok(ledger.number_of(digest).and_then(|number| ledger.record(number)).cloned())
+        ledger.record(ledger.number_of(digest)?)
     }
 
     /// Whether the node keeps a file that a peer offers.

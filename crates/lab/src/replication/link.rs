@@ -210,7 +210,12 @@ mod tests {
 
     fn messages() -> Vec<Message> {
         let name = directory::SealedName(vec![7]);
-        let record = directory::RecordedDeposit { number: 7, digest: [7; 32], name, spectra: 9 };
+        let record = directory::RecordedDeposit {
+            number: 7,
+            digest: [7; 32],
+            name,
+            reading: directory::Reading::of(9),
+        };
         let (records, withdrawn) = (vec![record; 2], Some(vec![[7; 32]]));
         let state = SyncMessage { records, withdrawn, ..SyncMessage::default() };
         vec![

@@ -83,7 +83,8 @@ mod tests {
         let longest = "é".repeat(MAX_DEPOSIT_NAME / 2) + "x";
         let name = node.seal(&digest, &longest);
         assert!(name.0.len() <= MAX_SEALED_NAME);
-        let record = RecordedDeposit { number: 1, digest, name, spectra: 1 };
+        let record =
+            RecordedDeposit { number: 1, digest, name, reading: directory::Reading::of(1) };
         assert_eq!(EncryptedNames::of_node("one\r\nkey").open(&record), Some(longest.clone()));
         assert_eq!(peer.open(&record), None);
         peer.add_peers_key(node.own_key);

@@ -8,8 +8,9 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use directory::{RecordedDeposit, SealedName};
+use directory::{Reading, RecordedDeposit, SealedName};
 use library::{Digest, hex};
+use spectra::ReadingRules;
 
 use crate::machine::Fact;
 use crate::synced_file;
@@ -62,8 +63,12 @@ fn lines(facts: &[Fact]) -> String {
     let line = |fact: &Fact| {
         let text = match fact {
             Fact::Joined => "joined".to_owned(),
-            Fact::Recorded(RecordedDeposit { number, digest, spectra, .. }) => {
-                format!("deposit {number} {} {spectra}", hex(digest))
+            Fact::Recorded(RecordedDeposit { number, digest, reading, .. }) => {
+                let rules = match reading.rules() {
+                    ReadingRules::Original => "",
+                    ReadingRules::Corrected => " corrected",
+                };
+                format!("deposit {number} {} {}{rules}", hex(digest), reading.spectra())
             }
             Fact::Retired(number) => format!("retired {number}"),
             Fact::Withdrawn(digest) => format!("withdrawn {}", hex(digest)),
@@ -79,12 +84,19 @@ fn parse(line: &str) -> Option<Fact> {
     let digest_of = |digits| blake3::Hash::from_hex(digits).ok().map(Digest::from);
     Some(match text.split(' ').collect::<Vec<_>>()[..] {
         ["joined"] => Fact::Joined,
-        ["deposit", number, digest, spectra] => Fact::Recorded(RecordedDeposit {
-            number: number.parse().ok()?,
-            digest: digest_of(digest)?,
-            name: SealedName::default(),
-            spectra: spectra.parse().ok()?,
-        }),
+        ["deposit", number, digest, spectra, ref rules @ ..] => {
+            let rules = match rules {
+                [] => ReadingRules::Original,
+                ["corrected"] => ReadingRules::Corrected,
+                _ => return None,
+            };
+            Fact::Recorded(RecordedDeposit {
+                number: number.parse().ok()?,
+                digest: digest_of(digest)?,
+                name: SealedName::default(),
+                reading: Reading::new(spectra.parse().ok()?, rules),
+            })
+        }
         ["retired", number] => Fact::Retired(number.parse().ok()?),
         ["withdrawn", digest] => Fact::Withdrawn(digest_of(digest)?),
         ["left"] => Fact::Left,
@@ -109,11 +121,24 @@ mod tests {
     }
 
     #[test]
+    fn a_line_of_an_earlier_release_names_the_original_rules() {
+        let text = format!("deposit 1 {} 9", hex(&[7; 32]));
+        let line = format!("{text} {}", checksum(&text));
+        let Some(Fact::Recorded(record)) = parse(&line) else { panic!() };
+        assert_eq!(record.reading, Reading::new(9, ReadingRules::Original));
+        assert_eq!(lines(&[Fact::Recorded(record)]), line + "\n");
+    }
+
+    #[test]
     fn a_file_cut_or_damaged_anywhere_knows_less_and_nothing_false() {
         let folder = tempfile::tempdir().unwrap();
         let name = SealedName::default();
-        let record =
-            Fact::Recorded(RecordedDeposit { number: 1, digest: [7; 32], name, spectra: 9 });
+        let record = Fact::Recorded(RecordedDeposit {
+            number: 1,
+            digest: [7; 32],
+            name,
+            reading: Reading::of(9),
+        });
         let facts = [Fact::Joined, record, Fact::Retired(1), Fact::Withdrawn([7; 32]), Fact::Left];
         let file = LedgerFile::in_folder(folder.path());
         file.replace(&facts[..2]).unwrap();

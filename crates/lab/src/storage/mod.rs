@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use directory::NewDeposit;
+use directory::{NewDeposit, Reading};
 use library::{Digest, Library, Manifest};
 use net::Endpoint;
 use tokio::task::spawn_blocking;
@@ -60,8 +60,9 @@ impl Storage {
 
     /// What the directory is told of a file.
     pub fn describe(&self, digest: Digest, manifest: Manifest) -> NewDeposit {
-        let Manifest { name, spectra, bins, .. } = manifest;
-        NewDeposit { digest, name: self.names.seal(&digest, &name), spectra, bins }
+        let Manifest { name, spectra, bins, rules, .. } = manifest;
+        let reading = Reading::new(spectra, rules);
+        NewDeposit { digest, name: self.names.seal(&digest, &name), reading, bins }
     }
 
     /// As [`blocking`](Self::blocking), for long work that no client waits for.

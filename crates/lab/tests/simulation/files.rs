@@ -1,6 +1,6 @@
 //! A model deposit has one spectrum, which follows from its digest.
 
-use directory::{NewDeposit, SealedName};
+use directory::{NewDeposit, Reading, SealedName};
 use library::Digest;
 use spectra::{Bins, Hit, Query, SearchOptions, score};
 
@@ -29,7 +29,7 @@ pub fn spectrum(digest: &Digest) -> Query {
 pub fn describe(digest: Digest) -> NewDeposit {
     let (mut bins, Query { key, charge, .. }) = (Bins::default(), spectrum(&digest));
     bins.insert(key, charge);
-    NewDeposit { digest, name: SealedName::default(), spectra: 1, bins }
+    NewDeposit { digest, name: SealedName::default(), reading: Reading::of(1), bins }
 }
 
 /// The hit that a deposit gives, as (number, digest), at the lab of this ordinal.

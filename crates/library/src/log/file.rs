@@ -7,11 +7,11 @@
 use std::io::{self, BufReader, Read};
 
 use serde::{Deserialize, Serialize};
-use spectra::{Bins, Entry};
+use spectra::{Bins, Entry, ReadingRules};
 
 use super::block::{self, BlockEncoder};
 use crate::drafts::TempFile;
-use crate::format::VERSION;
+use crate::format::{rules_of, version_for};
 use crate::{Damage, Digest, Error};
 
 pub const MAGIC: &[u8] = b"SpectraMesh deposit";
@@ -30,6 +30,9 @@ pub struct Manifest {
     pub bins: Bins,
     /// Deposits that are found unrecorded at boot are recorded in this order.
     pub order: u32,
+    /// The header has it, as the file's format.
+    #[serde(skip)]
+    pub rules: ReadingRules,
 }
 
 fn checksum(digest: &Digest, place: u64, kind: u8, payload: &[u8]) -> [u8; 4] {
@@ -53,8 +56,12 @@ pub struct DepositWriter {
 }
 
 impl DepositWriter {
-    pub fn new(temp_file: TempFile, digest: Digest) -> io::Result<DepositWriter> {
-        DepositWriter::of_version(temp_file, digest, VERSION)
+    pub fn new(
+        temp_file: TempFile,
+        digest: Digest,
+        rules: ReadingRules,
+    ) -> io::Result<DepositWriter> {
+        DepositWriter::of_version(temp_file, digest, version_for(rules))
     }
 
     pub fn of_version(
@@ -117,22 +124,27 @@ fn read_blocks(
     mut visit: impl FnMut(&[u8]) -> Option<()>,
 ) -> Result<Manifest, Error> {
     let mut file = BufReader::new(file);
+    let rules = read_header(&mut file, digest)?;
     let mut payload = Vec::new();
-    let mut place = 0;
+    let mut place = 1;
     loop {
-        match (place, read_frame(&mut file, digest, place, &mut payload)?) {
-            (0, HEADER) => match payload.strip_prefix(MAGIC) {
-                Some(&[VERSION]) => {}
-                Some(&[version, ..]) => return Err(Error::Version(version)),
-                _ => return Err(Damage::Corrupt.into()),
-            },
-            (1.., BLOCK) => visit(&payload).ok_or(Damage::Corrupt)?,
-            (1.., MANIFEST) if file.read(&mut [0])? == 0 => {
-                return postcard::from_bytes(&payload).map_err(|_| Damage::Corrupt.into());
+        match read_frame(&mut file, digest, place, &mut payload)? {
+            BLOCK => visit(&payload).ok_or(Damage::Corrupt)?,
+            MANIFEST if file.read(&mut [0])? == 0 => {
+                let manifest = postcard::from_bytes(&payload).map_err(|_| Damage::Corrupt)?;
+                return Ok(Manifest { rules, ..manifest });
             }
             _ => return Err(Damage::Corrupt.into()),
         }
         place += 1;
+    }
+}
+
+pub fn read_header(file: &mut impl Read, digest: &Digest) -> Result<ReadingRules, Error> {
+    let mut payload = Vec::new();
+    match (read_frame(file, digest, 0, &mut payload)?, payload.strip_prefix(MAGIC)) {
+        (HEADER, Some(&[version, ..])) => rules_of(version).ok_or(Error::Version(version)),
+        _ => Err(Damage::Corrupt.into()),
     }
 }
 

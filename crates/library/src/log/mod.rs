@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
-use spectra::Entry;
+use spectra::{Entry, ReadingRules};
 
 use crate::disk::Disk;
 use crate::drafts::{Drafts, TempFile};
@@ -81,6 +81,8 @@ pub struct Log {
     files: Mutex<HashMap<Digest, Condition>>,
     /// Of the files that have been read.
     names: Mutex<HashMap<Digest, String>>,
+    /// The rules that a file must have, where one with others was found.
+    required_rules: Mutex<HashMap<Digest, ReadingRules>>,
     /// Held while a file gets its name, so that two copies of one deposit do not race.
     naming: Mutex<()>,
     is_rooted: AtomicBool,
@@ -97,8 +99,18 @@ impl Log {
             files.extend(digest.map(|digest| (digest, Condition::Unchecked)));
         }
         let root = std::path::absolute(root)?;
-        let (names, naming, is_rooted) = Default::default();
-        Ok(Log { disk, root, folder, drafts, files: Mutex::new(files), names, naming, is_rooted })
+        let (names, required_rules, naming, is_rooted) = Default::default();
+        Ok(Log {
+            disk,
+            root,
+            folder,
+            drafts,
+            files: Mutex::new(files),
+            names,
+            required_rules,
+            naming,
+            is_rooted,
+        })
     }
 
     pub fn path(&self, digest: &Digest) -> PathBuf {
@@ -248,6 +260,17 @@ impl Log {
         self.read(digest, |source| file::replay(source, digest, visit))
     }
 
+    /// Says whether the file has other rules, and so counts as damaged until a copy replaces it.
+    pub fn rejects_rules(&self, digest: &Digest, required: ReadingRules) -> bool {
+        let found = File::open(self.path(digest)).map(|mut it| file::read_header(&mut it, digest));
+        // Any other fault shows when the file is read.
+        if !matches!(found, Ok(Ok(rules)) if rules != required) {
+            return false;
+        }
+        self.required_rules.lock().unwrap().insert(*digest, required);
+        self.verify(digest).is_err()
+    }
+
     /// Reads a file, and remembers how it was found.
     fn read(
         &self,
@@ -260,6 +283,11 @@ impl Log {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(Damage::Absent.into()),
             Err(error) => Err(error.into()),
         };
+        let required = self.required_rules.lock().unwrap().get(digest).copied();
+        let outcome = outcome.and_then(|manifest| match required {
+            Some(rules) if rules != manifest.rules => Err(Damage::OtherRules.into()),
+            _ => Ok(manifest),
+        });
         let (found, outcome) = before.after(outcome, Instant::now());
         // Unless a fresh copy took the file's place meanwhile.
         if let Some(condition) = self.files.lock().unwrap().get_mut(digest)

@@ -155,6 +155,7 @@ fn a_log_of_the_first_format_is_still_read() {
     let usi = Some("mzspec:PXD000001:run:scan:17".to_owned());
     assert_eq!(entries[0], Entry { index: 0, peptide: "LVNELTEFAK".into(), usi, spectrum });
     assert_eq!((&*manifest.name, &*entries[1].peptide), ("s.mgf", "PEPTIDEK"));
+    assert_eq!(manifest.rules, spectra::ReadingRules::Original);
     library.install(&digest, 1).unwrap();
     assert_eq!(searchable(&library), 2);
 }

@@ -197,6 +197,6 @@ impl Commit {
 }
 
 fn record(deposit: &NewDeposit, number: u32) -> RecordedDeposit {
-    let NewDeposit { digest, name, spectra, .. } = deposit;
-    RecordedDeposit { number, digest: *digest, name: name.clone(), spectra: *spectra }
+    let NewDeposit { digest, name, reading, .. } = deposit;
+    RecordedDeposit { number, digest: *digest, name: name.clone(), reading: *reading }
 }
