@@ -24,3 +24,12 @@ if a digest is left over. A digest that the lab has really forgotten still only 
 
 The message between a lab's nodes has a new field, so upgrade them together. A confirmed list waits up to 1.5 s for a peer that has just fallen silent.
 Naming a forgotten digest fails while a node is down or a deposit is being saved.
+
+## Review
+
+The fix missed the plainest case. A curator sent 400,000 spectra and hung up. While the node was still reading them, `withdraw DIGEST` warned and exited with 0, and the deposit was searched a moment later.
+A node knew of a file only once it was in the log.
+
+Now an upload counts from its request's head until it is saved, refused or cut off, at the node and in its answers to its peers (`withdraw_does_not_pass_over_a_digest_that_may_be_on_its_way_in`).
+Its digest is known only at its end, so naming a forgotten digest fails for as long as any upload of the lab lasts. Digests that are listed are withdrawn all the same.
+A request whose head has not reached any node is beyond what a lab can know.

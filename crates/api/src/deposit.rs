@@ -51,7 +51,7 @@ pub struct DepositList {
     #[serde(default)]
     pub unchecked: u32,
     /// Only in a confirmed list: a deposit that got no receipt may still be added, because a node of
-    /// the lab holds one, or did not answer.
+    /// the lab holds one, is receiving one, or did not answer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsettled: bool,
 }

@@ -125,7 +125,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     ensure!(
         !may_appear,
         "not every digest is in the lab's list yet. A deposit that got no receipt may still appear, \
-         since a node of the lab holds one or does not answer; repeat this when all its nodes are up"
+         since a node of the lab is taking one in or does not answer; repeat this when its uploads \
+         have ended and all its nodes are up"
     );
     if arguments.json {
         println!("{}", serde_json::json!({ "lab": lab_name, "withdrawn": numbers }));

@@ -1,6 +1,8 @@
 //! Taking a deposit back, and leaving the mesh.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -225,6 +227,35 @@ async fn withdraw_does_not_pass_over_a_digest_that_a_silent_node_may_hold() {
     lab.mesh.restart(NODES[1]).unwrap();
     eventually(async || withdraw().await.status.success().then_some(()).ok_or("it fails".into()))
         .await;
+}
+
+#[tokio::test]
+async fn withdraw_does_not_pass_over_a_digest_that_may_be_on_its_way_in() {
+    let lab = Lab::of_nodes(2).await;
+    let curators = [NODES[0], NODES[1]].map(|node| lab.curator(node));
+    let Curator { url, token } = &curators[0];
+    curators[0].deposit(1).await;
+    let withdraws_at = async |curator: &Curator| {
+        curator.command("withdraw 0123456789ab --yes").output().await.unwrap().status.success()
+    };
+    let comes_to_withdraw_at = async |curator| {
+        eventually(async || withdraws_at(curator).await.then_some(()).ok_or("it fails".into()))
+            .await
+    };
+    for curator in &curators {
+        comes_to_withdraw_at(curator).await;
+        let mut upload = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        let head = format!(
+            "POST /v1/deposits HTTP/1.1\r\nhost: lab\r\nauthorization: Bearer {token}\r\n\
+             expect: 100-continue\r\ncontent-length: 1000\r\n\r\n"
+        );
+        upload.write_all(head.as_bytes()).unwrap();
+        let mut status = [0; 12];
+        upload.read_exact(&mut status).unwrap();
+        assert_eq!(&status, b"HTTP/1.1 100");
+        assert!(!withdraws_at(curator).await);
+    }
+    comes_to_withdraw_at(&curators[0]).await;
 }
 
 /// A firewall that rejects looks just like this, and behind it the node would go on answering.

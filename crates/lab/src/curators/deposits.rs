@@ -46,12 +46,13 @@ pub async fn deposit(
         return Err(Problem::bad_request(detail));
     }
     let place = api.uploads.take(curator)?;
+    let under_way = api.driver.begin_upload();
     api.driver.request(Request::Admit).await?;
     let upload = upload::receive(api.driver.storage(), &mut body.into_data_stream()).await?;
     // In a task of its own, so that a client which hangs up cannot stop it between two steps.
     let saving = tokio::spawn(async move {
         let saved = save(&api, DepositRequest { name, skip_invalid, upload }).await;
-        drop(place);
+        drop((place, under_way));
         saved.inspect_err(|refusal| {
             tracing::warn!(reason = refusal.for_the_log(), "refused a deposit")
         })

@@ -77,6 +77,15 @@ pub struct Driver {
     refreshing: tokio::sync::Mutex<()>,
 }
 
+/// Until it is dropped, a confirmed list is unsettled at every node of the lab.
+pub struct UploadUnderWay(Arc<Driver>);
+
+impl Drop for UploadUnderWay {
+    fn drop(&mut self) {
+        self.0.send(Event::UploadEnded);
+    }
+}
+
 impl Driver {
     /// `boot` has all but the index. Nothing is searchable until the directory has been read.
     pub fn start(
@@ -152,6 +161,11 @@ impl Driver {
             self.handle(&mut locked, Event::Request(id, request), None);
         }
         receiver.await.expect("the machine answers every request")
+    }
+
+    pub fn begin_upload(self: &Arc<Self>) -> UploadUnderWay {
+        self.send(Event::UploadBegan);
+        UploadUnderWay(self.clone())
     }
 
     /// To be called after a deposit's file was written or read.

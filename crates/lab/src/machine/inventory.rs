@@ -32,6 +32,8 @@ pub struct Inventory {
     put_aside: HashSet<Digest>,
     /// By [`LogOrIndex`]: the withdrawn deposits of which it may hold something.
     unerased: [BTreeSet<Digest>; 2],
+    /// Those that are being received, read or saved, perhaps after their curator has hung up.
+    pub uploads: usize,
 }
 
 impl Inventory {
@@ -42,6 +44,7 @@ impl Inventory {
         let mut inventory = Inventory {
             uncommitted: uncommitted.map(|file| (*file, turn.now.monotonic)).collect(),
             put_aside: HashSet::new(),
+            uploads: 0,
             unerased: [ledger.withdrawn().clone(), ledger.withdrawn().clone()],
             files: files.into_iter().collect(),
             unsearchable: BTreeSet::new(),
@@ -92,6 +95,11 @@ impl Inventory {
 
     pub fn uncommitted(&self) -> &BTreeMap<Digest, Instant> {
         &self.uncommitted
+    }
+
+    /// Whether this node has a deposit that may still get a number.
+    pub fn holds_unsettled(&self) -> bool {
+        self.uploads > 0 || !self.uncommitted.is_empty()
     }
 
     /// How many uncommitted files may have a segment that waits in memory.

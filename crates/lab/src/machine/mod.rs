@@ -141,6 +141,8 @@ impl LabMachine {
                 reconciler.on_check_in(era, withdrawn, has_left, inventory.ledger());
             }
             Event::Hint(hint) => upkeep.on_hint(hint, services, turn),
+            Event::UploadBegan => inventory.uploads += 1,
+            Event::UploadEnded => inventory.uploads -= 1,
             Event::File { digest, is_held } => inventory.note_file(digest, is_held, turn),
             Event::Index(index) => upkeep.has_caught_up &= !inventory.note_index(index, turn),
             Event::Names(records) => {

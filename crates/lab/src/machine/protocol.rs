@@ -71,6 +71,10 @@ pub enum Event {
         has_left: bool,
     },
     Hint(CatchUpHint),
+    /// A curator has begun to send a file, of which the log knows nothing yet.
+    UploadBegan,
+    /// It was saved, refused or cut off.
+    UploadEnded,
     /// A deposit's file was written or read, and the log now holds it whole, or does not.
     File {
         digest: Digest,

@@ -40,7 +40,7 @@ pub struct SyncMessage {
     pub standing: LedgerTrust,
     /// In an answer: all that the summary says is on the sender's disk.
     pub is_saved: bool,
-    /// In an answer: the sender holds a file that has no number yet.
+    /// In an answer: the sender holds or is receiving a file that has no number yet.
     pub holds_unsettled: bool,
     /// The count and the running hash of the records that come before `records`.
     pub base: (u32, [u8; 32]),

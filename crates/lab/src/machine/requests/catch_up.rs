@@ -40,7 +40,7 @@ impl CatchUp {
         if peers.is_any_awaited(compared) && !turn.has_reached(compared_by) {
             return None;
         }
-        let is_settled = inventory.uncommitted().is_empty()
+        let is_settled = !inventory.holds_unsettled()
             && inventory.ledger().published() >= inventory.ledger().count()
             && peers.are_all_settled(compared);
         Some(Ok(Response::CaughtUp { is_unsettled: !is_settled }))

@@ -36,7 +36,7 @@ impl Comparison {
         take_in(&theirs, services, turn);
         let (ledger, theirs) = (services.inventory.ledger(), theirs.summary);
         let mut answer = SyncMessage::of(ledger, services.reconciler.standing(), Some(&theirs));
-        answer.holds_unsettled = !services.inventory.uncommitted().is_empty();
+        answer.holds_unsettled = services.inventory.holds_unsettled();
         Comparison { theirs, answer, saved: services.saver.ticket(ledger) }
     }
 
