@@ -181,6 +181,29 @@ async fn an_empty_mount_point_does_not_let_everybody_in() {
 }
 
 #[tokio::test]
+async fn a_policy_that_is_left_behind_by_a_change_of_its_place_lets_nobody_in() {
+    let (mut lab, disk) = (Lab::of_nodes(1).await, tempfile::tempdir().unwrap());
+    let (config, curator) = (lab.mesh.folder.config(LAB), lab.curator(LAB));
+    let [usual, other] =
+        [&*lab.mesh.folder.node(LAB), disk.path()].map(|it| it.join("policy.toml"));
+    let plain = fs::read_to_string(&config).unwrap();
+    let placed = plain.replace("[role.lab]", &format!("[role.lab]\npolicy_file = {other:?}"));
+    curator.deposit(1).await;
+    assert!(curator.command("policy block ada").status().await.unwrap().success());
+
+    for (text, from, to) in [(placed, &usual, &other), (plain, &other, &usual)] {
+        lab.reboot(LAB, |_| fs::write(&config, text).unwrap());
+        eventually(async || lab.mesh.reap().pop().ok_or("it runs".into())).await;
+        let log = fs::read_to_string(lab.mesh.folder.log(LAB)).unwrap();
+        assert!(log.contains(&format!("missing from {}", to.display())), "{log}");
+        fs::copy(from, to).unwrap();
+        fs::remove_file(from).unwrap();
+        lab.mesh.restart(LAB).unwrap();
+        curator.deposit(1).await;
+    }
+}
+
+#[tokio::test]
 async fn a_log_that_is_removed_under_a_running_node_is_noticed_and_can_be_restored() {
     let lab = Lab::of_nodes(1).await;
     let curator = lab.curator(LAB);

@@ -72,30 +72,38 @@ fn parse(text: &str) -> anyhow::Result<(Decisions, bool)> {
 /// Where a node keeps its policy.
 ///
 /// Beside the certificate, it is on a disk that the node has just read. Elsewhere it may be on one
-/// that is not mounted, and so look like a new node's. A mark in `data_dir` tells the two apart.
+/// that is not mounted, or may have been left behind when the setting changed, and so look like a
+/// new node's. A mark in `data_dir` tells the two apart.
 pub struct PolicyFile {
     path: PathBuf,
-    mark: Option<PathBuf>,
+    /// Empty for the place beside the certificate.
+    setting: String,
+    /// Holds the setting under which the node last had a policy.
+    mark: PathBuf,
 }
 
 impl PolicyFile {
     pub fn of(config: &LabConfig, certificate: &Path, data_dir: &Path) -> PolicyFile {
-        let mark = config.policy_file.is_some().then(|| data_dir.join("has-policy"));
-        PolicyFile { path: config.policy_path(certificate), mark }
+        PolicyFile {
+            path: config.policy_path(certificate),
+            setting: config.policy_file.clone().unwrap_or_default().display().to_string(),
+            mark: data_dir.join("has-policy"),
+        }
     }
 
     pub fn read(&self) -> anyhow::Result<Decisions> {
         let decisions = read(&self.path)?;
         if decisions != Decisions::default() {
             self.leave_mark();
-        } else if let Some(mark) = &self.mark {
+        } else if self.mark.try_exists()? {
+            let has_stayed_beside_certificate = self.setting.is_empty() && self.is_marked();
             ensure!(
-                !mark.try_exists()? || self.path.try_exists()?,
-                "the lab's policy is missing from {}; mount its disk, restore the file, or copy it \
-                 from another node of the lab. To start without it, so that every researcher may \
-                 search the lab, remove {}",
+                has_stayed_beside_certificate || self.path.try_exists()?,
+                "the lab's policy is missing from {}; mount its disk, or bring the file from its \
+                 earlier place, a backup or another node of the lab. To start without it, so that \
+                 every researcher may search the lab, remove {}",
                 self.path.display(),
-                mark.display()
+                self.mark.display()
             );
         }
         Ok(decisions)
@@ -106,10 +114,14 @@ impl PolicyFile {
         write(&self.path, decisions).inspect(|()| self.leave_mark())
     }
 
+    fn is_marked(&self) -> bool {
+        std::fs::read_to_string(&self.mark).is_ok_and(|setting| setting == self.setting)
+    }
+
     /// A full data disk must not stand in the way of a block. The next save or start tries again.
     fn leave_mark(&self) {
-        if let Some(mark) = self.mark.as_ref().filter(|mark| !mark.exists())
-            && let Err(error) = net::replace_file(mark, "", 0o600)
+        if !self.is_marked()
+            && let Err(error) = net::replace_file(&self.mark, &self.setting, 0o600)
         {
             tracing::warn!(%error, "cannot note in the node's data that it has a policy");
         }
