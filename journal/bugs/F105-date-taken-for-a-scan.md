@@ -20,3 +20,11 @@ An id that ends as Percolator's do has its scan there.
 ## Cost
 
 A run that was paired wrongly gives other bytes now, and so a new deposit. Withdraw the old one.
+
+## Review
+
+The date was still taken for the scan in any title that is no id of Percolator's, such as `2024.05.05.HeLa.17.19.2` or `2024.05.05.HeLa_17`. The row of scan 5 was then put on that spectrum.
+The fix had also made a new mistake: it read the end of a whole title, so `a.5.5.2 well_12_2_1` became scan 12.
+
+Now two equal numbers count only where a charge or nothing follows them, and what follows a space cannot overrule a pair with its charge. `a_date_in_a_title_is_not_taken_for_a_scan` and
+`the_scan_in_a_dotted_title_is_found_whatever_follows_it` failed before. A title that ends in its date, such as `HeLa.2024.05.05`, still cannot be told from `run.5.5`.

@@ -46,17 +46,27 @@ pub(crate) fn scan_in(title: &str) -> Option<u64> {
         return leading_integer(rest);
     }
     let name = title.split(' ').next()?;
-    let numbers =
-        |separator| name.split(separator).skip(1).map(|part: &str| part.parse::<u64>().ok());
-    let dotted: Vec<Option<u64>> = numbers('.').collect();
-    let first_and_last =
-        dotted.windows(2).rev().find(|pair| pair[0].is_some() && pair[0] == pair[1]);
-    match (first_and_last, &numbers('_').collect::<Vec<_>>()[..]) {
-        // The pair may be part of the run's name, as in `2024.05.05.HeLa_17_2_1`.
-        (Some(pair), _) => PercolatorId::parse(title).map(|id| id.scan).or(pair[0]),
-        (None, &[.., scan, Some(1..=9), Some(1)]) => scan,
+    let dotted = Vec::from_iter(name.split('.').skip(1));
+    let first_and_last = (1..dotted.len()).rev().find_map(|last| {
+        let (scan, next) = (dotted[last].parse::<u64>().ok()?, dotted.get(last + 1).copied());
+        (dotted[last - 1].parse() == Ok(scan) && next.is_none_or(may_follow_scans))
+            .then_some((scan, next))
+    });
+    if let Some((scan, next)) = first_and_last {
+        // The pair may still be part of the run's name, as in `2024.05.05 HeLa_17_2_1`.
+        let id = PercolatorId::parse(if next.is_some() { name } else { title });
+        return Some(id.map_or(scan, |id| id.scan));
+    }
+    match Vec::from_iter(name.split('_').skip(1).map(|part| part.parse::<u64>().ok()))[..] {
+        [.., scan, Some(1..=9), Some(1)] => scan,
         _ => None,
     }
+}
+
+/// A charge, perhaps an unknown one, and not more of a run's name, as in `2024.05.05.HeLa`.
+fn may_follow_scans(part: &str) -> bool {
+    let rest = part.trim_start_matches(|it: char| it.is_ascii_digit());
+    part == "dta" || part.len() - rest.len() <= 2 && !rest.starts_with(char::is_alphabetic)
 }
 
 /// The run in a title such as `run.17.17.2`.

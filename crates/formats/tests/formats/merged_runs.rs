@@ -121,8 +121,28 @@ fn a_date_in_the_name_of_a_run_is_not_taken_for_a_scan() {
         "SpecId\tLabel\tScanNr\tPeptide\n2024.05.05.HeLa_17_2_1\t1\t17\tK.AAK.A\n",
         "PSMId\tpeptide\n2024.05.05.HeLa_17_2_1\tK.AAK.A\n",
         "PSMId\tpeptide\n2024.05.05.HeLa_17_2_2\tK.AAK.A\n",
+        "PSMId\tpeptide\n2024.05.05 HeLa_17_2_1\tK.AAK.A\n",
         "PSMId\tpeptide\n2024.05.05.HeLa.17.17.2_1\tK.AAK.A\n",
     ] {
         assert_eq!(annotate(table, &run, "2024.05.05.HeLa.mgf"), "1 AAK", "{table}");
+    }
+}
+
+#[test]
+fn a_date_in_a_title_is_not_taken_for_a_scan() {
+    let table = "scan\tpeptide\n5\tAAK\n";
+    for title in ["2024.05.05.HeLa.17.19.2", "2024.05.05.HeLa_17", "2024.05.05.293T_17"] {
+        let outcome = annotate(table, &mgf(&[(title, 500.0)]), "run.mgf");
+        assert!(!outcome.contains("0 AAK"), "{title}: {outcome}");
+    }
+}
+
+#[test]
+fn the_scan_in_a_dotted_title_is_found_whatever_follows_it() {
+    for title in
+        ["a.5.5.2 well_12_2_1", "a.5.5.2.0.dta", "a.5.5.", "a.5.5", "a.5.5.2+", "a.5.5.dta"]
+    {
+        let run = mgf(&[("other", 500.0), (title, 500.0)]);
+        assert_eq!(annotate("scan\tpeptide\n5\tAAK\n", &run, "a.mgf"), "1 AAK", "{title}");
     }
 }
