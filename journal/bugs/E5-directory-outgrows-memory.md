@@ -47,7 +47,8 @@ Meanwhile one had an empty disk, no files of records, or damaged ones, and all w
 After each round every replica gave exactly the acknowledged records, and the withdrawn names had left the disks. The kills were random, so not every step was met.
 
 Five faults of availability were found: [F90](F90-lost-file-blocks-revocations.md), [F91](F91-lost-file-keeps-a-replica-out.md), [F92](F92-restarts-keep-volumes-in-memory.md),
-[F93](F93-lab-searches-slow-the-directory.md) and [F94](F94-lost-file-blinds-gateways.md). The limits on a lab's deposits and withdrawals have still not been tried.
+[F93](F93-lab-searches-slow-the-directory.md) and [F94](F94-lost-file-blinds-gateways.md). Three tests in `state/sealing_tests.rs`, named `a_lab_at_its_limit_of_...`, put a state just below
+each of a lab's limits, and take it over. The error names the limit, and a repeated call still succeeds. No real lab has been taken that far.
 
 With small volumes, `a_long_ledger_arrives_whole` no longer met the bound on a page of open records, which `a_lab_that_reached_the_old_limit_goes_on` now checks.
 It also records most of its deposits in bulk now, since each single one was looked for in every volume.

@@ -195,4 +195,11 @@ impl Deposits {
     pub fn leave_to_file(&mut self, volume: u32) {
         self.sealed.recent.remove(&volume);
     }
+
+    /// So many records, whose volumes nobody could read.
+    #[cfg(test)]
+    pub fn of_unread_volumes(count: u32) -> Deposits {
+        let sealed = Sealed { ends: vec![[0; 32]; (count / VOLUME) as usize], ..Sealed::default() };
+        Deposits { sealed, ..Deposits::default() }
+    }
 }

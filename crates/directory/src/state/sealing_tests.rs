@@ -2,6 +2,7 @@
 
 use proptest::prelude::*;
 
+use super::deposits::Deposits;
 use super::*;
 use crate::revocation::SealKey;
 use crate::{Reading, RecordedDeposit, Restoration, SealedName, extend_running_hash};
@@ -199,6 +200,62 @@ fn a_lab_that_reached_the_old_limit_goes_on() {
     let confirmation = Restoration { confirms: true, ..Restoration::default() };
     sealing.apply(by_lab(LabChange::Restore(confirmation, 0))).unwrap();
     assert_eq!(sealing.apply(next), Ok(MAX_UNSEALED + 1));
+}
+
+fn is_refused_for(limit: u32, outcome: Outcome) -> bool {
+    matches!(outcome, Err(DirectoryError::Invalid(why)) if why.contains(&format!("most {limit} ")))
+}
+
+#[test]
+fn a_lab_at_its_limit_of_deposits_gets_no_new_number_and_keeps_its_old_ones() {
+    let (mut sealing, most) = (Sealing::new(), 16_777_216);
+    sealing.state.lab_mut(LAB).deposits = Deposits::of_unread_volumes(most - VOLUME);
+    let record = |seed| by_lab(LabChange::RecordAfter([0; 32], deposit(seed)));
+    for seed in 1..=VOLUME {
+        assert_eq!(sealing.apply(record(seed)), Ok(most - VOLUME + seed));
+    }
+    assert!(is_refused_for(most, sealing.apply(record(0))));
+    let beyond = Restoration { first: most + 1, deposits: vec![deposit(0)], ..Default::default() };
+    assert!(is_refused_for(most, sealing.apply(by_lab(LabChange::Restore(beyond, 0)))));
+    assert_eq!(sealing.apply(record(VOLUME)), Ok(most));
+    assert_eq!(sealing.apply(by_lab(LabChange::Withdraw(most))), Ok(0));
+    assert_eq!(sealing.state.labs[&LAB].count(), most);
+}
+
+#[test]
+fn a_lab_at_its_limit_of_withdrawals_can_repeat_one_and_leave() {
+    let (mut sealing, most) = (Sealing::new(), 1_048_576);
+    sealing.record(0..VOLUME + 1);
+    sealing.state.lab_mut(LAB).retired_set = (100..100 + most - 1).collect();
+    let withdraw = |number| by_lab(LabChange::Withdraw(number));
+    assert_eq!(sealing.apply(withdraw(1)), Ok(0));
+    let restoration = Restoration { withdrawn: vec![2], ..Restoration::default() };
+    for change in [withdraw(2), withdraw(VOLUME + 1), by_lab(LabChange::Restore(restoration, 0))] {
+        assert!(is_refused_for(most, sealing.apply(change)));
+    }
+    assert_eq!(sealing.state.labs[&LAB].deposits.loose_count(), 1, "a refusal takes no memory");
+    for change in [withdraw(1), RecordsChange::Retire(3), by_lab(LabChange::Leave)] {
+        assert_eq!(sealing.apply(change), Ok(0));
+    }
+    assert_eq!(sealing.state.labs[&LAB].retired, [1, 3]);
+}
+
+#[test]
+fn a_lab_at_its_limit_of_new_names_is_refused_another() {
+    let (mut sealing, most) = (Sealing::new(), 1_048_576);
+    let mut deposits = Deposits::of_unread_volumes(most);
+    for number in 1..most {
+        let name = SealedName::default();
+        deposits.loosen(RecordedDeposit { number, digest: [0; 32], name, reading: Reading::of(1) });
+    }
+    sealing.state.lab_mut(LAB).deposits = deposits;
+    for seed in 0..VOLUME {
+        sealing.apply(by_lab(LabChange::RecordAfter([0; 32], deposit(seed)))).unwrap();
+    }
+    let rename = |seed| by_lab(LabChange::Name(vec![(digest(seed), SealedName(vec![7]))]));
+    assert_eq!(sealing.apply(rename(0)), Ok(0));
+    assert!(is_refused_for(most, sealing.apply(rename(1))));
+    assert_eq!(sealing.state.labs[&LAB].deposits.loose_count(), most as usize);
 }
 
 #[test]
