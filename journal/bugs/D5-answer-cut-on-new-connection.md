@@ -34,9 +34,32 @@ One more copy of each answer. Before Linux 5.14 a socket's buffer no longer grow
 The fix is sound for an answer that fits. For one that does not, an ordinary reader still meets the bug, so **D5 stays open**. A gateway had `net.core.wmem_max` at 212,992, as older kernels do.
 A researcher who read 10 Mbit/s asked for 2.6 MB within a second, and three times of three got `200 OK` and half of it (`probes/long_answer_is_cut_on_a_slow_link.py`). The first probe passes.
 
-A link can slow down at any moment after the status has left, so no estimate closes that gap. Two rules would, and each is worse:
+## Why a gateway cannot close it
 
-- Refusing every answer that does not fit would refuse a full batch with `k` = 20 on those kernels, even on a fast link.
-- Writing on past the deadline would turn a cut answer, which every HTTP client notices, into a late one, which few do.
+The contract asks three things: a batch with `k` up to 100 is accepted, the whole answer is written before the deadline, and a refusal is a 429 or 503. For some answers no gateway without privileges can give all three.
 
-An operator can close it by raising that setting. A process cannot, without privileges.
+1. **A socket holds at most B bytes that the client has not acknowledged.** Linux queues a further segment only while the queue is smaller than the socket's buffer. A process can set that to twice
+   `net.core.wmem_max`, and the kernel lets it grow to the last value of `net.ipv4.tcp_wmem`. So B is the larger of the two, plus one segment: about 4 MiB by default on older kernels, and 8 MiB on recent ones.
+   Going beyond takes `CAP_NET_ADMIN`, or root to change those settings.
+2. **Some answers that must be given are longer than B.** A real lab with USIs of 424 bytes answered 200 spectra at `k` = 100 with 11.3 MB. USIs may have 1,024 bytes.
+3. **The status comes first, and is final.** TCP delivers in order, and HTTP has no body before the status. Until the status is written, the client has acknowledged none of the answer.
+4. **Take two runs that are the same until the status is written.** In the first the link stays fast. In the second it then carries nothing until the deadline. The gateway has seen the same in both, so it writes the same status.
+   If that is 200, then in the second run at most B bytes are written in time, and the answer is cut or late. To be safe it must refuse in both.
+
+That holds for every past, however good the link has been. So a safe gateway refuses such a batch always, on any link and with any deadline, and that is not accepting it.
+
+An answer between twice `wmem_max` and B, like the probe's, fits only once the buffer has grown. The kernel grows it with the congestion window, which grows only as data is acknowledged.
+So step 4 holds for it on every new connection, unless the gateway first sends hundreds of interim responses to inflate the window. We did not build that. It misleads congestion control, and some clients give up after a few of them.
+
+| What was tried or weighed | Result |
+|---|---|
+| `write`, `sendfile`, `MSG_ZEROCOPY`, `TCP_CORK`, the highest `TCP_NOTSENT_LOWAT` | With a buffer of 425,984 bytes and a client that read nothing, each took between 351,000 and 460,000 bytes |
+| `SO_RESERVE_MEM` | The kernel refused it. It reserves memory, and does not raise the limit |
+| `io_uring`, another thread, a proxy | They wait for the same buffer, so the rest is written after the deadline |
+| Compression | Only for clients that ask for it, and it only moves the length at which step 2 holds |
+| Chunks with a trailer, or a redirect to fetch the answer from | The first still sends 200 for a refusal. The second has the same problem in its second request |
+| Covering fewer labs so that the answer fits | It is a refusal of those labs, and one lab's answer can be too long by itself |
+| Writing on past the deadline | It turns a cut answer, which every HTTP client notices, into a late one, which few do |
+
+An operator can close it by raising `wmem_max`, and [the guide to deploying](../../deploy/README.md#4-start-the-tiers) now says so. The answer is then written in time. A link that is too slow for it still delivers it late,
+which only the client can see, and our clients drop it.
