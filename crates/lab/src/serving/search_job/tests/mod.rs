@@ -128,3 +128,19 @@ fn jobs_that_queue_for_threads_are_each_answered_once() {
     assert!(answered.iter().map(|reply| reply.id).eq(0..12));
     answered.iter().for_each(|reply| assert_exact(&context, reply));
 }
+
+/// The index takes the deposits to leave out in ascending order.
+#[test]
+fn deposits_that_were_retired_out_of_order_give_no_hits() {
+    let (context, replies) = lab(Index::in_memory());
+    let context = JobContext { retired: vec![2, 1].into(), ..context };
+    let deposits_with_hits = |retired| {
+        let mut request = request(1);
+        request.targets[0].pin.retired = retired;
+        SearchThreads::new(1).search(job(&context, [request]));
+        let reply = replies.recv().unwrap().remove(0);
+        assert_eq!(reply.outcomes[..], [(0, Outcome::Covered)]);
+        [1, 2].map(|number| reply.hits.iter().any(|(_, hit)| hit.deposit == number))
+    };
+    assert_eq!([0, 1, 2].map(deposits_with_hits), [[true, true], [true, false], [false, false]]);
+}

@@ -1,0 +1,29 @@
+# Tests that the fixes changed
+
+A test may be replaced only if it was wrong or bound to a format that has changed, and only by one as strict. These changes since 8bd944f were checked by someone who had not made them.
+Others are judged under "Review" on [their bugs' pages](bugs).
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `lease.rs` (F75) | Its functions take the time since which the clocks were steady | As strict. The old cases pass the earliest time, so each refusal still has its old cause |
+| `ledger_file.rs`, `search_log/mod.rs` | Reading can now fail | Stricter: the same values, and no error |
+| `damage.rs` in `formats` | New cases | No old case changed |
+| `summary.rs` in `client` | One more condition | Stricter |
+| `a_long_ledger_arrives_whole` | It records 80 deposits singly and 1,040 in bulk | The same assertion, over more pages. It no longer meets the bound on a page, which `a_lab_that_reached_the_old_limit_goes_on` checks |
+| `cores_needed` | The figure now comes from the time spent searching | The same scene and figures. A second test tells the new formula from the old |
+| D11's test of a gateway | The other region's route names another node | Stricter: five reasons instead of three, at two costs. A twin that must not be asked has its own test |
+| The search simulation's routes | Each has its node's number | As strict. No seed, fault or check changed |
+| The index's exactness, with `[1, 3]` for `[3, 1]` | A scope must now be in ascending order | **Something was lost:** it had shown that deposits retired out of order give no hits. The lab sorts them now, and `deposits_that_were_retired_out_of_order_give_no_hits` shows it there |
+| The lab simulation's `note_ahead` | Two reasons in a reply became one | As strict. It does what the real gateway's `follow_up` does |
+| C7's test of an overrun | The light request has one spectrum instead of 200 | The old one was wrong: 200 raised the job's allowance to about what the heavy request takes, so the machine's speed decided it. The assertions are the same |
+| Two tests of a slow lab's silence | `suspect_at` became the end of `excused_silence` | The same values and bounds |
+| Two entries of `switch-off-rules` | Their code was renamed or moved | The first is the same. The second also switches off the exception for empty batches, for which its test sends none |
+| `plant-bugs`: the forgotten policy, the hint that is passed on | Their code moved | The same bugs. The hint's now lies in the list that a lab tells a gateway |
+| `plant-bugs`: a node that stands in for a disk | The rule that it bent is gone | The new one plants the same mistake in labs of any size |
+| Python's `conftest.py` | The mesh has a session of its own | The old one was wrong, since a stopped node could be woken. No check changed |
+| `chaos`, `bench`, `audit` and `check` | An answer may omit a long list of retired deposits | As strict: any omission is a violation, so none can hide a missing entry. They cannot judge a run that retires over 10,000 |
+| `probes/member_wire.py` | A route has a node, and the member skips a hint | It only follows the protocol |
+| `probes/revoked_lab_rejoins.py` | An answer has an `era` | It ignores that one field while it sets the scene. Its verdict is the same |
+| `probes/search_load.py` | It truncated a file that running nodes had mapped | The old one was wrong, since that killed them. No limit or timing changed |
+
+The planted bugs and the switched-off rules were compared by reading, and were not run.
