@@ -32,3 +32,5 @@ the kernel wakes the stopped processes of a group that is orphaned. The tests' m
 
 The page did not call a run uneven if a restore fell between its batches and left the counts as they were. It now compares their eras, as the commands and Python do
 (`test_a_run_across_a_restore_is_uneven_though_the_counts_are_the_same`).
+
+That change was reviewed by reading, and nothing was found. The page compares era, counts and retirements, and every gateway writes those in the same order, so it calls no even run uneven.

@@ -32,3 +32,6 @@ A route is five bytes longer. A slow node's work is done twice, and charged once
 The first fix could not tell a regional's twin from another region. So it did not ask again for a `stalled` or `overloaded` lab, as that doubled the load of a
 flooded mesh, nor in a region that offered the lab only as a second choice. When a node stopped, 22 of 160 batches lacked its lab, and none if all nodes
 dialled one region (`probes/node_in_one_region_stalls.py`). Routes now name their nodes, so a lab of one node is never asked twice for this.
+
+The routes were then reviewed in turn. Both probes pass. A lab that lies about its node's number can only get itself asked in each region, or spare itself that. One gap is left, found by reading:
+a regional names only the node of its cheapest path. If two nodes tie there and it names the one that has just failed in another region, the other is not asked. That takes a node whose leaves lie in two regions, and a second fault.

@@ -45,3 +45,5 @@ is sealed later is held behind it. So counting back by the records that were hel
 
 We found nothing unsound in the `unsafe` lines. The handler stores to one atomic of its own thread, the kernel only reads the buffer, and a stray `SIGURG` can only shorten a write to nothing, which is then made again after a look at the clock.
 But `nix` has no timer for one thread with musl, so by its source the crate could not have been built there. The alarm is now for glibc only. No build for musl or macOS was tried.
+
+The stricter count was reviewed by reading, and nothing was found. It can only turn a refusal into a closed connection, and never makes the count larger. Held bytes that may begin inside a record are not taken back in the first place.

@@ -22,3 +22,8 @@ Only `probes/new_link_leaves_lab_unproven.py` shows that a real node waits: 28 o
 ## Cost
 
 A node of three takes up a new link one round trip to a peer later, or a second later if both peers have just fallen silent. Each new link costs one comparison with each peer.
+
+## Review
+
+The probe passes. With both peers of a real node stopped, both leaves were restarted, and the lab was searched again 1.3 s later. With the directory down too it was `unproven`, as it must be,
+and it was covered as soon as the peers woke. By reading, the wait only delays the offer. Whether a node may vouch is still decided for each request, so the fix cannot make it vouch wrongly.

@@ -31,3 +31,6 @@ and `test_the_counts_of_another_era_are_not_trusted`. It costs `--after` one mor
 
 That change also set aside counts that were written by hand, with a false warning, though nothing had restarted. A file with neither an era nor options is now taken on trust,
 as in Python (`bare_counts_are_of_no_other_era`). Restarting the replicas one by one kept the era, and `--after` its counts.
+
+That last rule was tried against a real mesh with five files. A saved search was trusted with its own era, and not with another or with none. Bare counts were trusted, unless they named another era.
+A gateway's raw answer from before this release looks like bare counts, and is trusted like them.

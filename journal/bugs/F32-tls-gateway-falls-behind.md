@@ -27,3 +27,8 @@ There the one on TLS still had 842 replies after more than 2 s, and its twin 22.
 ## Cost
 
 A client that knows only P-384 cannot connect. TLS 1.3 requires P-256 of every client. The mesh's keys and its cipher between nodes had a strength of 128 bits already.
+
+## Review
+
+Real gateways were given certificates with P-256, P-384 and RSA keys, and OpenSSL clients dialled them over TLS 1.2 and 1.3, with their usual groups and with P-256 alone. Every client that could connect to the old build could connect to the new one.
+On a crowded machine, with the two builds dialled in turn, a new connection took a median of 4.0 ms of processor time instead of 5.9. The case that showed the bug has still not been run at its load.

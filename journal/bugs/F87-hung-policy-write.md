@@ -19,3 +19,7 @@ A write that has not ended after 10 s is reported as one that failed is, at `/he
 ## Cost
 
 None.
+
+## Review
+
+In a real lab of three, one node's rename of the policy was made to hang. The command named that node as not told. Its `/healthz` gave 200 at first, then 503, and 200 again once the rename had ended. Nothing was found.

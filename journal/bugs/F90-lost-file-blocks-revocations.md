@@ -22,3 +22,8 @@ A node gives back its retirements last, and goes on after a call that fails. A r
 ## Cost
 
 After a restore, the count of a former lab's retired deposits may be too low.
+
+## Review
+
+It was reviewed by reading, and nothing was found. A suspended lab is still a member, so its volumes are searched, and no retirement is skipped that could matter once the suspension is lifted.
+A lab that is revoked or has left never becomes a member again. A retirement that could not be placed is not noted either, so the next attempt is not taken for a repetition.

@@ -20,3 +20,9 @@ It counts as lost once a majority have none and the others are silent. The repli
 ## Cost
 
 A lab may give back a volume, without its names, that a replica which is down still has.
+
+## Review
+
+It was reviewed by reading. A replica that lags also says that it has no file, so with three replicas, one failed call to the only holder is enough to install a snapshot without it.
+That loses nothing: no file is removed, the replica goes on asking, and whatever a lab gives back must fit the running hash. But the replica then votes while it still lacks the file.
+So wait for its `/healthz` before you empty the next replica's disk.

@@ -21,3 +21,8 @@ A replica that starts leaves a volume to its file at once, if that has the very 
 
 The rule trusts the file's date. If the clock jumps ahead, a copy that is being made across that restart may lack files, which the labs give back.
 A replica that never runs for six hours still gains nothing.
+
+## Review
+
+It was reviewed by reading, and nothing was found. The file is compared record by record, names included, so one of an abandoned history or with a withdrawn name is written anew.
+A file that cannot be read, or whose date is in the future, counts as new. No entry's outcome depends on whether a volume is in memory.

@@ -20,3 +20,8 @@ The probe, since this is a matter of timing.
 ## Cost
 
 Such a lab can still keep one core of each replica busy. A lab's searches no longer run side by side.
+
+## Review
+
+The probe passes on the fixed build. By reading, turns are given in order and a call that times out gives its turn up, so a lab's withdrawal of an old deposit waits for at most one volume of each of its other calls.
+A lost file can make one such turn as long as a call's timeout, for that lab only. An ordinary deposit needs no turn unless the lab has volumes that it has not checked.

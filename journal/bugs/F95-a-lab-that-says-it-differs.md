@@ -26,3 +26,8 @@ The pin's checksum still decides whether the result is the gateway's list.
 
 The search protocol is version 14. A node that has missed over 4,096 retirements, and can reach neither a peer nor the directory, stays `behind`.
 While a gateway takes a lab's word, each reply with new numbers still costs it a copy of that lab's list.
+
+## Review
+
+The probe passes, and nothing was found by reading. A wrong completion of a hint cannot give a wrong answer: the node uses it only if it begins with its own list, never saves it, and answers only a pin whose checksum fits.
+The gateway now compares two lists by length and checksum, which a lab could fool only about its own deposits. Every sender of replies, also that of long ones in pieces, goes through `encode_up`, so none drops the list.
