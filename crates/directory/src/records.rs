@@ -129,8 +129,6 @@ pub struct Delta {
     pub labs: Vec<LabUpdate>,
     pub researchers: Vec<ResearcherUpdate>,
     pub revocations: Vec<SealedRevocation>,
-    /// The [`net::machine_id`] of the replicas, if they all have the same.
-    pub sole_machine: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,16 +55,11 @@ impl Mesh {
         covered.chain(actions.replies).collect()
     }
 
-    /// Whether the lab is covered. The gateway learns what it can.
-    fn ask(&mut self, work: Work, as_of: Option<u32>) -> bool {
+    fn answer(&self, batch: Batch) -> Answer {
         let (mut gateway, now) = (Coordinator::new(Tuning::default()), Instant::now());
         let child = gateway.add_child(ChildKind::Aggregator, now);
         let routes = Up::Routes { version: 0, routes: vec![Route::new(LAB, 0)] };
         gateway.handle_child_message(child, routes, now);
-        let params = BatchParams { work, require_lease: true, ..BatchParams::default() };
-        let as_of = as_of.map(|count| [("lab".to_owned(), count)].into());
-        let selection = Selection { as_of, ..Selection::default() };
-        let batch = self.view.route(params, PackedBatch::new(&[]), &selection);
         gateway.submit(batch, now + Duration::from_secs(1), now);
         for now in (0..10).map(|tick| now + Duration::from_millis(10 * tick)) {
             for command in gateway.poll(now) {
@@ -74,7 +69,19 @@ impl Mesh {
                 }
             }
         }
-        let (_, answer) = gateway.take_answers().pop().expect("the lab has replied");
+        gateway.take_answers().pop().expect("the lab has replied").1
+    }
+
+    fn route(&self, work: Work, as_of: Option<u32>) -> Batch {
+        let params = BatchParams { work, require_lease: true, ..BatchParams::default() };
+        let as_of = as_of.map(|count| [("lab".to_owned(), count)].into());
+        let selection = Selection { as_of, ..Selection::default() };
+        self.view.route(params, PackedBatch::new(&[]), &selection)
+    }
+
+    /// Whether the lab is covered. The gateway learns what it can.
+    fn ask(&mut self, work: Work, as_of: Option<u32>) -> bool {
+        let answer = self.answer(self.route(work, as_of));
         if let Some(&Reason::Ahead(deposits)) = answer.missing.get(&0) {
             self.view.note_ahead(&answer.roster[0], deposits, answer.also_retired_by(0));
         }
@@ -110,4 +117,44 @@ fn an_as_of_search_has_as_long_as_any_other_to_hear_of_a_retirement() {
 #[test]
 fn a_lab_cannot_fill_the_gateway_with_retirements() {
     assert_eq!(Mesh::new(10, 1..=101_000).refreshes_until_covered(), None);
+}
+
+/// By the lab's clocks, which may have stood still, it had ten deposits a moment ago.
+fn mesh_with_news(retired: impl IntoIterator<Item = u32>) -> Mesh {
+    Mesh { lately: Some(Pin { deposits: 10, retired: 0, after: 0 }), ..Mesh::new(11, retired) }
+}
+
+#[test]
+fn a_lab_excuses_only_what_it_gained_after_the_batch_came() {
+    for (as_of, pinned) in [(None, 11), (Some(5), 5)] {
+        let mut mesh = mesh_with_news([3]);
+        let batch = mesh.route(Work::Search, as_of).requiring_lease();
+        let answer = mesh.answer(batch.clone());
+        assert_eq!(answer.missing.get(&0), Some(&Reason::Ahead(11)));
+
+        mesh.deposits = 12;
+        let batch = batch.next_try(&answer, |_| false).unwrap();
+        let answer = mesh.answer(batch.clone());
+        assert!(answer.missing.is_empty());
+        assert_eq!((answer.roster[0].deposits, &answer.roster[0].retired[..]), (pinned, &[3][..]));
+        assert!(batch.next_try(&answer, |_| true).is_none());
+    }
+}
+
+#[test]
+fn nothing_is_excused_until_a_lab_has_named_all_its_retirements() {
+    let mesh = mesh_with_news(1..=600);
+    let batch = mesh.route(Work::Search, None).requiring_lease();
+    let batch = batch.clone().next_try(&mesh.answer(batch), |_| false).unwrap();
+    assert_eq!(mesh.answer(batch).missing.get(&0), Some(&Reason::Ahead(11)));
+}
+
+#[test]
+fn a_lab_that_is_behind_is_asked_again_only_for_a_new_pin() {
+    let mesh = Mesh::new(9, []);
+    let batch = mesh.route(Work::Search, None).requiring_lease();
+    let missing = [(0, Reason::Behind)].into();
+    let answer = Answer { missing, ..mesh.answer(batch.clone()) };
+    assert!(batch.clone().next_try(&answer, |_| false).is_none());
+    assert!(batch.next_try(&answer, |_| true).unwrap().params.excuses_nothing);
 }

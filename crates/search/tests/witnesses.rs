@@ -89,7 +89,6 @@ fn only_a_clock_that_is_read_after_the_batch_came_confirms_its_view() {
     gateway.pass(7);
     assert_eq!(gateway.testimony(&marks, &[1]), Testimony::Confirmed);
     assert_eq!(gateway.testimony(&marks, &[]), Testimony::Awaited);
-    assert!(!marks.labs_must_vouch);
 }
 
 #[test]
@@ -122,24 +121,20 @@ fn an_aggregator_that_froze_with_the_gateway_confirms_nothing() {
 }
 
 #[test]
-fn labs_must_vouch_while_the_other_machine_is_silent() {
+fn a_witness_elsewhere_does_not_count_while_it_is_silent() {
     let mut gateway = Gateway::new(&[HERE, ELSEWHERE]);
     let marks = gateway.read_directory();
-    assert!(!marks.labs_must_vouch);
+    assert!(marks.has_witness_elsewhere);
     assert_eq!(gateway.testimony(&marks, &[0]), Testimony::Awaited);
     gateway.pass(1);
     let marks = gateway.coordinator.mark_clocks(gateway.clock);
-    assert!(marks.labs_must_vouch);
+    assert!(!marks.has_witness_elsewhere);
     assert_eq!(gateway.testimony(&marks, &[0]), Testimony::Confirmed);
 }
 
 #[test]
-fn labs_must_vouch_if_the_directory_is_elsewhere_and_no_witness_is() {
-    for (machines, must_vouch) in [([HERE, HERE], true), ([HERE, ELSEWHERE], false)] {
-        let mut marks = Gateway::new(&machines).read_directory();
-        marks.allow_for_other_machines();
-        assert_eq!(marks.labs_must_vouch, must_vouch);
-    }
+fn witnesses_on_the_same_machine_are_never_enough() {
+    assert!(!Gateway::new(&[HERE, HERE]).read_directory().has_witness_elsewhere);
 }
 
 #[test]

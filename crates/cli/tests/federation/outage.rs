@@ -46,3 +46,28 @@ async fn a_gateway_that_hears_no_other_clock_rules_no_lab_out() {
     let answer = eventually("an answer", async || federation.search(&light).await).await;
     assert!(answer.coverage.covered.is_empty(), "{:?}", answer.coverage);
 }
+
+/// A mesh on one machine cannot tell a moment from a long freeze with its clocks, so it must not
+/// leave out even the latest deposit.
+#[tokio::test]
+async fn a_mesh_on_one_machine_covers_no_lab_without_its_latest_deposit() {
+    let mut federation = Federation::of_labs(1).await;
+    let query = |count: u32| spectrum(500.0 + 50.0 * f64::from(count), &[210.1, 320.2]);
+    federation.search_through(&request(query(0)), &[0]).await;
+    let nodes = federation.mesh.file.nodes.clone();
+    for count in 1..=4 {
+        federation.deposit(0, library("PEPTIDEK", query(count)).to_mgf()).await;
+        if count == 4 {
+            let replicas = nodes.iter().filter(|node| node.role == NodeRole::Directory);
+            replicas.for_each(|replica| federation.mesh.kill(&replica.name));
+        }
+        let request = SearchRequest { deadline_ms: Some(10_000), ..request(query(count)) };
+        eventually("the lab is covered", async || {
+            let answer = federation.search(&request).await?;
+            let covered = answer.coverage.covered.values().next().ok_or("it is missing")?;
+            assert_eq!((*covered, hits(&answer)), (count, vec![("PEPTIDEK", "lab-0000")]));
+            Ok(())
+        })
+        .await;
+    }
+}

@@ -35,7 +35,6 @@ pub struct Notes {
     /// It leads, but too few of the others can call it.
     pub is_out_of_reach: bool,
     pub lag: Lag,
-    pub has_peer_on_other_machine: bool,
     lost_slots: Option<(Vec<usize>, Instant)>,
 }
 
@@ -95,7 +94,6 @@ impl Core {
     pub async fn status_of(self: &Arc<Core>, slot: usize) -> Option<PeerStatus> {
         match self.ask(slot, Lane::Control, &PeerRequest::PeerStatus, PEER_TIMEOUT).await {
             Ok(PeerReply::PeerStatus(peer_status)) if peer_status.id.slot() == slot => {
-                self.notes().has_peer_on_other_machine |= peer_status.machine != net::machine_id();
                 Some(peer_status)
             }
             Ok(_) => {

@@ -89,7 +89,6 @@ pub struct PeerStatus {
     pub reaches: BTreeSet<usize>,
     /// Two sets in the middle of a swap.
     pub voters: Vec<BTreeSet<Incarnation>>,
-    pub machine: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

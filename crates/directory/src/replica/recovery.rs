@@ -92,7 +92,6 @@ impl Core {
             holds_commands: self.log.holds_commands(),
             reaches: self.peers.reached_lately(),
             voters: membership.get_joint_config().clone(),
-            machine: net::machine_id(),
         }
     }
 

@@ -42,9 +42,7 @@ impl Core {
                     require_admin(caller, "read other members' records")?;
                 }
                 self.require_ready()?;
-                let delta = self.changes(cursor, page_bytes.min(MAX_PAGE)).await?;
-                let sole_machine = (!self.notes().has_peer_on_other_machine).then(net::machine_id);
-                Ok(Reply::Delta(Delta { sole_machine, ..delta }))
+                self.changes(cursor, page_bytes.min(MAX_PAGE)).await.map(Reply::Delta)
             }
             Request::CheckIn { report, cursor, wait } => {
                 self.check_in(caller, report, cursor, wait).await.map(Reply::News)

@@ -23,7 +23,6 @@ async fn deposits_are_numbered_once_each_and_reach_a_gateway() {
     let gateway = cluster.client(&Identity::node(Role::Gateway, "gateway"));
     let delta = persist(|| gateway.changes_since(Cursor::default())).await;
     assert!(delta.complete);
-    assert_eq!(delta.sole_machine, Some(net::machine_id()));
     assert_eq!((delta.labs[0].deposits, delta.labs[0].new_bins.len()), (2, 2));
     assert_eq!(persist(|| gateway.changes_since(delta.cursor)).await.labs, []);
     let ahead = settled(|| {

@@ -19,6 +19,11 @@ use super::{Gateway, lease_refresh, selection};
 const USUAL_LAB_BYTES: usize = 20;
 /// A witness whose reply takes longer could confirm nothing.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A batch waits for the directory no longer than this, nor for more than a third of its time.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A batch is asked again at most once after each of these.
+const PAUSES_BETWEEN_TRIES: [Duration; 3] =
+    [Duration::from_millis(10), Duration::from_millis(60), Duration::from_millis(200)];
 
 /// A request, with its spectra prepared and packed.
 pub(super) struct Search {
@@ -68,12 +73,14 @@ pub(super) async fn search(
     refuse_after(deadline.last_start(0))?;
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
     selection::catch_up(gateway, &selection, deadline.arrival, cut_off).await;
+    let is_renewed = renew_view_if_unwitnessed(gateway, cut_off).await;
 
     let (batch, clock_marks) = {
         let directory_cache = gateway.directory_cache.read();
         let clock_marks =
             gateway.can_rely_on(&directory_cache).then(|| directory_cache.clock_marks.clone());
-        let require_lease = clock_marks.is_none();
+        let is_fresh = |marks: &Arc<ClockMarks>| is_renewed || marks.has_witness_elsewhere;
+        let require_lease = !clock_marks.as_ref().is_some_and(is_fresh);
         let groups = directory_cache.groups_of(&caller.researcher);
         let (researcher, batch) = ((*caller.researcher).into(), rand::random());
         let params = BatchParams {
@@ -82,6 +89,7 @@ pub(super) async fn search(
             groups,
             batch,
             require_lease,
+            excuses_nothing: require_lease,
             priority: caller.priority,
             work,
             ..BatchParams::default()
@@ -98,11 +106,20 @@ pub(super) async fn search(
         Some(marks) => ask_with_witness(gateway, caller, batch, marks, cut_off).await?,
         None => (ask_labs(gateway, caller, batch, cut_off).await?, true),
     };
-    lease_refresh::follow_up(gateway, &answer);
     if is_even_contest {
         gateway.top_hit_counts.note(&answer);
     }
     Ok(Searched { answer, ids, view: ViewFacts { is_stale, era } })
+}
+
+/// With no witness on another machine, a view may be of any age, unless it was read after the batch
+/// came. Says whether it was.
+async fn renew_view_if_unwitnessed(gateway: &Gateway, cut_off: Instant) -> bool {
+    if gateway.directory_cache.read().clock_marks.has_witness_elsewhere {
+        return false;
+    }
+    let patience = (cut_off.saturating_duration_since(Instant::now()) / 3).min(READ_TIMEOUT);
+    gateway.directory_reads.renew_view(patience).await
 }
 
 fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
@@ -121,7 +138,6 @@ async fn ask_with_witness(
     marks: Arc<ClockMarks>,
     cut_off: Instant,
 ) -> Result<(Answer, bool), Problem> {
-    let batch = if marks.labs_must_vouch { batch.requiring_lease() } else { batch };
     let (confirmation, give_up) = gateway.driver.handle(|waiters, now| {
         let patience = (cut_off.saturating_duration_since(now) / 2).min(WITNESS_TIMEOUT);
         (waiters.confirm(marks, now), now + patience)
@@ -134,7 +150,34 @@ async fn ask_with_witness(
     }
 }
 
+/// Asks again, if there is time, for labs whose pins have just changed. Each answer is sound, and
+/// the one that covers most labs is returned.
 async fn ask_labs(
+    gateway: &Arc<Gateway>,
+    caller: &Caller,
+    mut batch: Batch,
+    cut_off: Instant,
+) -> Result<Answer, Problem> {
+    let began = Instant::now();
+    let mut answer = ask_once(gateway, caller, batch.clone(), cut_off).await?;
+    let one_try = began.elapsed();
+    for pause in PAUSES_BETWEEN_TRIES {
+        if answer.missing.is_empty() || cut_off < Instant::now() + pause + one_try {
+            break;
+        }
+        let is_settling = |lab| gateway.directory_cache.read().is_settling(lab);
+        let Some(next_try) = batch.next_try(&answer, is_settling) else { break };
+        batch = next_try;
+        tokio::time::sleep(pause).await;
+        match ask_once(gateway, caller, batch.clone(), cut_off).await {
+            Ok(next) if next.missing.len() <= answer.missing.len() => answer = next,
+            _ => break,
+        }
+    }
+    Ok(answer)
+}
+
+async fn ask_once(
     gateway: &Arc<Gateway>,
     caller: &Caller,
     batch: Batch,
@@ -145,8 +188,10 @@ async fn ask_labs(
     let (id, answer) = gateway.driver.handle(|waiters, now| waiters.submit(batch, cut_off, now));
     let answer =
         async { answer.await.map_err(|_| Problem::unavailable("the gateway is stopping")) };
-    match room {
-        Some(room) => CancelOnDrop::new(gateway, id, room).wait(answer).await,
-        None => answer.await,
-    }
+    let answer = match room {
+        Some(room) => CancelOnDrop::new(gateway, id, room).wait(answer).await?,
+        None => answer.await?,
+    };
+    lease_refresh::follow_up(gateway, &answer);
+    Ok(answer)
 }

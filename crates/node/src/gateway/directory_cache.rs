@@ -4,6 +4,9 @@
 //! The time is noted *before* a linearizable read, so the read holds every deposit acknowledged
 //! before that time, however long the reply took and however long this node was paused. In case the
 //! stopwatch itself stands still, the aggregators' are noted too, as [`ClockMarks`].
+//!
+//! While none of those is on another machine, nothing can tell how old the view is. Each batch then
+//! waits for a read of its own, which goes into the view at once.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -13,10 +16,11 @@ use compact_str::CompactString;
 use directory::{Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
 use net::{DualClockInstant, Endpoint};
 use search::{ClockMarks, EraId, Member, Retirements, View};
+use spectra::LabId;
 use tokio::sync::mpsc;
 
 use super::Gateway;
-use super::directory_reads::POLL;
+use super::directory_reads::{POLL, ReadNumber};
 
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.
 const FRESH_FOR: Duration = Duration::from_secs(8);
@@ -39,6 +43,8 @@ pub struct DirectoryCache {
     unlisted: HashSet<Arc<str>>,
     /// The labs that have been read, and are not yet in the view.
     arriving: HashSet<String>,
+    /// When the directory last told of a change of each lab.
+    changed_at: HashMap<LabId, Instant>,
 }
 
 impl DirectoryCache {
@@ -54,6 +60,11 @@ impl DirectoryCache {
     /// The view is halfway to expiring, or beyond.
     pub fn is_ageing(&self) -> bool {
         self.as_of.is_some_and(|timestamp| timestamp.age() >= FRESH_FOR / 2)
+    }
+
+    /// The lab's pin is so new that the lab may not have caught up with it yet.
+    pub fn is_settling(&self, lab: LabId) -> bool {
+        self.changed_at.get(&lab).is_some_and(|changed| changed.elapsed() < SETTLE)
     }
 
     pub fn has_heard_of(&self, lab: &str) -> bool {
@@ -108,6 +119,7 @@ impl DirectoryCache {
             if !self.view.knows(&lab.name) {
                 self.arriving.insert(lab.name.clone());
             }
+            self.changed_at.insert(lab.id, Instant::now());
             self.view.add_bins(lab.id, &lab.new_bins);
             let is_suspended = lab.suspended || held.excludes(&Exclusion::Suspension(lab.id));
             self.view.set_suspended(lab.id, is_suspended);
@@ -136,7 +148,7 @@ struct Settling {
     /// Each with whether it has been revoked.
     members: Vec<(Member, bool)>,
     /// Set on the last page of a read.
-    as_of: Option<(DualClockInstant, Arc<ClockMarks>)>,
+    as_of: Option<(ReadNumber, DualClockInstant, Arc<ClockMarks>)>,
     /// Set on the first page after the directory went back.
     starts_over: bool,
 }
@@ -153,7 +165,8 @@ pub(super) async fn follow(
     let (mut cursor, mut starts_over, mut has_warned) = (Cursor::default(), false, false);
     loop {
         let asked_at = DualClockInstant::now();
-        let mut clock_marks = gateway.driver.handle(|waiters, now| waiters.mark_clocks(now));
+        let read = gateway.directory_reads.begin(asked_at.monotonic);
+        let clock_marks = gateway.driver.handle(|waiters, now| waiters.mark_clocks(now));
         let delta = match held.changes_since(&directory, cursor).await {
             Ok(delta) => delta,
             Err(DirectoryError::Rewound) => {
@@ -177,16 +190,14 @@ pub(super) async fn follow(
         (cursor, has_warned) = (delta.cursor, false);
 
         held.merge(&delta.revocations);
-        if delta.sole_machine != Some(net::machine_id()) {
-            clock_marks.allow_for_other_machines();
-        }
+        let is_awaited = !clock_marks.has_witness_elsewhere;
         let is_complete = delta.complete;
-        let as_of = is_complete.then_some((asked_at, Arc::new(clock_marks)));
+        let as_of = is_complete.then_some((read, asked_at, Arc::new(clock_marks)));
         // Sorting a long list under the lock would hold up every search.
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
         let members = gateway.directory_cache.write().learn(delta, retired, &held);
         let is_in_use = gateway.can_rely_on(&gateway.directory_cache.read());
-        let due = Instant::now() + if is_in_use { SETTLE } else { Duration::ZERO };
+        let due = Instant::now() + if is_in_use && !is_awaited { SETTLE } else { Duration::ZERO };
         let starts_over = std::mem::take(&mut starts_over);
         let era = EraId(cursor.era.number());
         if queue.send(Settling { due, era, members, as_of, starts_over }).await.is_err() {
@@ -214,9 +225,10 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
                 directory_cache.view.set_member(member);
             }
         }
-        if let Some((as_of, clock_marks)) = as_of {
+        if let Some((read, as_of, clock_marks)) = as_of {
             (directory_cache.as_of, directory_cache.clock_marks) = (Some(as_of), clock_marks);
             directory_cache.view.forget_leased();
+            gateway.directory_reads.note_in_view(read);
         }
     }
 }

@@ -28,17 +28,8 @@ pub struct ClockQuery(pub(crate) u64);
 #[derive(Clone, Debug, Default)]
 pub struct ClockMarks {
     leads: Vec<(ChildId, i64)>,
-    has_witness_elsewhere: bool,
-    /// The mesh has other machines, and no witness on one. Those that are left would freeze with
-    /// the gateway, so the labs must vouch for their pins.
-    pub labs_must_vouch: bool,
-}
-
-impl ClockMarks {
-    /// The directory has a replica on another machine, so it may go on while this one is frozen.
-    pub fn allow_for_other_machines(&mut self) {
-        self.labs_must_vouch = !self.has_witness_elsewhere;
-    }
+    /// Otherwise they would all freeze with the gateway, and their word is not enough.
+    pub has_witness_elsewhere: bool,
 }
 
 /// What the witnesses say of a view.
@@ -63,7 +54,6 @@ struct Witness {
 pub(crate) struct Witnesses {
     pub own_machine: MachineId,
     by_link: FxHashMap<ChildId, Witness>,
-    knows_other_machine: bool,
     started: Option<Instant>,
     latest_query: ClockQuery,
 }
@@ -93,7 +83,6 @@ impl Witnesses {
             // A slow reply says less than was known, and does not replace it.
             witness.least_lead = known.least_lead.min(most_lead).max(least_lead);
         }
-        self.knows_other_machine |= machine != self.own_machine;
         self.by_link.insert(link, witness);
     }
 
@@ -110,7 +99,6 @@ impl Witnesses {
         ClockMarks {
             leads: chosen.map(|(&link, witness)| (link, witness.least_lead)).collect(),
             has_witness_elsewhere: has_sound,
-            labs_must_vouch: self.knows_other_machine && !has_sound,
         }
     }
 

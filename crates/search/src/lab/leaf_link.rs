@@ -194,6 +194,7 @@ impl LeafLink {
         // A lease refresh is sent to hear of anything newer, however new.
         let is_excused = |pin: Pin| {
             request.params.work != Work::LeaseRefresh
+                && !request.params.excuses_nothing
                 && pin.retired as usize >= state.retired_at_least
                 && (state.was_complete_lately)(pin)
         };

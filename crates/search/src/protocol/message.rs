@@ -221,6 +221,8 @@ pub struct BatchParams {
     /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
     /// its pin is still current.
     pub require_lease: bool,
+    /// A lab that vouches may not excuse a pin for lacking only what its clocks call recent.
+    pub excuses_nothing: bool,
     /// Given when the batch is admitted.
     pub priority: Priority,
     pub work: Work,
