@@ -2,12 +2,11 @@
 
 use directory::{DepositPage, Era, Reading, RecordedDeposit, extend_running_hash};
 use net::DualClockInstant;
-use spectramesh_lab::machine::{Action, Boot, Event, LabMachine};
+use spectramesh_lab::machine::{Action, Boot, DepositName, Event, LabMachine, Request, RequestId};
 
 /// The node stopped before it could publish its deposit, and has come back on an older disk.
-#[test]
-fn a_list_waits_until_a_lost_deposit_is_published() {
-    let (digest, now) = ([1; 32], DualClockInstant::now());
+fn node_on_an_older_disk(now: DualClockInstant) -> LabMachine {
+    let digest = [1; 32];
     let page = DepositPage {
         count: 1,
         running_hash: extend_running_hash(&[0; 32], &digest),
@@ -37,8 +36,26 @@ fn a_list_waits_until_a_lost_deposit_is_published() {
         }
     }
     assert!(is_publishing && machine.status().is_ready);
+    machine
+}
+
+#[test]
+fn a_list_waits_until_a_lost_deposit_is_published() {
+    let now = DualClockInstant::now();
+    let mut machine = node_on_an_older_disk(now);
     assert!(machine.list().is_err(), "the list would lack the lost deposit");
 
     machine.handle(Event::Published(Ok(())), now);
     assert!(machine.list().unwrap()[0].is_lost);
+}
+
+#[test]
+fn a_list_does_not_ask_for_a_file_that_is_being_withdrawn() {
+    let now = DualClockInstant::now();
+    let mut machine = node_on_an_older_disk(now);
+    machine.handle(Event::Published(Ok(())), now);
+    let withdrawal = Request::Withdraw(DepositName { number: 1, digest: None });
+    machine.handle(Event::Request(RequestId(1), withdrawal), now);
+    let row = &machine.list().unwrap()[0];
+    assert!(row.is_withdrawn && !row.is_lost);
 }

@@ -44,11 +44,12 @@ impl LabMachine {
         if ledger.truncations() != listing.truncations {
             return Err(Refusal::NotReconciled);
         }
-        let listed = |record: &RecordedDeposit| ListedDeposit {
-            record: record.clone(),
-            is_retired: ledger.is_retired(record.number),
-            is_withdrawn: ledger.is_withdrawn(&record.digest),
-            is_lost: listing.lost.contains(&record.number),
+        let listed = |record: &RecordedDeposit| {
+            let is_retired = ledger.is_retired(record.number);
+            let is_withdrawn = ledger.is_withdrawn(&record.digest);
+            // The lab would refuse such a file, and needs it no longer.
+            let is_lost = listing.lost.contains(&record.number) && !is_retired && !is_withdrawn;
+            ListedDeposit { record: record.clone(), is_retired, is_withdrawn, is_lost }
         };
         let rows = PAGE_ROWS.min((listing.count - listing.listed) as usize);
         let page = Vec::from_iter(ledger.records_after(listing.listed).take(rows).map(listed));
