@@ -10,7 +10,7 @@ use net::http::Monitored;
 use net::striped::{self, PendingStripes};
 use net::{Connection, Endpoint, Metrics, Role, redial};
 use search::wire::MAX_FRAME_BYTES;
-use search::{Aggregator, MachineId, ParentNode, Route};
+use search::{Aggregator, ParentNode, Route};
 
 use self::labs::LabLinks;
 use crate::config::{AggregatorConfig, NodeConfig};
@@ -25,7 +25,7 @@ pub async fn run(
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
     let mut listener = endpoint.listen(&config.listen).await?;
     let driver = Driver::start(
-        Aggregator::new(node.tuning.clone()).on_machine(MachineId(net::machine_id())),
+        Aggregator::new(node.tuning.clone()).on_machine(crate::machine_id::of(&endpoint)),
     );
     let own = Arc::new(AggregatorStatus {
         driver: driver.clone(),

@@ -71,7 +71,7 @@ pub async fn run(
     let gateway = Arc::new(Gateway {
         directory_cache: RwLock::default(),
         directory_reads: DirectoryReads::default(),
-        driver: Driver::start(Waiters::new(&node.tuning)),
+        driver: Driver::start(Waiters::new(&node.tuning, crate::machine_id::of(&endpoint))),
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
         top_hit_counts: TopHitCounts::default(),
         answered: AtomicU64::new(0),

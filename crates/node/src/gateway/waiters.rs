@@ -23,9 +23,9 @@ pub struct Waiters {
 }
 
 impl Waiters {
-    pub fn new(tuning: &Tuning) -> Waiters {
+    pub fn new(tuning: &Tuning, machine: MachineId) -> Waiters {
         Waiters {
-            coordinator: Coordinator::new(tuning.clone()).on_machine(MachineId(net::machine_id())),
+            coordinator: Coordinator::new(tuning.clone()).on_machine(machine),
             batches: HashMap::new(),
             fetches: HashMap::new(),
             confirmations: Vec::new(),
