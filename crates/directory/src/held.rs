@@ -11,10 +11,7 @@ use spectra::LabId;
 
 use crate::revocation::{Seal, in_force};
 use crate::storage::file;
-use crate::{
-    Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, Hearing, Revocation,
-    SealedRevocation,
-};
+use crate::{Exclusion, Hearing, Revocation, SealedRevocation};
 
 /// The revocations that a node holds. Its endpoint shuts out every node that they name.
 pub struct HeldRevocations {
@@ -94,30 +91,6 @@ impl HeldRevocations {
     /// Whether such an exclusion has been made and not lifted.
     pub fn excludes(&self, subject: &Exclusion) -> bool {
         !in_force(&self.contents().seals, subject).is_empty()
-    }
-
-    /// The directory's next page of changes, which lacks no retirement that is held here.
-    ///
-    /// A page names deposits by number, so a gateway could not correct it. In a new era it therefore
-    /// gives the retirements back first, and does not leave that to its next check-in.
-    pub async fn changes_since(
-        &self,
-        directory: &DirectoryClient,
-        cursor: Cursor,
-    ) -> Result<Delta, DirectoryError> {
-        let mut era = cursor.era;
-        loop {
-            let delta = directory.changes_since(cursor).await?;
-            if std::mem::replace(&mut era, delta.cursor.era) == delta.cursor.era {
-                return Ok(delta);
-            }
-            let mut retirements = self.missing_from(&delta.revocations);
-            retirements.retain(|one| matches!(one.revocation, Revocation::Retirement(..)));
-            if retirements.is_empty() {
-                return Ok(delta);
-            }
-            directory.give_back(&retirements).await?;
-        }
     }
 
     /// Those that `listed` lacks. Liftings come first, so that no lifted exclusion takes effect.

@@ -3,6 +3,7 @@
 //! Nodes use a [`DirectoryClient`]. A [`Replica`] keeps the state with openraft, and distrusts its
 //! own disk at every boot: it comes back under a new name, and votes only once it has caught up.
 
+mod change_feed;
 pub mod check_in;
 mod client;
 mod era;
@@ -23,6 +24,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
+pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
 pub use era::{Cursor, Era, WENT_BACK, loss_warning};
 pub use error::DirectoryError;

@@ -119,6 +119,16 @@ fn a_lab_cannot_fill_the_gateway_with_retirements() {
     assert_eq!(Mesh::new(10, 1..=101_000).refreshes_until_covered(), None);
 }
 
+#[test]
+fn a_lab_with_an_unplaced_retirement_is_missing_whatever_it_would_say() {
+    let mut mesh = Mesh::new(10, []);
+    mesh.view.set_unplaced([LAB]);
+    assert_eq!(mesh.answer(mesh.route(Work::Search, None)).missing[&0], Reason::Unproven);
+    assert!(!mesh.ask(Work::Search, Some(5)));
+    mesh.view.set_unplaced([]);
+    assert!(mesh.ask(Work::Search, None));
+}
+
 /// By the lab's clocks, which may have stood still, it had ten deposits a moment ago.
 fn mesh_with_news(retired: impl IntoIterator<Item = u32>) -> Mesh {
     Mesh { lately: Some(Pin { deposits: 10, retired: 0, after: 0 }), ..Mesh::new(11, retired) }

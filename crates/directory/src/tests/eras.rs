@@ -51,7 +51,7 @@ async fn the_first_page_after_a_restore_has_the_retirements_that_its_reader_hold
     let (identity, folder) = (Identity::node(Role::Gateway, "g"), tempfile::tempdir().unwrap());
     let held = HeldRevocations::open(folder.path(), &cluster.endpoint(&identity), &[]).unwrap();
     let (admin, gateway) = (cluster.admin(), cluster.client(&identity));
-    let first_page = || held.changes_since(&gateway, Cursor::default());
+    let first_page = || async { ChangeFeed::new(gateway.clone(), held.clone()).next_page().await };
     record(&cluster.lab(0), 1).await;
     let backup = cluster.copy_disk(0);
     persist(|| admin.retire_deposit("lab-0", 1)).await;

@@ -26,6 +26,12 @@ async fn answers(cluster: &Cluster, slot: usize) {
     assert_eq!(persist(|| lab.ledger_page(DEPOSITS)).await.count, DEPOSITS);
 }
 
+async fn give_file_back(lab: &DirectoryClient) {
+    while persist(|| lab.lost_volumes()).await != [1] {}
+    let records = [5, 6, 7, 8].map(|seed| (deposit(seed).digest, deposit(seed).reading));
+    persist(|| lab.give_volume(1, records.to_vec())).await;
+}
+
 async fn revocations(gateway: &DirectoryClient) -> Vec<SealedRevocation> {
     persist(|| gateway.changes_since(Cursor::default())).await.revocations
 }
@@ -58,6 +64,40 @@ async fn a_retirement_that_waits_for_the_file_holds_up_no_other_revocation() {
 }
 
 #[tokio::test]
+async fn a_gateway_reads_on_without_the_one_lab_whose_retirement_waits_for_the_file() {
+    let mut cluster = aged().await;
+    let (identity, folder) = (Identity::node(Role::Gateway, "g"), tempfile::tempdir().unwrap());
+    let held = HeldRevocations::open(folder.path(), &cluster.endpoint(&identity), &[]).unwrap();
+    let (admin, gateway) = (cluster.admin(), cluster.client(&identity));
+    let number = record(&cluster.lab(1), 9000).await;
+    let backup = backup_without_a_file(&cluster).await;
+    persist(|| admin.retire_deposit("lab-0", 5)).await;
+    persist(|| admin.retire_deposit("lab-1", number)).await;
+    held.merge(&revocations(&gateway).await);
+    restore(&mut cluster, &backup).await;
+
+    let (mut feed, mut retired) = (ChangeFeed::new(gateway, held), [vec![], vec![]]);
+    let mut read_until_unplaced = async |labs: &[LabId]| {
+        for _ in 0..600 {
+            if let Ok(page) = feed.next_page().await {
+                page.labs.into_iter().for_each(|lab| retired[lab.id.0 as usize] = lab.retired);
+                let unplaced = feed.unplaced_labs();
+                assert!(unplaced.contains(&LabId(0)) || retired[0] == [5]);
+                assert!(unplaced.contains(&LabId(1)) || retired[1] == [number]);
+                if unplaced.iter().eq(labs) {
+                    return;
+                }
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        panic!("the unplaced labs never were {labs:?}");
+    };
+    read_until_unplaced(&[LabId(0)]).await;
+    give_file_back(&cluster.lab(0)).await;
+    read_until_unplaced(&[]).await;
+}
+
+#[tokio::test]
 async fn a_retirement_comes_back_without_the_file_once_its_lab_is_no_member() {
     let mut cluster = aged().await;
     let (admin, gateway) = (cluster.admin(), cluster.client(&Identity::node(Role::Gateway, "g")));
@@ -78,9 +118,6 @@ async fn five_replicas_that_lack_a_file_can_still_spare_two() {
     cluster.restart(&[(3, Some(&Disk::default()))]).await;
     answers(&cluster, 3).await;
 
-    let lab = cluster.lab_through(&[3]);
-    while persist(|| lab.lost_volumes()).await != [1] {}
-    let records = [5, 6, 7, 8].map(|seed| (deposit(seed).digest, deposit(seed).reading));
-    persist(|| lab.give_volume(1, records.to_vec())).await;
+    give_file_back(&cluster.lab_through(&[3])).await;
     cluster.healed().await;
 }

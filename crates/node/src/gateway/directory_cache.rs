@@ -8,12 +8,12 @@
 //! While none of those is on another machine, nothing can tell how old the view is. Each batch then
 //! waits for a read of its own, which goes into the view at once.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use compact_str::CompactString;
-use directory::{Cursor, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
+use directory::{ChangeFeed, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
 use net::{DualClockInstant, Endpoint};
 use search::{ClockMarks, EraId, Member, Retirements, View};
 use spectra::LabId;
@@ -147,6 +147,8 @@ struct Settling {
     era: EraId,
     /// Each with whether it has been revoked.
     members: Vec<(Member, bool)>,
+    /// The labs that must not be searched from this page on.
+    unplaced: BTreeSet<LabId>,
     /// Set on the last page of a read.
     as_of: Option<(ReadNumber, DualClockInstant, Arc<ClockMarks>)>,
     /// Set on the first page after the directory went back.
@@ -162,12 +164,13 @@ pub(super) async fn follow(
     let (queue, settling) = mpsc::channel(64);
     tokio::spawn(settle(gateway.clone(), settling));
     let directory = DirectoryClient::new(endpoint, replicas);
-    let (mut cursor, mut starts_over, mut has_warned) = (Cursor::default(), false, false);
+    let mut feed = ChangeFeed::new(directory.clone(), held.clone());
+    let (mut starts_over, mut has_warned) = (false, false);
     loop {
         let asked_at = DualClockInstant::now();
         let read = gateway.directory_reads.begin(asked_at.monotonic);
         let clock_marks = gateway.driver.handle(|waiters, now| waiters.mark_clocks(now));
-        let delta = match held.changes_since(&directory, cursor).await {
+        let delta = match feed.next_page().await {
             Ok(delta) => delta,
             Err(DirectoryError::Rewound) => {
                 tracing::error!("{}", directory::WENT_BACK);
@@ -176,7 +179,7 @@ pub(super) async fn follow(
                 let mut directory_cache = gateway.directory_cache.write();
                 directory_cache.unlisted = directory_cache.tokens_by_name.keys().cloned().collect();
                 directory_cache.rewinds += 1;
-                (cursor, starts_over) = (Cursor::default(), true);
+                starts_over = true;
                 continue;
             }
             Err(error) => {
@@ -187,11 +190,11 @@ pub(super) async fn follow(
                 continue;
             }
         };
-        (cursor, has_warned) = (delta.cursor, false);
+        has_warned = false;
 
         held.merge(&delta.revocations);
         let is_awaited = !clock_marks.has_witness_elsewhere;
-        let is_complete = delta.complete;
+        let (era, is_complete) = (EraId(delta.cursor.era.number()), delta.complete);
         let as_of = is_complete.then_some((read, asked_at, Arc::new(clock_marks)));
         // Sorting a long list under the lock would hold up every search.
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
@@ -199,8 +202,8 @@ pub(super) async fn follow(
         let is_in_use = gateway.can_rely_on(&gateway.directory_cache.read());
         let due = Instant::now() + if is_in_use && !is_awaited { SETTLE } else { Duration::ZERO };
         let starts_over = std::mem::take(&mut starts_over);
-        let era = EraId(cursor.era.number());
-        if queue.send(Settling { due, era, members, as_of, starts_over }).await.is_err() {
+        let unplaced = feed.unplaced_labs();
+        if queue.send(Settling { due, era, members, unplaced, as_of, starts_over }).await.is_err() {
             return;
         }
         if is_complete {
@@ -210,10 +213,13 @@ pub(super) async fn follow(
 }
 
 async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
-    while let Some(Settling { due, era, members, as_of, starts_over }) = queue.recv().await {
+    while let Some(Settling { due, era, members, unplaced, as_of, starts_over }) =
+        queue.recv().await
+    {
         tokio::time::sleep_until(due.into()).await;
         let mut directory_cache = gateway.directory_cache.write();
         directory_cache.view.set_era(era);
+        directory_cache.view.set_unplaced(unplaced);
         if starts_over {
             directory_cache.view.doubt_all();
         }

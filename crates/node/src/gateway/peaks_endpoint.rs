@@ -21,11 +21,19 @@ pub(super) async fn peaks(
     let Query(PeaksRequest { lab, deposit, index }) = request.map_err(|error| {
         Problem::bad_request(format!("{error}; give a hit's lab, deposit and index"))
     })?;
-    let roster = gateway.directory_cache.read().view.roster().clone();
-    let member = (roster.iter().find(|member| *member.name == lab))
-        .ok_or_else(|| Problem::not_found("no member lab has that name"))?;
+    let (member, is_unplaced) = {
+        let view = &gateway.directory_cache.read().view;
+        let member = (view.roster().iter().find(|member| *member.name == lab))
+            .ok_or_else(|| Problem::not_found("no member lab has that name"))?;
+        (member.clone(), view.is_unplaced(member.id))
+    };
     if gateway.directory_cache.read().view.is_suspended(member.id) {
         return Err(Problem::forbidden(format!("the administrator has suspended {lab}")));
+    }
+    if is_unplaced {
+        return Err(Problem::unavailable(format!(
+            "the directory cannot yet say which deposits of {lab} are retired; try again later"
+        )));
     }
     let not_held =
         || Problem::not_found(format!("{lab} holds no entry {index} in deposit {deposit}"));

@@ -85,6 +85,8 @@ pub struct View {
     recorded_retirements: FxHashMap<LabId, usize>,
     former_members: FxHashSet<Arc<str>>,
     suspended: FxHashSet<LabId>,
+    /// The labs that have a retired deposit whose number the directory cannot find yet.
+    unplaced: FxHashSet<LabId>,
 }
 
 impl View {
@@ -114,6 +116,15 @@ impl View {
 
     pub fn is_suspended(&self, lab: LabId) -> bool {
         self.suspended.contains(&lab)
+    }
+
+    /// These labs have retirements that their members lack, so they are missing from every answer.
+    pub fn set_unplaced(&mut self, labs: impl IntoIterator<Item = LabId>) {
+        self.unplaced = labs.into_iter().collect();
+    }
+
+    pub fn is_unplaced(&self, lab: LabId) -> bool {
+        self.unplaced.contains(&lab)
     }
 
     /// Whether a lab of this name is a member, or ever was.
@@ -288,6 +299,9 @@ impl View {
         }
         if self.is_suspended(member.id) {
             return Err(Reason::Suspended);
+        }
+        if self.is_unplaced(member.id) {
+            return Err(Reason::Unproven);
         }
         let as_of = selection.as_of.as_ref().map(|counts| counts[&*member.name]);
         let deposits = as_of.unwrap_or(member.deposits);

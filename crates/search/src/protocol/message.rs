@@ -308,7 +308,8 @@ pub enum Reason {
     Behind,
     /// It has lost deposits, which its operator must restore.
     Damaged,
-    /// Without a directory, it cannot prove that it is current.
+    /// Without a directory, it cannot prove that it is current. Or the directory has been restored,
+    /// and cannot yet say which of its deposits are retired.
     Unproven,
     /// Without a directory, it vouches for this many deposits, and its pin lacks some of them or a
     /// retirement.

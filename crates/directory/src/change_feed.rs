@@ -1,0 +1,100 @@
+//! A gateway's reading of the directory, page after page.
+//!
+//! A page names retired deposits by number, and a gateway holds retirements by digest, so it could
+//! not correct a page that lacks one. In a new era it therefore gives them back before it reads on.
+//! The directory may be unable to find a number, for want of a file of the lab's records. That
+//! retirement is then *unplaced*: its lab must not be searched, and the others go on.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use spectra::LabId;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Cursor, Delta, DirectoryClient, DirectoryError, HeldRevocations, Revocation, SealedRevocation,
+};
+
+/// Retirements hold up the first page of an era for no longer than this.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+/// The directory's changes, and the labs of which it lacks a retirement that the reader holds.
+pub struct ChangeFeed {
+    directory: DirectoryClient,
+    held: Arc<HeldRevocations>,
+    cursor: Cursor,
+    /// The retirements in the pages up to the cursor.
+    listed: BTreeSet<Revocation>,
+    unplaced: Vec<SealedRevocation>,
+    /// Ends once the directory has taken all the unplaced.
+    giving_back: JoinSet<()>,
+}
+
+impl ChangeFeed {
+    pub fn new(directory: DirectoryClient, held: Arc<HeldRevocations>) -> ChangeFeed {
+        let (cursor, listed, unplaced, giving_back) = Default::default();
+        ChangeFeed { directory, held, cursor, listed, unplaced, giving_back }
+    }
+
+    /// After [`DirectoryError::Rewound`], the pages start from the beginning.
+    pub async fn next_page(&mut self) -> Result<Delta, DirectoryError> {
+        let mut era = self.cursor.era;
+        loop {
+            while self.giving_back.try_join_next().is_some() {}
+            let is_all_taken = self.giving_back.is_empty();
+            let page = self.directory.changes_since(self.cursor).await;
+            if page == Err(DirectoryError::Rewound) {
+                (self.cursor, self.listed) = Default::default();
+            }
+            let page = page?;
+            let is_new_era = std::mem::replace(&mut era, page.cursor.era) != page.cursor.era;
+            if is_new_era && self.give_back_what_is_missing(&page) {
+                let _ = timeout(PATIENCE, self.giving_back.join_next()).await;
+                continue;
+            }
+            self.cursor = page.cursor;
+            let retirements = page.revocations.iter().filter(|one| retired_at(one).is_some());
+            self.listed.extend(retirements.map(|one| one.revocation.clone()));
+            // An earlier page may have the retirement, and not yet the change of its lab.
+            if page.complete {
+                self.unplaced.retain(|one| !is_all_taken && !self.listed.contains(&one.revocation));
+            }
+            return Ok(page);
+        }
+    }
+
+    /// The labs that must not be searched, as of the last page.
+    pub fn unplaced_labs(&self) -> BTreeSet<LabId> {
+        self.unplaced.iter().filter_map(retired_at).collect()
+    }
+
+    /// Begins that, and says whether anything is missing.
+    fn give_back_what_is_missing(&mut self, page: &Delta) -> bool {
+        let in_page = if page.complete { &page.revocations[..] } else { &[] };
+        let mut missing = self.held.missing_from(in_page);
+        missing.retain(|one| retired_at(one).is_some() && !self.listed.contains(&one.revocation));
+        self.unplaced = missing.clone();
+        self.giving_back = JoinSet::new();
+        if missing.is_empty() {
+            return false;
+        }
+        let directory = self.directory.clone();
+        self.giving_back.spawn(async move {
+            while let Err(error) = directory.give_back(&missing).await {
+                tracing::warn!(%error, "cannot give back a retirement, so its lab is not searched");
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        });
+        true
+    }
+}
+
+fn retired_at(sealed: &SealedRevocation) -> Option<LabId> {
+    match sealed.revocation {
+        Revocation::Retirement(lab, _) => Some(lab),
+        _ => None,
+    }
+}
