@@ -33,7 +33,6 @@ only those on other machines count. While all of those are away, the labs vouch 
 - A gateway that reaches no aggregator covers no lab. It used to cover those that its bins ruled out.
 - Answers have `stale_members` for up to half a second after a gateway's first link comes up, and for a second or two after it loses its last witness.
 - The search protocol has two new messages.
-- If the directory is on other machines and all aggregators are on the gateway's, the labs vouch for every batch, and none is ruled out. A page of changes and a replica's status each have one more field.
 
 ## Review
 
@@ -47,3 +46,4 @@ and the lab went on without it. The directory now says whether all its replicas 
 Labs had the same mistake, which is [F75](F75-frozen-lab-vouches.md). The directory has not, since a majority confirms each read anew. Look-ups and identifications take the same path as searches.
 
 A second review saw that test fail without its rule. It also found that a gateway which is frozen with the whole directory too still answers from its old view, which is [F114](F114-frozen-hub.md).
+Its fix has replaced that rule and its test: while no witness is elsewhere, each batch waits for a read of the directory, wherever that is.

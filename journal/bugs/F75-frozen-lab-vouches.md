@@ -24,7 +24,7 @@ on its own clock (`lab/serving/clock_witness.rs`). For requests on that link it 
 It matters only while labs must vouch. After a queue of 1.5 s has drained, a node of three is `unproven` on that link for one round trip to a peer.
 A node also excuses no pin from before that moment, so the lab may miss the batches that are under way when its gateway learns the new count.
 
-A leaf that is frozen together with the lab shows nothing. Labs and leaves do not share machines outside of trials.
+A leaf that is frozen together with the lab shows nothing. Since [F114](F114-frozen-hub.md), that matters only to a node of three.
 
 ## Review
 

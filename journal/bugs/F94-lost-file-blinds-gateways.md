@@ -1,23 +1,28 @@
 # F94: a gateway waits for a file that only a lab which is down can give back
 
-**It is open.** No record is lost, and no answer is wrong.
-
 ## How it showed
 
 In the review of [E5](E5-directory-outgrows-memory.md). It takes three things at once: the directory is restored from a backup that lacks a file of a lab's records,
-the administrator has retired a deposit of that lab since the backup, and the lab is down. A gateway that heard of the retirement then does not read the directory, and if it is restarted it searches no lab at all.
-It recovers once a node of the lab is started, the file is copied from another backup, or the lab is revoked.
+the administrator has retired a deposit of that lab since the backup, and the lab is down. A gateway that heard of the retirement then did not read the directory, and if it was restarted it searched no lab at all.
+It recovered once a node of the lab was started, the file was copied from another backup, or the lab was revoked.
 
 ## Cause
 
-A page of changes names retired deposits by number, so a gateway gives its retirements back before it takes one. The directory cannot find the number without the file.
+A page of changes names retired deposits by number, so a gateway gave its retirements back before it took one. The directory cannot find the number without the file.
 
-## What was considered
+## Fix
 
-To record the retirement without its number would let the lab be searched with that deposit, as soon as it is back. To show the lab as suspended meanwhile would make answers without it pass for complete.
-A fix needs a way for a gateway to list one lab as missing until its retirements are placed, and that has not been written.
-[A backup](../../docs/design/directory.md#restoring-a-backup) that takes `records/` last lacks no file.
+A gateway now waits for that for 2 s at most, and then reads on while it keeps trying (`directory/change_feed.rs`). A retirement is *unplaced* until a complete page has listed it, or the directory has taken it.
+A lab with an unplaced retirement is not asked, and is missing as `unproven`, so no answer is complete without it. The peaks of its hits are refused with 503.
+The mark enters and leaves the view together with the page that it belongs to.
+
+To record the retirement without its number would have let the lab be searched with that deposit. To show the lab as suspended would have made answers without it pass for complete.
 
 ## Tests
 
-`probes/lost_file_blinds_gateways.py` shows it, and is expected to fail.
+`a_gateway_reads_on_without_the_one_lab_whose_retirement_waits_for_the_file` in `directory/tests/lost_files.rs`, and `a_lab_with_an_unplaced_retirement_is_missing_whatever_it_would_say` in
+`crates/search/tests/cut_off_gateway.rs`. `probes/lost_file_blinds_gateways.py` is the first scene.
+
+## Cost
+
+A gateway keeps a second copy of the retirements that it has read, about 100 bytes each. If giving them back takes over 2 s, other labs whose retirements were lost are `unproven` until theirs are back.

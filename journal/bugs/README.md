@@ -15,10 +15,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D7 | [A leaf with slow links to its labs is never avoided](D7-slow-leaf-is-never-avoided.md) |
 | D8 | [Asking one slow lab by name gets others refused](D8-one-slow-lab-gets-others-refused.md) |
 | D16 | [Overload is called `unreachable`](D16-overload-called-unreachable.md) |
-| F94 | [A gateway waits for a file that only a lab which is down can give back](F94-lost-file-blinds-gateways.md) |
 | F100 | [Bursts of searches just within their allowance keep a lab from others](F100-bursts-within-the-allowance.md) |
-| F114 | [A gateway that is frozen with all its aggregators and the whole directory answers from its old view](F114-frozen-hub.md) |
-| F115 | [A lab's list asks for a file that is being withdrawn](F115-list-asks-for-a-withdrawn-file.md) |
+| F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 
 ## Shown to have no fix
 
@@ -123,6 +121,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F91 | [A lost file and one replica that was down kept another out](F91-lost-file-keeps-a-replica-out.md) |
 | F92 | [A replica that was often restarted kept every record in memory](F92-restarts-keep-volumes-in-memory.md) |
 | F93 | [One lab's searches of its own history slowed every other lab](F93-lab-searches-slow-the-directory.md) |
+| F94 | [A gateway waits for a file that only a lab which is down can give back](F94-lost-file-blinds-gateways.md) |
 | F95 | [A lab with many retirements cost the gateway its whole list by refusing](F95-a-lab-that-says-it-differs.md) |
 | F105 | [A date in a run's name was taken for the scan](F105-date-taken-for-a-scan.md) |
 | F113 | [A lab of three was `unproven` on a new link](F113-unproven-on-a-new-link.md) |
+| F114 | [A gateway that is frozen with all its aggregators and the whole directory answers from its old view](F114-frozen-hub.md) |
+| F115 | [A lab's list asks for a file that is being withdrawn](F115-list-asks-for-a-withdrawn-file.md) |
