@@ -68,7 +68,7 @@ pub struct DepositRecord {
     /// A retired deposit keeps its number and is no longer searched.
     #[serde(default)]
     pub retired: bool,
-    /// The lab itself took it back, and erases it. It is `retired` too.
+    /// The lab itself took it back, and erases it. It is `retired` too, once the directory has recorded that.
     #[serde(default)]
     pub withdrawn: bool,
     /// Present if the node has lost this deposit, and says how. Depositing the file again mends it.
