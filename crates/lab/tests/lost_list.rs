@@ -4,31 +4,30 @@ use directory::{DepositPage, Era, Reading, RecordedDeposit, extend_running_hash}
 use net::DualClockInstant;
 use spectramesh_lab::machine::{Action, Boot, DepositName, Event, LabMachine, Request, RequestId};
 
-/// The node stopped before it could publish its deposit, and has come back on an older disk.
-fn node_on_an_older_disk(now: DualClockInstant) -> LabMachine {
+/// What the directory has: one deposit.
+fn read(after: u32, published: u32) -> Event {
     let digest = [1; 32];
-    let page = DepositPage {
+    let record =
+        RecordedDeposit { number: 1, digest, name: Default::default(), reading: Reading::of(1) };
+    Event::Read(Ok(DepositPage {
         count: 1,
+        published,
         running_hash: extend_running_hash(&[0; 32], &digest),
-        deposits: vec![RecordedDeposit {
-            number: 1,
-            digest,
-            name: Default::default(),
-            reading: Reading::of(1),
-        }],
+        deposits: [record][after as usize..].to_vec(),
         era: Era::numbered(1),
         is_confirmed: true,
         ..DepositPage::default()
-    };
+    }))
+}
+
+/// The node stopped before it could publish its deposit, and has come back on an older disk.
+fn node_on_an_older_disk(now: DualClockInstant) -> LabMachine {
     let mut machine = LabMachine::new(Boot { is_ledger_whole: true, ..Boot::default() }, now);
     let (mut events, mut is_publishing) = (vec![Event::Timer], false);
     while let Some(event) = events.pop() {
         for action in machine.handle(event, now) {
             match action {
-                Action::Read { after } => {
-                    let deposits = page.deposits[after as usize..].to_vec();
-                    events.push(Event::Read(Ok(DepositPage { deposits, ..page.clone() })));
-                }
+                Action::Read { after } => events.push(read(after, 0)),
                 Action::SaveLedger { .. } => events.push(Event::LedgerSaved(Ok(()))),
                 Action::Publish(..) => is_publishing = true,
                 _ => {}
@@ -55,7 +54,12 @@ fn a_list_does_not_ask_for_a_file_that_is_being_withdrawn() {
     let mut machine = node_on_an_older_disk(now);
     machine.handle(Event::Published(Ok(())), now);
     let withdrawal = Request::Withdraw(DepositName { number: 1, digest: None });
-    machine.handle(Event::Request(RequestId(1), withdrawal), now);
+    for action in machine.handle(Event::Request(RequestId(1), withdrawal), now) {
+        if let Action::Read { after } = action {
+            machine.handle(read(after, 1), now);
+        }
+    }
     let row = &machine.list().unwrap()[0];
-    assert!(row.is_withdrawn && !row.is_lost);
+    assert!(row.is_withdrawn && !row.is_retired);
+    assert!(!row.is_lost);
 }
