@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+import warnings
 
 import pandas
 import pytest
@@ -81,6 +82,18 @@ def test_the_counts_of_another_era_are_not_trusted(mesh):
         assert client.search([SPECTRUM], after=old, deadline_ms=PATIENT)[0].hits == now[0].hits
     with pytest.warns(UserWarning, match="the hits may differ"):
         client.search([SPECTRUM], as_of=old)
+
+
+def test_the_counts_of_another_era_hold_if_a_gateway_says_so(mesh, monkeypatch):
+    client = spectramesh.Client(mesh.url, mesh.token)
+    now = client.search([SPECTRUM], deadline_ms=PATIENT)
+    old = dataclasses.replace(now, coverage=dataclasses.replace(now.coverage, era="before a restart"))
+    post = Gateways.post
+    monkeypatch.setattr(Gateways, "post", lambda *call: {"labs": []} if call[1] == "renumbered" else post(*call))
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", UserWarning)
+        assert now[0].hits and not client.search([SPECTRUM], after=old, deadline_ms=PATIENT)[0].hits
+        assert client.search([SPECTRUM], as_of=old)[0].hits == now[0].hits
 
 
 def test_every_row_shows_that_a_member_may_be_unlisted(identify):

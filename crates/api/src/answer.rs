@@ -95,8 +95,8 @@ pub struct Coverage {
     /// Why the labs that are missing as `declined` did so, and what they would accept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub declined: Vec<Declined>,
-    /// It changes whenever the directory may have been restored from a backup. Two answers are sure
-    /// to mean the same deposit by a number only if they have the same era.
+    /// It changes whenever the directory may have been restored from a backup. If two answers
+    /// differ in it, `POST /v1/renumbered` tells whether they mean the same deposit by a number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub era: Option<String>,
 }
@@ -132,13 +132,10 @@ impl Coverage {
         self.declined.iter().any(|it| it.cause == DeclineCause::Access && it.labs.contains(lab))
     }
 
-    /// Whether a restore may have taken away deposits that an earlier answer `covered`, in its
-    /// `era`. A gateway that lags looks the same.
-    pub fn may_have_gone_back(&self, covered: &BTreeMap<String, u32>, era: Option<&str>) -> bool {
-        let is_other_era = self.era.as_deref() != era;
-        covered.iter().any(|(lab, &then)| {
-            (is_other_era && then > 0) || self.covered.get(lab).is_some_and(|&now| now < then)
-        })
+    /// Whether some lab has fewer deposits than an earlier answer `covered`, as after a restore.
+    /// A gateway that lags looks the same.
+    pub fn has_fewer_than(&self, covered: &BTreeMap<String, u32>) -> bool {
+        covered.iter().any(|(lab, &then)| self.covered.get(lab).is_some_and(|&now| now < then))
     }
 
     /// Those of `labs` that may be members but are not covered, so that this does not tell which

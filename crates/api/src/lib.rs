@@ -11,6 +11,7 @@ mod openapi;
 mod peaks;
 mod policy;
 mod problem;
+mod renumbering;
 mod request;
 mod retired;
 mod search_log;
@@ -28,6 +29,7 @@ pub use openapi::openapi;
 pub use peaks::{HitPeaks, PeaksRequest};
 pub use policy::{LabPolicy, Permission, PolicyChange};
 pub use problem::Problem;
+pub use renumbering::{Renumbered, RenumberedRequest};
 pub use request::{
     Distinct, MAX_BATCH_SPECTRA, MAX_DEADLINE_MS, MAX_ID_BYTES, MAX_SEARCH_BODY_BYTES,
     MAX_SPECTRUM_PEAKS, QuerySpectrum, SearchRequest,

@@ -9,8 +9,9 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
     Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, LookupAnswer,
-    LookupRequest, PeaksRequest, PolicyChange, Problem, QValuesAnswer, QValuesRequest, RetiredList,
-    RetiredRequest, SearchAnswer, SearchLog, SearchRequest, Withdrawal,
+    LookupRequest, PeaksRequest, PolicyChange, Problem, QValuesAnswer, QValuesRequest, Renumbered,
+    RenumberedRequest, RetiredList, RetiredRequest, SearchAnswer, SearchLog, SearchRequest,
+    Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -19,7 +20,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, peaks, retired, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
+    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, withdraw, leave, list_searches, policy, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -103,6 +104,15 @@ fn peaks() {}
     (status = 404, description = "This gateway knows no such lab or version.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn retired() {}
+
+/// Ask whether the counts of an earlier era still mean the same deposits. No lab is asked.
+#[utoipa::path(post, path = "/v1/renumbered", tag = "gateway", request_body = RenumberedRequest, responses(
+    (status = 200, description = "The labs for which that is not sure.", body = Renumbered),
+    (status = 400, description = "The request is wrong.", body = Problem, content_type = "application/problem+json"),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "The gateway has not heard yet; see Retry-After.", body = Problem, content_type = "application/problem+json"),
+))]
+fn renumbered() {}
 
 /// Deposit a spectral library.
 ///

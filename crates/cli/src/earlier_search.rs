@@ -1,5 +1,6 @@
 //! An earlier search's JSON: repeating that search with `--as-of`, and going on from it with `--after`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
@@ -9,9 +10,6 @@ use api::{Coverage, SearchRequest};
 use client::{Credentials, Gateways};
 use serde::Deserialize;
 use serde_json::{Map, Value};
-
-const NEW_ERA: &str = "the directory has been restarted or restored since, so a deposit's number may \
-                       have been given again";
 
 /// What is needed of the output of `search`, of `identify`'s summary, or of a gateway's answer.
 #[derive(Deserialize)]
@@ -104,41 +102,73 @@ impl EarlierSearch {
         }
     }
 
-    /// Takes `after` out of the request if this search's counts may no longer mean the same deposits.
+    /// Takes out of `after` the labs whose counts may no longer mean the same deposits.
     pub fn drop_outdated_counts(
         &self,
         request: &mut SearchRequest,
         credentials: &Credentials,
     ) -> anyhow::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let gateways = Gateways::new(credentials.clone())?;
-        if self.is_of_other_era(&runtime.block_on(gateways.current_coverage(request.deadline_ms))?)
-        {
-            eprintln!("warning: all deposits are searched in spite of --after, because {NEW_ERA}");
-            request.after = None;
+        let now = ask(credentials, async |it| it.current_coverage(request.deadline_ms).await)?;
+        let Some(after) = &mut request.after else { return Ok(()) };
+        let labs = self.renumbered(after, &now, credentials)?;
+        if !labs.is_empty() {
+            after.retain(|lab, _| !labs.contains(lab));
+            let cause = describe_restore(labs);
+            eprintln!("warning: in spite of --after, all deposits are searched where {cause}");
         }
         Ok(())
     }
 
-    /// Fails if an era began while the deposits after this search's were being searched.
-    pub fn check_counts(&self, request: &SearchRequest, coverage: &Coverage) -> anyhow::Result<()> {
-        let has_held = request.after.is_none() || !self.is_of_other_era(coverage);
-        ensure!(has_held, "--after may have missed deposits, because {NEW_ERA}; search again");
+    /// Fails if numbers were given again while the deposits after this search's were being searched.
+    pub fn check_counts(
+        &self,
+        request: &SearchRequest,
+        coverage: &Coverage,
+        credentials: &Credentials,
+    ) -> anyhow::Result<()> {
+        let Some(after) = &request.after else { return Ok(()) };
+        let labs = self.renumbered(after, coverage, credentials)?;
+        ensure!(
+            labs.is_empty(),
+            "--after may have missed deposits, because {}; search again",
+            describe_restore(labs)
+        );
         Ok(())
+    }
+
+    fn renumbered(
+        &self,
+        counts: &BTreeMap<String, u32>,
+        now: &Coverage,
+        credentials: &Credentials,
+    ) -> anyhow::Result<BTreeSet<String>> {
+        if !self.is_of_other_era(now) {
+            return Ok(BTreeSet::new());
+        }
+        let (then, now) = (self.coverage.era.as_deref(), now.era.as_deref());
+        ask(credentials, async |it| it.renumbered(counts, then, now).await)
     }
 
     /// Bare counts are taken on trust, as the API takes them. A search that an earlier release saved
     /// has no era either, but an upgrade begins one.
     fn is_of_other_era(&self, now: &Coverage) -> bool {
-        let Coverage { era, covered, .. } = &self.coverage;
-        let are_bare_counts = era.is_none() && self.options.is_none();
-        !are_bare_counts && *era != now.era && covered.values().any(|&count| count > 0)
+        let are_bare_counts = self.coverage.era.is_none() && self.options.is_none();
+        !are_bare_counts && self.coverage.era != now.era
     }
 
     /// Says why a repeated search may not have the same hits. Its coverage already names the labs
     /// that are missing.
-    pub fn warn_of_differences(&self, request: &SearchRequest, coverage: &Coverage) {
-        for cause in self.differences(request, coverage) {
+    pub fn warn_of_differences(
+        &self,
+        request: &SearchRequest,
+        coverage: &Coverage,
+        credentials: &Credentials,
+    ) {
+        let restore = match self.renumbered(&self.coverage.covered, coverage, credentials) {
+            Ok(labs) => (!labs.is_empty()).then(|| describe_restore(labs)),
+            Err(error) => Some(format!("no gateway said what a restart has kept: {error}")),
+        };
+        for cause in self.differences(request, coverage).into_iter().chain(restore) {
             eprintln!("warning: the hits may differ from the earlier search's, because {cause}");
         }
     }
@@ -163,7 +193,6 @@ impl EarlierSearch {
                     .to_owned(),
             );
         }
-        causes.extend(self.is_of_other_era(coverage).then(|| NEW_ERA.to_owned()));
         let mut name_labs = |what: &str, is_named: &dyn Fn(&str) -> bool| {
             let labs = earlier.covered.keys().map(String::as_str).filter(|lab| is_named(lab));
             let labs = Vec::from_iter(labs).join(", ");
@@ -176,6 +205,19 @@ impl EarlierSearch {
         });
         causes
     }
+}
+
+fn ask<T>(
+    credentials: &Credentials,
+    call: impl AsyncFnOnce(Gateways) -> Result<T, client::Error>,
+) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(call(Gateways::new(credentials.clone())?))?)
+}
+
+fn describe_restore(labs: BTreeSet<String>) -> String {
+    let labs = Vec::from_iter(labs).join(", ");
+    format!("the directory may have been restored since, and have given numbers again: {labs}")
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@ mod gateways;
 pub mod identification;
 mod lab;
 mod missing_labs;
+mod renumbering;
 pub mod report;
 mod retired;
 mod run;

@@ -6,6 +6,7 @@ use std::fmt;
 use api::{Coverage, Declined, SearchAnswer, Status};
 use serde::Serialize;
 
+use crate::renumbering::join_eras;
 use crate::text::printable;
 
 /// Thousands of labs may decline the same search.
@@ -76,8 +77,8 @@ impl RunSummary {
         if self.spectra == 0 {
             run.era.clone_from(&batch.era);
         } else if run.era != batch.era {
-            // The counts of two eras hold in neither.
-            (run.era, self.uneven_coverage) = (None, true);
+            run.era = join_eras(run.era.as_deref(), batch.era.as_deref());
+            self.uneven_coverage = true;
         }
         // A lab that joined or left meanwhile gave no deposits to the batches that do not name it.
         for (lab, deposits) in &mut run.covered {

@@ -14,8 +14,8 @@ use crate::paging::{self, Paging};
 use crate::protocol::{MAX_REPLY, Reply, Request, Response, TIMEOUT};
 use crate::state::{LabChange, MAX_NAMES_AT_ONCE};
 use crate::{
-    Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, NewDeposit, News, NodeStatus,
-    Reading, ReplicaStatus, Restoration, Revocation, SealedName, SealedRevocation,
+    Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, NewDeposit, News,
+    NodeStatus, Reading, ReplicaStatus, Restoration, Revocation, SealedName, SealedRevocation,
 };
 use net::rpc::Client;
 
@@ -192,6 +192,14 @@ impl DirectoryClient {
         Ok(delta)
     }
 
+    /// The current era, and how those before it ended. For gateways.
+    pub async fn era_ends(&self) -> Result<(Era, Arc<EraEnds>), DirectoryError> {
+        match self.call(Request::EraEnds).await? {
+            Reply::EraEnds(current, ends) => Ok((current, ends)),
+            _ => Err(out_of_turn()),
+        }
+    }
+
     /// Leaves a report, and returns the news: as soon as there is a revocation or a new era since
     /// `cursor`, or else after `wait`. It tries one replica only; after a failure, the next call tries
     /// the next.
@@ -262,6 +270,7 @@ impl DirectoryClient {
             Request::Changes { cursor, .. } if self.paging().is_far_behind(*cursor) => {
                 paging::PATIENCE
             }
+            Request::EraEnds => paging::PATIENCE,
             Request::CheckIn { wait, .. } => *wait,
             _ => Duration::ZERO,
         };

@@ -34,12 +34,11 @@ pub fn loss_warning(finder: &str) -> String {
 pub struct Era(u64);
 
 impl Era {
-    /// For a simulation, which must name its eras the same in every run.
+    /// For messages that do not know this type, and for simulations.
     pub fn numbered(number: u64) -> Era {
         Era(number)
     }
 
-    /// For messages that do not know this type.
     pub fn number(self) -> u64 {
         self.0
     }

@@ -87,8 +87,13 @@ pub fn files(bytes: &[u8], folder: &Path) {
 
 pub fn file_seeds() -> Vec<Vec<u8>> {
     let state = small_state();
-    let record =
-        (SnapshotMeta::default(), &state, storage::Lineage::default(), state.sealed_parts());
+    let record = (
+        SnapshotMeta::default(),
+        &state,
+        storage::Lineage::default(),
+        state.sealed_parts(),
+        &state.era_ends,
+    );
     let snapshot = postcard::to_stdvec(&record).unwrap();
     vec![postcard::to_stdvec(&(file::VERSION as u8 - 1, snapshot)).unwrap()]
 }

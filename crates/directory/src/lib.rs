@@ -7,6 +7,7 @@ mod change_feed;
 pub mod check_in;
 mod client;
 mod era;
+mod era_ends;
 mod error;
 #[doc(hidden)]
 pub mod fuzzing;
@@ -27,6 +28,7 @@ mod tests;
 pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
 pub use era::{Cursor, Era, WENT_BACK, loss_warning};
+pub use era_ends::EraEnds;
 pub use error::DirectoryError;
 pub use hearing::Hearing;
 pub use held::HeldRevocations;

@@ -1,5 +1,6 @@
 //! What a node may ask of a replica.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use net::Revoked;
@@ -7,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::{Command, LabChange};
 use crate::{
-    Cursor, Delta, DepositPage, DirectoryError, Era, LastCheckIn, News, NodeStatus, Reading,
-    ReplicaStatus, Roster, SealedRevocation,
+    Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, News, NodeStatus,
+    Reading, ReplicaStatus, Roster, SealedRevocation,
 };
 
 /// Room for a part of a restoration with every bin, which is the most that a lab ever sends.
@@ -39,6 +40,7 @@ pub enum Request {
     Cursor,
     LostVolumes,
     GiveVolume { index: u32, records: Vec<([u8; 32], Reading)> },
+    EraEnds,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,6 +56,7 @@ pub enum Reply {
     Revoked { all: Revoked, is_current: bool },
     Cursor(Cursor),
     LostVolumes(Vec<u32>),
+    EraEnds(Era, Arc<EraEnds>),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

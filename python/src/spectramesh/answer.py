@@ -34,8 +34,8 @@ class Coverage:
     retired_meanwhile: Mapping[str, Sequence[int]] = field(default_factory=dict)
     #: Lab to the `count` and `version` of a list that is too long to be in `retired`. See `Client.retired`.
     retired_omitted: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
-    #: It changes whenever the directory may have been restored from a backup. Only within one era is a deposit's
-    #: number sure to mean the same. A run that spans two has none.
+    #: It changes whenever the directory may have been restored from a backup. A deposit's number may then mean
+    #: another file. A run that spans several eras has all their names, with commas between them.
     era: str | None = None
 
     @classmethod
@@ -63,7 +63,7 @@ class Coverage:
         retired, omitted = _all_retired(batches)
         stale = any(batch.stale_members for batch in batches)
         eras = {batch.era for batch in batches}
-        era = batches[0].era if len(eras) == 1 else None
+        era = None if None in eras else ",".join(sorted({name for one in eras if one for name in one.split(",")}))
         uneven = len(eras) > 1 or any(batch._searched() != batches[0]._searched() for batch in batches[1:])
         meanwhile = {lab: late for lab, deposits in retired.items() if (late := _searched(batches, lab, deposits))}
         complete = all(batch.complete for batch in batches)

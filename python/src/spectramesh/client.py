@@ -24,8 +24,8 @@ BATCH_PEAKS = 250_000
 IDENTIFY_ISOTOPE_ERRORS = [0, 1, 2]
 #: Counting the q-values of the longest run takes a gateway far less.
 Q_VALUES_TIMEOUT_MS = 60_000
-NEW_ERA = "the directory has been restarted or restored since, so a deposit's number may have been given again"
-RETIRED_TIMEOUT_MS = 30_000
+RESTORED = "the directory may have been restored since, and have given numbers again"
+RECORDS_TIMEOUT_MS = 30_000
 
 
 class Client:
@@ -162,7 +162,7 @@ class Client:
         if lab not in coverage.retired_omitted:
             return list(coverage.retired.get(lab, ()))
         omitted = coverage.retired_omitted[lab]
-        whole = self._gateways.get("retired", {"lab": lab, "version": omitted["version"]}, RETIRED_TIMEOUT_MS)
+        whole = self._gateways.get("retired", {"lab": lab, "version": omitted["version"]}, RECORDS_TIMEOUT_MS)
         # The rest lie beyond the count that the lab was covered at.
         return sorted(whole["retired"])[: omitted["count"]]
 
@@ -190,6 +190,15 @@ class Client:
         empty = {"precursor_mz": 500.0, "mz": [], "intensity": []}
         return Coverage._of(self._gateways.post("search", {"spectra": [empty], **deadline}))
 
+    def _renumbered(self, counts: Mapping[str, int], earlier: Answer | Mapping[str, int] | None, now: Coverage) -> list[str]:
+        """The labs whose `counts` may no longer mean what they did. Bare counts have no era, and are taken on trust."""
+        if not isinstance(earlier, Answer) or earlier.coverage.era == now.era:
+            return []
+        if earlier.coverage.era is None or now.era is None:
+            return [lab for lab, count in counts.items() if count]
+        eras = f"{earlier.coverage.era},{now.era}".split(",")
+        return list(self._gateways.post("renumbered", {"eras": eras, "counts": dict(counts)}, RECORDS_TIMEOUT_MS)["labs"])
+
     def _search_all(
         self,
         endpoint: str,
@@ -202,10 +211,9 @@ class Client:
     ) -> tuple[Answer, list[Any]]:
         """The answer, and each batch's as it came."""
         given = {name: value for name, value in options.items() if value is not None}
-        if isinstance(after, Answer) and _is_of_other_era(after, self._current_coverage(given)):
-            warnings.warn(f"all deposits are searched in spite of `after`, because {NEW_ERA}", stacklevel=3)
-            del given["after"]
-            after = None
+        if isinstance(after, Answer) and (labs := self._renumbered(given["after"], after, self._current_coverage(given))):
+            warnings.warn(f"in spite of `after`, all deposits are searched where {RESTORED}: {', '.join(labs)}", stacklevel=3)
+            given["after"] = {lab: count for lab, count in given["after"].items() if lab not in labs}
         skipped: list[str] = []
         answers = []
         in_flight: deque[Future[Any]] = deque()
@@ -220,10 +228,10 @@ class Client:
 
         self._list_retired_meanwhile(answers)
         answer = Answer._of(answers, skipped, given)
-        if _is_of_other_era(after, answer.coverage):
-            raise MeshError(f"`after` may have missed deposits, because {NEW_ERA}; search again")
-        if _is_of_other_era(as_of, answer.coverage):
-            warnings.warn(f"the hits may differ from the earlier answer's, because {NEW_ERA}", stacklevel=3)
+        if labs := self._renumbered(given.get("after", {}), after, answer.coverage):
+            raise MeshError(f"`after` may have missed deposits, because {RESTORED}: {', '.join(labs)}; search again")
+        if labs := self._renumbered(given.get("as_of", {}), as_of, answer.coverage):
+            warnings.warn(f"the hits may differ from the earlier answer's, because {RESTORED}: {', '.join(labs)}", stacklevel=3)
         if not answer.coverage.has_all_wanted:
             warnings.warn(str(answer.coverage), PartialAnswerWarning, stacklevel=3)
         elif answer.coverage.uneven:
@@ -241,11 +249,6 @@ def _counts(earlier: Answer | Mapping[str, int] | None) -> dict[str, int] | None
     if earlier is None:
         return None
     return dict(earlier.coverage.covered if isinstance(earlier, Answer) else earlier)
-
-
-def _is_of_other_era(earlier: Answer | Mapping[str, int] | None, now: Coverage) -> bool:
-    """Bare counts have no era, and are taken on trust."""
-    return isinstance(earlier, Answer) and earlier.coverage.era != now.era and any(earlier.coverage.covered.values())
 
 
 def _with_earlier_options(options: Mapping[str, Any], earlier: Answer | Mapping[str, int] | None) -> dict[str, Any]:

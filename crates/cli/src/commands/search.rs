@@ -173,7 +173,7 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
     let progress = progress_bar(&arguments.files)?;
     let notices = progress.clone();
     credentials.on_retry = Arc::new(move |reason| notices.set_message(reason.to_owned()));
-    let gateways = Gateways::new(credentials)?;
+    let gateways = Gateways::new(credentials.clone())?;
     let mut report = Report::new(format, arguments.files.clone(), plan.options.clone())?;
 
     let runtime =
@@ -199,10 +199,10 @@ fn search(arguments: &Arguments, format: Format) -> anyhow::Result<Report> {
     progress.finish_and_clear();
     ensure!(report.run.summary.spectra > 0, "there is no MS2 spectrum to search");
     if let Some(after) = after {
-        after.check_counts(&plan.options, &report.run.summary.coverage)?;
+        after.check_counts(&plan.options, &report.run.summary.coverage, &credentials)?;
     }
     if let Some(earlier) = earlier {
-        earlier.warn_of_differences(&plan.options, &report.run.summary.coverage);
+        earlier.warn_of_differences(&plan.options, &report.run.summary.coverage, &credentials);
     }
     Ok(report)
 }

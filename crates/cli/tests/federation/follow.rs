@@ -205,6 +205,34 @@ async fn a_saved_search_is_not_taken_for_one_of_the_deposits_that_got_its_number
     assert!(matches.unwrap().contains("lab-0000"));
 }
 
+#[tokio::test]
+async fn a_restart_that_loses_nothing_has_nothing_searched_again() {
+    let mut federation = start(MeshOptions { labs: 2, ..Default::default() }).await;
+    let search = async |federation: &Federation, flags: &str| {
+        let line = format!("search wanted.mgf --require-complete --deadline-ms 30000 {flags}");
+        let output = command(federation, &line).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    federation.deposit(0, library(WANTED[0], "kept")).await;
+    await_counts(&federation, &[1, 0]).await;
+    search(&federation, "-o first.json").await;
+    assert_eq!(round(&federation).await.1.len(), 1);
+
+    reboot(&mut federation, |_, _| {});
+    await_counts(&federation, &[1, 0]).await;
+    let found = search(&federation, "--json --after first.json").await;
+    assert!(!found.contains(":kept:") && !found.contains("warning"), "{found}");
+    assert!(!search(&federation, "--as-of first.json").await.contains("warning"));
+    // If `follow` searched the old deposit again, it would now print that match again.
+    let state = federation.mesh.folder.path().join("wanted.mgf.follow.json");
+    let mut saved: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&state).unwrap()).unwrap();
+    saved["reported"] = serde_json::json!([]);
+    std::fs::write(state, saved.to_string()).unwrap();
+    assert_eq!(round(&federation).await, (0, vec![]));
+}
+
 /// While all nodes are down, `meddle` gets the name and the data folder of each.
 fn reboot(federation: &mut Federation, meddle: impl Fn(&str, &Path)) {
     let nodes = federation.mesh.file.nodes.clone();

@@ -22,6 +22,9 @@ pub struct Checkpoint {
     lines: BTreeMap<BatchKey, Range<u64>>,
     /// The batches before this place are from an earlier try.
     resumed_at: u64,
+    /// Those of them that are of another era, and whose counts were found to hold in `carried_to`.
+    carried_over: BTreeSet<BatchKey>,
+    carried_to: Option<String>,
     is_removed: bool,
 }
 
@@ -59,7 +62,15 @@ impl Checkpoint {
         if end == 0 {
             file.write_all(head.as_bytes())?;
         }
-        Ok(Checkpoint { path, file, lines, resumed_at: end, is_removed: false })
+        Ok(Checkpoint {
+            path,
+            file,
+            lines,
+            resumed_at: end,
+            carried_over: BTreeSet::new(),
+            carried_to: None,
+            is_removed: false,
+        })
     }
 
     pub fn done(&self) -> BTreeSet<BatchKey> {
@@ -78,6 +89,33 @@ impl Checkpoint {
         self.file.write_all(&line)?;
         let end = self.file.stream_position()?;
         self.lines.insert(key, end - line.len() as u64..end);
+        self.carried_over.remove(&key);
+        Ok(())
+    }
+
+    /// Takes into the era of `now` the batches of earlier tries for which `still_holds` says that
+    /// their numbers mean the same there.
+    pub async fn carry_over<Failure: From<io::Error>>(
+        &mut self,
+        now: &Coverage,
+        still_holds: impl AsyncFn(&Coverage) -> Result<bool, Failure>,
+    ) -> Result<(), Failure> {
+        self.carried_over.clear();
+        let (mut carried_over, mut last) = (BTreeSet::new(), None);
+        for ((key, place), batch) in self.lines.iter().zip(self.batches()) {
+            let searched = batch?.search.coverage;
+            if place.start >= self.resumed_at || searched.era == now.era {
+                continue;
+            }
+            // Most batches have the coverage of the one before.
+            let holds = match last {
+                Some((coverage, holds)) if coverage == searched => holds,
+                _ => has_comparable_lists(&searched, now) && still_holds(&searched).await?,
+            };
+            carried_over.extend(holds.then_some(*key));
+            last = Some((searched, holds));
+        }
+        (self.carried_over, self.carried_to) = (carried_over, now.era.clone());
         Ok(())
     }
 
@@ -94,7 +132,7 @@ impl Checkpoint {
             let searched = batch?.search.coverage;
             // Within one try, it is only a gateway that lags.
             let was_restored = place.start < self.resumed_at
-                && now.may_have_gone_back(&searched.covered, searched.era.as_deref());
+                && (searched.era != now.era || now.has_fewer_than(&searched.covered));
             outdated.extend((was_restored || is_outdated(&searched, &now)).then_some(*key));
         }
         self.lines.retain(|key, _| outdated.binary_search(key).is_err());
@@ -124,10 +162,14 @@ impl Checkpoint {
 
     /// In the order of the run's files.
     pub fn batches(&self) -> impl Iterator<Item = io::Result<IdentifyAnswer>> {
-        self.lines.values().map(|place| {
+        self.lines.iter().map(|(key, place)| {
             let mut line = vec![0; (place.end - place.start) as usize];
             self.file.read_exact_at(&mut line, place.start)?;
-            Ok(parse(&line)?.1)
+            let mut batch = parse(&line)?.1;
+            if self.carried_over.contains(key) {
+                batch.search.coverage.era.clone_from(&self.carried_to);
+            }
+            Ok(batch)
         })
     }
 
@@ -144,6 +186,14 @@ impl Drop for Checkpoint {
             let _ = fs::remove_file(&self.path);
         }
     }
+}
+
+/// A restore may have shortened a list of retired deposits, so its length tells nothing any more.
+fn has_comparable_lists(batch: &Coverage, now: &Coverage) -> bool {
+    batch.covered.keys().filter(|lab| now.covered.contains_key(*lab)).all(|lab| {
+        let [then, now] = [batch, now].map(|it| it.retired_omitted.get(lab).map(|it| &it.version));
+        then == now
+    })
 }
 
 fn is_outdated(batch: &Coverage, now: &Coverage) -> bool {
@@ -202,6 +252,23 @@ mod tests {
         assert_eq!(second.done(), [(0, 100)].into());
         let regrown = Coverage { era: Some("later".to_owned()), ..answer(3).search.coverage };
         assert_eq!(second.forget_outdated(regrown).unwrap(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_resumed_run_keeps_the_batches_of_another_era_whose_numbers_hold() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Checkpoint::open(folder.path(), &json!("run"), |_| true).unwrap();
+        let mut first = open();
+        first.add((0, 0), answer(3)).unwrap();
+        first.add((0, 100), answer(2)).unwrap();
+        drop(first);
+        let mut second = open();
+        let now = Coverage { era: Some("later".to_owned()), ..answer(3).search.coverage };
+        let two_are_kept = async |then: &Coverage| io::Result::Ok(then.covered["hill"] <= 2);
+        second.carry_over(&now, two_are_kept).await.unwrap();
+        assert_eq!(second.forget_outdated(now.clone()).unwrap(), 1);
+        assert_eq!(second.done(), [(0, 100)].into());
+        assert_eq!(second.batches().next().unwrap().unwrap().search.coverage.era, now.era);
     }
 
     #[test]

@@ -38,11 +38,15 @@ impl Core {
                 self.deposit_page(lab, after).await.map(Reply::DepositPage)
             }
             Request::Changes { cursor, page_bytes } => {
-                if caller.role != Role::Gateway {
-                    require_admin(caller, "read other members' records")?;
-                }
+                require_reader(caller)?;
                 self.require_ready()?;
                 self.changes(cursor, page_bytes.min(MAX_PAGE)).await.map(Reply::Delta)
+            }
+            Request::EraEnds => {
+                require_reader(caller)?;
+                self.catch_up().await?;
+                let state = &self.machine.read().state;
+                Ok(Reply::EraEnds(state.cursor().era, state.era_ends.clone()))
             }
             Request::CheckIn { report, cursor, wait } => {
                 self.check_in(caller, report, cursor, wait).await.map(Reply::News)
@@ -155,6 +159,13 @@ fn lab_of(caller: &Identity) -> Result<LabId, DirectoryError> {
     match &caller.lab {
         Some((id, _)) if caller.role == Role::Lab => Ok(*id),
         _ => Err(DirectoryError::Forbidden("act for a lab".into())),
+    }
+}
+
+fn require_reader(caller: &Identity) -> Result<(), DirectoryError> {
+    match caller.role {
+        Role::Gateway => Ok(()),
+        _ => require_admin(caller, "read other members' records"),
     }
 }
 

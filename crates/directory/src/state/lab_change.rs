@@ -1,5 +1,7 @@
 //! What a lab may change about itself.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
@@ -233,6 +235,8 @@ impl State {
 
     /// The directory may have lost records, so every lab is in doubt until it says otherwise.
     pub(super) fn begin_era(&mut self, era: Era) {
+        let published = self.labs.values().map(|lab| (lab.name.clone(), lab.published));
+        Arc::make_mut(&mut self.era_ends).push(self.eras.current, published.collect());
         self.eras.begin(era, self.revision);
         self.loss_reported_by = None;
         let confirmed = self.labs.iter().filter(|(_, lab)| lab.confirmed_at.is_some());

@@ -38,7 +38,8 @@ pub use self::volumes::{Erased, SealedParts, VolumeId};
 use crate::era::{Eras, ON_THE_WORD_OF};
 use crate::revocation::SealKey;
 use crate::{
-    Cursor, DepositPage, DirectoryError, Era, NewDeposit, NewLab, NewResearcher, Revocation, Roster,
+    Cursor, DepositPage, DirectoryError, Era, EraEnds, NewDeposit, NewLab, NewResearcher,
+    Revocation, Roster,
 };
 
 /// Bounds what one member can make every replica store: a deposit a minute for 31 years.
@@ -62,6 +63,9 @@ pub struct State {
     erasures: u64,
     /// Format 2 ends before this field.
     seal_key: Option<SealKey>,
+    /// A snapshot has this after the state. No entry's outcome depends on it.
+    #[serde(skip)]
+    pub(crate) era_ends: Arc<EraEnds>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

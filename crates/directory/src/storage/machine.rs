@@ -14,6 +14,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::{Archive, Lineage, file};
+use crate::EraEnds;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::state::{SealedParts, State, VolumeId, format1};
 
@@ -138,22 +139,28 @@ fn entries_through(last: Option<LogId>) -> u64 {
 
 fn encode(Applied { meta, state, lineage }: &Applied) -> Vec<u8> {
     let mut bytes = file::header();
-    file::push_record(&mut bytes, &(meta, state, lineage, state.sealed_parts()));
+    file::push_record(&mut bytes, &(meta, state, lineage, state.sealed_parts(), &state.era_ends));
     bytes
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Option<Applied>> {
-    let record: Option<(SnapshotMeta, State, Lineage, SealedParts)> = match file::body(bytes)? {
-        (1, mut body) => file::take_record::<(_, format1::State)>(&mut body)
-            .map(|(meta, state)| (meta, state.into(), Lineage::default(), SealedParts::new())),
-        // A zero encodes `None`, for the key that seals revocations, an empty lineage, and no
-        // sealed records.
-        (2, mut body) => file::take_older_record(&mut body, &[0, 0, 0]),
-        (3..=5, mut body) => file::take_older_record(&mut body, &[0, 0]),
-        (6, mut body) => file::take_older_record(&mut body, &[0]),
+    type Record = (SnapshotMeta, State, Lineage, SealedParts, Arc<EraEnds>);
+    let record: Option<Record> = match file::body(bytes)? {
+        (1, mut body) => {
+            file::take_record::<(_, format1::State)>(&mut body).map(|(meta, state)| {
+                (meta, state.into(), Lineage::default(), SealedParts::new(), Arc::default())
+            })
+        }
+        // A zero encodes `None`, for the key that seals revocations, an empty lineage, no
+        // sealed records, and no ends of eras.
+        (2, mut body) => file::take_older_record(&mut body, &[0; 4]),
+        (3..=5, mut body) => file::take_older_record(&mut body, &[0; 3]),
+        (6, mut body) => file::take_older_record(&mut body, &[0; 2]),
+        (7, mut body) => file::take_older_record(&mut body, &[0]),
         (_, mut body) => file::take_record(&mut body),
     };
-    Ok(record.map(|(meta, mut state, mut lineage, sealed)| {
+    Ok(record.map(|(meta, mut state, mut lineage, sealed, era_ends)| {
+        state.era_ends = era_ends;
         state.put_back(sealed);
         state.rebuild_lookups();
         meta.last_log_id.into_iter().for_each(|last| lineage.extend(last));

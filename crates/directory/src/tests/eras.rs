@@ -146,3 +146,28 @@ async fn only_a_lab_that_is_known_to_be_new_starts_confirmed() {
     let labs = persist(|| admin.roster()).await.labs;
     assert_eq!([labs[0].is_confirmed, labs[1].is_confirmed], [false, true]);
 }
+
+#[tokio::test]
+async fn an_era_ends_with_the_counts_that_its_history_has_kept() {
+    // With snapshots so often, the ends must outlast the log.
+    let mut cluster = Cluster::start(1, 4).await;
+    let (lab, gateway) = (cluster.lab(0), cluster.client(&Identity::node(Role::Gateway, "g")));
+    let ends = async || persist(|| gateway.era_ends()).await;
+    let count_at_end = async |era| ends().await.1.of(era).map(|counts| counts["lab-0"]);
+    record(&lab, 1).await;
+    let (first, backup) = (ends().await.0, cluster.copy_disk(0));
+    record(&lab, 2).await;
+    persist(|| lab.record_deposit(deposit(3))).await;
+
+    restart(&mut cluster, None).await;
+    for seed in 3..20 {
+        record(&lab, seed).await;
+    }
+    let second = ends().await.0;
+    restart(&mut cluster, None).await;
+    assert_eq!((count_at_end(first).await, count_at_end(second).await), (Some(2), Some(19)));
+
+    restart(&mut cluster, Some(&backup)).await;
+    assert_eq!((count_at_end(first).await, count_at_end(second).await), (Some(1), None));
+    assert!(matches!(settled(|| lab.era_ends()).await, Err(DirectoryError::Forbidden(_))));
+}

@@ -191,6 +191,8 @@ pub(super) async fn follow(
             }
         };
         has_warned = false;
+        let note_era = |era: &mut _| std::mem::replace(era, delta.cursor.era) != delta.cursor.era;
+        gateway.latest_era.send_if_modified(note_era);
 
         held.merge(&delta.revocations);
         let is_awaited = !clock_marks.has_witness_elsewhere;

@@ -11,6 +11,7 @@ mod fair_share;
 mod identify_endpoints;
 mod lease_refresh;
 mod peaks_endpoint;
+mod renumbering;
 mod request_body;
 mod resource_shares;
 mod retired;
@@ -28,15 +29,17 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use directory::{DirectoryClient, HeldRevocations, NodeStatus, check_in};
+use directory::{DirectoryClient, Era, HeldRevocations, NodeStatus, check_in};
 use net::http::HttpListener;
 use net::http::Monitored;
 use net::{Endpoint, Metrics, redial, striped};
 use parking_lot::RwLock;
 use search::wire::MAX_FRAME_BYTES;
+use tokio::sync::watch;
 
 use self::directory_cache::DirectoryCache;
 use self::directory_reads::DirectoryReads;
+use self::renumbering::History;
 use self::resource_shares::ResourceShares;
 use self::top_hit_counts::TopHitCounts;
 use self::waiters::Waiters;
@@ -49,6 +52,9 @@ const STRIPES: usize = 8;
 struct Gateway {
     directory_cache: RwLock<DirectoryCache>,
     directory_reads: DirectoryReads,
+    /// That of the latest page that was read, which the view may not have yet.
+    latest_era: watch::Sender<Era>,
+    history: RwLock<History>,
     driver: Arc<Driver<Waiters>>,
     shares: ResourceShares,
     top_hit_counts: TopHitCounts,
@@ -71,6 +77,8 @@ pub async fn run(
     let gateway = Arc::new(Gateway {
         directory_cache: RwLock::default(),
         directory_reads: DirectoryReads::default(),
+        latest_era: watch::Sender::default(),
+        history: RwLock::default(),
         driver: Driver::start(Waiters::new(&node.tuning, crate::machine_id::of(&endpoint))),
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
         top_hit_counts: TopHitCounts::default(),
@@ -78,6 +86,11 @@ pub async fn run(
         refused: AtomicU64::new(0),
         lease_refreshes: AtomicU64::new(0),
     });
+    tokio::spawn(renumbering::follow(
+        gateway.clone(),
+        DirectoryClient::new(endpoint.clone(), node.directory.clone()),
+        gateway.latest_era.subscribe(),
+    ));
     tokio::spawn(directory_cache::follow(
         gateway.clone(),
         endpoint.clone(),
@@ -113,6 +126,7 @@ pub async fn run(
         .route("/v1/peptides", get(search_endpoint::lookup))
         .route("/v1/peaks", get(peaks_endpoint::peaks))
         .route("/v1/retired", get(retired::list))
+        .route("/v1/renumbered", post(renumbering::answer))
         .route("/web/peptide.json", get(web::composition))
         .route("/openapi.json", get(async || Json(api::openapi())))
         .with_state(gateway.clone())

@@ -192,7 +192,7 @@ impl Follower {
         key: &str,
         request: &mut SearchRequest,
     ) -> anyhow::Result<SearchAnswer> {
-        if let Some(progress) = self.state.batches.get(key) {
+        if let Some(progress) = self.state.batches.get_mut(key) {
             request.after = Some(progress.searched.clone());
             match self.gateways.search(request).await {
                 Ok(mut answer) => {
@@ -200,7 +200,11 @@ impl Follower {
                     self.gateways
                         .list_retired(&mut answer.coverage, |lab| labs.contains(lab))
                         .await?;
-                    if !progress.is_outdated(&answer.coverage) {
+                    let (then, now) = (progress.era.as_deref(), answer.coverage.era.as_deref());
+                    if !progress.is_outdated(&answer.coverage)
+                        && self.gateways.renumbered(&progress.searched, then, now).await?.is_empty()
+                    {
+                        progress.era.clone_from(&answer.coverage.era);
                         return Ok(answer);
                     }
                 }

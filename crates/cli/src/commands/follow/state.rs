@@ -24,8 +24,8 @@ pub struct State {
 pub struct Progress {
     /// Lab to its count of deposits. A missing lab keeps its count, and so misses nothing.
     pub searched: BTreeMap<String, u32>,
-    /// The era in which those counts were given.
-    era: Option<String>,
+    /// An era in which those counts hold.
+    pub era: Option<String>,
     /// For each spectrum, and then for each decoy.
     hits: Vec<Vec<Hit>>,
 }
@@ -56,7 +56,7 @@ impl State {
 
 impl Progress {
     /// Whether a remembered hit would be in no search from the start, where it may have hidden
-    /// others, or a lab's numbers may have been given to other deposits. A hit counts as retired
+    /// others, or a lab has lost deposits. A hit counts as retired
     /// if `coverage` omits its lab's list.
     pub fn is_outdated(&self, coverage: &Coverage) -> bool {
         let is_out = |lab| coverage.has_taken_out(lab) || coverage.denies_access(lab);
@@ -64,7 +64,7 @@ impl Progress {
             coverage.retired_omitted.contains_key(&hit.lab)
                 || coverage.retired.get(&hit.lab).is_some_and(|all| all.contains(&hit.deposit))
         };
-        coverage.may_have_gone_back(&self.searched, self.era.as_deref())
+        coverage.has_fewer_than(&self.searched)
             || self.hits.iter().flatten().any(|hit| is_retired(hit) || is_out(&hit.lab))
     }
 

@@ -195,14 +195,14 @@ fn identify_into_folder(
         .with_context(|| format!("cannot use {}", folder.join(Checkpoint::FILE_NAME).display()))?;
     run.summary.skipped = skipped;
     if let Some(after) = after {
-        after.check_counts(&request, &run.summary.coverage)?;
+        after.check_counts(&request, &run.summary.coverage, &credentials)?;
     }
     if let Some(fasta) = fasta {
         run.infer_proteins(fasta).context("cannot read the file given with --fasta")?;
     }
     run.write(folder).with_context(cannot_write)?;
     if let Some(earlier) = earlier {
-        earlier.warn_of_differences(&request, &run.summary.coverage);
+        earlier.warn_of_differences(&request, &run.summary.coverage, &credentials);
     }
     sum_up(arguments, &run, fdr);
     if arguments.require_complete && !run.summary.has_all_wanted() {
@@ -292,6 +292,12 @@ fn search_files(
             }
             let searched = checkpoint.searched_labs().context(UNREADABLE)?;
             let mut now = gateways.await_coverage_of(&searched, &plan).await?;
+            let still_holds = async |then: &Coverage| {
+                let labs =
+                    gateways.renumbered(&then.covered, then.era.as_deref(), now.era.as_deref());
+                anyhow::Ok(labs.await?.is_empty())
+            };
+            checkpoint.carry_over(&now, still_holds).await?;
             let in_doubt = checkpoint.labs_in_doubt(&now).context(UNREADABLE)?;
             gateways.list_retired(&mut now, |lab| in_doubt.contains(lab)).await?;
             anyhow::Ok(now)

@@ -1,0 +1,32 @@
+//! Which deposits' numbers are sure to mean the same in several eras.
+//!
+//! Within one history a record never changes. So if an era ended in this history when a lab had
+//! published N deposits, then 1 to N mean now what they meant then. A restore shows as an era that
+//! ended with fewer deposits than a client has seen in it, or as one that is not known at all.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Era;
+
+/// Bounds what every gateway is sent. Older eras count as unknown.
+const REMEMBERED: usize = 32;
+
+/// The latest eras that have ended, each with the counts that labs had published by then.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EraEnds(VecDeque<(Era, BTreeMap<String, u32>)>);
+
+impl EraEnds {
+    pub(crate) fn push(&mut self, era: Era, published: BTreeMap<String, u32>) {
+        self.0.push_back((era, published));
+        if self.0.len() > REMEMBERED {
+            self.0.pop_front();
+        }
+    }
+
+    /// Nothing if the era is forgotten, or of another history.
+    pub fn of(&self, era: Era) -> Option<&BTreeMap<String, u32>> {
+        self.0.iter().find(|(ended, _)| *ended == era).map(|(_, published)| published)
+    }
+}
