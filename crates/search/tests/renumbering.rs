@@ -49,3 +49,16 @@ fn a_lab_does_not_leave_out_other_deposits_than_the_answer_will_list() {
     assert!(!is_searched(&[5], &[10]));
     assert!(!is_searched(&[5, 7], &[10, 7]));
 }
+
+#[test]
+fn a_count_of_the_next_era_is_not_pinned_in_this_one() {
+    let (mut view, id) = (View::default(), LabId(0));
+    let (name, contact, retired) = ("lab".into(), "".into(), Vec::new().into());
+    view.set_member(Member { id, name, contact, deposits: 10, retired, is_confirmed: true });
+    view.note_recorded(id, EraId(1), 11);
+    let as_of =
+        Selection { as_of: Some([("lab".into(), 11)].into_iter().collect()), ..Default::default() };
+    assert!(view.lags_behind(&as_of));
+    view.set_era(EraId(1));
+    assert!(!view.lags_behind(&as_of));
+}

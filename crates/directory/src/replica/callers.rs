@@ -48,7 +48,7 @@ impl Core {
 
     /// It passes on none of its suspicions, or one replica's lie could come to look like two's word.
     pub fn list_revoked(&self) -> Reply {
-        let is_current = self.is_admitted() && self.shown_phase().is_serving();
+        let is_current = self.is_admitted() && self.checked_phase().is_serving();
         let mut all = self.endpoint.revoked();
         all.merge(self.machine.read().state.shut_out());
         if !is_current {

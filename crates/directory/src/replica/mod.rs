@@ -320,12 +320,19 @@ impl Core {
         }
     }
 
-    /// For operators. Of five replicas, one may go on following a leader that has lost the rest.
-    fn shown_phase(&self) -> Phase {
+    /// Of five replicas, one may go on following a leader that has lost the rest.
+    fn checked_phase(&self) -> Phase {
         match self.phase() {
             Phase::Following if self.notes().found_no_leader => Phase::Leaderless,
             Phase::Following if self.notes().lag.is_behind => Phase::Joining,
             Phase::Leading if self.notes().is_out_of_reach => Phase::Leaderless,
+            phase => phase,
+        }
+    }
+
+    /// For operators, who must not restart another replica while this one lacks a file.
+    fn shown_phase(&self) -> Phase {
+        match self.checked_phase() {
             phase if phase.is_serving() && !self.volumes.lacking().is_empty() => Phase::Joining,
             phase => phase,
         }

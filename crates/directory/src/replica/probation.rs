@@ -1,28 +1,38 @@
 //! A directory that has restarted may have been restored, and then lacks its latest revocations.
 //! Other nodes give those back as soon as they reach it. They get a head start over the keys that
-//! could do harm meanwhile, those of labs and administrators.
+//! could do harm meanwhile, those of labs, gateways and administrators.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use net::{Identity, Role};
 
-use super::Core;
+use super::{Core, IN_TOUCH};
 use crate::protocol::Request;
 use crate::{DirectoryError, Era};
 
 /// A node that finds no directory tries again within a second. The rest is for its calls.
 const HEAD_START: Duration = Duration::from_secs(2);
 
-/// The latest era that this replica has seen, and since when.
+/// That of the latest era that this replica has seen.
 #[derive(Default)]
-pub struct Probation(Mutex<Option<(Era, Instant)>>);
+pub struct Probation(Mutex<Option<Period>>);
+
+struct Period {
+    era: Era,
+    ends: Instant,
+    is_over: bool,
+}
 
 impl Probation {
-    fn lasts(&self, era: Era, now: Instant) -> bool {
+    /// Nothing can be given back without a majority, of which the replica has not heard for
+    /// `silence`. So the time begins again if that is lost, and ends only with a word from it.
+    fn lasts(&self, era: Era, now: Instant, silence: Duration) -> bool {
         let mut latest = self.0.lock().expect("comparing does not panic");
-        latest.take_if(|(seen, _)| *seen != era);
-        now < latest.get_or_insert((era, now)).1 + HEAD_START
+        latest.take_if(|period| period.era != era || !period.is_over && silence >= IN_TOUCH);
+        let period = latest.get_or_insert(Period { era, ends: now + HEAD_START, is_over: false });
+        period.is_over |= now.checked_duration_since(period.ends) >= Some(silence);
+        !period.is_over
     }
 }
 
@@ -37,7 +47,7 @@ pub fn applies_to(caller: &Identity, request: &Request) -> bool {
             | Request::LastCheckIns
             | Request::ForceRecovery { .. }
     );
-    matches!(caller.role, Role::Lab | Role::Admin) && !helps_to_recover
+    matches!(caller.role, Role::Lab | Role::Gateway | Role::Admin) && !helps_to_recover
 }
 
 impl Core {
@@ -46,12 +56,31 @@ impl Core {
         // A new leader takes calls before it has applied its admission, and so its era.
         let is_admitted = self.is_admitted();
         let era = self.machine.read().state.era_after_restart();
-        let lasts = era.is_some_and(|era| self.probation.lasts(era, Instant::now()));
+        let lasts =
+            era.is_some_and(|era| self.probation.lasts(era, Instant::now(), self.contact().1));
         if applies && (lasts || !is_admitted) {
             return Err(DirectoryError::unavailable(
                 "the directory has just restarted, and first hears which keys were revoked",
             ));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_without_a_majority_does_not_count() {
+        let (probation, start, ms) = (Probation::default(), Instant::now(), Duration::from_millis);
+        let lasts =
+            |at, heard_at| probation.lasts(Era::numbered(1), start + ms(at), ms(at - heard_at));
+        assert!(lasts(0, 0));
+        assert!(lasts(2100, 900), "the majority has just been lost");
+        assert!(lasts(9000, 900));
+        assert!(lasts(9500, 9500), "it is back");
+        assert!(!lasts(11_600, 11_550));
+        assert!(!lasts(20_000, 11_550), "a later outage is no restart");
     }
 }

@@ -3,6 +3,7 @@
 //! A file is only ever replaced whole. Its digests never change, and its names only go.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -125,9 +126,16 @@ impl Archive {
         Ok(all)
     }
 
-    /// A damaged file is never read, and its names cannot be erased one by one. So it goes whole.
+    /// A damaged file is never read, and its names cannot be erased one by one. So it goes whole,
+    /// and so does one that opens and then cannot be read. A failure to open it may be the process's own.
     fn erase_from(&self, id: VolumeId, erasure: &Erasure) -> io::Result<()> {
-        let Some(mut records) = decode(&file::read_if_present(&self.path(id))?) else {
+        let mut opened = match fs::File::open(self.path(id)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            opened => opened?,
+        };
+        let mut bytes = Vec::new();
+        let Some(mut records) = opened.read_to_end(&mut bytes).ok().and_then(|_| decode(&bytes))
+        else {
             return file::remove_if_present(&self.path(id));
         };
         if erasure.apply(&mut records) { self.replace(id, &records) } else { Ok(()) }

@@ -1,6 +1,8 @@
 //! A file of records that no replica has, after a restore from a backup that lacked it. It must keep
 //! nothing else from working.
 
+use std::time::Duration;
+
 use net::{Identity, Role};
 use spectra::LabId;
 
@@ -120,4 +122,33 @@ async fn five_replicas_that_lack_a_file_can_still_spare_two() {
 
     give_file_back(&cluster.lab_through(&[3])).await;
     cluster.healed().await;
+}
+
+#[tokio::test]
+async fn replicas_that_lack_a_file_still_settle_who_is_revoked() {
+    let mut cluster = aged().await;
+    let backup = backup_without_a_file(&cluster).await;
+    restore(&mut cluster, &backup).await;
+    let leaf = cluster.endpoint(&Identity::node(Role::Aggregator, "leaf"));
+    let hearing = Hearing::new(&leaf, &cluster.addresses);
+    let settled = async {
+        while !hearing.ask().await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), settled).await.expect("suspicions never end");
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_goes_whole_when_a_name_in_it_is_erased() {
+    let cluster = aged().await;
+    let path = cluster.data_dir(0).join(file(1));
+    std::fs::remove_file(&path).unwrap();
+    // Unlike a file without permissions, this fails for root too.
+    std::os::unix::fs::symlink(cluster.data_dir(0), &path).unwrap();
+    let lab = cluster.lab_through(&[1]);
+    persist(|| lab.withdraw(5)).await;
+    eventually("the name is erased", || (!path.is_symlink()).then_some(())).await;
+    let through_it = cluster.lab_through(&[0]);
+    assert_eq!(persist(|| through_it.ledger(0)).await.deposits.len(), DEPOSITS as usize);
 }

@@ -137,24 +137,29 @@ async fn a_restored_directory_obeys_no_key_before_nodes_could_give_its_revocatio
     let (deputy, lab) = (Identity::node(Role::Admin, "deputy"), lab_identity(0));
     let (identity, folder) = (Identity::node(Role::Gateway, "g"), tempfile::tempdir().unwrap());
     let held = HeldRevocations::open(folder.path(), &cluster.endpoint(&identity), &[]).unwrap();
-    let gateway = cluster.client(&identity);
+    let (gateway, stolen) = (cluster.client(&identity), Identity::node(Role::Gateway, "stolen"));
     record(&cluster.lab(0), 1).await;
     let backup = cluster.copy_disk(0);
-    revoke(&cluster, 0, &[&deputy, &lab]).await;
+    revoke(&cluster, 0, &[&deputy, &lab, &stolen]).await;
     held.merge(&persist(|| gateway.changes_since(Cursor::default())).await.revocations);
 
     cluster.restart(&[(0, Some(&backup))]).await;
-    persist(|| gateway.changes_since(Cursor::default())).await;
-    let (deputy, lab) = (cluster.client(&deputy), cluster.client(&lab));
+    persist(|| gateway.check_in(NodeStatus::default(), Cursor::default(), Duration::ZERO)).await;
+    let [deputy, lab, stolen] = [deputy, lab, stolen].map(|key| cluster.client(&key));
     let give_back = async {
         // The thieves are quicker than this gateway.
         tokio::time::sleep(Duration::from_millis(200)).await;
         gateway.give_back(&held.missing_from(&[])).await
     };
-    let (commanded, read, given) =
-        tokio::join!(deputy.revoke_certificate(1), lab.ledger(0), give_back);
+    let (commanded, read, followed, given) = tokio::join!(
+        deputy.revoke_certificate(1),
+        lab.ledger(0),
+        stolen.changes_since(Cursor::default()),
+        give_back
+    );
     given.unwrap();
     assert!(commanded.is_err() && read.is_err(), "{commanded:?}, {read:?}");
+    assert!(followed.is_err(), "{followed:?}");
 }
 
 #[tokio::test]
@@ -177,14 +182,13 @@ async fn a_restored_leader_records_nothing_for_a_lab_before_it_has_applied_its_n
             }
         });
     }
-    let (gateway, mut last_down) =
-        (cluster.client(&Identity::node(Role::Gateway, "g")), Instant::now());
+    let mut last_down = Instant::now();
     while cluster.slots().all(|slot| cluster.status(slot).phase != Phase::Leading) {
         last_down = Instant::now();
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
     tokio::time::sleep(Duration::from_millis(500)).await;
-    let revision = persist(|| gateway.changes_since(Cursor::default())).await.cursor.revision;
+    let revision = cluster.slots().map(|slot| cluster.status(slot).revision).max().unwrap();
     let is_in_time = last_down.elapsed() < Duration::from_millis(1900);
     assert!(!is_in_time || revision == before);
 }

@@ -89,7 +89,7 @@ impl World {
         let (now, gateway) = (self.now, &mut self.gateways[id]);
         for lab in &delta.labs {
             gateway.view.add_bins(lab.id, &lab.new_bins);
-            gateway.view.note_recorded(lab.id, lab.deposits);
+            gateway.view.note_recorded(lab.id, EraId(delta.cursor.era.number()), lab.deposits);
         }
         let settling = if gateway.is_younger_than(FRESH_FOR, now) { SETTLE } else { ms(0) };
         gateway.settled_at = gateway.settled_at.max(now + settling);

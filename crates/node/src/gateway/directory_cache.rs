@@ -27,6 +27,9 @@ const FRESH_FOR: Duration = Duration::from_secs(8);
 /// New counts wait this long before batches are pinned to them, so that each lab has heard its
 /// deposit's number, and its leaves the new outline.
 const SETTLE: Duration = Duration::from_secs(1);
+/// A lab that missed the directory's last words can be covered only in the era that it knows. So a new
+/// one waits this long, in which each lab tries the directory again. Batches go on as in an outage.
+const SETTLE_NEW_ERA: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct DirectoryCache {
@@ -87,6 +90,7 @@ impl DirectoryCache {
         retired: Vec<Retirements>,
         held: &HeldRevocations,
     ) -> Vec<(Member, bool)> {
+        let era = EraId(delta.cursor.era.number());
         for mut researcher in delta.researchers {
             researcher.groups.retain(|group| {
                 let (researcher, group) = (researcher.name.clone(), group.clone());
@@ -123,7 +127,7 @@ impl DirectoryCache {
             self.view.add_bins(lab.id, &lab.new_bins);
             let is_suspended = lab.suspended || held.excludes(&Exclusion::Suspension(lab.id));
             self.view.set_suspended(lab.id, is_suspended);
-            self.view.note_recorded(lab.id, lab.deposits);
+            self.view.note_recorded(lab.id, era, lab.deposits);
             let (name, contact) = (lab.name.into(), lab.contact.into());
             let (id, deposits, is_confirmed) = (lab.id, lab.deposits, lab.is_confirmed);
             let is_revoked = lab.revoked || held.has_lab(id);
@@ -192,7 +196,10 @@ pub(super) async fn follow(
         };
         has_warned = false;
         let note_era = |era: &mut _| std::mem::replace(era, delta.cursor.era) != delta.cursor.era;
-        gateway.latest_era.send_if_modified(note_era);
+        let is_new_era = gateway.latest_era.send_if_modified(note_era);
+        let awaits_labs = is_new_era
+            && gateway.directory_cache.read().is_ready()
+            && delta.labs.iter().any(|lab| !lab.is_confirmed && !lab.revoked);
 
         held.merge(&delta.revocations);
         let is_awaited = !clock_marks.has_witness_elsewhere;
@@ -202,7 +209,12 @@ pub(super) async fn follow(
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
         let members = gateway.directory_cache.write().learn(delta, retired, &held);
         let is_in_use = gateway.can_rely_on(&gateway.directory_cache.read());
-        let due = Instant::now() + if is_in_use && !is_awaited { SETTLE } else { Duration::ZERO };
+        let settling = match (awaits_labs, is_in_use && !is_awaited) {
+            (true, _) => SETTLE_NEW_ERA,
+            (false, true) => SETTLE,
+            (false, false) => Duration::ZERO,
+        };
+        let due = Instant::now() + settling;
         let starts_over = std::mem::take(&mut starts_over);
         let unplaced = feed.unplaced_labs();
         if queue.send(Settling { due, era, members, unplaced, as_of, starts_over }).await.is_err() {

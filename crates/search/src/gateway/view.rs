@@ -79,8 +79,9 @@ pub struct View {
     leased: Option<Roster>,
     lab_bits: FxHashMap<LabId, usize>,
     bin_indexes: Vec<BinIndex>,
-    /// Each lab's latest count whose bins are in the bin indexes. It may be ahead of the roster's.
-    recorded: FxHashMap<LabId, u32>,
+    /// Each lab's latest count whose bins are in the bin indexes. It may be ahead of the roster's,
+    /// and then of a later era.
+    recorded: FxHashMap<LabId, (EraId, u32)>,
     /// How many retirements of each lab the directory has told of.
     recorded_retirements: FxHashMap<LabId, usize>,
     former_members: FxHashSet<Arc<str>>,
@@ -102,8 +103,8 @@ impl View {
 
     /// Another gateway may pin batches to this count a moment before this one does, and its
     /// researchers may then come here with the count in `as_of`. The bins must have been added.
-    pub fn note_recorded(&mut self, lab: LabId, deposits: u32) {
-        self.recorded.insert(lab, deposits);
+    pub fn note_recorded(&mut self, lab: LabId, era: EraId, deposits: u32) {
+        self.recorded.insert(lab, (era, deposits));
     }
 
     pub fn set_suspended(&mut self, lab: LabId, is_suspended: bool) {
@@ -289,7 +290,8 @@ impl View {
     }
 
     fn has_heard_of(&self, member: &Member, deposits: u32) -> bool {
-        deposits <= member.deposits || self.recorded.get(&member.id) >= Some(&deposits)
+        let recorded = self.recorded.get(&member.id).filter(|(era, _)| *era == self.era);
+        deposits <= member.deposits || recorded.is_some_and(|&(_, count)| deposits <= count)
     }
 
     /// What to search of one member, or why it is not searched.
