@@ -29,8 +29,6 @@ const PAUSE_BETWEEN_READS: Duration = Duration::from_millis(200);
 const WAIT_FOR_THE_REST: Duration = Duration::from_millis(500);
 /// A record whose reply never came may commit for up to so long afterwards.
 const LATE_COMMITS_END: Duration = Duration::from_secs(15);
-/// A directory that has not let a pass succeed in this time counts as silent.
-const SILENT_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 enum Stage {
@@ -70,8 +68,6 @@ enum AfterRestoring {
 pub struct DirectoryReconciler {
     stage: Stage,
     passes: Rounds,
-    /// Since when a pass has been wanted, without one succeeding.
-    wanted_since: Option<Instant>,
     is_wanted: bool,
     pause_until: Option<Instant>,
     read_again_at: Option<Instant>,
@@ -118,8 +114,9 @@ impl DirectoryReconciler {
         self.recorded.0
     }
 
-    pub fn is_silent(&self, turn: &Turn) -> bool {
-        self.wanted_since.is_some_and(|since| since + SILENT_AFTER <= turn.now.monotonic)
+    /// Whether a pass has succeeded that began after the last [`request`](Self::request).
+    pub fn is_at_rest(&self) -> bool {
+        !self.is_wanted && matches!(self.stage, Stage::Idle)
     }
 
     /// There will be a pass soon. Cheap to repeat.
@@ -168,7 +165,6 @@ impl DirectoryReconciler {
         if !matches!(self.stage, Stage::Idle) || !(self.is_wanted || is_awaited) {
             return;
         }
-        self.wanted_since.get_or_insert(turn.now.monotonic);
         let may_hurry = is_awaited && self.failure.is_none();
         if !may_hurry && self.pause_until.is_some_and(|time| !turn.has_reached(time)) {
             return;
@@ -428,7 +424,7 @@ impl DirectoryReconciler {
 
     fn end_pass(&mut self, turn: &Turn) {
         self.passes.end(true);
-        (self.wanted_since, self.failure) = (None, None);
+        self.failure = None;
         self.pause_until = Some(turn.after(PAUSE_BETWEEN_READS));
     }
 

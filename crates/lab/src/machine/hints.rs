@@ -1,8 +1,8 @@
-//! The retirements that a gateway says the directory has, for a node that cannot ask the directory.
+//! The retirements that a gateway says the directory has, for a node that has not heard it yet.
 //!
 //! Only a hint of the node's own era counts. Any aggregator can make one up, so nothing of it enters
 //! the ledger or is told to a peer. It only lets the node answer the batches that are pinned to it,
-//! until the directory is heard again.
+//! until the directory is next heard.
 
 use std::sync::Arc;
 

@@ -140,7 +140,7 @@ impl LabMachine {
             Event::CheckedIn { era, withdrawn, has_left } => {
                 reconciler.on_check_in(era, withdrawn, has_left, inventory.ledger());
             }
-            Event::Hint(hint) => upkeep.on_hint(hint, services, turn),
+            Event::Hint(hint) => upkeep.on_hint(hint, services),
             Event::UploadBegan => inventory.uploads += 1,
             Event::UploadEnded => inventory.uploads -= 1,
             Event::File { digest, is_held } => inventory.note_file(digest, is_held, turn),

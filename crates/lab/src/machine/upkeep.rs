@@ -58,11 +58,12 @@ impl Upkeep {
         self.has_started && services.reconciler.is_reconciled()
     }
 
-    pub fn on_hint(&mut self, hint: CatchUpHint, services: &mut Services, turn: &Turn) {
+    pub fn on_hint(&mut self, hint: CatchUpHint, services: &mut Services) {
         services.reconciler.request();
-        if services.reconciler.is_silent(turn)
-            && era_of(services) == Some(hint.era)
+        if era_of(services) == Some(hint.era)
             && let Some(retired) = hint.completed_from(services.inventory.ledger().retired())
+            // Another gateway may be further on.
+            && !self.hints.0.starts_with(&retired)
         {
             self.hints = HintedRetirements(retired);
         }
@@ -89,7 +90,7 @@ impl Upkeep {
 
     /// Makes every recorded deposit searchable: from the index, else the log, else a peer.
     pub fn catch_up(&mut self, services: &mut Services, turn: &mut Turn) {
-        if !services.reconciler.is_silent(turn) || era_of(services).is_none() {
+        if services.reconciler.is_at_rest() || era_of(services).is_none() {
             self.hints = HintedRetirements::default();
         }
         if !self.is_ready(services) || services.inventory.ledger().has_left() {

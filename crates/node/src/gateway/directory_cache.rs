@@ -216,12 +216,22 @@ pub(super) async fn follow(
         };
         let due = Instant::now() + settling;
         let starts_over = std::mem::take(&mut starts_over);
+        hint_ahead(&gateway, era, &members);
         let unplaced = feed.unplaced_labs();
         if queue.send(Settling { due, era, members, unplaced, as_of, starts_over }).await.is_err() {
             return;
         }
         if is_complete {
             gateway.directory_reads.pause_after(asked_at.monotonic).await;
+        }
+    }
+}
+
+fn hint_ahead(gateway: &Gateway, era: EraId, members: &[(Member, bool)]) {
+    for (member, _) in members {
+        let hint = gateway.directory_cache.read().view.hint_ahead(era, member);
+        if let Some(hint) = hint {
+            gateway.driver.handle(|waiters, now| waiters.hint_ahead(&hint, now));
         }
     }
 }

@@ -83,6 +83,10 @@ impl Waiters {
         self.coordinator.hint_catch_up(catch_up_hint, now);
     }
 
+    pub fn hint_ahead(&mut self, catch_up_hint: &CatchUpHint, now: Instant) {
+        self.coordinator.hint_ahead(catch_up_hint, now);
+    }
+
     /// A fetch of peaks may get lost, so its sender must stop waiting in time.
     pub fn fetch_peaks(
         &mut self,

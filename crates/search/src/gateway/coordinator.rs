@@ -164,6 +164,11 @@ impl Coordinator {
         }
     }
 
+    /// For a hint of [`View::hint_ahead`](crate::View::hint_ahead), which must not wait for its turn.
+    pub fn hint_ahead(&mut self, catch_up_hint: &CatchUpHint, now: Instant) {
+        self.relay.children.hint_catch_up(catch_up_hint, now);
+    }
+
     pub fn spectra_in_flight(&self) -> usize {
         self.pending_batches.values().map(PendingBatch::spectra).sum()
     }

@@ -183,6 +183,14 @@ impl View {
         Some(CatchUpHint::new(lab, self.era, &member.retired))
     }
 
+    /// For a lab whose `next` counts have retirements that this view lacks. Its nodes may be waiting
+    /// for a stalled replica, and would be `behind` once batches are pinned to those.
+    pub fn hint_ahead(&self, era: EraId, next: &Member) -> Option<CatchUpHint> {
+        let known = *self.recorded_retirements.get(&next.id)?;
+        (next.is_confirmed && next.retired.len() > known)
+            .then(|| CatchUpHint::ahead_of_batches(next.id, era, &next.retired))
+    }
+
     /// The directory has gone back, and may no longer know that some of these labs exist.
     pub fn doubt_all(&mut self) {
         Arc::make_mut(&mut self.roster).iter_mut().for_each(|member| member.is_confirmed = false);

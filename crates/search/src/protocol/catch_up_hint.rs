@@ -1,4 +1,4 @@
-//! A catch-up hint tells a lab that is behind which of its deposits the directory has retired.
+//! A catch-up hint tells a lab that is behind, or soon may be, which of its deposits the directory has retired.
 //!
 //! A lab normally asks the directory. But if that falls silent just after a retirement, gateways pin
 //! their batches to one that the lab does not know. A hint may be older than a restore of the
@@ -24,9 +24,20 @@ pub struct CatchUpHint {
 impl CatchUpHint {
     /// A lab can ask for a hint every second, and it travels on the links that all batches share.
     const MAX_RETIRED: usize = 4096;
+    /// A lab that keeps withdrawing is sent one ahead of the batches at every read of the directory.
+    const MAX_RETIRED_AHEAD: usize = 256;
 
     pub fn new(lab: LabId, era: EraId, retired: &[u32]) -> CatchUpHint {
-        let skipped = retired.len().saturating_sub(Self::MAX_RETIRED);
+        Self::of_latest(lab, era, retired, Self::MAX_RETIRED)
+    }
+
+    /// For retirements that no batch is pinned to yet.
+    pub(crate) fn ahead_of_batches(lab: LabId, era: EraId, retired: &[u32]) -> CatchUpHint {
+        Self::of_latest(lab, era, retired, Self::MAX_RETIRED_AHEAD)
+    }
+
+    fn of_latest(lab: LabId, era: EraId, retired: &[u32], most: usize) -> CatchUpHint {
+        let skipped = retired.len().saturating_sub(most);
         CatchUpHint { lab, era, skipped: skipped as u32, retired: retired[skipped..].into() }
     }
 
@@ -41,7 +52,9 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
-    use crate::{ChildKind, Command, Coordinator, Down, ParentNode, Route, Tuning, Up, wire};
+    use crate::{
+        ChildKind, Command, Coordinator, Down, Member, ParentNode, Route, Tuning, Up, View, wire,
+    };
 
     #[test]
     fn a_hint_is_short_and_its_lab_has_the_rest() {
@@ -50,6 +63,19 @@ mod tests {
         assert!(wire::encode_down(&[Down::CatchUpHint(hint.clone())]).concat().len() < 16_000);
         assert_eq!(hint.completed_from(&retired[..96_000]).unwrap()[..], retired);
         assert_eq!(hint.completed_from(&retired[..95_000]), None);
+    }
+
+    #[test]
+    fn a_lab_is_told_ahead_of_the_retirements_that_the_view_lacks() {
+        let member = |retired: &[u32]| {
+            let (name, contact, retired) = ("lab".into(), "".into(), retired.into());
+            Member { id: LabId(1), name, contact, deposits: 9, retired, is_confirmed: true }
+        };
+        let mut view = View::default();
+        view.set_member(member(&[4]));
+        assert_eq!(view.hint_ahead(EraId(0), &member(&[4])), None);
+        let hint = view.hint_ahead(EraId(0), &member(&[4, 2])).unwrap();
+        assert_eq!(hint.completed_from(&[4]).unwrap()[..], [4, 2]);
     }
 
     #[test]
