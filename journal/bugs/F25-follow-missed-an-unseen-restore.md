@@ -34,3 +34,5 @@ as in Python (`bare_counts_are_of_no_other_era`). Restarting the replicas one by
 
 That last rule was tried against a real mesh with five files. A saved search was trusted with its own era, and not with another or with none. Bare counts were trusted, unless they named another era.
 A gateway's raw answer from before this release looks like bare counts, and is trusted like them.
+
+Searching everything again after a mere restart was a bug of its own, and has ended: see [F117](F117-restart-made-clients-search-everything.md).

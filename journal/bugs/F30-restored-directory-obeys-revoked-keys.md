@@ -11,7 +11,7 @@ The restored directory lacks the revocations until a node gives them back, and i
 
 ## Fix
 
-For its first 2 s in each era but the first, a replica turns away labs and administrators with a passing error, which their clients retry (`directory/replica/probation.rs`).
+For its first 2 s in each era but the first, a replica turns away labs, gateways and administrators with a passing error, which their clients retry (`directory/replica/probation.rs`).
 It still takes check-ins, revocations that are given back, and what a recovery needs. A running node tries the directory at least once a second, and every gateway, aggregator and lab holds the revoked keys.
 
 The directory cannot wait for every node, and cannot know whether one that is silent holds anything. So if none that heard of a revocation can reach it in those 2 s, it is like any node that is
@@ -30,6 +30,7 @@ After a majority of the replicas restart, deposits, labs' confirmations and `adm
 A new leader took a lab's records before it had applied its new era, and so before the 2 s began. A key that kept calling got a deposit recorded. A replica now turns
 labs and administrators away until it has applied its own admission, which follows the era: `a_restored_leader_records_nothing_for_a_lab_before_it_has_applied_its_new_era`.
 
-By reading, two things remain. The 2 s also run out if the majority is lost again within them. A revoked gateway can read the restored records meanwhile, which are older than its revocation.
+Two more gaps are closed. The 2 s ran out even if the majority was lost again within them. They now begin again then, and end only with a word from the majority (`time_without_a_majority_does_not_count`).
+And a revoked gateway could read the restored records meanwhile, so gateways now wait too.
 
-The labs cannot read the directory in those 2 s either. [The check](../promise-check.md) saw healthy labs `behind` for a second after three of five replicas had restarted, which may be this fix's doing.
+The labs cannot read the directory in those 2 s either. [The check](../promise-check.md) saw healthy labs `behind` for a second after three of five replicas had restarted, which is [F116](F116-behind-as-the-directory-returns.md).

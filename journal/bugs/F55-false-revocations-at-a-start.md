@@ -48,3 +48,5 @@ Two more lies worked, and both are closed. Their tests are in the same file.
 A revoked replica still knows the key that seals revocations. We read this through, did not attack it, and left it. Its certificate cannot hand in anything, so a forgery needs a
 second key that is not revoked. The promise is that gateways and aggregators cannot make a revocation up, and the mesh gives them no way to. A replica is
 [trusted](../../docs/reference/privacy.md), and whoever held one could forge any record before it was revoked. A new seal key would also keep a backup from taking back any later revocation.
+
+The two closed lies were read again, and no way round them was found. No new scene was staged. But a lost file could keep a hearing from ending: see [F151](F151-lost-file-kept-suspicions-alive.md).

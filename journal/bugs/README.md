@@ -14,7 +14,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | D7 | [A leaf with slow links to its labs is never avoided](D7-slow-leaf-is-never-avoided.md) |
 | D8 | [Asking one slow lab by name gets others refused](D8-one-slow-lab-gets-others-refused.md) |
-| D16 | [Overload is called `unreachable`](D16-overload-called-unreachable.md) |
+| D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload is called `unreachable`](D16-overload-called-unreachable.md) |
 | F100 | [Bursts of searches just within their allowance keep a lab from others](F100-bursts-within-the-allowance.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 
@@ -127,3 +127,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F113 | [A lab of three was `unproven` on a new link](F113-unproven-on-a-new-link.md) |
 | F114 | [A gateway that is frozen with all its aggregators and the whole directory answers from its old view](F114-frozen-hub.md) |
 | F115 | [A lab's list asks for a file that is being withdrawn](F115-list-asks-for-a-withdrawn-file.md) |
+| F116 | [A healthy lab was `behind` as the directory came back](F116-behind-as-the-directory-returns.md) |
+| F117 | [A mere restart of the directory made clients search everything again](F117-restart-made-clients-search-everything.md) |
+| F150 | [A file of records that could not be read stopped its replica](F150-unreadable-file-stopped-a-replica.md) |
+| F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
