@@ -15,13 +15,16 @@ use spectra::LabId;
 use self::hit_checks::HitChecks;
 use self::outlines::Outlines;
 use self::ticks::Ticks;
+use crate::overload::company::Company;
 use crate::overload::shedding::{LabShedder, LeafShedder, Offer};
 use crate::relay::child::{Child, Health};
 use crate::relay::children::Children;
 use crate::relay::fanout::{Fanout, LabProgress};
 use crate::relay::tier::{Plan, SecondTry, Tier, Violation};
 use crate::tuning::ms;
-use crate::{Backlog, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, relative_cost};
+use crate::{
+    Backlog, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, Work, relative_cost,
+};
 
 /// A request with less time than this cannot afford a whole tick.
 const SHORT_BUDGET: Duration = ms(150);
@@ -30,6 +33,7 @@ pub(crate) struct Leaf {
     pub outlines: Outlines,
     ticks: Ticks,
     shedder: LeafShedder,
+    company: Company,
     /// By fan-out.
     hit_checks: FxHashMap<u64, HitChecks>,
     ceilings_from: u32,
@@ -49,6 +53,7 @@ impl Leaf {
             outlines: Outlines::default(),
             ticks: Ticks::new(ms(tuning.tick_ms)),
             shedder: LeafShedder::default(),
+            company: Company::default(),
             hit_checks: FxHashMap::default(),
             ceilings_from: tuning.ceilings_from,
         }
@@ -88,10 +93,14 @@ impl Tier for Leaf {
         let tick = if is_retry { self.ticks.next(true, now) } else { now };
         self.hit_checks.entry(fanout.id).or_insert_with(|| HitChecks::of(&packed, &params.options));
         let routing = self.outlines.route(&packed, &params, self.ceilings_from);
+        let bearable = match params.work {
+            Work::LeaseRefresh => budget,
+            _ => self.company.bearable(&params.researcher, budget, now),
+        };
         let offer = fanout.may_be_shed().then(|| {
             let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
             self.shedder.note_work(params.priority, work, now);
-            Offer { id: fanout.id, priority: params.priority, budget }
+            Offer { id: fanout.id, priority: params.priority, budget: bearable }
         });
 
         let mut shed = Vec::new();

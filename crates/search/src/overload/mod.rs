@@ -13,11 +13,13 @@
 //! that is slow has a twin, so its work is moved and not cut ([`lag`]).
 //!
 //! A *delay* here is the share of a request's time that it has spent waiting at a lab, so a
-//! researcher who sets a long deadline may queue for longer. Work is measured by one model of [`cost`].
+//! researcher who sets a long deadline may queue for longer, if that holds up nobody else ([`company`]).
+//! Work is measured by one model of [`cost`].
 
 pub(crate) mod admission;
 mod aim;
 pub(crate) mod backlog;
+pub(crate) mod company;
 mod controller;
 pub(crate) mod cost;
 pub(crate) mod lag;

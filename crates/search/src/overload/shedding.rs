@@ -65,7 +65,7 @@ const LOST_AFTER: Duration = ms(5000);
 pub(crate) struct Offer {
     pub id: u64,
     pub priority: Priority,
-    /// The time that the leaf has for it.
+    /// The time that the leaf has for it, or the less that its [company](super::company) can bear.
     pub budget: Duration,
 }
 

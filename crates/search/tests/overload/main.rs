@@ -6,6 +6,7 @@
 mod federation;
 mod full_mesh;
 mod lab;
+mod long_deadlines;
 mod machine;
 mod mesh;
 mod record;

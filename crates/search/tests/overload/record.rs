@@ -33,6 +33,11 @@ impl Record {
         self.covering(|_| true)
     }
 
+    /// The share of the batches that covered every lab, however long they took.
+    pub fn complete(&self) -> f64 {
+        self.share(|sample| sample.answer.as_ref().is_some_and(|(_, missing)| missing.is_empty()))
+    }
+
     pub fn refused(&self) -> f64 {
         self.share(|sample| sample.answer.is_none())
     }
