@@ -1,33 +1,45 @@
-# C6: a long deadline escapes the control of overload (still open)
+# C6: a long deadline escaped the control of overload
 
 ## How it showed
 
 One researcher sent standard searches with a `deadline_ms` of 60,000 to a busy lab. The others lost that lab in 66 to 100% of their batches.
+`probes/long_deadline_starves_others.py` shows it.
 
 ## Cause
 
-A delay is a share of the request's own time, so such work can queue for many seconds before any cut begins. It queues on the lab's link and in its threads, in front of everybody else's.
+A delay was a share of the request's own time, so such work could queue for many seconds before any cut began. The others' batches were not even sent behind
+such a queue, so their delay did not begin a cut either.
 
-## What was tried
+## Fix
 
-Work with a deadline over a second was held at the leaf, which let out only a window of it that the lab answered within 50 ms. That is meant to keep the lab's own queue short for the others.
-But the time spent at the leaf must then steer the gateways, and neither of two ways to do that was sound. In the simulation `LARGE_SPREAD`, with seed 1, one researcher sent twice the peak
-and the others 0.3 of it:
+A leaf measures a request's wait against the shortest time that any *other* researcher has had there in the last ten minutes, and never against more than 9.6 s
+(`overload/company.rs`). So in company a flood with a long deadline is cut just as one with the usual deadline is. A request that is sent may still take all its time,
+and a researcher who is alone may still queue for seconds. Requests with a deadline of one second are treated exactly as before.
 
-| Time for a batch | Version | Its batches: complete, refused, partial | The others' good batches |
-|---|---|---|---|
-| 4.9 s | As it is | 36%, 64%, 0% | 100% |
-| 4.9 s | Held, and steering only up to a deadline of 3 s | 26%, 0%, 74% | 100% |
-| 15 s | As it is | 33%, 67%, 0% | 100% |
-| 15 s | Held, and always steering | 3%, 95%, 2% | 92% |
+In simulation, with seed 1, and 20 to 30 s from the start of each flood or 5 s after it:
 
-The first way breaks the promise that a full mesh refuses at once and that what it lets in stays complete, and does so at the default deadline of `identify`.
-In the second the cut overshoots. So the change was not kept. It is in the history, as c41ca40.
+| Scene | Deadline | The others' good batches, before | After | With a deadline of 1 s |
+|---|---|---|---|---|
+| Twice what one lab's link carries. The others send 10 batches a second | 4.9 s | 51% | 91% | 84% |
+| | 60 s | 1% | 91% | |
+| The same, and they send 1 | 4.9 s | 16% | 94% | 84% |
+| | 60 s | 0% | 94% | |
+| Twice the peak of a mesh. They send 2 | 4.9 s | 53% | 90% | 100% |
+| | 15 s | 37% | 90% | |
+| | 60 s | 33% | 90% | |
 
-## What to try next
+On the full mesh 42 to 43% of the flood's batches were complete, and 57% were refused at once. What is left of this bug is [F160](F160-newcomer-behind-long-deadlines.md).
 
-Bound the time for which a request may be held, whatever its deadline, so that the queue answers a cut quickly. Test any fix with a flood of long deadlines on a full mesh, as well as with one slow lab.
+## What was tried before
+
+Work with a long deadline was held at the leaf, which let out only a window of it. But the time spent there must then steer the gateways. If it did so only up to a deadline of 3 s, a
+full mesh refused nothing at 4.9 s, and 74% of the flood's batches were partial. If it always did, the cut overshot at 15 s, and only 3% were complete. That change is in the history, as c41ca40.
 
 ## Tests
 
-`probes/long_deadline_starves_others.py` is expected to fail.
+The three in `search/tests/overload/long_deadlines.rs`, and `a_long_budget_counts_as_the_shortest_that_somebody_else_has_lately_had`.
+
+## Cost
+
+While others use a lab, a long deadline no longer buys a longer queue there. So a large burst of such batches is now partly refused, or lacks a slow lab, where it used to be waited for.
+`--require-complete` asks again. A researcher who is alone is cut at a standing queue of about 3 s, where a deadline of 60 s allowed 20.

@@ -1,0 +1,17 @@
+# F160: a newcomer lacks a lab for some seconds, behind a queue of long deadlines
+
+This bug is open. It is what the fix of [C6](C6-long-deadline.md) leaves.
+
+## How it showed
+
+One researcher had a lab on a thin link to themselves, and flooded it with a long deadline. The first other researcher to come lacked the lab for 4 to 6 s in simulation.
+A flood with the usual deadline cost a newcomer 1 to 2 s. `probes/newcomer_waits_behind_long_deadlines.py` shows it.
+
+## Cause
+
+A researcher may queue for seconds if nobody else has asked the leaf's labs for ten minutes. What is on the link by then cannot be overtaken, and must drain first.
+
+## Fix
+
+None yet. A lower bound on that queue would shed the batches of a researcher who is alone with a slow lab, and has rightly set a long deadline.
+Such a queue would have to stand at the leaf. C6's page says why the first attempt at that failed.
