@@ -16,7 +16,7 @@ A leaf measures a request's wait against the shortest time that any *other* rese
 (`overload/company.rs`). So in company a flood with a long deadline is cut just as one with the usual deadline is. A request that is sent may still take all its time,
 and a researcher who is alone may still queue for seconds. Requests with a deadline of one second are treated exactly as before.
 
-In simulation, with seed 1, and 20 to 30 s from the start of each flood or 5 s after it:
+In simulation, with seed 1, over 30 s from the start of the flood, or for the mesh over 20 s from its fifth second:
 
 | Scene | Deadline | The others' good batches, before | After | With a deadline of 1 s |
 |---|---|---|---|---|

@@ -32,4 +32,4 @@ Honest full batches were sent to a lab with the candidates of 20 million spectra
 That lab had the allowance of 600,000 spectra, and the build was a slow one. In one run of two a batch was set aside, and it too was in time.
 A budget is charged when a frame arrives, so a job that starts again is not charged again. A replaced job never finishes its own parts, and so never replies.
 
-A researcher can still stay just within the allowance. That is [F100](F100-bursts-within-the-allowance.md), which is open.
+A researcher could still stay just within the allowance. That was [F100](F100-bursts-within-the-allowance.md).

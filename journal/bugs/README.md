@@ -7,7 +7,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 
 | Id | What happened |
 |---|---|
-| C6 | [A long deadline escapes the control of overload](C6-long-deadline.md) |
 | D2 | [An idle mesh refuses most batches after a hiccup](D2-cut-outlives-its-cause.md) |
 | D3 | [Refusals last 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
 | D4 | [A slow lab that stopped held every look-up and costly search for 20 s](D4-stopped-slow-lab.md) |
@@ -15,8 +14,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D7 | [A leaf with slow links to its labs is never avoided](D7-slow-leaf-is-never-avoided.md) |
 | D8 | [Asking one slow lab by name gets others refused](D8-one-slow-lab-gets-others-refused.md) |
 | D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload is called `unreachable`](D16-overload-called-unreachable.md) |
-| F100 | [Bursts of searches just within their allowance keep a lab from others](F100-bursts-within-the-allowance.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
+| F160 | [A newcomer lacks a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
 
 ## Shown to have no fix
 
@@ -66,6 +65,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | C3 | [A lab's unread replies filled a replica](C3-unread-replies.md) |
 | C4 | [Eight frames from one lab took a leaf to 2 GB](C4-lab-swells-a-leaf.md) |
 | C5 | [One lab's retirements stalled the directory](C5-retirements-stall-the-directory.md) |
+| C6 | [A long deadline escaped the control of overload](C6-long-deadline.md) |
 | C7 | [Standard searches for a very common peptide kept a lab from everybody else](C7-common-peptide-blocks-lab.md) |
 | C8 | [Costly searches shut others out of a lab](C8-costly-searches-shut-others-out.md) |
 | C9 | [Revocations took over 10 s](C9-revocations-take-over-10-s.md) |
@@ -123,6 +123,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F93 | [One lab's searches of its own history slowed every other lab](F93-lab-searches-slow-the-directory.md) |
 | F94 | [A gateway waits for a file that only a lab which is down can give back](F94-lost-file-blinds-gateways.md) |
 | F95 | [A lab with many retirements cost the gateway its whole list by refusing](F95-a-lab-that-says-it-differs.md) |
+| F100 | [Bursts of searches just within their allowance kept a lab from others](F100-bursts-within-the-allowance.md) |
 | F105 | [A date in a run's name was taken for the scan](F105-date-taken-for-a-scan.md) |
 | F113 | [A lab of three was `unproven` on a new link](F113-unproven-on-a-new-link.md) |
 | F114 | [A gateway that is frozen with all its aggregators and the whole directory answers from its old view](F114-frozen-hub.md) |

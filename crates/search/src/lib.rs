@@ -34,6 +34,7 @@ pub use lab::access::{
     UsageOfFormat1,
 };
 pub use lab::leaf_link::{FrameActions, LeafLink, LogEntry, SearchableState};
+pub use lab::turns::Turns;
 pub use leaf::inbound_limit::InboundLimit;
 pub use leaf::outlines::PairCounts;
 pub use overload::admission::AdmissionError;

@@ -54,15 +54,20 @@ impl SearchThreads {
 
     /// Searches the job or queues it. Either way, it sends its own replies.
     pub fn search(&self, job: SearchJob) {
+        if job.is_costly() {
+            self.place(job);
+        } else if !self.moves_overrunners(&job) {
+            self.ordinary.sort_out(job).into_iter().for_each(|job| self.place(job));
+        }
+    }
+
+    fn place(&self, job: SearchJob) {
         let (pool, starts_here) = if job.is_costly() {
             (&self.costly, job.most_candidates() <= TRIVIAL_CANDIDATES)
         } else {
             // A short job, such as a first wave's, does not wait behind long ones.
-            (&self.ordinary, job.is_short() || !self.ordinary.is_busy())
+            (&self.ordinary, !job.gives_way() && (job.is_short() || !self.ordinary.is_busy()))
         };
-        if self.moves_overrunners(&job) {
-            return;
-        }
         let rest = if starts_here { self.start(&job) } else { Some(0) };
         if let Some(first) = rest {
             pool.add(job, first);
@@ -103,7 +108,11 @@ impl SearchThreads {
         if self.moves_overrunners(job) {
             return Some(Unfinished::Overran);
         }
+        let started = thread_cpu_time();
         let unfinished = job.search(searcher, part, time_limit).err();
+        if !job.is_costly() {
+            self.ordinary.charge(job, thread_cpu_time() - started);
+        }
         if unfinished == Some(Unfinished::Overran) && !job.is_cancelled() {
             // Among several researchers, the one to blame shows once each request is searched alone.
             if job.researchers().all(|researcher| researcher == job.researcher()) {

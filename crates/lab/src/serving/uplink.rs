@@ -207,10 +207,12 @@ fn handle_frame(
     for (id, fetch) in actions.fetches {
         lab.peaks_service.attend(id, fetch, searchable.clone(), sender.clone());
     }
+    let for_notices = sender.clone();
     let context = JobContext {
         snapshot: searchable.snapshot,
         retired: searchable.retired,
         replies: replies.clone(),
+        notices: Arc::new(move |notices| for_notices.send_or_close(wire::encode_up(notices))),
         long_replies: long_replies.clone(),
         effort: lab.load.effort(),
         queue_delay: link.queue_delay(),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use index::Searcher;
 use parking_lot::{Condvar, Mutex};
-use search::Reason;
+use search::{Reason, Turns};
 
 use super::search_job::SearchJob;
 use super::turns::send_to_the_back;
@@ -28,7 +28,7 @@ const IDLE_THREAD: Duration = Duration::from_secs(10);
 /// Which searches a pool takes.
 #[derive(Clone, Copy, PartialEq)]
 pub enum SearchCost {
-    /// The oldest job goes first.
+    /// The oldest job goes first, unless it [gives way](Turns).
     Ordinary,
     /// Researchers take turns, and so do each one's jobs, a part at a time. One part can take many
     /// seconds, so there is one thread more than a single researcher may have.
@@ -48,9 +48,10 @@ pub struct WorkerPool {
     has_work: Condvar,
 }
 
-#[derive(Default)]
 struct Queue {
     jobs: VecDeque<QueuedJob>,
+    /// Only ordinary jobs are charged to it.
+    turns: Turns,
     threads: usize,
     /// The threads that are not waiting for work.
     awake: usize,
@@ -60,6 +61,16 @@ struct Queue {
 }
 
 impl Queue {
+    fn new(max_threads: usize) -> Queue {
+        let (jobs, threads, awake, cores, running) = Default::default();
+        Queue { jobs, turns: Turns::new(max_threads), threads, awake, cores, running }
+    }
+
+    /// How long the oldest job has waited.
+    fn age(&self) -> Duration {
+        self.jobs.front().map_or(Duration::ZERO, |job| job.search_job.age())
+    }
+
     /// The cores that the lab may use now. More threads than that would finish nothing sooner, and
     /// would take a shared core from a lab that has fewer.
     fn cores(&mut self) -> usize {
@@ -89,7 +100,7 @@ impl WorkerPool {
             search_part: Box::new(search_part),
             new_thread: thread::Builder::new,
             cost,
-            queue: Mutex::default(),
+            queue: Mutex::new(Queue::new(max_threads)),
             has_work: Condvar::new(),
         })
     }
@@ -98,18 +109,35 @@ impl WorkerPool {
         self.queue.lock().awake > 0
     }
 
+    /// Splits off the requests of a new ordinary job that must give way, and tells the leaf of them.
+    pub fn sort_out(&self, search_job: SearchJob) -> Vec<SearchJob> {
+        let queue = self.queue.lock();
+        let jobs = search_job.split(&queue.turns);
+        jobs.iter().for_each(|job| job.give_way_if_due(&queue.turns, queue.age()));
+        jobs
+    }
+
+    /// An ordinary job has `used` so much processor time, here or where it arrived.
+    pub fn charge(&self, search_job: &SearchJob, used: Duration) {
+        let queue = &mut *self.queue.lock();
+        search_job.charge(&mut queue.turns, used);
+        let age = queue.age();
+        queue.jobs.iter().for_each(|job| job.search_job.give_way_if_due(&queue.turns, age));
+    }
+
     /// Queues the job's entries from `first` on.
     pub fn add(self: &Arc<Self>, search_job: SearchJob, first: usize) {
         let mut queue = self.queue.lock();
         let is_late = |job: &QueuedJob| job.search_job.arrival.elapsed() > LONGEST_WAIT;
         let is_theirs = |job: &&QueuedJob| job.search_job.researcher() == search_job.researcher();
+        let is_ahead = |job: &&QueuedJob| search_job.gives_way() || !job.search_job.gives_way();
         let is_behind = match self.cost {
-            SearchCost::Ordinary => queue.jobs.front().is_some_and(is_late),
+            SearchCost::Ordinary => queue.jobs.iter().find(is_ahead).is_some_and(is_late),
             SearchCost::Costly => {
                 queue.jobs.iter().filter(is_theirs).count() >= MAX_COSTLY_JOBS_OF_ONE_RESEARCHER
             }
         };
-        if is_behind || queue.jobs.len() >= MAX_QUEUED_JOBS {
+        if is_behind || queue.jobs.iter().filter(is_ahead).count() >= MAX_QUEUED_JOBS {
             return search_job.refuse(Reason::Overloaded);
         }
         queue.jobs.push_back(QueuedJob { search_job: Arc::new(search_job), next: first });
@@ -120,8 +148,13 @@ impl WorkerPool {
         usize::from(self.cost == SearchCost::Costly)
     }
 
-    /// The place of the first job whose researcher may have another thread.
+    /// The place of the job whose turn it is. Of costly ones, that is the first whose researcher may
+    /// have another thread.
     fn next_job(&self, queue: &mut Queue) -> Option<usize> {
+        if self.cost == SearchCost::Ordinary {
+            let next = queue.turns.next(queue.jobs.iter().map(|job| job.search_job.gives_way()));
+            return (!queue.jobs.is_empty()).then_some(next);
+        }
         let most = self.max_threads.min(queue.cores());
         queue.jobs.iter().position(|job| {
             let theirs = |it: &&Arc<SearchJob>| it.researcher() == job.search_job.researcher();
@@ -171,12 +204,13 @@ impl WorkerPool {
 
     fn next_part(self: &Arc<Self>) -> Option<(Arc<SearchJob>, Range<usize>)> {
         let mut queue = self.queue.lock();
-        let mut job = loop {
+        let (place, mut job) = loop {
             queue.jobs.retain(|job| !job.search_job.is_cancelled());
             if queue.awake <= queue.cores() + self.spare_threads()
-                && let Some(job) = self.next_job(&mut queue).and_then(|at| queue.jobs.remove(at))
+                && let Some(place) = self.next_job(&mut queue)
+                && let Some(job) = queue.jobs.remove(place)
             {
-                break job;
+                break (place, job);
             }
             queue.awake -= 1;
             if self.has_work.wait_for(&mut queue, IDLE_THREAD).timed_out() {
@@ -193,7 +227,7 @@ impl WorkerPool {
         job.next = part.end;
         match self.cost {
             _ if part.end == search_job.entry_count() => {}
-            SearchCost::Ordinary => queue.jobs.push_front(job),
+            SearchCost::Ordinary => queue.jobs.insert(place, job),
             SearchCost::Costly => queue.jobs.push_back(job),
         }
         if self.cost == SearchCost::Costly {

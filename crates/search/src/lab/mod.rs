@@ -2,3 +2,4 @@
 
 pub(crate) mod access;
 pub(crate) mod leaf_link;
+pub(crate) mod turns;

@@ -177,6 +177,10 @@ impl Tier for Leaf {
         link.shedder.handle_pong(lag, now);
     }
 
+    fn handle_gave_way(link: &mut LabLink, id: u64, queue: Duration, now: Instant) {
+        link.shedder.handle_gave_way(id, queue, now);
+    }
+
     fn handle_other(&mut self, link: &mut LabLink, message: Up) -> Result<(), Violation> {
         let Up::Outline { era, after, through, retired, outline } = message else {
             return Err(Violation);

@@ -243,6 +243,15 @@ impl LabShedder {
         }
     }
 
+    /// The request holds up nobody else from now on, so only the `queue` that it joins counts as its
+    /// delay. A flood finds that queue long. A burst does not, and is over before any cut could help.
+    pub fn handle_gave_way(&mut self, id: u64, queue: Duration, now: Instant) {
+        if let Some((_, due)) = self.pending.iter_mut().find(|(offer, _)| offer.id == id) {
+            *due = now.checked_sub(queue).map_or(*due, |began| began.min(*due));
+            self.handle_reply(id, now);
+        }
+    }
+
     /// The pong took `lag` longer than the round trip.
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
         while self.pending.pop_front_if(|(_, due)| *due + LOST_AFTER + lag < now).is_some() {}

@@ -80,6 +80,12 @@ pub enum Up {
         micros: u64,
     },
     Clock(ClockReading),
+    /// From a lab: the request with this id [gives way](crate::Turns) to other researchers', and joins
+    /// a queue whose oldest job has waited for so long.
+    GaveWay {
+        id: u64,
+        queue_ms: u16,
+    },
 }
 
 /// Processes of one machine share their clocks, and are frozen together.

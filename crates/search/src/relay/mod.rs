@@ -122,6 +122,9 @@ impl<T: Tier> Relay<T> {
             Up::Waited { timestamp, micros } => {
                 child.handle_wait(timestamp, Duration::from_micros(micros), now)
             }
+            Up::GaveWay { id, queue_ms } => {
+                T::handle_gave_way(&mut child.link, id, ms(queue_ms.into()), now)
+            }
             Up::Peaks(number, peaks_reply) => self.pass_back(id, number, peaks_reply),
             Up::Reply(reply) => self.handle_reply(id, reply, now)?,
             Up::Routes { routes, .. } if !T::may_offer(&child.link, &routes) => {

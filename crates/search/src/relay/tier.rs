@@ -77,6 +77,9 @@ pub(crate) trait Tier {
     /// Takes in a pong that took `lag` longer than the round trip.
     fn handle_pong(_link: &mut Self::Link, _lag: Duration, _now: Instant) {}
 
+    /// Takes in a lab's word that a request waits behind other researchers', in so long a `queue`.
+    fn handle_gave_way(_link: &mut Self::Link, _id: u64, _queue: Duration, _now: Instant) {}
+
     /// Takes in a message that only one tier understands.
     fn handle_other(&mut self, link: &mut Self::Link, message: Up) -> Result<(), Violation>;
 

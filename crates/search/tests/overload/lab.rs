@@ -24,6 +24,7 @@ pub struct Lab {
     pub link_per_spectrum: Duration,
     pub link_free_at: Option<Instant>,
     pub spectra_received: usize,
+    pub turns: Turns,
     access: Access,
 }
 
@@ -32,6 +33,7 @@ pub struct Search {
     pub requests: Vec<Request>,
     pub arrival: Instant,
     pub expires: Instant,
+    pub gives_way: bool,
 }
 
 /// Every query is this one, and every lab holds its bin.
@@ -64,6 +66,7 @@ impl Lab {
             link_per_spectrum: Duration::ZERO,
             link_free_at: None,
             spectra_received: 0,
+            turns: Turns::new(cost.threads),
             access: Access { policy, budgets: Budgets::new(u64::MAX, 0, 0) },
         }
     }
@@ -74,7 +77,7 @@ impl Lab {
         link: &mut LeafLink,
         frame: Vec<Down>,
         now: Instant,
-    ) -> (Vec<Up>, Option<(Search, Duration)>) {
+    ) -> (Vec<Up>, Vec<(Search, Duration)>) {
         let state = SearchableState {
             through: 1,
             retired: &[],
@@ -86,11 +89,16 @@ impl Lab {
             was_complete_lately: &|_| false,
         };
         let actions = link.handle_frame(frame, &state, &mut self.access, now);
-        let requests: Vec<Request> = actions.searches.into_iter().flatten().collect();
-        let work = requests.iter().map(|request| self.work(request)).sum();
-        let expires = requests.iter().map(|request| now + ms(request.budget_ms.into())).max();
-        let search = |expires| (Search { requests, arrival: now, expires }, work);
-        (actions.replies, expires.map(search))
+        let requests = actions.searches.into_iter().flatten();
+        let (apart, rest): (Vec<_>, Vec<_>) =
+            requests.partition(|request| self.turns.must_give_way(request, now));
+        let groups = [rest].into_iter().chain(apart.into_iter().map(|request| vec![request]));
+        let searches = groups.filter_map(|requests| {
+            let work = requests.iter().map(|request| self.work(request)).sum();
+            let expires = requests.iter().map(|it| now + ms(it.budget_ms.into())).max()?;
+            Some((Search { requests, arrival: now, expires, gives_way: false }, work))
+        });
+        (actions.replies, searches.collect())
     }
 
     /// The weaker a threshold, the more candidates must be scored.
@@ -105,6 +113,16 @@ impl Lab {
 }
 
 impl Search {
+    /// Gives way from now on if all its researchers must. Returns what the leaf is then told.
+    pub fn give_way_if_due(&mut self, turns: &Turns, queue: Duration, now: Instant) -> Vec<Up> {
+        if self.gives_way || !self.requests.iter().all(|it| turns.must_give_way(it, now)) {
+            return Vec::new();
+        }
+        self.gives_way = true;
+        let queue_ms = queue.as_millis() as u16;
+        self.requests.iter().map(|request| Up::GaveWay { id: request.id, queue_ms }).collect()
+    }
+
     /// Only a first wave finds hits: k for the first spectrum, with even scores. So the threshold
     /// from n labs falls short of a perfect one by about one part in n.
     pub fn replies(&self, now: Instant, random: &mut StdRng) -> Vec<Up> {

@@ -55,7 +55,7 @@ impl Machine {
     }
 }
 
-/// A node's work, which its threads do oldest first.
+/// A node's work, which its threads do oldest first, unless it gives way.
 pub struct Process<Task> {
     pub machine: usize,
     pub stopped_until: Instant,
@@ -68,7 +68,7 @@ pub struct Process<Task> {
     /// Those that run, or wait for a core.
     threads: usize,
     /// Each with the work that no thread has begun.
-    tasks: VecDeque<(Task, Duration)>,
+    pub tasks: VecDeque<(Task, Duration)>,
 }
 
 impl<Task> Process<Task> {
@@ -108,19 +108,21 @@ impl<Task> Process<Task> {
         self.threads -= 1;
     }
 
-    /// The next slice of work, and its task if that slice is the last. No work is done on a task
-    /// that `is_void`.
+    /// The next slice of the task at `place`, and that task if the slice is its last. No work is done
+    /// on a task that `is_void`.
     pub fn take_slice(
         &mut self,
+        place: usize,
         is_void: impl Fn(&Task) -> bool,
     ) -> Option<(Duration, Option<Task>)> {
-        let (task, left) = self.tasks.front_mut()?;
+        let (task, left) = self.tasks.get_mut(place)?;
         if is_void(task) {
             *left = Duration::ZERO;
         }
         let slice = SLICE.min(*left);
         *left -= slice;
-        Some((slice, self.tasks.pop_front_if(|(_, left)| left.is_zero()).map(|(task, _)| task)))
+        let finished = if left.is_zero() { self.tasks.remove(place) } else { None };
+        Some((slice, finished.map(|(task, _)| task)))
     }
 
     /// Stops a throttled process that has used more than its share.

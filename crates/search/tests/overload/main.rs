@@ -11,6 +11,7 @@ mod machine;
 mod mesh;
 mod record;
 mod slow_nodes;
+mod turns;
 
 use std::time::Duration;
 

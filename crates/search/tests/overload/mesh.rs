@@ -193,18 +193,48 @@ impl Mesh {
         let now = self.now;
         while let Some(node) = self.machines[machine].next_thread(now, &mut self.random) {
             let process = &mut self.nodes[node].process;
-            let is_void = |task: &Task| matches!(task, Task::Search(_, it) if it.expires <= now);
             if process.stopped_until > now {
                 let resumes = process.stopped_until;
                 self.schedule(resumes, node, Event::Resume);
-            } else if let Some((work, finished)) = process.take_slice(is_void) {
+            } else if let Some((work, finished)) = self.take_slice(node) {
                 let time = self.machines[machine].run(work, now, &mut self.random);
                 self.schedule(now + time, node, Event::SliceEnds(time, finished));
                 self.wake(node);
             } else {
-                process.rest_thread();
+                self.nodes[node].process.rest_thread();
             }
         }
+    }
+
+    /// At a lab, researchers take turns.
+    fn take_slice(&mut self, node: NodeId) -> Option<(Duration, Option<Task>)> {
+        let (now, Node { role, process, .. }) = (self.now, &mut self.nodes[node]);
+        let is_void = |task: &Task| matches!(task, Task::Search(_, it) if it.expires <= now);
+        let Role::Lab(_, lab) = role else { return process.take_slice(0, is_void) };
+        let gives_way = |(task, _): &(Task, _)| matches!(task, Task::Search(_, it) if it.gives_way);
+        let place = lab.turns.next(process.tasks.iter().map(gives_way));
+        let (work, finished) = process.take_slice(place, is_void)?;
+        if let Task::Search(_, search) =
+            finished.as_ref().unwrap_or_else(|| &process.tasks[place].0)
+        {
+            lab.turns.charge(&search.requests, search.gives_way, work, now);
+            self.give_way(node);
+        }
+        Some((work, finished))
+    }
+
+    /// A lab tells its leaves of the searches that give way from now on.
+    fn give_way(&mut self, node: NodeId) {
+        let Node { role: Role::Lab(_, lab), process, .. } = &mut self.nodes[node] else { return };
+        let (now, mut oldest, mut notices) = (self.now, None, Vec::new());
+        for (task, _) in &mut process.tasks {
+            if let Task::Search(link, search) = task {
+                let queue = now - *oldest.get_or_insert(search.arrival);
+                let frame = search.give_way_if_due(&lab.turns, queue, now);
+                notices.extend((!frame.is_empty()).then_some((*link, frame)));
+            }
+        }
+        notices.into_iter().for_each(|(link, frame)| self.send_up(link, frame));
     }
 
     fn finish(&mut self, node: NodeId, task: Task) {
@@ -231,19 +261,21 @@ impl Mesh {
                     }
                 }
                 (ChildEnd::Lab { link: leaf_link, is_beating }, Role::Lab(_, lab)) => {
-                    let (replies, search) = lab.read(leaf_link, frame, now);
-                    match search {
-                        Some((search, work)) if lab.cost.threads == 1 => {
+                    let (replies, searches) = lab.read(leaf_link, frame, now);
+                    let mut begins_to_beat = false;
+                    for (search, work) in searches {
+                        let may_start_here = !lab.turns.must_give_way(&search.requests[0], now);
+                        if lab.cost.threads == 1 && may_start_here {
                             process.add_first(Task::Search(link, search), work);
-                        }
-                        Some((search, work)) => {
+                        } else {
                             process.add(Task::Search(link, search), work);
-                            if !std::mem::replace(is_beating, true) {
-                                self.schedule(now + HEARTBEAT, node, Event::Heartbeat(link));
-                            }
+                            begins_to_beat |= !std::mem::replace(is_beating, true);
                         }
-                        None => {}
                     }
+                    if begins_to_beat {
+                        self.schedule(now + HEARTBEAT, node, Event::Heartbeat(link));
+                    }
+                    self.give_way(node);
                     self.send_up(link, replies);
                 }
                 _ => unreachable!("a link's end matches its node"),

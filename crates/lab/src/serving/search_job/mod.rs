@@ -1,5 +1,7 @@
 //! The requests of one frame that are alike, searched together and answered together.
 
+mod giving_way;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,6 +21,8 @@ use super::overruns::{allowance, thread_cpu_time};
 
 /// The way up. Each unfinished job holds a reference, so their count says whether any is left.
 pub type Replies = Arc<dyn Fn(Vec<Reply>) + Send + Sync>;
+/// The way up for all else.
+pub type Notices = Arc<dyn Fn(&[Up]) + Send + Sync>;
 
 /// What the jobs of one frame share.
 #[derive(Clone)]
@@ -27,6 +31,7 @@ pub struct JobContext {
     /// A pin says how many of them to leave out.
     pub retired: Retirements,
     pub replies: Replies,
+    pub notices: Notices,
     pub long_replies: Arc<LongReplies>,
     pub effort: Arc<Effort>,
     /// How long the frame waited before it was read.
@@ -65,6 +70,7 @@ pub struct SearchJob {
     cancelled: Option<Arc<AtomicBool>>,
     /// Other jobs have taken over its requests.
     is_replaced: AtomicBool,
+    gives_way: AtomicBool,
 }
 
 /// Where to find one of the job's queries.
@@ -117,6 +123,7 @@ impl SearchJob {
             progress: Mutex::new(Progress { entries_done: 0, results }),
             cancelled,
             is_replaced: AtomicBool::new(false),
+            gives_way: AtomicBool::new(false),
         }
     }
 

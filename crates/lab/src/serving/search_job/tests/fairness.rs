@@ -98,6 +98,36 @@ fn one_researcher_never_has_all_the_costly_threads() {
 }
 
 #[test]
+fn a_researcher_who_has_used_much_time_gives_way_and_the_leaf_is_told() {
+    let ((mut context, _replies), (tell, told)) = (lab(Index::in_memory()), channel());
+    context.notices = Arc::new(move |notices| tell.send(notices.to_vec()).unwrap());
+    let ((sender, begun), gate) = (channel(), Arc::new(Mutex::new(())));
+    let (closed, shared) = (gate.lock(), gate.clone());
+    let pool = WorkerPool::new(SearchCost::Ordinary, 1, move |_, job, _| {
+        let _ = sender.send(job.researcher().to_owned());
+        drop(shared.lock());
+    });
+    let of = |researcher, id| {
+        let request = request(id);
+        asked_by(researcher, request.params.options.clone(), request)
+    };
+    let earlier = job(&context, [of("heavy", 0)]);
+    let frame = job(&context, [of("heavy", 1), of("light", 2), of("heavy", 3)]);
+    pool.charge(&earlier, SOON);
+    let [light, first, second] = pool.sort_out(frame).try_into().ok().unwrap();
+    let told: Vec<Up> = told.try_iter().flatten().collect();
+    assert!(matches!(told[..], [Up::GaveWay { id: 1, .. }, Up::GaveWay { id: 3, .. }]));
+
+    // However long its queue, it gets nobody else refused.
+    pool.add(SearchJob { arrival: Instant::now() - Duration::from_secs(1), ..first }, 0);
+    assert_eq!(begun.recv_timeout(SOON).unwrap(), "heavy");
+    pool.add(light, 0);
+    pool.charge(&second, Duration::from_millis(200));
+    drop(closed);
+    assert_eq!(begun.recv_timeout(SOON).unwrap(), "light");
+}
+
+#[test]
 fn a_thread_that_cannot_start_costs_only_the_job_that_needed_it() {
     thread_local!(static STACK: Cell<usize> = const { Cell::new(1 << 60) });
     let (context, replies) = lab(Index::in_memory());

@@ -29,6 +29,7 @@ fn serve(index: &Index) -> (JobContext, Receiver<Vec<Reply>>) {
     let (sender, receiver) = channel();
     let context = JobContext {
         long_replies: LongReplies::new(drop),
+        notices: Arc::new(|_| ()),
         effort: Arc::default(),
         snapshot: index.snapshot(),
         retired: Default::default(),
