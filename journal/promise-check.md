@@ -98,3 +98,57 @@ Violations are matched to bugs by how they look, and not by tracing their causes
 - **The second of `behind`** in 4702, at 354 s, came while the machine was calm. It ended as labs could record deposits again, so the 2 s for which [F30's fix](bugs/F30-restored-directory-obeys-revoked-keys.md) turns labs away may be its cause.
 - **F29** may be behind two of them, in one `as_of` batch with the other gateway's counts. The directory's leader had just been partly cut off, and the gateway waited half of the batch's time for it.
 - **The rows without a bug are not explained.** The check must be run again on cores that it has to itself.
+
+## b6419d2
+
+Seed 4704 ran for 150 s with TLS, beside a run of the tests. Of its 20,199 answers none was wrong. Its only violation was one spell of FRE-3, in 364 batches:
+a healthy lab was `behind` for 2.7 s just after the directory's majority had returned (F116).
+
+The three parts then ran one after the other, on 8 cores. **None passed, and the machine was starved again,** this time by builds on its other cores. The host took about half of the nodes' time.
+The curators and the fixed streams need about two cores, which was all that the nodes got. So a quarter of the measured limit was no light load, and six requests in ten were refused.
+After the first run the folder was moved to a file system in memory, which did not help.
+
+| Seed | Part | Stolen from the nodes' cores | Idle | Limit | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5701 | 1 | 53% | 4% | 20 | 131 | 7,716 | 90,286 | 10,322 | 42 of 42 | 1 |
+| 5702 | 2, five replicas | 46% | 9% | 44 | 90 | 11,376 | 183,457 | 10,726 | 42 of 42 | 1 |
+| 5703 | 3, TLS | 43% | 13% | 20 | 104 | 9,288 | 119,649 | 9,927 | 42 of 42 | 1 |
+
+No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked. All eight old or empty disks of labs were repaired within 31 s.
+
+| Promise | 5701 | 5702 | 5703 | What happened | Cause |
+|---|---|---|---|---|---|
+| TIM-1 | 1 | | 7 | A gateway that had been frozen with its clocks answered late | F31 |
+| FRE-3 | | 193 | | Labs were `behind` for 2 s after the directory had recovered | F116. Gateways pinned the new era's counts, while the labs were turned away as [F30's fix](bugs/F30-restored-directory-obeys-revoked-keys.md) asks. A lab takes no hint of another era |
+| LIV-1, FRE-3 | 1 | 1 | | One batch found a lab `behind` | D16. A withdrawal was recorded, and a replica failed before the lab could read its place among the retirements. A gateway sends its hint only after a batch has missed the lab. One of the 193 above is the same |
+| LIV-1 | 2 | 93 | | Labs were `behind` for up to 9 s after every node had restarted | The same wait as in F116, and then a starved node's work on its index, which begins only after that wait. It took 5 s at the lab that we traced |
+| LIV-1 | 19 | | | Labs were `behind` for up to 1.3 s, without a fault or 5 s after one | Starvation. A lab has 1 s to index what it has published, and the deposits of the one that we traced took 5 to 6 s |
+| LIV-1 | 3 | | | Two deposits got 503, and a withdrawal took 10.3 s | Starvation. A peer did not answer in time. Sleepers woke up to 1.4 s late beside the first, and 2.7 s beside the second |
+| TIM-2 | 1 | | | A refusal came 1.1 s late | Starvation. A sleeper woke 0.9 s late |
+| LIV-1, LIV-2, FRE-3 | 261 | 34 | 198 | Healthy labs were `deadline`, `overloaded` or `stalled` | Starvation, not traced one by one |
+| LIV-1, LIV-7, LIV-8 | 632 | 964 | 317 | Batches were refused at a quarter of the limit, or 5 s after an episode | Starvation. It would hide D2, D3 and D16's refusals beside a refill, so these runs say nothing about those |
+
+Two smaller runs, which are no substitute for the three parts, tell the host's share from ours:
+
+- **Seed 5710** played `failing_unlinks` with 3 labs on 8bd944f and on b6419d2, side by side on the same four cores. The nodes took 0.58 and 0.57 cores. Both builds refused over half of the requests,
+  and both broke LIV-1, LIV-3, LIV-7 and LIV-8. Only the old one broke REM-4 and TIM-2, and only the new one held up deposits for 10 s, four times.
+- **Seed 5704** had TLS, 3 labs and a fifth of the deposits, and played `second_process` three times. The host took 57%, and yet the limit was 466. At 70% of that, **F32 did not show:** of 7,443 replies over TLS none
+  was late, and no handshake took over 0.11 s. But that gateway refused 13% of them, nearly all with 429, and its twin 1%. Its refusals began while the limit was being passed, and fell from 19% to 6% in 35 s, so this looks like a cut that is slow to end (D2, D3).
+  While the limit was being passed, it called labs `unreachable` 37 times (D16), and 25 of its refusals were over 0.1 s late, against none of its twin's. Two more batches were refused 6 s later (D3). It exited with 1.
+
+### Other runs on that build
+
+All had their folders in memory, and a host that took a quarter to a half of the time.
+
+| Run | Result |
+|---|---|
+| `probes/replica_never_catches_up.py` (E3) | Passed: the replica caught up in 16.6 s. Its load needs 730 synced entries a second, which a shared disk had not allowed in three earlier runs, it seems |
+| `probes/restart_rereads_every_record.py` (E7) | Passed, in 2.5 s. On the shared disk, both builds needed 77 s to write 5,000 of its 43,200 deposits |
+| `probes/old_lab_restarts_slowly.py` (E7) | Twice it gave no verdict, because `up` gave up. The third time it passed, in 2.2 s. Its lab must first record 20,000 deposits from far away, which `up` allows 120 s. Side by side, that took 94 s on 8bd944f and 118 s now. Since [A1's fix](bugs/A1-revoked-keys-at-a-restart.md), each of those 157 calls takes one more round trip |
+| `audit.floods --scene nearly_costly` | Failed, with 166 of 416 batches partial or refused, but two probes ran on the same cores. Then alone, with a third of the time idle or more: 74 of 423 on 8bd944f, and 73 of 420 now. So it is real, and old. The flood's deadlines are 60 s, which makes it look like C6 |
+| `chaos --seed 5705` | Failed, because only 84% of the batches were good. That was its only violation, in 88 faults and 1,621 answers. It was not traced |
+
+The audit's other floods, its removals and its three scripts were not run.
+
+**[F120](bugs/F120-peers-deposits-hold-up-withdrawal.md) is new.** It was found in the nodes' logs, and may have had a part in the withdrawal that took 10.3 s.
+The logs also show that the log's scrub warns "the deposit must be restored" of a file that was withdrawn and erased while it waited. Nothing else follows from that warning.
