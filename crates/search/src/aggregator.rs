@@ -79,7 +79,12 @@ impl Aggregator {
 
     /// How far behind the labs below are.
     pub fn backlog(&self) -> Backlog {
-        Backlog::of_all(vec![self.labs.backlog(), self.aggregators.backlog()], FULL_AT)
+        Backlog::of_all(vec![self.labs.backlog(), self.aggregators.backlog()], 0, FULL_AT)
+    }
+
+    /// An idle node does not look at its load, so what it saw last may be an overload that has ended.
+    fn present_backlog(&self, now: Instant) -> Backlog {
+        if self.labs.has_been_idle(now) { Backlog::default() } else { self.backlog() }
     }
 
     pub fn add_parent(&mut self, now: Instant) -> ParentId {
@@ -98,8 +103,8 @@ impl Aggregator {
     }
 
     pub fn handle_parent_message(&mut self, id: ParentId, message: Down, now: Instant) {
-        let backlog =
-            matches!(message, Down::Timestamp { is_ping: true, .. }).then(|| self.backlog());
+        let is_ping = matches!(message, Down::Timestamp { is_ping: true, .. });
+        let backlog = is_ping.then(|| self.present_backlog(now));
         let Some(parent) = self.parents.get_mut(&id) else { return };
         match message {
             Down::Timestamp { micros, .. } => {

@@ -192,6 +192,26 @@ fn a_slow_leaf_is_avoided_soon_after_a_time_when_both_lagged() {
 }
 
 #[test]
+fn a_leaf_that_has_been_idle_does_not_report_its_last_backlog() {
+    let mut leaf = Node::leaf();
+    leaf.ask(request(1, 1));
+    leaf.run_for(ms(300), &[Some(ms(0))]);
+    leaf.answer(1, Outcome::Covered);
+    leaf.run_for(ms(100), &[Some(ms(0))]);
+    assert!(leaf.aggregator.backlog().delay() > 0.2);
+
+    let (later, ping) = (leaf.now + ms(10_000), Down::Timestamp { micros: 0, is_ping: true });
+    leaf.aggregator.handle_parent_message(leaf.parent, ping, later);
+    let said = leaf.aggregator.poll(later).into_iter().flat_map(|command| match command {
+        Command::SendUp(_, frame) => frame,
+        _ => Vec::new(),
+    });
+    let delays =
+        said.filter_map(|up| if let Up::Backlog(it) = up { Some(it.delay()) } else { None });
+    assert_eq!(delays.collect::<Vec<_>>(), [0.0]);
+}
+
+#[test]
 fn a_stalled_lab_does_not_pass_for_a_backlog() {
     let mut leaf = Node::leaf();
     leaf.ask(request(1, 1));

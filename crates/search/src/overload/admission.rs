@@ -13,6 +13,8 @@ use super::priority::{Priority, ResearcherRates};
 const GAINS: Gains = Gains {
     onset: 0.0,
     burst: 0.2,
+    needed_at: 0.26,
+    calm_share: 1.0,
     proportional: 1.6,
     integral: 0.8,
     memory: 100.0,
@@ -46,7 +48,12 @@ impl Default for Admission {
 impl Admission {
     pub fn steer(&mut self, backlog: Backlog, now: Instant) {
         let aim = self.aim.update(backlog, self.controller.cut(), now);
+        let was_on_trial = self.controller.is_on_trial();
         self.controller.steer(backlog.delay(), aim, backlog.lowest, now);
+        // What lowered the aim has gone, and a low aim could begin a new cut by itself.
+        if was_on_trial && self.controller.is_open() {
+            self.aim = Aim::default();
+        }
     }
 
     /// The batch's size plays no part, so that it need not be read to be refused, and so that large

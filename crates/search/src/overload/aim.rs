@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use super::backlog::Backlog;
-use super::priority::Priority;
+use super::priority::{HEAVY_ONLY, Priority};
 use crate::tuning::ms;
 
 const HIGHEST: f64 = 0.24;
@@ -20,8 +20,6 @@ const UNDER_DEEP_CUT: f64 = 0.15;
 const COLLAPSE: f64 = 0.45;
 /// A collapse is a new one, and the aim's fault, after so long without any under a cut.
 const HELD_AFTER: Duration = ms(1000);
-/// Under a cut this low only heavy researchers are refused, and the aim is the lowest.
-const HEAVY_ONLY: f64 = -0.5;
 /// The share of the aim that a collapse leaves.
 const KEPT: f64 = 0.8;
 /// What the aim regains in a second, with a cut and without.

@@ -40,6 +40,10 @@ impl Backlog {
         f64::from(self.delay) / 1000.0
     }
 
+    pub(super) fn labs(self) -> usize {
+        self.labs.into()
+    }
+
     /// As seen through an aggregator that is itself so late.
     pub(super) fn behind(self, lag: Duration) -> Backlog {
         Backlog::new(
@@ -58,12 +62,12 @@ impl Backlog {
         Backlog::new(self.delay().min(most), self.labs.into(), self.lowest)
     }
 
-    /// The delay that over one lab in so many has.
-    pub(crate) fn of_all(mut parts: Vec<Backlog>, one_in: usize) -> Backlog {
+    /// The delay that over one lab in so many has, if so many more are `idle`.
+    pub(crate) fn of_all(mut parts: Vec<Backlog>, idle: usize, one_in: usize) -> Backlog {
         parts.retain(|part| part.labs > 0);
         parts.sort_unstable_by_key(|part| std::cmp::Reverse(part.delay));
         let labs: usize = parts.iter().map(|part| usize::from(part.labs)).sum();
-        let mut ignored = labs / one_in;
+        let mut ignored = (labs + idle) / one_in;
         let Some(deciding) = parts.iter().find(|part| {
             ignored.checked_sub(part.labs.into()).map(|rest| ignored = rest).is_none()
         }) else {

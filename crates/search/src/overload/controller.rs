@@ -4,7 +4,8 @@
 
 use std::time::{Duration, Instant};
 
-use super::priority::Priority;
+use super::priority::{HEAVY_ONLY, Priority};
+use super::trial::Trials;
 use crate::tuning::ms;
 
 /// It lets through one of a light researcher's batches in 150.
@@ -21,6 +22,10 @@ const OFFERED_WITHIN: Duration = ms(200);
 const HASTE_AFTER: Duration = ms(1000);
 /// A cut ends once it has stopped nothing, and the delay has been low, for this long.
 const RELEASE_AFTER: Duration = ms(2000);
+/// A cut that is lifted on trial ends, unless it is needed within this long.
+const TRIAL: Duration = ms(3000);
+/// If it is, it does not rise for this long. It was deep enough, and the delay is the trial's doing.
+const AFTERMATH: Duration = ms(2500);
 
 /// What differs between the scopes.
 #[derive(Clone, Copy)]
@@ -30,6 +35,10 @@ pub(super) struct Gains {
     pub onset: f64,
     /// How much delay beyond the onset, times seconds, passes for a burst.
     pub burst: f64,
+    /// A mean delay above this shows that a cut is needed. It is a little more than begins one.
+    pub needed_at: f64,
+    /// It is calm under this share of the aim, which is less where a cut soon falls by itself.
+    pub calm_share: f64,
     pub proportional: f64,
     /// In a second.
     pub integral: f64,
@@ -42,6 +51,7 @@ pub(super) struct Gains {
 pub(super) struct Controller {
     gains: Gains,
     state: State,
+    trials: Trials,
     steered: Option<Instant>,
 }
 
@@ -49,8 +59,11 @@ enum State {
     /// Everything is let through. So much of a burst has been seen.
     Open(f64),
     Cutting(Cut),
+    /// Everything is let through, and the cut is kept in reserve until then.
+    Trying(Cut, Instant),
 }
 
+#[derive(Clone, Copy)]
 struct Cut {
     priority: Priority,
     /// The same, less its proportional part.
@@ -58,18 +71,29 @@ struct Cut {
     last_late: Instant,
     last_offer: Instant,
     last_stopped: Instant,
+    rises_from: Instant,
 }
 
 impl Controller {
     pub fn new(gains: Gains) -> Controller {
-        Controller { gains, state: State::Open(0.0), steered: None }
+        Controller { gains, state: State::Open(0.0), trials: Trials::default(), steered: None }
     }
 
     pub fn cut(&self) -> Option<Priority> {
         match &self.state {
-            State::Open(_) => None,
+            State::Open(_) | State::Trying(..) => None,
             State::Cutting(cut) => Some(cut.priority),
         }
+    }
+
+    /// Whether it has no cut, not even in reserve.
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
+    /// Whether its cut is lifted, and may yet be needed.
+    pub fn is_on_trial(&self) -> bool {
+        matches!(self.state, State::Trying(..))
     }
 
     /// Ends the cut. If the delay goes on, it is no burst, and a new cut begins at once.
@@ -78,6 +102,7 @@ impl Controller {
     }
 
     pub fn lets_through(&mut self, priority: Priority, now: Instant) -> bool {
+        self.trials.note_request();
         // An idle node does not steer, so its cut has had no chance to end.
         if self.steered.is_some_and(|steered| now - steered > RELEASE_AFTER) {
             self.state = State::Open(0.0);
@@ -92,27 +117,29 @@ impl Controller {
 
     /// `lowest` is the lowest usual priority of the work that is being done.
     pub fn steer(&mut self, delay: f64, aim: f64, lowest: Priority, now: Instant) {
-        let Gains { onset, burst, proportional, integral, memory, fastest_fall } = self.gains;
-        let error = delay.min(1.0) - aim;
-        let seconds = (now - self.steered.replace(now).unwrap_or(now)).as_secs_f64();
+        let Gains { onset, burst, proportional, integral, memory, fastest_fall, .. } = self.gains;
+        let elapsed = now - self.steered.replace(now).unwrap_or(now);
+        self.hold_trials(delay.min(1.0), aim, elapsed, now);
+        let (error, seconds) = (delay.min(1.0) - aim, elapsed.as_secs_f64());
         let lasting =
             |error: f64| error * if error > 0.0 { seconds.min(LONGEST_STEP) } else { seconds };
         let (mut step, excess) = (lasting(error), lasting(error - onset));
         let cut = match &mut self.state {
             State::Cutting(cut) => cut,
+            State::Trying(..) => return,
             State::Open(seen) if *seen + excess <= burst => {
                 return *seen = (*seen + excess).max(0.0);
             }
             State::Open(_) => {
-                let [last_late, last_offer, last_stopped] = [now; 3];
+                let [last_late, last_offer, last_stopped, rises_from] = [now; 4];
                 let (priority, level) = (lowest, lowest.value());
-                let cut = Cut { priority, level, last_late, last_offer, last_stopped };
+                let cut = Cut { priority, level, last_late, last_offer, last_stopped, rises_from };
                 return self.state = State::Cutting(cut);
             }
         };
         if error > 0.0 {
             (cut.level, cut.last_late) = (cut.level.max(lowest.value() - DEEPEST_BELOW_USUAL), now);
-            step *= f64::from(now - cut.last_offer <= OFFERED_WITHIN);
+            step *= f64::from(now - cut.last_offer <= OFFERED_WITHIN && now >= cut.rises_from);
         }
         step *= 1.0 + (now - cut.last_late).div_duration_f64(HASTE_AFTER).powi(3);
         cut.level -= cut.level.max(0.0) * (seconds / memory).min(1.0);
@@ -120,6 +147,28 @@ impl Controller {
         cut.priority = Priority::of(cut.level + proportional * error);
         if now - cut.last_late.max(cut.last_stopped) > RELEASE_AFTER {
             self.state = State::Open(0.0);
+        }
+    }
+
+    /// Lifts a cut whose cause seems to have gone, and puts it back if it has not.
+    fn hold_trials(&mut self, delay: f64, aim: f64, elapsed: Duration, now: Instant) {
+        let (trials, needed_at) = (&mut self.trials, self.gains.needed_at);
+        trials.note_delay(delay, elapsed);
+        match self.state {
+            State::Open(_) => trials.note_open(needed_at, elapsed),
+            State::Cutting(cut) => {
+                // Heavy researchers are held well short of the limit, so their cut is often calm.
+                let calm = (cut.level >= HEAVY_ONLY).then_some(self.gains.calm_share * aim);
+                if trials.is_due(calm, needed_at, elapsed) {
+                    self.state = State::Trying(cut, now + TRIAL);
+                }
+            }
+            State::Trying(cut, _) if trials.is_over(needed_at) => {
+                trials.note_failure();
+                self.state = State::Cutting(Cut { rises_from: now + AFTERMATH, ..cut });
+            }
+            State::Trying(_, until) if now > until => self.state = State::Open(0.0),
+            State::Trying(..) => {}
         }
     }
 }

@@ -20,6 +20,8 @@ const SURGE: f64 = 1.5;
 const MEAN_OVER: Duration = ms(1000);
 /// What it said longer ago than this is out of date.
 const FRESH_FOR: Duration = ms(300);
+/// Its count of labs stands for longer, so that they do not pass for idle between two batches.
+const ASKED_FOR: Duration = ms(2000);
 
 /// What a relay knows of the load at one aggregator below it.
 #[derive(Default)]
@@ -61,6 +63,11 @@ impl AggregatorLoad {
     pub fn lagging_backlog(&self, now: Instant) -> Option<Backlog> {
         let lag = if self.is_avoided(now) { TOLERATED_LAG } else { self.lag };
         self.backlog(now).map(|backlog| backlog.explained_by(lag).at_most(SURGE * self.mean_delay))
+    }
+
+    /// How many of its labs have been asked lately, as far as this relay knows.
+    pub fn labs_asked(&self, now: Instant) -> usize {
+        self.last_pong.filter(|&pong| now - pong < ASKED_FOR).map_or(0, |_| self.backlog.labs())
     }
 
     fn is_avoided(&self, now: Instant) -> bool {

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 /// A researcher who sends up to this many default spectra a second has the weight 1.
 const LIGHT_RATE: f64 = 500.0;
 const MAX_WEIGHT: f64 = 256.0;
+/// A cut this low stops only heavy researchers.
+pub(super) const HEAVY_ONLY: f64 = -0.5;
 /// A batch for only some labs is of no use without them, and costs the others nothing. Its rank is
 /// scaled by their share of the mesh, which counts as no less than this.
 const LEAST_LAB_SHARE: f64 = 1.0 / 16.0;

@@ -23,6 +23,8 @@ const LAB_AIM: f64 = 0.16;
 const LEAF_GAINS: Gains = Gains {
     onset: 0.05,
     burst: 0.4,
+    needed_at: 0.32,
+    calm_share: 1.0,
     proportional: 2.0,
     integral: 0.8,
     memory: 20.0,
@@ -31,6 +33,8 @@ const LEAF_GAINS: Gains = Gains {
 const LAB_GAINS: Gains = Gains {
     onset: 0.19,
     burst: 0.3,
+    needed_at: 0.37,
+    calm_share: 0.5,
     proportional: 1.5,
     integral: 1.0,
     memory: 100.0,
@@ -45,11 +49,9 @@ const OUTLIER_AFTER: Duration = ms(1000);
 const HOPELESS_DELAY: f64 = 0.75;
 /// A slow lab is waited for during at least this share of a request's time.
 const LEAST_PATIENCE: f64 = 0.25;
-/// A slow lab may be silent for long, as when it takes in a deposit. Its other leaf does not know
-/// that it is slow, and would make every batch wait for it.
-const SLOW_LAB_SILENCE: Duration = ms(20_000);
-/// One that has not replied since its cut began has more likely stopped.
-const FIRST_SILENCE: Duration = ms(2000);
+/// A slow lab keeps its leaf through so much silence, as one frame can take long on its link. Its
+/// other leaf does not know that it is slow, and would make every batch wait for it.
+const SLOW_LAB_SILENCE: Duration = ms(2000);
 /// The share of the usual wait that is kept from one look at the labs to the next.
 const USUAL_WAIT_KEPT: f64 = 0.97;
 /// The delay of a reply stands for this long, which spans the time between two frames.
@@ -90,7 +92,6 @@ pub(crate) struct LabShedder {
     /// Until then its delay comes of a stall, and says nothing of the load.
     waking_until: Option<Instant>,
     far_behind_since: Option<Instant>,
-    has_replied_under_cut: bool,
     controller: Controller,
 }
 
@@ -167,7 +168,7 @@ impl LeafShedder {
 
         // A leaf that stands by is asked only for late labs. Their cut must not meet all the others
         // when it takes over.
-        if self.controller.cut().is_none() {
+        if self.controller.is_open() {
             self.labs_behind_cut = count;
         } else if count > 2 * self.labs_behind_cut {
             self.controller.start_over();
@@ -180,7 +181,6 @@ impl LeafShedder {
         for lab in labs {
             let is_far_behind = lab.replied(now) > Some(SPREAD * median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
-            lab.has_replied_under_cut &= lab.is_slow();
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
             lab.controller.steer((lab.delay(now) - not_its_own).max(0.0), LAB_AIM, lowest, now);
         }
@@ -197,7 +197,6 @@ impl Default for LabShedder {
             wanted: None,
             waking_until: None,
             far_behind_since: None,
-            has_replied_under_cut: false,
             controller,
         }
     }
@@ -206,7 +205,7 @@ impl Default for LabShedder {
 impl LabShedder {
     /// Whether it has a cut of its own.
     fn is_slow(&self) -> bool {
-        self.controller.cut().is_some()
+        !self.controller.is_open()
     }
 
     /// Whether its delay is its own. It may still answer in time, and then needs no cut.
@@ -229,13 +228,11 @@ impl LabShedder {
     /// From when to when its silence is excused, if it is slow and owes a reply.
     pub fn excused_silence(&self, last_heard: Instant) -> Option<(Instant, Instant)> {
         let (_, due) = self.pending.front().filter(|_| self.is_slow())?;
-        let silence = if self.has_replied_under_cut { SLOW_LAB_SILENCE } else { FIRST_SILENCE };
         let since = last_heard.max(*due);
-        Some((since, since + silence))
+        Some((since, since + SLOW_LAB_SILENCE))
     }
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
-        self.has_replied_under_cut = self.is_slow();
         // Replies nearly always come in order.
         let place = self.pending.iter().position(|(offer, _)| offer.id == id);
         if let Some((offer, due)) = place.and_then(|place| self.pending.remove(place)) {

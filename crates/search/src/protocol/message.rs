@@ -328,6 +328,8 @@ pub enum Reason {
     Excluded,
     /// The administrator has taken it out of searches for the time being.
     Suspended,
+    /// Stalled, after it had been slow. It is not asked by another path, which would wait for it anew.
+    SlowAndStalled,
 }
 
 impl Reason {
@@ -352,7 +354,7 @@ pub enum Decline {
 impl fmt::Display for Reason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Reason::Stalled => "stalled",
+            Reason::Stalled | Reason::SlowAndStalled => "stalled",
             Reason::Unreachable => "unreachable",
             Reason::Deadline => "deadline",
             Reason::Overloaded => "overloaded",

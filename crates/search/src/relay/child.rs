@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 
 use super::fanout::Fanout;
+use crate::overload::route_change::RouteWatch;
 use crate::protocol::queue_delay::SlipDetector;
 use crate::tuning::{earlier, ms};
 use crate::{Down, QuerySubset, Request, Route, Target, Tuning};
@@ -52,6 +53,8 @@ pub(crate) struct Child<Link> {
     pub extra_patience: Duration,
     /// From when to when a slow lab may be silent. It replaces the usual rule for suspicion.
     pub excused_silence: Option<(Instant, Instant)>,
+    /// Without that excuse it would be on probation.
+    pub is_excused_from_probation: bool,
     pub routes: Vec<Route>,
     pub routes_version: u64,
     outbox: Vec<Down>,
@@ -63,6 +66,7 @@ pub(crate) struct Child<Link> {
     /// With the time of the latest pong.
     round_trip: Option<(Duration, Instant)>,
     slips: SlipDetector,
+    route_watch: RouteWatch,
     pub last_heard: Instant,
     /// Frames are stamped with the time since this.
     connected: Instant,
@@ -80,6 +84,7 @@ impl<Link> Child<Link> {
             is_avoided: false,
             extra_patience: Duration::ZERO,
             excused_silence: None,
+            is_excused_from_probation: false,
             routes: Vec::new(),
             routes_version: 0,
             outbox: Vec::new(),
@@ -88,6 +93,7 @@ impl<Link> Child<Link> {
             outstanding: VecDeque::new(),
             round_trip: None,
             slips: SlipDetector::default(),
+            route_watch: RouteWatch::default(),
             last_heard: now,
             connected: now,
             ping_every,
@@ -103,21 +109,43 @@ impl<Link> Child<Link> {
 
     pub fn hear(&mut self, now: Instant) {
         (self.last_heard, self.health, self.excused_silence) = (now, Health::Live, None);
+        self.is_excused_from_probation = false;
     }
 
     /// Returns how much longer than the round trip the pong took. Queues and losses only ever add
-    /// to a sample, so the estimate falls at once and rises slowly.
+    /// to a sample, so the estimate falls at once and rises slowly, unless the route has changed.
     pub fn handle_pong(&mut self, timestamp: u64, now: Instant) -> Duration {
         let sample = self.time_since(timestamp, now);
         self.slips.note_round_trip(sample, now);
         let highest = self.round_trip.map(|(known, then)| known + (now - then) / ROUND_TRIP_RISE);
         let estimate = sample.min(self.slips.plausible_trip(highest.unwrap_or(sample)));
+        let estimate = self.new_route(timestamp, sample, estimate, now).unwrap_or(estimate);
         self.round_trip = Some((estimate, now));
         if now < self.connected + SETTLING {
             self.next_ping = self.next_ping.min(now + SETTLING_PING);
             self.send_at = earlier(self.send_at, Some(now + SETTLING_PING));
         }
         sample - estimate
+    }
+
+    /// The round trip of the new route, if this pong shows that there is one.
+    fn new_route(
+        &mut self,
+        timestamp: u64,
+        trip: Duration,
+        known: Duration,
+        now: Instant,
+    ) -> Option<Duration> {
+        let (stamp, watch) = (Duration::from_micros(timestamp), &mut self.route_watch);
+        let new = watch.note_pong(stamp, trip, known).filter(|_| known < LONGEST_ROUND_TRIP);
+        if new.is_some() {
+            // The child takes the longer way for a queue too, until it is told to measure afresh.
+            self.slips = SlipDetector::default();
+            self.post(Down::ClockSlipped, now);
+        } else if watch.is_curious() {
+            self.next_ping = self.next_ping.min(self.connected + watch.next_sample());
+        }
+        new.map(|trip| trip.min(LONGEST_ROUND_TRIP))
     }
 
     /// The child says that a frame waited. If it cannot have, one of the two clocks has slipped.
@@ -168,6 +196,11 @@ impl<Link> Child<Link> {
         if is_ping {
             self.next_ping = now + self.ping_every;
         }
+        let work = self.outbox.iter().map(|message| match message {
+            Down::Request(request) => request.entries.len() * request.targets.len(),
+            _ => 0,
+        });
+        self.route_watch.note_frame(Duration::from_micros(micros), is_ping, work.sum());
         self.send_at = None;
         self.outbox.insert(0, Down::Timestamp { micros, is_ping });
         // The next frame will be of about this size.

@@ -54,8 +54,12 @@ impl<T: Tier> Dispatcher<'_, T> {
         let shed = self.tier.send(self.children, fanout, plan, self.now);
         self.retry(fanout, &shed, SecondTry::OtherNode);
         for place in shed {
-            if !fanout.slots[place].awaits_any() {
-                fanout.give_up(place, Reason::Overloaded);
+            let slot = &fanout.slots[place];
+            if !slot.awaits_any() {
+                let mut nodes = slot.tries.iter().filter_map(|(id, _)| self.children.by_id.get(id));
+                let is_silent = nodes.all(|node| node.is_excused_from_probation);
+                let reason = if is_silent { Reason::SlowAndStalled } else { Reason::Overloaded };
+                fanout.give_up(place, reason);
             }
         }
     }

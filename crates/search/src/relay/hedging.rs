@@ -67,6 +67,9 @@ impl<T: Tier> Relay<T> {
         let children = self.children.by_id.iter();
         let all = children.map(|(&id, child)| (id, child.health_unexcused(now, &self.tuning)));
         for (id, health) in all.filter(|(_, health)| *health != Health::Live).collect::<Vec<_>>() {
+            if let Some(child) = self.children.by_id.get_mut(&id) {
+                child.is_excused_from_probation = health == Health::Stalled;
+            }
             self.hedge(id, NEVER_SHED, now);
             self.stop_waiting(
                 id,

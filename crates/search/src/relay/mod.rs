@@ -34,6 +34,7 @@ pub const HEARTBEAT: Duration = ms(50);
 /// Timers fire no closer together than this, since each looks at every fan-out.
 const TIMER_GRAIN: Duration = ms(5);
 const REVIEW_LOAD_EVERY: Duration = ms(20);
+const BACKLOG_LASTS: Duration = ms(500);
 
 /// What a relay asks of the node that holds it, or tells it. That node chose the numbers.
 pub(crate) enum RelayOutput {
@@ -205,6 +206,11 @@ impl<T: Tier> Relay<T> {
     /// How far behind the labs below were at the latest poll.
     pub fn backlog(&self) -> Backlog {
         self.backlog
+    }
+
+    /// Whether that is too long ago to say anything.
+    pub fn has_been_idle(&self, now: Instant) -> bool {
+        self.load_reviewed.is_none_or(|then| now - then > BACKLOG_LASTS)
     }
 
     fn dispatch(&mut self, now: Instant) -> (Dispatcher<'_, T>, &mut FxHashMap<u64, Fanout>) {

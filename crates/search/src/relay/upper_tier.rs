@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use super::child::{Child, Health};
 use super::children::Children;
 use super::fanout::Fanout;
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
@@ -62,9 +63,11 @@ impl Tier for UpperTier {
     }
 
     fn second_try(&self, outcome: Outcome) -> Option<SecondTry> {
-        use Reason::{Behind, Damaged, Overloaded, Stalled, Unproven};
-        let is_of_one_node =
-            matches!(outcome, Outcome::Missing(Behind | Damaged | Overloaded | Stalled | Unproven));
+        use Reason::{Behind, Damaged, Overloaded, SlowAndStalled, Stalled, Unproven};
+        let is_of_one_node = matches!(
+            outcome,
+            Outcome::Missing(Behind | Damaged | Overloaded | SlowAndStalled | Stalled | Unproven)
+        );
         match outcome {
             Outcome::Missing(Reason::Unreachable) => Some(SecondTry::Hedge),
             // Its child has tried all of one region, but the lab's other nodes may dial another.
@@ -72,7 +75,9 @@ impl Tier for UpperTier {
             // The fault may lie in the path between the lab and one of its leaves, and the lab's
             // other nodes may have dialled other leaves.
             Outcome::Late | Outcome::Missing(Stalled | Behind) => Some(SecondTry::Hedge),
-            Outcome::Missing(Overloaded | Damaged | Unproven) => Some(SecondTry::OtherNode),
+            Outcome::Missing(Overloaded | SlowAndStalled | Damaged | Unproven) => {
+                Some(SecondTry::OtherNode)
+            }
             _ => None,
         }
     }
@@ -110,8 +115,23 @@ impl Tier for UpperTier {
         }
         // One lab of several is never enough, although each of its regionals reports it.
         let one_in = |full_at| (children.lab_count() / 2).clamp(2, full_at);
-        let of_labs = Backlog::of_all(parts, one_in(FULL_AT));
-        let with_lag = Backlog::of_all(lagging, one_in(LAGGING_FULL_AT));
+        // Only a gateway refuses, so only there must a few labs that are asked not pass for them all.
+        let idle = match self {
+            UpperTier::Gateway => children.by_id.values().map(|it| idle_labs(it, now)).sum(),
+            UpperTier::Regional => 0,
+        };
+        let of_labs = Backlog::of_all(parts, idle, one_in(FULL_AT));
+        let with_lag = Backlog::of_all(lagging, idle, one_in(LAGGING_FULL_AT));
         if with_lag.delay() > of_labs.delay() { with_lag } else { of_labs }
     }
+}
+
+/// The labs that are up behind an aggregator, and that nobody has asked lately.
+fn idle_labs(child: &Child<AggregatorLoad>, now: Instant) -> usize {
+    // The work of one that is shunned goes to its twin, which counts the same labs.
+    if child.is_avoided || child.health != Health::Live {
+        return 0;
+    }
+    let up = child.routes.iter().filter(|route| route.cost < Route::DOWN).count();
+    up.saturating_sub(child.link.labs_asked(now))
 }

@@ -58,7 +58,7 @@ fn large_labs_on_many_machines_have_no_cliff() {
 fn a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls() {
     let (mut federation, peak) = (Federation::new(ONE_MACHINE, seed()), ONE_MACHINE.peak);
     let flood = federation.observe(10.0 * peak, 5, 5);
-    let after = federation.observe(0.7 * peak, 10, 5);
+    let after = federation.observe(0.7 * peak, 5, 5);
     println!("{flood}\n{after}");
     assert!(flood.refused() > 0.85 && after.good() == 1.0);
 }

@@ -31,6 +31,10 @@ impl Machine {
         Machine { cores: vec![None; cores], mean_speed: speed, speed: (speed, None), relays, labs }
     }
 
+    pub fn set_speed(&mut self, speed: f64) {
+        self.mean_speed = speed;
+    }
+
     pub fn wake(&mut self, node: usize, is_lab: bool) {
         if is_lab { self.labs.push(node) } else { self.relays.push_back(node) }
     }

@@ -10,6 +10,7 @@ mod long_deadlines;
 mod machine;
 mod mesh;
 mod record;
+mod recovery;
 mod slow_nodes;
 mod turns;
 

@@ -136,6 +136,12 @@ impl Mesh {
         lab
     }
 
+    /// A change of route adds so much to the round trips between a node and its parents.
+    pub fn lengthen_links_above(&mut self, node: NodeId, more: Duration) {
+        let links = self.links.iter_mut().filter(|link| link.child == node);
+        links.for_each(|link| link.latency += more / 2);
+    }
+
     pub fn run_until(&mut self, end: Instant) {
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end) {
             let ((due, _), (node, event)) = entry.remove_entry();

@@ -210,6 +210,25 @@ fn a_retry_for_only_the_slow_labs_is_served_before_the_crowd() {
 }
 
 #[test]
+fn asking_a_few_slow_labs_by_name_gets_nobody_refused() {
+    for (labs, slow) in [(48, 1), (12, 1), (12, 2)] {
+        let mut federation = Federation::new(Shape { labs, ..LARGE_SPREAD }, seed());
+        for lab in 0..slow {
+            federation.mesh.lab(federation.labs[lab]).link_per_spectrum = us(1500);
+        }
+        federation.greedy_rate = 10.0;
+        federation.greedy_selection.labs =
+            Some((0..slow).map(|lab| format!("lab-{lab:04}")).collect());
+        let mut batches = federation.offer(0.0, ms(0));
+        for _ in 0..8 {
+            federation.offer(0.0, ms(3500));
+            batches.end = federation.offer(20.0, ms(500)).end;
+        }
+        assert_eq!(federation.record(batches, 0.0).refused(), 0.0, "{slow} of {labs} labs");
+    }
+}
+
+#[test]
 fn one_slow_lab_of_a_few_causes_no_refusal() {
     for labs in [4, 8] {
         let (mut federation, rate) =

@@ -214,6 +214,21 @@ fn a_slow_lab_that_stops_holds_up_look_ups_no_longer_than_any_other_lab() {
 }
 
 #[test]
+fn a_slow_lab_that_stops_is_called_stalled_as_soon_as_any_other_lab() {
+    let mut federation = Federation::new();
+    federation.set_core(0..1, SLOW_CORE);
+    federation.offer(ms(5000), 0.0);
+    federation.mesh.nodes[federation.nodes[0]].paused_until = federation.mesh.now + ms(60_000);
+    federation.offer(ms(600), 0.0);
+    let sent = federation.offer(ms(5000), 0.0);
+    federation.mesh.run_for(ms(1000));
+    for (_, Sent { id, .. }) in sent {
+        let reasons = federation.mesh.answers[&id].1.missing.values();
+        assert_eq!(reasons.map(Reason::to_string).collect::<Vec<_>>(), ["stalled"]);
+    }
+}
+
+#[test]
 fn a_slow_lab_sheds_the_greedy_researchers_batches_first() {
     let mut federation = Federation::new();
     federation.set_core(0..3, SLOW_CORE / 2);

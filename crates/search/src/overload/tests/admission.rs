@@ -52,3 +52,23 @@ fn one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused
         (1..30).map(|step| weights.draw("open", start + ms(750) * step).1).collect();
     assert!(later[14..].iter().all(|&weight| weight == 1.0), "{later:?}");
 }
+
+#[test]
+fn an_aim_that_a_fault_has_lowered_begins_no_new_cut() {
+    let (mut admission, mut now) = (Admission::default(), Instant::now());
+    let mut refusals = |delay: f64, seconds: u32| {
+        let steps = (0..50 * seconds).filter(|step| {
+            now += ms(20);
+            admission.steer(Backlog::new(delay, 100, Priority::default()), now);
+            admission.admit(&step.to_string(), now).is_err()
+        });
+        steps.count()
+    };
+    assert_eq!(refusals(0.23, 15), 0);
+    for _ in 0..5 {
+        refusals(0.9, 1);
+        refusals(0.23, 2);
+    }
+    refusals(0.23, 3);
+    assert_eq!(refusals(0.23, 20), 0);
+}

@@ -9,6 +9,8 @@ const AIM: f64 = 0.1;
 const GAINS: Gains = Gains {
     onset: 0.0,
     burst: 0.15,
+    needed_at: 0.2,
+    calm_share: 1.0,
     proportional: 1.0,
     integral: 1.0,
     memory: 100.0,
@@ -51,11 +53,96 @@ fn a_long_overload_stops_not_quite_everything_and_its_cut_ends_soon_after_it() {
 }
 
 #[test]
-fn a_deep_cut_does_not_let_the_whole_flood_in_at_once() {
+fn a_deep_cut_falls_slowly_until_it_is_tried() {
+    let mut steered = Steered::new();
+    steered.run(1.0, ms(2500));
+    let shares: Vec<f64> = (0..3).map(|_| steered.run(0.0, ms(1000))).collect();
+    assert!(shares.windows(2).all(|pair| pair[1] < 1.7 * pair[0]), "{shares:?}");
+    assert!(shares[2] < 0.5);
+}
+
+#[test]
+fn the_deepest_cut_stops_nothing_four_seconds_after_its_cause() {
+    let mut steered = Steered::new();
+    steered.run(1.0, ms(60_000));
+    steered.run(0.0, ms(4000));
+    assert_eq!(steered.run(0.0, ms(10_000)), 1.0);
+    assert!(steered.controller.is_open());
+}
+
+#[test]
+fn a_cut_that_fails_its_trial_is_back_at_once_and_no_deeper() {
+    let mut steered = Steered::new();
+    steered.run(1.0, ms(4000));
+    steered.run(0.0, ms(3000));
+    let before = steered.controller.cut().unwrap();
+    steered.run(0.0, ms(500));
+    assert_eq!(steered.controller.cut(), None);
+    steered.run(1.0, ms(100));
+    assert!(steered.controller.cut() > Some(before));
+    steered.run(1.0, ms(2000));
+    steered.run(0.0, ms(100));
+    assert!((before.value() - steered.controller.cut().unwrap().value()).abs() < 0.2);
+}
+
+#[test]
+fn a_ripple_does_not_put_off_the_trial() {
     let mut steered = Steered::new();
     steered.run(1.0, ms(10_000));
-    let shares: Vec<f64> = (0..15).map(|_| steered.run(0.0, ms(1000))).collect();
-    assert!(shares.windows(2).all(|pair| pair[1] < 2.0 * pair[0] + 0.02), "{shares:?}");
+    for _ in 0..2 {
+        steered.run(0.0, ms(1900));
+        steered.run(0.2, ms(100));
+    }
+    assert_eq!(steered.controller.cut(), None);
+}
+
+#[test]
+fn a_cut_among_heavy_researchers_is_not_lifted_merely_for_being_calm() {
+    let mut steered = Steered { weight: 100.0, ..Steered::new() };
+    steered.run(1.0, ms(3000));
+    steered.run(0.08, ms(4000));
+    assert!(steered.controller.cut().is_some());
+}
+
+/// A controller whose delay is over its aim without any load, and under what begins a cut.
+fn on_a_busy_host() -> Steered {
+    Steered { controller: Controller::new(Gains { onset: 0.08, ..GAINS }), ..Steered::new() }
+}
+const BUSY_HOST: f64 = 0.16;
+
+#[test]
+fn a_cut_ends_when_things_are_as_they_were_before_it() {
+    for weight in [1.0, 100.0] {
+        let mut steered = Steered { weight, ..on_a_busy_host() };
+        assert_eq!(steered.run(BUSY_HOST, ms(15_000)), 1.0);
+        steered.run(1.0, ms(4000));
+        steered.run(BUSY_HOST, ms(4000));
+        assert_eq!(steered.run(BUSY_HOST, ms(10_000)), 1.0);
+    }
+}
+
+#[test]
+fn a_cut_that_does_not_help_is_tried_in_the_end_although_nothing_is_known() {
+    let mut steered = on_a_busy_host();
+    steered.run(1.0, ms(4000));
+    assert!(steered.run(BUSY_HOST, ms(60_000)) < 0.1, "a flood looks the same");
+    steered.run(BUSY_HOST, ms(65_000));
+    assert_eq!(steered.run(BUSY_HOST, ms(10_000)), 1.0);
+}
+
+#[test]
+fn a_cut_that_is_needed_although_things_look_as_usual_is_tried_ever_more_seldom() {
+    let (mut steered, mut trials) = (on_a_busy_host(), 0);
+    steered.run(BUSY_HOST, ms(15_000));
+    steered.run(1.0, ms(2000));
+    for _ in 0..1000 {
+        steered.run(BUSY_HOST, ms(100));
+        if steered.controller.is_on_trial() {
+            trials += 1;
+            steered.run(1.0, ms(100));
+        }
+    }
+    assert!((2..=5).contains(&trials), "{trials}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod admission;
 mod controller;
 mod lag;
+mod route_change;
 mod shedding;
 
 use crate::overload::priority::Priority;

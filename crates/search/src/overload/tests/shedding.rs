@@ -122,12 +122,12 @@ fn the_more_labs_are_slow_the_less_each_is_waited_for_but_never_not_at_all() {
 
 /// Its work would go to its other leaf, which does not know that it is slow.
 #[test]
-fn a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it() {
+fn a_slow_lab_keeps_its_leaf_through_a_short_silence_only() {
     let mut leaf = Leaf::new(3);
     leaf.run(&[400, 0, 0], ms(3000));
     leaf.run(&[60_000, 0, 0], ms(3000));
     let suspect_at = leaf.labs[0].0.excused_silence(leaf.now).unwrap().1;
-    assert!((ms(10_000)..ms(30_000)).contains(&(suspect_at - leaf.now)));
+    assert!((ms(1000)..=ms(2000)).contains(&(suspect_at - leaf.now)));
 }
 
 #[test]

@@ -1,0 +1,27 @@
+use std::time::Duration;
+
+use crate::overload::route_change::RouteWatch;
+use crate::tuning::ms;
+
+/// The first new round trip that is found on a link of 20 ms, whose pings take these milliseconds by
+/// turns, with this much work before each.
+fn found(trips: [u64; 2], work: [usize; 2]) -> Option<Duration> {
+    let mut watch = RouteWatch::default();
+    (1..50).find_map(|number: u32| {
+        let (stamp, turn) = (ms(200) * number, number as usize % 2);
+        watch.note_frame(stamp, true, work[turn]);
+        watch.note_pong(stamp, ms(trips[turn]), ms(20))
+    })
+}
+
+#[test]
+fn pongs_that_are_equally_late_whatever_is_sent_show_a_new_route() {
+    assert_eq!(found([250, 255], [100, 300]), Some(ms(250)));
+    assert_eq!(found([250, 255], [0, 0]), Some(ms(250)));
+}
+
+#[test]
+fn a_queue_is_no_new_route_whether_it_is_fed_evenly_or_not() {
+    assert_eq!(found([250, 255], [200, 200]), None);
+    assert_eq!(found([200, 300], [100, 300]), None);
+}

@@ -1,0 +1,114 @@
+//! When to try doing without a cut.
+//!
+//! A cut falls slowly, since whatever it overshoots by spoils batches. That is too slow once its cause
+//! has gone, and only more work can show that it has. So after a calm spell, a cut is lifted on trial.
+//!
+//! Calm cannot just mean under the aim. A host that takes its cores away for moments delays its labs at
+//! any load, and may do so by more than a cut aims at, though by less than begins one. So a cut is also
+//! tried when things are as they were before it, and now and then in any case.
+
+use std::time::Duration;
+
+use crate::tuning::ms;
+
+/// A full mesh is seldom calm for so long, and it leaves time to recover within five seconds.
+const SPELL: Duration = ms(3200);
+/// The present delay and rate are means over about this long, and the usual ones over this long.
+const DELAY_OVER: Duration = ms(300);
+const RATE_OVER: Duration = ms(2000);
+const USUAL_OVER: Duration = ms(4000);
+/// Things are as usual with up to so many times the requests and the delay, and so much more delay still.
+const LEEWAY: f64 = 1.5;
+const MORE_DELAY: f64 = 0.03;
+/// If that has misled, it is not believed for this long, and twice as long each time.
+const FIRST_DOUBT: Duration = ms(4000);
+/// Any cut is tried this often, unless the delay shows that it is needed.
+const LONGEST_UNTRIED: Duration = ms(120_000);
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    delay: f64,
+    /// Offered in a second, whether or not they were let through.
+    requests: f64,
+}
+
+/// For how long a cut has gone untried, and for how much of that the delay has stayed under each mark.
+#[derive(Default)]
+struct Spells {
+    untried: Duration,
+    calm: Duration,
+    as_usual: Duration,
+    bearable: Duration,
+}
+
+/// What one controller has seen, with a cut and without.
+#[derive(Default)]
+pub(super) struct Trials {
+    latest_delay: f64,
+    present: Load,
+    /// What was borne without a cut.
+    usual: Load,
+    spells: Spells,
+    doubt: Duration,
+}
+
+impl Trials {
+    pub fn note_request(&mut self) {
+        self.present.requests += 1.0 / RATE_OVER.as_secs_f64();
+    }
+
+    pub fn note_delay(&mut self, delay: f64, elapsed: Duration) {
+        self.latest_delay = delay;
+        self.present.delay += (delay - self.present.delay) * weight(elapsed, DELAY_OVER);
+        self.present.requests *= 1.0 - weight(elapsed, RATE_OVER);
+    }
+
+    /// A ripple does not count, nor the memory of a delay that has gone.
+    pub fn is_over(&self, delay: f64) -> bool {
+        self.latest_delay.min(self.present.delay) > delay
+    }
+
+    /// There has been no cut for so long.
+    pub fn note_open(&mut self, needed_at: f64, elapsed: Duration) {
+        (self.spells, self.doubt) = Default::default();
+        if self.present.delay < needed_at {
+            // An idle spell says nothing of what can be borne.
+            let weight = weight(elapsed.min(DELAY_OVER), USUAL_OVER);
+            self.usual.delay += (self.present.delay - self.usual.delay) * weight;
+            self.usual.requests += (self.present.requests - self.usual.requests) * weight;
+        }
+    }
+
+    /// There has been a cut for so long. Returns whether to lift it. It is `calm` up to that delay,
+    /// if at all.
+    pub fn is_due(&mut self, calm: Option<f64>, needed_at: f64, elapsed: Duration) -> bool {
+        let extend = |spell, mark: Option<f64>| match mark {
+            Some(mark) if !self.is_over(mark) => spell + elapsed,
+            _ => Duration::ZERO,
+        };
+        let usual_delay = needed_at.min(LEEWAY * self.usual.delay + MORE_DELAY);
+        self.spells = Spells {
+            untried: self.spells.untried + elapsed,
+            calm: extend(self.spells.calm, calm),
+            as_usual: extend(self.spells.as_usual, Some(usual_delay)),
+            bearable: extend(self.spells.bearable, Some(needed_at)),
+        };
+        let Spells { untried, calm, as_usual, bearable } = self.spells;
+        let is_usual_load = self.present.requests < LEEWAY * self.usual.requests;
+        calm > SPELL
+            || as_usual > SPELL && is_usual_load && untried > self.doubt
+            || bearable > SPELL && untried > LONGEST_UNTRIED
+    }
+
+    /// The cut was needed after all.
+    pub fn note_failure(&mut self) {
+        // A calm that misleads comes of a cut that is too deep, and that goes on falling.
+        if std::mem::take(&mut self.spells).calm <= SPELL {
+            self.doubt = (2 * self.doubt).clamp(FIRST_DOUBT, LONGEST_UNTRIED);
+        }
+    }
+}
+
+fn weight(elapsed: Duration, memory: Duration) -> f64 {
+    1.0 - (-elapsed.div_duration_f64(memory)).exp()
+}

@@ -1,0 +1,147 @@
+//! Five seconds after a fault ends, a light load is complete and nothing is refused.
+
+use std::time::Duration;
+
+use crate::federation::{Federation, Shape};
+use crate::machine::Machine;
+use crate::record::Record;
+use crate::{LARGE_SPREAD, ms, seed, us};
+
+const SMALL: Shape = Shape { labs: 24, ..LARGE_SPREAD };
+const LIGHT_RATE: f64 = 40.0;
+
+/// Plays a scene on several seeds, with large labs and with thin ones. What it returns must be whole.
+fn assert_whole(scene: impl Fn(&mut Federation) -> Record) {
+    for (seed, cost) in (seed()..seed() + 3).flat_map(|it| [(it, Shape::LARGE), (it, Shape::THIN)])
+    {
+        let mut federation = Federation::new(Shape { cost, ..SMALL }, seed);
+        // A lost packet is a fault of its own.
+        federation.mesh.loss = 0.0;
+        federation.offer(LIGHT_RATE, ms(2000));
+        let record = scene(&mut federation);
+        assert!(record.good() == 1.0, "seed {seed}, {} threads: {record}", cost.threads);
+    }
+}
+
+/// `fault` lasts for as long as it is told, under the light load.
+fn assert_recovers_from(fault: impl Fn(&mut Federation, Duration)) {
+    for length in [ms(2000), ms(20_000)] {
+        assert_whole(|federation| {
+            fault(federation, length);
+            federation.observe(LIGHT_RATE, 5, 4)
+        });
+    }
+}
+
+fn set_links(federation: &mut Federation, labs: usize, per_spectrum: Duration) {
+    for &node in &federation.labs[..labs] {
+        federation.mesh.lab(node).link_per_spectrum = per_spectrum;
+    }
+}
+
+/// A simulated link stays slow for what it has already taken, so its fault ends only after this.
+fn still_queued(federation: &mut Federation) -> Duration {
+    let labs = federation.labs.clone().into_iter();
+    let end = labs.filter_map(|node| federation.mesh.lab(node).link_free_at).max();
+    end.map_or(Duration::ZERO, |end| end.saturating_duration_since(federation.mesh.now))
+}
+
+#[test]
+fn the_mesh_recovers_from_a_flood() {
+    assert_recovers_from(|federation, length| {
+        federation.offer(2000.0, length.min(ms(6000)));
+    });
+}
+
+#[test]
+fn the_mesh_recovers_from_thin_links() {
+    for labs in [1, 9, SMALL.labs] {
+        assert_recovers_from(|federation, length| {
+            set_links(federation, labs, us(750));
+            federation.offer(LIGHT_RATE, length);
+            set_links(federation, labs, Duration::ZERO);
+            let queued = still_queued(federation);
+            federation.offer(LIGHT_RATE, queued);
+        });
+    }
+}
+
+#[test]
+fn the_mesh_recovers_from_a_want_of_cpu() {
+    let choices: [fn(&Federation) -> Vec<usize>; 4] = [
+        |it| it.labs[..1].to_vec(),
+        |it| it.labs.clone(),
+        |it| it.leaves.clone(),
+        |it| it.regionals.clone(),
+    ];
+    for choose in choices {
+        assert_recovers_from(|federation, length| {
+            let nodes = choose(federation);
+            federation.move_to(&nodes, Machine::new(nodes.len(), 0.01));
+            federation.offer(LIGHT_RATE, length);
+            federation.mesh.machines.last_mut().unwrap().set_speed(2.0);
+        });
+    }
+}
+
+#[test]
+fn the_mesh_recovers_from_stops() {
+    let choices: [fn(&Federation) -> &[usize]; 4] =
+        [|it| &it.labs[..1], |it| &it.labs, |it| &it.leaves, |it| &it.regionals];
+    for choose in choices {
+        assert_recovers_from(|federation, length| {
+            let nodes = Vec::from(choose(federation));
+            federation.stop(&nodes, length);
+            federation.offer(LIGHT_RATE, length);
+        });
+    }
+}
+
+/// The labs are late at any load, but in time. So no cut can reach its aim, and none is needed.
+#[test]
+fn a_cut_ends_on_a_host_that_takes_its_cores_away_for_moments() {
+    for (labs, stop) in [(SMALL.labs, ms(115)), (1, ms(220))] {
+        assert_whole(|federation| {
+            let busy_host = |federation: &mut Federation, seconds: u32| {
+                let (mut batches, turn) = (federation.offer(LIGHT_RATE, ms(0)), stop + ms(40));
+                for _ in 0..(seconds * ms(1000)).div_duration_f64(turn) as u32 {
+                    federation.stop(&federation.labs.clone()[..labs], stop);
+                    batches.end = federation.offer(LIGHT_RATE, turn).end;
+                }
+                batches
+            };
+            let before = busy_host(federation, 8);
+            assert_eq!(federation.record(before, LIGHT_RATE).good(), 1.0, "it needs a cut");
+            busy_host(federation, 3);
+            set_links(federation, labs, us(750));
+            busy_host(federation, 4);
+            set_links(federation, labs, Duration::ZERO);
+            while still_queued(federation) > stop {
+                busy_host(federation, 1);
+            }
+            busy_host(federation, 5);
+            let batches = busy_host(federation, 10);
+            federation.record(batches, LIGHT_RATE)
+        });
+    }
+}
+
+#[test]
+fn a_change_of_route_is_not_taken_for_load() {
+    /// The nodes whose links upward get longer, and by how many milliseconds.
+    type Change = fn(&Federation) -> Vec<(usize, u64)>;
+    let changes: [Change; 4] = [
+        |it| it.labs.iter().zip(0..).map(|(&lab, n)| (lab, if n < 8 { 250 } else { 60 })).collect(),
+        |it| it.labs.iter().map(|&lab| (lab, 200)).collect(),
+        |it| it.leaves.iter().map(|&leaf| (leaf, 200)).collect(),
+        |it| vec![(it.labs[0], 250)],
+    ];
+    for change in changes {
+        assert_whole(|federation| {
+            for (node, more) in change(federation) {
+                federation.mesh.lengthen_links_above(node, ms(more));
+            }
+            federation.observe(LIGHT_RATE, 9, 6)
+        });
+    }
+}
