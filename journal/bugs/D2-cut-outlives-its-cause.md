@@ -1,4 +1,4 @@
-# D2: an idle mesh refuses most batches after a hiccup (still open)
+# D2: an idle mesh refused most batches after a hiccup
 
 ## How it showed
 
@@ -6,18 +6,24 @@ After a hiccup of 4 s, an idle mesh refused 72 to 80% of the batches for good, o
 
 ## Cause
 
-A cut aims at a delay that cutting cannot lower, and the estimate of a round trip rises by only 1 ms a second.
+There were two. A cut begins at one delay and then aims at a lower one. On a host that takes its cores away for moments, the delay lies between the two at any load, so the cut never reached its aim.
+And the estimate of a round trip rose by only 1 ms a second, so a longer route passed for a queue.
 
-## What was tried
+## Fix
 
-Commit 1957624, which is in the history and was never in force, has an attempt at C6, D2, D3, D4, D7, D8 and D12 together. It ends a cut that does not help, learns new routes and avoids a leaf with congested links.
-It also restores the 5 s test of recovery, and has recovery as a property of the simulation.
+- A cut is lifted on trial ([D3](D3-refusals-outlast-the-fault.md)) once the load and the delay have been like those from before it for 3.2 s (`overload/trial.rs`). Trials that fail get rarer.
+  If nothing is known from before, or the host became busy during the fault, a trial comes after two minutes, since a flood looks the same.
+- A trial that succeeds restores a gateway's aim, which could otherwise begin a new cut by itself.
+- A queue keeps its length only while it is fed evenly. So five pongs in a row that are equally late, while the work varies, give the link a new round trip (`overload/route_change.rs`).
 
-All ten probes passed once, on a version from before its last tuning. But it did not survive overload as well. Three simulations failed on seed 1, and thirteen were not run to their end.
-On seeds 1 to 6, a middle version failed 5, 3, 4, 2, 4 and 4 of seven hard tests, where the code before it fails 0, 0, 4, 1, 2 and 2 of all 25. The quicker release of a cut probably overshoots after a collapse.
-
-The next attempt should take that commit apart, and try one rule at a time on several seeds. Leave out its part for [C6](C6-long-deadline.md), which is unsound.
+A first attempt, 1957624, lowered a cut gradually until the delay came back. It passed the probes, but it probed a full mesh too often, and three simulations of overload failed.
 
 ## Tests
 
-These are expected to fail: `probes/gateway_refuses_for_good_after_a_hiccup.py`, `probes/lab_is_shed_for_good_after_a_hiccup.py`, `probes/late_lab_makes_an_idle_mesh_refuse.py`.
+In the simulation, `a_cut_ends_on_a_host_that_takes_its_cores_away_for_moments` and `a_change_of_route_is_not_taken_for_load`. Each rule also has a unit test, which `scripts/switch-off-rules` names.
+The probes are `probes/gateway_refuses_for_good_after_a_hiccup.py`, `probes/lab_is_shed_for_good_after_a_hiccup.py` and `probes/late_lab_makes_an_idle_mesh_refuse.py`.
+
+## Cost
+
+A mesh that is full under a load that it bore before has a trial now and then, and any full mesh may have one every two minutes. Each can leave the answers of a second or two partial.
+A link whose pongs are late is pinged every 200 ms for up to 2 s. A new route takes about 4 s to learn, in which batches may be refused.

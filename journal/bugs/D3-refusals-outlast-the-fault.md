@@ -1,17 +1,28 @@
-# D3: refusals last 8 to 14 s after a fault (still open)
+# D3: refusals lasted 8 to 14 s after a fault
 
 ## How it showed
 
-Gateways went on refusing an idle mesh for about 10 s, where 5 are promised. The simulation's test of that had been eased to 10 s, and still is.
+Gateways went on refusing an idle mesh for about 10 s, where 5 are promised. The simulation's test of that had been eased to 10 s.
 
 ## Cause
 
-A gateway's cut falls by at most 0.25 a second, from as high as 5. Also, an idle aggregator answers its first ping with the backlog of the overload that has ended.
+A gateway's cut falls by at most 0.25 a second, from as high as 5, and a leaf's by 0.5. Also, an idle aggregator answered its first ping with the backlog of the overload that had ended.
 
-## What was tried
+## Fix
 
-Commit 1957624, which is in the history and was never in force, has an attempt at this bug and those that share its cause. [D2's page](D2-cut-outlives-its-cause.md#what-was-tried) says why it was not kept.
+A quicker fall would overshoot in every flood. So a cut falls as before, and after 3.2 s under its aim it is lifted on trial (`overload/trial.rs`). If the delay returns within 3 s, the cut is back
+at once, no deeper than it was. In the simulated floods the longest calm was 2.5 s. A cut that stops only heavy researchers is calm by design, so it is tried only under [D2's rules](D2-cut-outlives-its-cause.md#fix).
+
+An aggregator that has been idle for half a second reports no backlog.
 
 ## Tests
 
-These are expected to fail: `probes/refusals_outlast_the_fault.py`, `probes/refusals_outlast_a_slow_spell.py`.
+`tests/overload/recovery.rs` has recovery as a property: five seconds after a flood, thin links, a want of CPU or a stop, at each tier and on three seeds, every batch of a light load is complete.
+`a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls` has its 5 s again. The probes are `probes/refusals_outlast_the_fault.py` and `probes/refusals_outlast_a_slow_spell.py`.
+
+`a_deep_cut_does_not_let_the_whole_flood_in_at_once` required the bug, since it made a release take 6 s. Two tests replace it: `a_deep_cut_falls_slowly_until_it_is_tried` has a tighter bound for
+the first 3 s, and `a_cut_that_fails_its_trial_is_back_at_once_and_no_deeper` bounds what follows.
+
+## Cost
+
+If a hiccup deepens the cut during a flood, the calm that follows can end in a trial, which lets the whole flood in for most of a second. The answers of about 2 s are then partial.

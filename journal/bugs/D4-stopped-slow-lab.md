@@ -2,26 +2,26 @@
 
 ## How it showed
 
-A lab that was being shed was stopped. For 20 s it was not called `stalled`, and each look-up waited out its whole deadline. The promise had been given an exception for this.
+A lab that was being shed was stopped. For 20 s it was called `overloaded` and not `stalled`, and each look-up waited out its whole deadline. The promise had been given an exception for this.
 
 ## Cause
 
-A slow lab could be silent for 20 s, and one with a cut only for its silence for 2 s. That is harmless to batches, which are shed, but not to work that is never shed.
+A slow lab could be silent for 20 s, and one with a cut only for its silence for 2 s. That excuse keeps its work from going to its other leaf, which does not know that it is slow.
+But it also decided how long to wait for the lab, and what to call it.
 
 ## Fix
 
-Look-ups and costly searches now hedge and give up a silent slow lab at the same times as any other lab.
-Batches are still shed for it as `overloaded` during those 20 s, so the bug stays open for that.
+The excuse now lasts 2 s, and decides only which leaf is asked for batches. Look-ups and costly searches hedge and give up a silent slow lab at the same times as any other lab,
+and from the same time on it is called `stalled`. The exception is gone from the promises.
 
 ## Tests
 
-`a_slow_lab_that_stops_holds_up_look_ups_no_longer_than_any_other_lab` compares the two in the simulation, and the probe is `probes/stopped_slow_lab_holds_searches_for_20_s.py`.
-`probes/stopped_slow_lab_passes_for_overloaded.py` shows what is left, and is expected to fail.
+`a_slow_lab_that_stops_holds_up_look_ups_no_longer_than_any_other_lab` and `a_slow_lab_that_stops_is_called_stalled_as_soon_as_any_other_lab`, in the simulation.
+The probes are `probes/stopped_slow_lab_holds_searches_for_20_s.py` and `probes/stopped_slow_lab_passes_for_overloaded.py`.
+
+`a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it` required 10 to 30 s, and so the bug. `a_slow_lab_keeps_its_leaf_through_a_short_silence_only` requires 1 to 2 s.
 
 ## Cost
 
-A look-up or a costly search misses, as `stalled`, a slow lab whose link takes over 0.4 s for one frame, whatever its deadline.
-
-## Review
-
-The test fails with the rule switched off. The exception in promises.md has become narrower and is still there, because a stopped slow lab is still called `overloaded`.
+A slow lab whose link takes over 0.4 s for one frame is `stalled` meanwhile, and a look-up or a costly search misses it, whatever its deadline.
+One that is silent for over 2 s is tried through its other leaf, where the batches of half a second wait for it. The search protocol has one more reason between the tiers.

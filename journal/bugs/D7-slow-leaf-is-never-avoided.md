@@ -10,7 +10,7 @@ An aggregator is judged by its pongs, and this one's are prompt.
 
 ## What was tried
 
-Commit 1957624, which is in the history and was never in force, has an attempt at this bug and those that share its cause. [D2's page](D2-cut-outlives-its-cause.md#what-was-tried) says why it was not kept.
+Commit 1957624, which is in the history and was never in force, has an attempt at this bug and those that share its cause. [D2's page](D2-cut-outlives-its-cause.md#fix) says why it was not kept.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# D8: asking one slow lab by name gets others refused (still open)
+# D8: asking one slow lab by name got others refused
 
 ## How it showed
 
@@ -6,12 +6,16 @@ A researcher who asked only one slow lab, as `--require-complete` does, got a fi
 
 ## Cause
 
-Only labs that were asked lately count towards the backlog, so that one lab can pass for the whole mesh.
+A gateway refuses when a fifth of the labs are behind, but it counted only the labs that had been asked in the last second. The slow one was all of them.
 
-## What was tried
+## Fix
 
-Commit 1957624, which is in the history and was never in force, has an attempt at this bug and those that share its cause. [D2's page](D2-cut-outlives-its-cause.md#what-was-tried) says why it was not kept.
+A gateway also counts, as idle, the labs that are up and that nobody has asked. It counts them once for each aggregator in use, as it does the others.
 
 ## Tests
 
-These are expected to fail: `probes/one_slow_lab_gets_everybody_refused.py`.
+`asking_a_few_slow_labs_by_name_gets_nobody_refused`, in the simulation. The probe is `probes/one_slow_lab_gets_everybody_refused.py`.
+
+## Cost
+
+A flood that asks for under a fifth of the labs is never refused. Their leaves shed it.

@@ -7,12 +7,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 
 | Id | What happened |
 |---|---|
-| D2 | [An idle mesh refuses most batches after a hiccup](D2-cut-outlives-its-cause.md) |
-| D3 | [Refusals last 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
-| D4 | [A slow lab that stopped held every look-up and costly search for 20 s](D4-stopped-slow-lab.md) |
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | D7 | [A leaf with slow links to its labs is never avoided](D7-slow-leaf-is-never-avoided.md) |
-| D8 | [Asking one slow lab by name gets others refused](D8-one-slow-lab-gets-others-refused.md) |
 | D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload is called `unreachable`](D16-overload-called-unreachable.md) |
 | F120 | [A peer's deposits hold up a withdrawal at a far node](F120-peers-deposits-hold-up-withdrawal.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
@@ -76,7 +72,11 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | C13 | [A day's budget was granted twice by a node whose midnight came late](C13-late-midnight.md) |
 | C14 | [`status` took a lab's word for a fact](C14-status-believes-a-lab.md) |
 | D1 | [A clock that slipped by 2 s removed a node for 18 minutes](D1-clock-slip.md) |
+| D2 | [An idle mesh refused most batches after a hiccup](D2-cut-outlives-its-cause.md) |
+| D3 | [Refusals lasted 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
+| D4 | [A slow lab that stopped held every look-up and costly search for 20 s](D4-stopped-slow-lab.md) |
 | D6 | [A paused gateway answered late over TLS](D6-paused-gateway-late-over-tls.md) |
+| D8 | [Asking one slow lab by name got others refused](D8-one-slow-lab-gets-others-refused.md) |
 | D9 | [A long reply passed for a stall](D9-long-reply-passes-for-a-stall.md) |
 | D10 | [Withdrawals hid a healthy lab from a gateway that was cut off](D10-withdrawals-hid-a-healthy-lab.md) |
 | D11 | [A lab was missing although another of its nodes was healthy](D11-other-node-never-asked.md) |
