@@ -115,9 +115,7 @@ impl Tier for Leaf {
                 continue;
             }
             let Some((id, child)) = id.and_then(|id| Some((id, children.get_mut(id)?))) else {
-                let is_linked = children.has_path(target.lab);
-                fanout
-                    .give_up(place, if is_linked { Reason::Stalled } else { Reason::Unreachable });
+                fanout.give_up(place, Self::without_path(children, target.lab));
                 continue;
             };
             let (due, lab) = (tick + child.round_trip(), &mut child.link.shedder);

@@ -103,7 +103,7 @@ pub struct ClockReading {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     pub lab: LabId,
-    /// 0 on the lab's first choice of path, 1 on its second, and so on up to [`Route::DOWN`].
+    /// 0 on the lab's first choice of path, 1 on its second, and so on up to [`Route::GONE`].
     pub cost: u8,
     pub guard: GuardedSearches,
     /// The lab's node at the end of the path, by a number that it drew when it started. Thus a
@@ -112,8 +112,10 @@ pub struct Route {
 }
 
 impl Route {
-    /// The lab is stalled or gone, and asking yields only the reason and its ceilings.
+    /// The lab is stalled, and asking yields only the reason and its ceilings.
     pub const DOWN: u8 = 8;
+    /// The same for a lab that is not connected. Any other path knows the reason better.
+    pub const GONE: u8 = 9;
 
     /// What a lab's node offers on its `choice` of leaf. One that `is_catching_up` would refuse
     /// most requests, so every tier prefers any path to another of the lab's nodes.
@@ -305,6 +307,7 @@ pub enum Outcome {
 pub enum Reason {
     /// Connected, but silent.
     Stalled,
+    /// No path leads to it, not even through a silent aggregator.
     Unreachable,
     /// Still searching when the answer was due.
     Deadline,
@@ -330,6 +333,8 @@ pub enum Reason {
     Suspended,
     /// Stalled, after it had been slow. It is not asked by another path, which would wait for it anew.
     SlowAndStalled,
+    /// An aggregator on the way is connected, but silent. Unlike a silent lab, it may have a twin.
+    PathStalled,
 }
 
 impl Reason {
@@ -354,7 +359,7 @@ pub enum Decline {
 impl fmt::Display for Reason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Reason::Stalled | Reason::SlowAndStalled => "stalled",
+            Reason::Stalled | Reason::SlowAndStalled | Reason::PathStalled => "stalled",
             Reason::Unreachable => "unreachable",
             Reason::Deadline => "deadline",
             Reason::Overloaded => "overloaded",

@@ -173,9 +173,10 @@ impl<Link> Children<Link> {
         }
     }
 
-    /// Whether any child offers the lab, even one that is on probation.
-    pub fn has_path(&self, lab: LabId) -> bool {
-        self.paths.get(&lab).is_some_and(|paths| !paths.is_empty())
+    /// Whether the lab was connected behind a child that has since fallen silent.
+    pub fn has_silent_path(&self, lab: LabId) -> bool {
+        let mut paths = self.paths.get(&lab).into_iter().flatten();
+        paths.any(|path| path.cost < Route::GONE && self.by_id[&path.child].health != Health::Live)
     }
 
     /// What this node offers the lab for. Absent if no child has ever offered it.
@@ -186,10 +187,10 @@ impl<Link> Children<Link> {
     /// The cost and the node of the cheapest path. Twins name the same node among equals.
     fn offer(&self, lab: LabId) -> Option<(u8, u32)> {
         let rate = |path: &Path| match self.by_id[&path.child].health {
-            Health::Stalled => (Route::DOWN, path.node),
+            Health::Stalled => (path.cost.max(Route::DOWN), path.node),
             Health::Live | Health::Suspect => (path.cost, path.node),
         };
-        Some(self.paths.get(&lab)?.iter().map(rate).min().unwrap_or((Route::DOWN, 0)))
+        Some(self.paths.get(&lab)?.iter().map(rate).min().unwrap_or((Route::GONE, 0)))
     }
 
     /// What this node offers its own parents.

@@ -47,6 +47,10 @@ impl<T: Tier> Relay<T> {
                     fanout.record(place, Outcome::Late);
                 }
                 Outcome::Missing(reason) if is_hoped_for && !reason.is_final() => {}
+                Outcome::Missing(Reason::Unreachable) => {
+                    let lab = fanout.slots[place].target.lab;
+                    fanout.give_up(place, T::without_path(dispatch.children, lab));
+                }
                 _ => fanout.record(place, outcome),
             }
         }
@@ -142,6 +146,10 @@ impl<T: Tier> Relay<T> {
                     slot.stop_awaiting(child);
                     self.children.complete(child, id);
                 }
+                let verdict = verdict.map(|reason| match reason {
+                    Reason::Unreachable => T::without_path(&self.children, slot.target.lab),
+                    _ => reason,
+                });
                 if !has_other {
                     fanout.record(place, verdict.map_or(Outcome::Late, Outcome::Missing));
                 }

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use spectra::LabId;
+
 use super::child::Child;
 use super::children::Children;
 use super::fanout::Fanout;
@@ -58,6 +60,11 @@ pub(crate) trait Tier {
         plan: Plan,
         now: Instant,
     ) -> Vec<usize>;
+
+    /// Why a lab is missing that none of the children who answer can reach.
+    fn without_path(children: &Children<Self::Link>, lab: LabId) -> Reason {
+        if children.has_silent_path(lab) { Self::SILENCE } else { Reason::Unreachable }
+    }
 
     fn second_try(&self, outcome: Outcome) -> Option<SecondTry>;
 

@@ -19,7 +19,7 @@ pub(crate) enum UpperTier {
 
 impl Tier for UpperTier {
     type Link = AggregatorLoad;
-    const SILENCE: Reason = Reason::Unreachable;
+    const SILENCE: Reason = Reason::PathStalled;
     const PING_EVERY: Duration = ms(50);
 
     fn hold(&self) -> Duration {
@@ -44,7 +44,7 @@ impl Tier for UpperTier {
                 let is_spent = target.pin.is_spent() && !target.requires_lease(&fanout.params);
                 match is_spent && !children.might_decline(target.lab, &fanout.params) {
                     true => fanout.record(place, Outcome::Covered),
-                    false => fanout.give_up(place, Reason::Unreachable),
+                    false => fanout.give_up(place, Self::without_path(children, target.lab)),
                 }
                 continue;
             };
@@ -69,7 +69,7 @@ impl Tier for UpperTier {
             Outcome::Missing(Behind | Damaged | Overloaded | SlowAndStalled | Stalled | Unproven)
         );
         match outcome {
-            Outcome::Missing(Reason::Unreachable) => Some(SecondTry::Hedge),
+            Outcome::Missing(Reason::Unreachable | Reason::PathStalled) => Some(SecondTry::Hedge),
             // Its child has tried all of one region, but the lab's other nodes may dial another.
             _ if *self == UpperTier::Gateway => is_of_one_node.then_some(SecondTry::OtherRegion),
             // The fault may lie in the path between the lab and one of its leaves, and the lab's
