@@ -27,4 +27,7 @@ The date was still taken for the scan in any title that is no id of Percolator's
 The fix had also made a new mistake: it read the end of a whole title, so `a.5.5.2 well_12_2_1` became scan 12.
 
 Now two equal numbers count only where a charge or nothing follows them, and what follows a space cannot overrule a pair with its charge. `a_date_in_a_title_is_not_taken_for_a_scan` and
-`the_scan_in_a_dotted_title_is_found_whatever_follows_it` failed before. A title that ends in its date, such as `HeLa.2024.05.05`, still cannot be told from `run.5.5`.
+`the_scan_in_a_dotted_title_is_found_whatever_follows_it` failed before.
+
+A second review found the date still taken before a space or a short number, as in `2024.05.05 HeLa spectrum 17` and `2024.05.05.17.19.2`. Now `05.05` after a year is never a scan, and nor is `11.11` after a year and before nothing
+(`a_date_is_no_scan_even_before_a_space_a_number_or_the_end`). `HeLa_2024.11.11.2` cannot be told from scan 11 of the run `HeLa_2024`.

@@ -46,14 +46,14 @@ pub(crate) fn scan_in(title: &str) -> Option<u64> {
         return leading_integer(rest);
     }
     let name = title.split(' ').next()?;
-    let dotted = Vec::from_iter(name.split('.').skip(1));
-    let first_and_last = (1..dotted.len()).rev().find_map(|last| {
+    let dotted = Vec::from_iter(name.split('.'));
+    let first_and_last = (2..dotted.len()).rev().find_map(|last| {
         let (scan, next) = (dotted[last].parse::<u64>().ok()?, dotted.get(last + 1).copied());
-        (dotted[last - 1].parse() == Ok(scan) && next.is_none_or(may_follow_scans))
-            .then_some((scan, next))
+        let is_pair = dotted[last - 1].parse() == Ok(scan) && next.is_none_or(may_follow_scans);
+        (is_pair && !is_date(dotted[last - 2], dotted[last], next)).then_some((scan, next))
     });
     if let Some((scan, next)) = first_and_last {
-        // The pair may still be part of the run's name, as in `2024.05.05 HeLa_17_2_1`.
+        // The pair may still be part of the run's name, as in `24.5.5 HeLa_17_2_1`.
         let id = PercolatorId::parse(if next.is_some() { name } else { title });
         return Some(id.map_or(scan, |id| id.scan));
     }
@@ -67,6 +67,17 @@ pub(crate) fn scan_in(title: &str) -> Option<u64> {
 fn may_follow_scans(part: &str) -> bool {
     let rest = part.trim_start_matches(|it: char| it.is_ascii_digit());
     part == "dta" || part.len() - rest.len() <= 2 && !rest.starts_with(char::is_alphabetic)
+}
+
+/// Whether two equal numbers are the month and the day after a year. Hardly anybody pads a scan to two digits,
+/// or leaves out its charge.
+fn is_date(before: &str, number: &str, after: Option<&str>) -> bool {
+    let year = &before[before.trim_end_matches(|it: char| it.is_ascii_digit()).len()..];
+    match number.as_bytes() {
+        [b'0', b'1'..=b'9'] => matches!(year.len(), 2 | 4),
+        [b'1', b'0'..=b'2'] => year.len() == 4 && year.starts_with("20") && after.is_none(),
+        _ => false,
+    }
 }
 
 /// The run in a title such as `run.17.17.2`.

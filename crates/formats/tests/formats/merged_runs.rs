@@ -146,3 +146,21 @@ fn the_scan_in_a_dotted_title_is_found_whatever_follows_it() {
         assert_eq!(annotate("scan\tpeptide\n5\tAAK\n", &run, "a.mgf"), "1 AAK", "{title}");
     }
 }
+
+#[test]
+fn a_date_is_no_scan_even_before_a_space_a_number_or_the_end() {
+    for (title, scan) in [
+        ("2024.05.05 HeLa spectrum 17", 5),
+        ("2024.05.05.17.19.2", 5),
+        ("24.05.05.1_HeLa", 5),
+        ("HeLa_2024.11.11", 11),
+    ] {
+        let table = format!("scan\tpeptide\n{scan}\tAAK\n");
+        let outcome = annotate(&table, &mgf(&[(title, 500.0)]), "run.mgf");
+        assert!(!outcome.contains("0 AAK"), "{title}: {outcome}");
+    }
+    for title in ["a_2024.11.11.2", "a_2024.00011.00011", "a.11.11"] {
+        let run = mgf(&[("other", 500.0), (title, 500.0)]);
+        assert_eq!(annotate("scan\tpeptide\n11\tAAK\n", &run, "a.mgf"), "1 AAK", "{title}");
+    }
+}
