@@ -33,3 +33,5 @@ A node knew of a file only once it was in the log.
 Now an upload counts from its request's head until it is saved, refused or cut off, at the node and in its answers to its peers (`withdraw_does_not_pass_over_a_digest_that_may_be_on_its_way_in`).
 Its digest is known only at its end, so naming a forgotten digest fails for as long as any upload of the lab lasts. Digests that are listed are withdrawn all the same.
 A request whose head has not reached any node is beyond what a lab can know.
+
+A second review, by reading, followed an upload through each way in which it can end, and found no moment at which it is neither counted nor in the log.

@@ -29,4 +29,7 @@ A node blocked a researcher, and was then restarted with a new `policy_file` set
 Removing the setting had the same gap. Now every node makes the mark, which holds the setting, and a node whose setting has changed does not start without its file
 (`a_policy_that_is_left_behind_by_a_change_of_its_place_lets_nobody_in`). An empty file already stopped a node.
 
-A node still cannot tell that a file which it finds at the new place is an older copy. Nor has it a mark if the setting changes at the very start that upgrades it.
+A second review found that the place also changes with the certificate's, and that an older copy at the new place was taken. The mark now holds the path, and `data_dir/policy-version` the policy's version.
+After a move, a file that lacks any of those edits stops the node (`a_policy_whose_place_changes_may_be_neither_left_behind_nor_older`). In its old place an older file is still taken, since that is how a backup is restored.
+
+The version is not synced, so that a slow data disk holds up no block. After a power cut it may be older until the next start. Nor has a node a mark if the place changes at the very start that upgrades it.

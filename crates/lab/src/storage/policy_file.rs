@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use search::{Decisions, Policy};
+use search::{Decisions, Policy, PolicyVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::config::LabConfig;
@@ -72,57 +72,79 @@ fn parse(text: &str) -> anyhow::Result<(Decisions, bool)> {
 /// Where a node keeps its policy.
 ///
 /// Beside the certificate, it is on a disk that the node has just read. Elsewhere it may be on one
-/// that is not mounted, or may have been left behind when the setting changed, and so look like a
-/// new node's. A mark in `data_dir` tells the two apart.
+/// that is not mounted, and so look like a new node's. And when its place changes, it may be left
+/// behind, or an older copy may lie at the new one. Two marks in `data_dir` tell.
 pub struct PolicyFile {
     path: PathBuf,
-    /// Empty for the place beside the certificate.
-    setting: String,
-    /// Holds the setting under which the node last had a policy.
+    is_beside_certificate: bool,
+    /// Holds the path at which the node last had a policy.
     mark: PathBuf,
+    /// Holds that policy's version, or an earlier one.
+    version_mark: PathBuf,
 }
 
 impl PolicyFile {
     pub fn of(config: &LabConfig, certificate: &Path, data_dir: &Path) -> PolicyFile {
         PolicyFile {
             path: config.policy_path(certificate),
-            setting: config.policy_file.clone().unwrap_or_default().display().to_string(),
+            is_beside_certificate: config.policy_file.is_none(),
             mark: data_dir.join("has-policy"),
+            version_mark: data_dir.join("policy-version"),
         }
     }
 
     pub fn read(&self) -> anyhow::Result<Decisions> {
         let decisions = read(&self.path)?;
-        if decisions != Decisions::default() {
-            self.leave_mark();
-        } else if self.mark.try_exists()? {
-            let has_stayed_beside_certificate = self.setting.is_empty() && self.is_marked();
+        if self.mark.try_exists()? {
+            let has_stayed = self.is_marked();
             ensure!(
-                has_stayed_beside_certificate || self.path.try_exists()?,
+                has_stayed && self.is_beside_certificate || self.path.try_exists()?,
                 "the lab's policy is missing from {}; mount its disk, or bring the file from its \
                  earlier place, a backup or another node of the lab. To start without it, so that \
                  every researcher may search the lab, remove {}",
                 self.path.display(),
                 self.mark.display()
             );
+            // In its old place, an older file is a backup that the operator has restored.
+            ensure!(
+                has_stayed || decisions.version().includes(&self.marked_version()),
+                "the lab's policy in {} lacks changes that this node has had; bring the file from \
+                 its earlier place. To start without those changes, remove {}",
+                self.path.display(),
+                self.mark.display()
+            );
+        }
+        if decisions != Decisions::default() {
+            self.leave_marks(decisions.version());
         }
         Ok(decisions)
     }
 
     /// Durable when it returns.
     pub fn write(&self, decisions: Decisions) -> anyhow::Result<()> {
-        write(&self.path, decisions).inspect(|()| self.leave_mark())
+        let version = decisions.version().clone();
+        write(&self.path, decisions).inspect(|()| self.leave_marks(&version))
     }
 
     fn is_marked(&self) -> bool {
-        std::fs::read_to_string(&self.mark).is_ok_and(|setting| setting == self.setting)
+        std::fs::read_to_string(&self.mark).is_ok_and(|path| path == self.path.to_string_lossy())
     }
 
-    /// A full data disk must not stand in the way of a block. The next save or start tries again.
-    fn leave_mark(&self) {
-        if !self.is_marked()
-            && let Err(error) = net::replace_file(&self.mark, &self.setting, 0o600)
-        {
+    fn marked_version(&self) -> PolicyVersion {
+        let bytes = std::fs::read(&self.version_mark).unwrap_or_default();
+        postcard::from_bytes(&bytes).unwrap_or_default()
+    }
+
+    /// A full or slow data disk must not stand in the way of a block, so the version is not synced.
+    /// The next save or start tries again.
+    fn leave_marks(&self, version: &PolicyVersion) {
+        let leave = || {
+            if !self.is_marked() {
+                net::replace_file(&self.mark, &self.path.to_string_lossy(), 0o600)?;
+            }
+            anyhow::Ok(std::fs::write(&self.version_mark, postcard::to_stdvec(version)?)?)
+        };
+        if let Err(error) = leave() {
             tracing::warn!(%error, "cannot note in the node's data that it has a policy");
         }
     }
@@ -219,6 +241,30 @@ mod tests {
         assert_eq!(read(&path).unwrap(), Decisions::default());
         std::os::unix::fs::symlink(folder.path().join("disk/policy.toml"), &path).unwrap();
         assert!(read(&path).is_err());
+    }
+
+    #[test]
+    fn a_policy_whose_place_changes_may_be_neither_left_behind_nor_older() {
+        let [data, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [old, new] = [&first, &second].map(|folder| {
+            let config: LabConfig =
+                toml::from_str("http_listen = ''\nleaves = []\ncurator_token_hashes = []").unwrap();
+            PolicyFile::of(&config, &folder.path().join("node.pem"), data.path())
+        });
+        let earlier = of_format_1(1, "bo = 'trusted'");
+        let researchers = [("bo".into(), Some(Blocked))].into();
+        let later = earlier.edited(&PolicyEdit { researchers, ..PolicyEdit::default() }, "a");
+        old.write(later.clone()).unwrap();
+
+        write(&new.path, earlier.clone()).unwrap();
+        assert!(new.read().is_err_and(|error| error.to_string().contains("lacks changes")));
+        std::fs::remove_file(&new.path).unwrap();
+        assert!(new.read().is_err_and(|error| error.to_string().contains("is missing")));
+        std::fs::rename(&old.path, &new.path).unwrap();
+        assert_eq!(new.read().unwrap(), later);
+
+        write(&new.path, earlier.clone()).unwrap();
+        assert_eq!(new.read().unwrap(), earlier, "a backup can be restored");
     }
 
     #[test]
