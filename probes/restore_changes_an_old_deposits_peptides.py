@@ -1,19 +1,12 @@
 #!/usr/bin/env python3
 """promises.md: "a number never changes its content". Today's rules put some modifications elsewhere (B1) or name them otherwise (B15).
 A lab that has lost an older deposit and restores it from its file must read it by the rules of that time."""
-import base64, shutil, sys, time
+import shutil, sys, time
 from pathlib import Path
 sys.dont_write_bytecode = True
 from scene import PEAKS, staged, until
 from client_kit import await_count, listed, need
-
-FILE = (b"Name: AGSPEK/2\nComment: Mods=1/3,S,Phospho Parent=334.636\nNum peaks: 1\n200.1 10\n\n"
-        b"Name: VDGSSPEK/2\nComment: Mods=1/4,S,Phospho Parent=449.681\nNum peaks: 4\n200.1 10\n300.2 20\n400.3 30\n520.4 40\n\n")
-# What a lab of commit 8bd944f saved for it.
-DIGEST = "d2147a33f0d192a88f20780c8529be475a81420f9f2f54bf159b78db20002418"
-SAVED = base64.b64decode("""
-SBQAAABTcGVjdHJhTWVzaCBkZXBvc2l0ARsMSO5CRwAAAAIAAAAiAAAAKLUv/SAgzQAAmEFHU1tQaG9zcGhvXVBFS1ZER1MBAOmY
-YfsPZsKy0VhEHwi6xsRMIrkdi+hXpj99YwGCJmqtvS3hgU0fAAAAB29sZC5tc3ACFDowAAABAAAAAAABABAAAABbQdRXAXbnv7Y=""")
+from old_deposit import DIGEST, FILE, SAVED
 
 
 def reboot(meddle):

@@ -20,4 +20,14 @@ A deposit whose record turns out to have other rules gets 503. Sent again, it is
 
 ## Cost
 
-One more read of a file's header when it is indexed. A peer that holds the other reading still counts as the second copy, so until it has fetched the recorded one, only one node has that.
+One more read of a file's header when it is indexed. The messages between a lab's nodes have version 9.
+
+## Review
+
+Three ways were left for the two readings to meet.
+
+- A peer that held the other reading counted as the second copy, so at the receipt only one disk had the deposit. Now a peer says which rules read its copy. If they differ, the file is offered again
+  once it has a record, which makes the peer replace its copy, and the receipt waits for that (`a_peer_that_holds_the_other_reading_is_no_second_copy`).
+- If a peer's copy and an upload arrived together, the log kept the first, and the index could get the second. The second is now refused (`a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log`).
+- Each node could record its own reading, which is [F195](F195-number-given-to-a-second-reading.md).
+

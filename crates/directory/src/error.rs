@@ -31,6 +31,8 @@ pub enum DirectoryError {
          if you still want it"
     )]
     Overtaken,
+    #[error("another node of the lab has just recorded that file, read by other rules; try again")]
+    OtherRules,
 }
 
 impl DirectoryError {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use library::Digest;
 use net::{Identity, Listener};
+use spectra::ReadingRules;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -73,7 +74,7 @@ impl PeerService {
                 };
                 link.send(Message::Compare(own, storage.names.own_key)).await
             }
-            Message::Offer(digest) => self.keep(link, digest).await,
+            Message::Offer(digest, recorded) => self.keep(link, digest, recorded).await,
             Message::Fetch(digest) => match link.while_working(self.can_send(digest)).await? {
                 true => link.send_file(storage, digest).await,
                 false => link.send(Message::Lacking).await,
@@ -85,22 +86,35 @@ impl PeerService {
         }
     }
 
-    async fn keep(&self, link: &mut PeerLink, digest: Digest) -> Result<(), LinkError> {
+    async fn keep(
+        &self,
+        link: &mut PeerLink,
+        digest: Digest,
+        recorded: Option<ReadingRules>,
+    ) -> Result<(), LinkError> {
         if !self.driver.query(|machine| machine.may_keep(&digest)) {
             return Err(LinkError::Withheld);
         }
-        if !link.while_working(self.verify_and_sync(digest)).await? {
-            let storage = self.driver.storage();
-            link.send(Message::Lacking).await?;
-            let copy = link.receive_file(storage, None).await?;
-            let import = async {
-                let _turn = self.imports.acquire().await;
-                storage.blocking(move |disk| disk.library.import(digest, copy)).await
-            };
-            link.while_working(import).await?;
+        let storage = self.driver.storage();
+        if let Some(rules) = recorded {
+            link.while_working(
+                storage.blocking(move |disk| disk.library.require_rules(&digest, rules)),
+            )
+            .await;
             self.driver.note_file(digest);
         }
-        link.send(Message::Kept).await
+        if let Some(rules) = link.while_working(self.verify_and_sync(digest)).await? {
+            return link.send(Message::Kept(rules)).await;
+        }
+        link.send(Message::Lacking).await?;
+        let copy = link.receive_file(storage, None).await?;
+        let import = async {
+            let _turn = self.imports.acquire().await;
+            storage.blocking(move |disk| disk.library.import(digest, copy)).await
+        };
+        let rules = link.while_working(import).await?.rules;
+        self.driver.note_file(digest);
+        link.send(Message::Kept(rules)).await
     }
 
     /// A file that is withheld is not answered with `Lacking`, for the peer would call it lost.
@@ -109,22 +123,25 @@ impl PeerService {
         if !may_send() {
             let _ = timeout(TIMEOUT, self.driver.until(|status| status.is_ready)).await;
         }
-        let is_held = self.verify_and_sync(digest).await?;
+        let is_held = self.verify_and_sync(digest).await?.is_some();
         may_send().then_some(is_held).ok_or(LinkError::Withheld)
     }
 
-    /// Whether the deposit is whole and durable here. The file's mere presence proves neither.
-    async fn verify_and_sync(&self, digest: Digest) -> Result<bool, library::Error> {
+    /// The rules of the deposit, if it is whole and durable here. The file's mere presence proves neither.
+    async fn verify_and_sync(
+        &self,
+        digest: Digest,
+    ) -> Result<Option<ReadingRules>, library::Error> {
         let storage = self.driver.storage();
         if !storage.library.holds(&digest) {
-            return Ok(false);
+            return Ok(None);
         }
         match storage.blocking(move |disk| disk.library.verify_and_sync(&digest)).await {
             Err(library::Error::Damaged(_)) => {
                 self.driver.note_file(digest);
-                Ok(false)
+                Ok(None)
             }
-            secured => secured.map(|_| true),
+            secured => secured.map(|manifest| Some(manifest.rules)),
         }
     }
 }

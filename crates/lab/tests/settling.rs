@@ -50,7 +50,7 @@ fn settle_files(
                     Action::Compare(peer, _) => Event::Compared(peer, Err("refused".into())),
                     Action::Offer(peer, digest) => {
                         let is_kept = is_up && (has_room || digest == SMALL);
-                        Event::Offered { peer, digest, is_kept }
+                        Event::Offered { peer, digest, kept: is_kept.then(Default::default) }
                     }
                     Action::Record(era, NewDeposit { digest, .. }, _) => {
                         recorded.push(digest);

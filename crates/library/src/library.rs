@@ -109,8 +109,16 @@ impl Library {
         manifest: Manifest,
     ) -> Result<Manifest, Error> {
         let digest = writer.digest;
-        self.log.commit(writer.finish(&manifest)?, &digest, &manifest.name)?;
-        Ok(manifest)
+        self.keep(writer.finish(&manifest)?, &digest, manifest)
+    }
+
+    /// A sound file stays. If it is another reading of the same bytes, this one must not be indexed.
+    fn keep(&self, file: TempFile, digest: &Digest, manifest: Manifest) -> Result<Manifest, Error> {
+        self.log.commit(file, digest, &manifest.name)?;
+        match self.log.has_other_rules(digest, manifest.rules) {
+            true => Err(Damage::OtherRules.into()),
+            false => Ok(manifest),
+        }
     }
 
     /// Like [`stage`](Self::stage), for a copy of the file that another node [`export`]ed.
@@ -120,7 +128,7 @@ impl Library {
         let mut builder = self.index.builder();
         let manifest = file::replay(copy.read()?, &digest, |entry| builder.push(entry))?;
         let segment = builder.finish()?;
-        self.log.commit(copy, &digest, &manifest.name)?;
+        let manifest = self.keep(copy, &digest, manifest)?;
         self.staged.lock().unwrap().insert(digest, segment);
         Ok(manifest)
     }
@@ -128,8 +136,7 @@ impl Library {
     /// The same for the log alone. A node that lacks many deposits indexes them together afterwards.
     pub fn restore(&self, digest: Digest, copy: TempFile) -> Result<Manifest, Error> {
         let manifest = file::replay(copy.read()?, &digest, |_| ())?;
-        self.log.commit(copy, &digest, &manifest.name)?;
-        Ok(manifest)
+        self.keep(copy, &digest, manifest)
     }
 
     /// Opens a deposit's file, to be copied to another node of the lab.

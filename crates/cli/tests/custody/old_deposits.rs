@@ -80,6 +80,24 @@ async fn a_copy_that_other_rules_have_read_is_replaced_by_the_recorded_one() {
     .await;
 }
 
+/// Neither has a record, so each node offers its own reading to the other, and then records it.
+#[tokio::test]
+async fn two_nodes_that_hold_two_readings_of_a_file_both_have_the_recorded_one_at_its_receipt() {
+    let mut lab = Lab::of_nodes(2).await;
+    lab.curator(LAB).deposit(1).await;
+    let (file, [first, second]) = (isomer_file("twice"), [0, 1].map(|at| lab.data(NODES[at])));
+    NODES[..2].iter().for_each(|node| lab.mesh.kill(node));
+    save_as_of_old(&first, &file, original_entries());
+    let entries = original_entries().into_iter();
+    let entries = entries.map(|entry| Ok::<_, ()>(Entry { peptide: CORRECTED.into(), ..entry }));
+    let digest = blake3::hash(&file).into();
+    Library::open(&second).unwrap().stage("new", digest, entries).unwrap().unwrap();
+    NODES[..2].iter().for_each(|node| lab.mesh.restart(node).unwrap());
+
+    assert_eq!(lab.curator(LAB).save("name=twice.mgf", file.clone()).await.deposit, 2);
+    assert_eq!(saved_peptides(&first, &file), saved_peptides(&second, &file));
+}
+
 /// Earlier releases read past zero bytes, and took a last entry that lacked peaks.
 #[tokio::test]
 async fn a_damaged_file_that_was_once_taken_can_still_be_restored() {

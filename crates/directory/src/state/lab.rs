@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spectra::{Bins, LabId};
 
 use super::deposits::Deposits;
-use crate::{DepositPage, Era, LabSummary, LabUpdate, NewDeposit, SealedName};
+use crate::{DepositPage, DirectoryError, Era, LabSummary, LabUpdate, NewDeposit, SealedName};
 
 /// A follower that misses more changes of a lab than this gets all of the lab's bins again.
 const RECENT_STEPS: usize = 8;
@@ -66,6 +66,16 @@ impl Lab {
     /// Of the records at hand, which include every retired one.
     pub fn number_of(&self, digest: &[u8; 32]) -> Option<u32> {
         self.deposits.number_of(digest)
+    }
+
+    /// Likewise. Its node takes the number for its own reading of the file, so that must be the recorded one.
+    pub fn number_for(&self, deposit: &NewDeposit) -> Result<Option<u32>, DirectoryError> {
+        match self.number_of(&deposit.digest).and_then(|number| self.deposits.get(number)) {
+            Some(record) if record.reading.rules() != deposit.reading.rules() => {
+                Err(DirectoryError::OtherRules)
+            }
+            record => Ok(record.map(|record| record.number)),
+        }
     }
 
     pub fn unknown_bins(&self, bins: Bins) -> Bins {

@@ -180,7 +180,7 @@ impl State {
         };
         let lab =
             self.member(id).ok().filter(|_| era.is_none_or(|era| era == self.eras.current))?;
-        let number = lab.number_of(&deposit.digest);
+        let number = lab.number_for(deposit).ok()?;
         if number.is_none() {
             deposit.bins = lab.unknown_bins(std::mem::take(&mut deposit.bins));
         }
@@ -241,7 +241,7 @@ impl State {
     /// Only entries of old logs publish as they record. They must lead to the revisions that they had.
     fn record_deposit(&mut self, id: LabId, deposit: NewDeposit, publishes: bool) -> Outcome {
         let lab = self.member(id)?;
-        if let Some(number) = lab.number_of(&deposit.digest) {
+        if let Some(number) = lab.number_for(&deposit)? {
             return Ok(number);
         }
         let number = lab.count() + 1;

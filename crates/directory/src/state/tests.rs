@@ -1,4 +1,5 @@
 use proptest::prelude::*;
+use spectra::ReadingRules;
 
 use super::*;
 use crate::protocol::Request;
@@ -202,4 +203,24 @@ fn a_revoked_token_stays_revoked_until_it_is_replaced() {
     state.apply(add("second")).unwrap();
     let researchers = state.changes_since(0, usize::MAX).researchers;
     assert_eq!((researchers.len(), researchers[0].revoked), (1, false));
+}
+
+#[test]
+fn a_number_is_not_given_to_a_second_reading_of_its_file() {
+    let (mut state, lab) = (with_labs(1), LabId(0));
+    let [old, new] = [Reading::new(5, ReadingRules::Original), Reading::of(5)].map(|reading| {
+        NewDeposit { digest: [1; 32], name: SealedName::default(), reading, bins: Bins::default() }
+    });
+    let changes = |deposit: NewDeposit| {
+        let lost = Restoration { first: 1, deposits: vec![deposit.clone()], ..Default::default() };
+        [LabChange::Record(deposit), LabChange::Restore(lost, 0)]
+    };
+    for change in changes(old) {
+        state.apply(Command::ForLab { lab, era: None, change }).unwrap();
+    }
+    for mut change in changes(new) {
+        assert_eq!(state.trim(lab, None, &mut change), None);
+        let outcome = state.apply(Command::ForLab { lab, era: None, change });
+        assert_eq!(outcome, Err(DirectoryError::OtherRules));
+    }
 }

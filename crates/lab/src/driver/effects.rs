@@ -58,10 +58,10 @@ impl Effects {
             }
             Action::Compare(peer, own) => Event::Compared(peer, peers[peer].compare(own).await),
             Action::Offer(peer, digest) => {
-                let outcome = peers[peer].offer(digest).await;
+                let outcome = peers[peer].offer(digest, progress.recorded_rules(&digest)).await;
                 let outcome =
                     outcome.inspect_err(|error| tracing::debug!(%error, "an offer failed"));
-                Event::Offered { peer, digest, is_kept: outcome.is_ok() }
+                Event::Offered { peer, digest, kept: outcome.ok() }
             }
             Action::Fetch(peer, digest) => {
                 let outcome = peers[peer].fetch(digest).await;

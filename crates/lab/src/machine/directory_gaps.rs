@@ -46,6 +46,8 @@ pub fn build(
     let mut files = files.into_iter().map(|file| file.deposit).peekable();
     for RecordedDeposit { number, digest, name, reading } in ledger.records_after(page.count) {
         let file = files.next_if(|file| file.digest == *digest);
+        // A copy that other rules have read says nothing of the deposit.
+        let file = file.filter(|file| file.reading.rules() == reading.rules());
         lost.push(file.unwrap_or_else(|| {
             // A peer may have the file, or the operator. With every bin it is never ruled out.
             let bins = if ledger.is_retired(*number) { Bins::default() } else { Bins::all() };

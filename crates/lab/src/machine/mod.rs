@@ -172,9 +172,9 @@ impl LabMachine {
                 );
             }
             Event::Compared(peer, Err(failure)) => peers.on_failure(peer, &failure),
-            Event::Offered { peer, digest, is_kept } => {
+            Event::Offered { peer, digest, kept } => {
                 let commits = requests.commits().chain(&mut upkeep.settler.commit);
-                commits.for_each(|commit| commit.on_offered(peer, &digest, is_kept));
+                commits.for_each(|commit| commit.on_offered(peer, &digest, kept));
             }
             Event::Fetched(outcome) => upkeep.refill.on_fetched(outcome, inventory, turn),
             Event::Described(DescribeReason::Restoring, files) => {

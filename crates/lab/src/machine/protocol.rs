@@ -3,6 +3,7 @@
 use directory::{DepositPage, DirectoryError, Era, NewDeposit, RecordedDeposit, Restoration};
 use library::Digest;
 use search::{CatchUpHint, Decisions, PolicyEdit};
+use spectra::ReadingRules;
 
 use super::ledger::Fact;
 use super::refusal::Refusal;
@@ -99,7 +100,8 @@ pub enum Event {
     Offered {
         peer: PeerId,
         digest: Digest,
-        is_kept: bool,
+        /// The rules that read the peer's copy, if it has one now.
+        kept: Option<ReadingRules>,
     },
     /// Whether the peer had the file, or else what the operator should be told.
     Fetched(Result<bool, String>),

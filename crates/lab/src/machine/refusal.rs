@@ -62,6 +62,8 @@ pub enum Refusal {
          again, or start one"
     )]
     NoPeer,
+    #[error("{}", DirectoryError::OtherRules)]
+    OtherRules,
     #[error("the deposit is recorded but not confirmed, and may still appear; try again")]
     Unpublished,
     #[error("the deposit is not confirmed, but may still appear: {0}")]

@@ -8,6 +8,7 @@ use futures::future::{BoxFuture, FutureExt, WeakShared};
 use library::Digest;
 use net::{Endpoint, Service};
 use parking_lot::Mutex;
+use spectra::ReadingRules;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -21,7 +22,7 @@ const MAX_OFFERS: usize = 48;
 /// A peer checks a file before it sends any of it. After this long, the next peer is asked.
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 
-type Offer = WeakShared<BoxFuture<'static, Result<(), String>>>;
+type Offer = WeakShared<BoxFuture<'static, Result<ReadingRules, String>>>;
 type Question = JoinHandle<Result<(PeerLink, Message), LinkError>>;
 
 pub struct Peer {
@@ -91,8 +92,12 @@ impl Peer {
         Err(format!("{}: {error}", self.address))
     }
 
-    /// Returns once the deposit is durable on the peer's disk.
-    pub async fn offer(self: &Arc<Self>, digest: Digest) -> Result<(), String> {
+    /// Returns once the deposit is durable on the peer's disk, with the rules that read that copy.
+    pub async fn offer(
+        self: &Arc<Self>,
+        digest: Digest,
+        recorded: Option<ReadingRules>,
+    ) -> Result<ReadingRules, String> {
         let offer = {
             let mut offers = self.offers.lock();
             offers.retain(|_, offer| offer.upgrade().is_some_and(|it| it.peek().is_none()));
@@ -101,7 +106,9 @@ impl Peer {
                 None if offers.len() >= MAX_OFFERS => return Err("too many wait for it".into()),
                 None => {
                     let peer = self.clone();
-                    let copy = async move { peer.copy(digest).await.map_err(|it| it.to_string()) };
+                    let copy = async move {
+                        peer.copy(digest, recorded).await.map_err(|it| it.to_string())
+                    };
                     let offer = copy.boxed().shared();
                     offers.extend(offer.downgrade().map(|weak| (digest, weak)));
                     offer
@@ -111,13 +118,19 @@ impl Peer {
         offer.await
     }
 
-    async fn copy(&self, digest: Digest) -> Result<(), LinkError> {
-        let (mut link, mut answer) = self.request(Message::Offer(digest)).await?;
+    async fn copy(
+        &self,
+        digest: Digest,
+        recorded: Option<ReadingRules>,
+    ) -> Result<ReadingRules, LinkError> {
+        let (mut link, mut answer) = self.request(Message::Offer(digest, recorded)).await?;
         if answer == Message::Lacking {
             link.send_file(&self.storage, digest).await?;
             answer = link.receive(TIMEOUT).await?;
         }
-        (answer == Message::Kept).then(|| self.put_back(link)).ok_or(LinkError::Unexpected)
+        let Message::Kept(rules) = answer else { return Err(LinkError::Unexpected) };
+        self.put_back(link);
+        Ok(rules)
     }
 
     /// Says whether the peer had the deposit. An error tells the operator what is in the way.

@@ -250,7 +250,8 @@ impl World {
             _ => world.reply(caller, false),
         };
         self.call((Host::Node(id), Host::Node(other)), ms(3000), serve, move |world, is_kept| {
-            world.send(id, Event::Offered { peer, digest, is_kept: is_kept == Some(true) });
+            let kept = (is_kept == Some(true)).then(Default::default);
+            world.send(id, Event::Offered { peer, digest, kept });
         });
     }
 

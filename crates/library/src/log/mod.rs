@@ -260,11 +260,15 @@ impl Log {
         self.read(digest, |source| file::replay(source, digest, visit))
     }
 
+    /// Only the header is read. Any other fault shows when the whole file is.
+    pub fn has_other_rules(&self, digest: &Digest, than: ReadingRules) -> bool {
+        let found = File::open(self.path(digest)).map(|mut it| file::read_header(&mut it, digest));
+        matches!(found, Ok(Ok(rules)) if rules != than)
+    }
+
     /// Says whether the file has other rules, and so counts as damaged until a copy replaces it.
     pub fn rejects_rules(&self, digest: &Digest, required: ReadingRules) -> bool {
-        let found = File::open(self.path(digest)).map(|mut it| file::read_header(&mut it, digest));
-        // Any other fault shows when the file is read.
-        if !matches!(found, Ok(Ok(rules)) if rules != required) {
+        if !self.has_other_rules(digest, required) {
             return false;
         }
         self.required_rules.lock().unwrap().insert(*digest, required);

@@ -3,11 +3,11 @@
 use std::fs;
 use std::io::Read;
 
-use spectra::{PrecursorTolerance, SearchOptions};
+use spectra::{PrecursorTolerance, ReadingRules, SearchOptions};
 use tempfile::tempdir;
 
 use super::*;
-use crate::Prefilled;
+use crate::{Damage, Prefilled};
 
 #[test]
 fn every_peak_comes_back_after_a_restart() {
@@ -131,6 +131,17 @@ fn a_copy_is_imported_only_under_its_own_digest() {
     assert!(matches!(library.import(digest(2), copy()), Err(Error::Damaged(_))));
     assert_eq!(library.import(digest(1), copy()).unwrap(), manifest);
     assert_eq!(library.digests(), [digest(1)]);
+    assert_eq!(replayed(&library, 1).unwrap(), entries(1, 50));
+}
+
+/// A peer's copy and a curator's upload may arrive together.
+#[test]
+fn a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log() {
+    let folder = tempdir().unwrap();
+    let library = Library::open(folder.path()).unwrap();
+    let old = entries(1, 50).into_iter().map(Ok::<_, ()>);
+    library.stage_as_read_by(ReadingRules::Original, "old", digest(1), old).unwrap().unwrap();
+    assert!(matches!(stage(&library, 1, 40), Err(Error::Damaged(Damage::OtherRules))));
     assert_eq!(replayed(&library, 1).unwrap(), entries(1, 50));
 }
 

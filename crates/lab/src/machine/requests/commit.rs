@@ -1,7 +1,8 @@
 //! The steps of a deposit, in the order on which its promises rest:
 //!
 //! 1. It is durable on this disk. That is so before it gets here.
-//! 2. In a lab of several nodes, it is durable on a second.
+//! 2. In a lab of several nodes, it is durable on a second. If that holds the same file as other
+//!    rules read it, only the record can choose between the two, and this step is repeated after step 3.
 //! 3. The directory records it, and gives it its number.
 //! 4. It is searchable here, and its number is [published](crate::machine::publisher).
 //! 5. That is [confirmed](super::confirmation).
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use directory::{DirectoryError, Era, NewDeposit, RecordedDeposit};
 use library::Digest;
+use spectra::ReadingRules;
 
 use super::confirmation::{Confirmation, DIRECTORY_TIMEOUT};
 use crate::machine::ledger::Ledger;
@@ -46,9 +48,18 @@ enum Stage {
     Confirming(u32, Confirmation),
 }
 
+/// What is done about a peer that holds another reading of the file.
+#[derive(PartialEq)]
+enum OtherReading {
+    NoneMet,
+    ToBeReplaced,
+    CountsNoMore,
+}
+
 pub struct Commit {
     deposit: NewDeposit,
     stage: Stage,
+    other_reading: OtherReading,
     /// Without a curator to tell, the commit ends at step 3.
     wants_receipt: bool,
 }
@@ -65,13 +76,18 @@ pub fn refuse_removed(digest: &Digest, ledger: &Ledger) -> Result<(), Refusal> {
 
 impl Commit {
     pub fn new(deposit: NewDeposit, wants_receipt: bool) -> Commit {
-        Commit { deposit, stage: Stage::New, wants_receipt }
+        Commit { deposit, stage: Stage::New, other_reading: OtherReading::NoneMet, wants_receipt }
     }
 
-    pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, is_kept: bool) {
+    pub fn on_offered(&mut self, peer: PeerId, digest: &Digest, kept: Option<ReadingRules>) {
         match &mut self.stage {
             _ if *digest != self.deposit.digest => {}
-            Stage::Copying(_) if is_kept => self.stage = Stage::Copied,
+            Stage::Copying(_) if kept == Some(self.deposit.reading.rules()) => {
+                self.stage = Stage::Copied;
+            }
+            Stage::Copying(_) if kept.is_some() && self.other_reading == OtherReading::NoneMet => {
+                (self.stage, self.other_reading) = (Stage::Copied, OtherReading::ToBeReplaced);
+            }
             Stage::Copying(awaited) => drop(awaited.remove(&peer)),
             _ => {}
         }
@@ -125,6 +141,10 @@ impl Commit {
                     peers.ask_all();
                     return Ok(Some(number));
                 }
+                (_, Some(_)) if self.other_reading == OtherReading::ToBeReplaced => {
+                    self.other_reading = OtherReading::CountsNoMore;
+                    Stage::New
+                }
                 (Stage::Copied | Stage::AwaitingEra(_) | Stage::Recording(_), Some(number)) => {
                     indexer.install_now((number, digest), inventory, turn);
                     Stage::Publishing(publisher.ticket(), turn.after(DIRECTORY_TIMEOUT))
@@ -161,6 +181,10 @@ impl Commit {
                 ) => {
                     reconciler.end_era(*era);
                     Stage::Copied
+                }
+                (Stage::Recorded(_, Err(DirectoryError::OtherRules)), None) => {
+                    reconciler.request();
+                    return Err(Refusal::OtherRules);
                 }
                 (Stage::Recorded(_, Err(error)), None) => {
                     return Err(Refusal::Directory(error.clone()));
