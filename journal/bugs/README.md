@@ -13,6 +13,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F120 | [A peer's deposits hold up a withdrawal at a far node](F120-peers-deposits-hold-up-withdrawal.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F160 | [A newcomer lacks a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
+| F196 | [An old deposit that the command rewrote is not always restored from its files](F196-rewritten-deposit-is-not-restored.md) |
 
 ## Shown to have no fix
 
@@ -133,3 +134,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F117 | [A mere restart of the directory made clients search everything again](F117-restart-made-clients-search-everything.md) |
 | F150 | [A file of records that could not be read stopped its replica](F150-unreadable-file-stopped-a-replica.md) |
 | F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
+| F195 | [The directory gave one number to two readings of a file](F195-number-given-to-a-second-reading.md) |
