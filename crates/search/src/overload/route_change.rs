@@ -18,6 +18,11 @@ const AGREEMENT: Duration = ms(20);
 /// Between two of them, work must have been sent at no more than this share of the highest rate.
 /// A queue would then have changed by several times [`AGREEMENT`].
 const SLACK: f64 = 0.7;
+/// Two late pongs that agree, or one that is this late, are worth frequent pings for so long. They
+/// cost a full machine CPU, so there is then a rest.
+const STRIKING: Duration = ms(150);
+const CURIOUS_FOR: Duration = ms(3000);
+const REST: Duration = ms(3000);
 const MOST_UNANSWERED: usize = 16;
 
 /// Watches one link downward. Times are those of its frames' stamps.
@@ -29,6 +34,7 @@ pub(crate) struct RouteWatch {
     /// When each sample left, and the rate at which work had been sent since the one before.
     unanswered: VecDeque<(Duration, f64)>,
     streak: Option<Streak>,
+    curious_until: Option<Duration>,
 }
 
 /// Late pongs in a row that agree.
@@ -40,9 +46,9 @@ struct Streak {
 }
 
 impl RouteWatch {
-    /// Whether two late pongs have agreed, so that more are worth their cost.
+    /// Whether the next sample should leave as soon as it may.
     pub fn is_curious(&self) -> bool {
-        self.streak.as_ref().is_some_and(|streak| (2..2 * SAMPLES).contains(&streak.samples))
+        self.streak.is_some() && self.curious_until > Some(self.sampled)
     }
 
     pub fn next_sample(&self) -> Duration {
@@ -80,6 +86,10 @@ impl RouteWatch {
         let (lowest, highest) = streak.rates;
         if streak.samples >= SAMPLES && lowest <= SLACK * highest {
             return Some(*streak.trips.start());
+        }
+        let has_rested = self.curious_until.is_none_or(|until| stamp > until + REST);
+        if has_rested && (streak.samples > 1 || trip >= known + STRIKING) {
+            self.curious_until = Some(stamp + CURIOUS_FOR);
         }
         self.streak = Some(streak);
         None

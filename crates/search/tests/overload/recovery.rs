@@ -141,7 +141,7 @@ fn a_change_of_route_is_not_taken_for_load() {
             for (node, more) in change(federation) {
                 federation.mesh.lengthen_links_above(node, ms(more));
             }
-            federation.observe(LIGHT_RATE, 9, 6)
+            federation.observe(LIGHT_RATE, 8, 7)
         });
     }
 }

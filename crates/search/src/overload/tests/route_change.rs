@@ -25,3 +25,14 @@ fn a_queue_is_no_new_route_whether_it_is_fed_evenly_or_not() {
     assert_eq!(found([250, 255], [200, 200]), None);
     assert_eq!(found([200, 300], [100, 300]), None);
 }
+
+#[test]
+fn a_very_late_pong_calls_for_more_pings_even_if_they_disagree_but_not_for_long() {
+    let mut watch = RouteWatch::default();
+    let curious = (1..=30).filter(|&number: &u32| {
+        watch.note_frame(ms(200) * number, true, 0);
+        watch.note_pong(ms(200) * number, ms(250) + ms(50) * (number % 2), ms(20));
+        watch.is_curious()
+    });
+    assert_eq!(curious.collect::<Vec<_>>(), Vec::from_iter(1..=15));
+}
