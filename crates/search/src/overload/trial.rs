@@ -32,6 +32,13 @@ struct Load {
     requests: f64,
 }
 
+impl Load {
+    /// The longest delay that passes for the same.
+    fn longest_like_it(self) -> f64 {
+        LEEWAY * self.delay + MORE_DELAY
+    }
+}
+
 /// For how long a cut has gone untried, and for how much of that the delay has stayed under each mark.
 #[derive(Default)]
 struct Spells {
@@ -74,8 +81,11 @@ impl Trials {
         if self.present.delay < needed_at {
             // An idle spell says nothing of what can be borne.
             let weight = weight(elapsed.min(DELAY_OVER), USUAL_OVER);
+            // Nor is a load borne while its queue grows.
+            if self.present.delay <= self.usual.longest_like_it() {
+                self.usual.requests += (self.present.requests - self.usual.requests) * weight;
+            }
             self.usual.delay += (self.present.delay - self.usual.delay) * weight;
-            self.usual.requests += (self.present.requests - self.usual.requests) * weight;
         }
     }
 
@@ -86,7 +96,7 @@ impl Trials {
             Some(mark) if !self.is_over(mark) => spell + elapsed,
             _ => Duration::ZERO,
         };
-        let usual_delay = needed_at.min(LEEWAY * self.usual.delay + MORE_DELAY);
+        let usual_delay = needed_at.min(self.usual.longest_like_it());
         self.spells = Spells {
             untried: self.spells.untried + elapsed,
             calm: extend(self.spells.calm, calm),

@@ -122,6 +122,17 @@ fn a_cut_ends_when_things_are_as_they_were_before_it() {
 }
 
 #[test]
+fn a_load_under_which_the_queue_only_grew_does_not_pass_for_usual() {
+    let mut steered = Steered { weight: 100.0, ..on_a_busy_host() };
+    for step in 1..=20 {
+        steered.run(0.02 * f64::from(step), ms(300));
+    }
+    steered.run(1.0, ms(2000));
+    steered.run(AIM, ms(4000));
+    assert!(steered.controller.cut().is_some());
+}
+
+#[test]
 fn a_cut_that_does_not_help_is_tried_in_the_end_although_nothing_is_known() {
     let mut steered = on_a_busy_host();
     steered.run(1.0, ms(4000));
