@@ -1,7 +1,7 @@
 //! Telling a longer route from a queue, since both make pongs late and only a queue is load.
 //!
 //! A queue keeps its length only while it is fed as fast as it drains. So pongs that stay equally
-//! late, while the work that is sent varies, have come a longer way.
+//! late, while the work that is sent fits no one speed of draining, have come a longer way.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -15,53 +15,56 @@ const NOTICEABLE: Duration = ms(50);
 const SAMPLE_EVERY: Duration = ms(200);
 const SAMPLES: usize = 5;
 const AGREEMENT: Duration = ms(20);
-/// Between two of them, work must have been sent at no more than this share of the highest rate.
-/// A queue would then have changed by several times [`AGREEMENT`].
-const SLACK: f64 = 0.7;
-/// Two late pongs that agree, or one that is this late, are worth frequent pings for so long. They
-/// cost a full machine CPU, so there is then a rest.
-const STRIKING: Duration = ms(150);
+/// A queue that they agree on has changed by less than this.
+const LEEWAY: Duration = ms(30);
+/// Pings cost a full machine CPU. They are frequent only while late pongs agree, and for this long after
+/// one that is this late, which is then followed by a rest.
 const CURIOUS_FOR: Duration = ms(3000);
+const STRIKING: Duration = ms(150);
 const REST: Duration = ms(3000);
 const MOST_UNANSWERED: usize = 16;
 
 /// Watches one link downward. Times are those of its frames' stamps.
 #[derive(Default)]
 pub(crate) struct RouteWatch {
-    /// When the latest sample left, and the work that has been sent since.
+    /// All the work that has been sent.
+    work: u64,
     sampled: Duration,
-    work: usize,
-    /// When each sample left, and the rate at which work had been sent since the one before.
-    unanswered: VecDeque<(Duration, f64)>,
+    /// The latest first.
+    unanswered: VecDeque<Sample>,
     streak: Option<Streak>,
     curious_until: Option<Duration>,
 }
 
+/// When a ping left, and all the work that had been sent by then.
+#[derive(Clone, Copy)]
+struct Sample {
+    stamp: Duration,
+    work: u64,
+}
+
 /// Late pongs in a row that agree.
 struct Streak {
+    first: Sample,
+    latest: Sample,
     samples: usize,
     trips: RangeInclusive<Duration>,
-    /// The lowest and highest rate of work between them.
-    rates: (f64, f64),
+    /// If they met a queue, the work that it drains in a second lies within this.
+    speeds: RangeInclusive<f64>,
 }
 
 impl RouteWatch {
-    /// Whether the next sample should leave as soon as it may.
-    pub fn is_curious(&self) -> bool {
-        self.streak.is_some() && self.curious_until > Some(self.sampled)
-    }
-
-    pub fn next_sample(&self) -> Duration {
-        self.sampled + SAMPLE_EVERY
+    /// When the next sample should leave, if that is urgent.
+    pub fn next_sample(&self) -> Option<Duration> {
+        let is_curious = |it: &Streak| it.samples > 1 || self.curious_until > Some(self.sampled);
+        self.streak.as_ref().is_some_and(is_curious).then(|| self.sampled + SAMPLE_EVERY)
     }
 
     pub fn note_frame(&mut self, stamp: Duration, is_ping: bool, work: usize) {
-        self.work += work;
-        let gap = stamp.saturating_sub(self.sampled);
-        if is_ping && gap >= SAMPLE_EVERY {
-            let rate = std::mem::take(&mut self.work) as f64 / gap.as_secs_f64();
+        self.work += work as u64;
+        if is_ping && stamp >= self.sampled + SAMPLE_EVERY {
             self.unanswered.truncate(MOST_UNANSWERED - 1);
-            self.unanswered.push_front((stamp, rate));
+            self.unanswered.push_front(Sample { stamp, work: self.work });
             self.sampled = stamp;
         }
     }
@@ -74,21 +77,19 @@ impl RouteWatch {
         trip: Duration,
         known: Duration,
     ) -> Option<Duration> {
-        let sample = self.unanswered.iter().position(|(left, _)| *left == stamp);
-        let rate = sample.and_then(|place| Some(self.unanswered.drain(place..).next()?.1));
+        let place = self.unanswered.iter().position(|sample| sample.stamp == stamp);
+        let sample = place.and_then(|place| self.unanswered.drain(place..).next());
         if trip < known + NOTICEABLE {
             self.streak = None;
             return None;
         }
-        let rate = rate?;
-        let first = Streak { samples: 1, trips: trip..=trip, rates: (f64::INFINITY, 0.0) };
-        let streak = self.streak.take().and_then(|streak| streak.with(trip, rate)).unwrap_or(first);
-        let (lowest, highest) = streak.rates;
-        if streak.samples >= SAMPLES && lowest <= SLACK * highest {
+        let sample = sample?;
+        let streak = self.streak.take().and_then(|streak| streak.with(sample, trip));
+        let streak = streak.unwrap_or(Streak::new(sample, trip));
+        if streak.samples >= SAMPLES && (streak.speeds.is_empty() || *streak.speeds.end() == 0.0) {
             return Some(*streak.trips.start());
         }
-        let has_rested = self.curious_until.is_none_or(|until| stamp > until + REST);
-        if has_rested && (streak.samples > 1 || trip >= known + STRIKING) {
+        if trip >= known + STRIKING && self.curious_until.is_none_or(|until| stamp > until + REST) {
             self.curious_until = Some(stamp + CURIOUS_FOR);
         }
         self.streak = Some(streak);
@@ -97,13 +98,20 @@ impl RouteWatch {
 }
 
 impl Streak {
+    fn new(sample: Sample, trip: Duration) -> Streak {
+        let (trips, speeds) = (trip..=trip, 0.0..=f64::INFINITY);
+        Streak { first: sample, latest: sample, samples: 1, trips, speeds }
+    }
+
     /// Absent if the pong does not agree with the others.
-    fn with(self, trip: Duration, rate: f64) -> Option<Streak> {
-        let (shortest, longest) = (trip.min(*self.trips.start()), trip.max(*self.trips.end()));
-        (longest - shortest <= AGREEMENT).then(|| Streak {
-            samples: self.samples + 1,
-            trips: shortest..=longest,
-            rates: (self.rates.0.min(rate), self.rates.1.max(rate)),
-        })
+    fn with(mut self, sample: Sample, trip: Duration) -> Option<Streak> {
+        self.trips = trip.min(*self.trips.start())..=trip.max(*self.trips.end());
+        for earlier in [self.first, self.latest] {
+            let (work, time) = ((sample.work - earlier.work) as f64, sample.stamp - earlier.stamp);
+            let [least, most] = [time + LEEWAY, time - LEEWAY].map(|it| work / it.as_secs_f64());
+            self.speeds = least.max(*self.speeds.start())..=most.min(*self.speeds.end());
+        }
+        (self.latest, self.samples) = (sample, self.samples + 1);
+        (*self.trips.end() - *self.trips.start() <= AGREEMENT).then_some(self)
     }
 }

@@ -142,8 +142,8 @@ impl<Link> Child<Link> {
             // The child takes the longer way for a queue too, until it is told to measure afresh.
             self.slips = SlipDetector::default();
             self.post(Down::ClockSlipped, now);
-        } else if watch.is_curious() {
-            self.next_ping = self.next_ping.min(self.connected + watch.next_sample());
+        } else if let Some(stamp) = watch.next_sample() {
+            self.next_ping = self.next_ping.min(self.connected + stamp);
         }
         new.map(|trip| trip.min(LONGEST_ROUND_TRIP))
     }
