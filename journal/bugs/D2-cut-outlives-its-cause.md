@@ -23,7 +23,10 @@ A first attempt, 1957624, lowered a cut gradually until the delay came back. It 
 In the simulation, `a_cut_ends_on_a_host_that_takes_its_cores_away_for_moments` and `a_change_of_route_is_not_taken_for_load`. Each rule also has a unit test, which `scripts/switch-off-rules` names.
 The probes are `probes/gateway_refuses_for_good_after_a_hiccup.py`, `probes/lab_is_shed_for_good_after_a_hiccup.py` and `probes/late_lab_makes_an_idle_mesh_refuse.py`.
 
+The third probe failed on two versions of this fix, with 17 and 26 of 300 batches refused. Its load is so even that the work hardly varied, until small changes that last were counted too.
+The second failed once on a busy machine: its cut had ended within 2 s, but the lab was `stalled` for one second half a minute later. That was not traced.
+
 ## Cost
 
 A mesh that is full under a load that it bore before has a trial now and then, and any full mesh may have one every two minutes. Each can leave the answers of a second or two partial.
-A link whose pongs are late is pinged every 200 ms for up to 2 s. A new route takes about 4 s to learn, in which batches may be refused.
+A link whose pongs are very or equally late is pinged every 200 ms. A new route takes 1 to 5 s to learn, in which batches may be refused.

@@ -132,6 +132,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F115 | [A lab's list asks for a file that is being withdrawn](F115-list-asks-for-a-withdrawn-file.md) |
 | F116 | [A healthy lab was `behind` as the directory came back](F116-behind-as-the-directory-returns.md) |
 | F117 | [A mere restart of the directory made clients search everything again](F117-restart-made-clients-search-everything.md) |
+| F118 | [One lost packet doubled the queue at the labs](F118-lost-packet-doubles-a-queue.md) |
 | F150 | [A file of records that could not be read stopped its replica](F150-unreadable-file-stopped-a-replica.md) |
 | F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
 | F195 | [The directory gave one number to two readings of a file](F195-number-given-to-a-second-reading.md) |

@@ -151,6 +151,18 @@ fn a_few_late_labs_are_hedged_and_many_are_not() {
 }
 
 #[test]
+fn work_with_ample_time_is_hedged_only_once_its_leaf_is_on_probation() {
+    for (budget_ms, hedged_early) in [(900, LABS), (60_000, 0)] {
+        let mut regional = Node::regional();
+        regional.ask(Request { budget_ms, ..request(LABS, 1) });
+        regional.run_for(ms(250), &[None, Some(ms(0))]);
+        assert_eq!(regional.owed_by(1), hedged_early.into());
+        regional.run_for(ms(250), &[None, Some(ms(0))]);
+        assert_eq!(regional.owed_by(1), LABS.into());
+    }
+}
+
+#[test]
 fn what_a_leaf_sheds_goes_to_another_only_if_that_leads_to_another_node() {
     for (costs, asked_again) in [([0, 0], 1), ([0, 1], 0)] {
         let mut regional = Node::regional_with_costs(costs);

@@ -51,6 +51,11 @@ impl Priority {
         (-self.value()).exp()
     }
 
+    /// Whether only a heavy researcher's batch can have it.
+    pub(crate) fn is_heavy(self) -> bool {
+        self.value() < HEAVY_ONLY
+    }
+
     /// For a batch that asks only this share of the mesh's labs.
     pub(crate) fn for_lab_share(self, share: f64) -> Priority {
         Priority::of_rank(self.rank() * share.max(LEAST_LAB_SHARE))

@@ -6,10 +6,15 @@ use super::child::Health;
 use super::fanout::{Fanout, LabProgress};
 use super::tier::{SecondTry, Tier};
 use super::{HEARTBEAT, Relay, RelayOutput};
-use crate::{ChildId, Outcome, Reason};
+use crate::tuning::ms;
+use crate::{Backlog, ChildId, Outcome, Reason};
 
 /// When more labs than this are late at once, load is the likely cause, and hedges would add to it.
 const MAX_LATE_TOGETHER: usize = 3;
+/// Labs with this delay have little room for work that is sent twice.
+const BUSY_AT: f64 = 0.1;
+/// This is time enough for a verdict on a silent child, and for a second trip after that.
+const AMPLE_TIME: Duration = ms(3000);
 
 /// Which of a relay's fan-outs are meant.
 type Which = fn(&Fanout) -> bool;
@@ -97,7 +102,9 @@ impl<T: Tier> Relay<T> {
         }
         for (id, is_stalled) in worsened {
             self.outputs.extend(is_stalled.then_some(RelayOutput::RoutesChanged));
-            self.hedge(id, ALL, now);
+            let may_wait = !is_stalled && T::SILENCE == Reason::PathStalled;
+            let backlog = self.backlog;
+            self.hedge(id, |it| !(may_wait && waits_for_verdict(it, backlog, now)), now);
             self.stop_waiting(id, is_stalled.then_some(T::SILENCE), ALL, now);
         }
     }
@@ -112,7 +119,7 @@ impl<T: Tier> Relay<T> {
     }
 
     /// Asks others for what only `child` owes.
-    fn hedge(&mut self, child: ChildId, which: Which, now: Instant) {
+    fn hedge(&mut self, child: ChildId, which: impl Fn(&Fanout) -> bool, now: Instant) {
         let how = if self.has_child(child) { SecondTry::Hedge } else { SecondTry::Free };
         let (mut dispatch, fanouts) = self.dispatch(now);
         for fanout in fanouts.values_mut().filter(|fanout| which(fanout)) {
@@ -159,4 +166,11 @@ impl<T: Tier> Relay<T> {
             }
         }
     }
+}
+
+/// A suspect aggregator has mostly just lost a packet, and a hedge then gives its labs the same work
+/// twice. So work that can make a long queue is hedged only once the aggregator is on probation.
+fn waits_for_verdict(fanout: &Fanout, backlog: Backlog, now: Instant) -> bool {
+    let is_flood = fanout.params.priority.is_heavy() && backlog.delay() > BUSY_AT;
+    fanout.may_be_shed() && (is_flood || fanout.expires > now + AMPLE_TIME)
 }
