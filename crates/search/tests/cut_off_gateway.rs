@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use spectra::LabId;
+use spectra::{Distinct, Hit, LabId, SearchOptions};
 use spectramesh_search::*;
 
 const LAB: LabId = LabId(0);
@@ -167,4 +167,48 @@ fn a_lab_that_is_behind_is_asked_again_only_for_a_new_pin() {
     let answer = Answer { missing, ..mesh.answer(batch.clone()) };
     assert!(batch.clone().next_try(&answer, |_| false).is_none());
     assert!(batch.next_try(&answer, |_| true).unwrap().params.excuses_nothing);
+}
+
+/// A second search would be work for nothing, and would stand in the lab's log.
+#[test]
+fn only_the_lab_that_was_ahead_is_asked_again_and_the_others_keep_their_hits() {
+    let mut mesh = mesh_with_news([]);
+    for (id, name) in [(1, "quiet"), (2, "stalled")] {
+        let like = mesh.view.roster()[0].clone();
+        mesh.view.set_member(Member { id: LabId(id), name: name.into(), ..like });
+    }
+    let batch = mesh.route(Work::Search, None).requiring_lease();
+    let answer_to = |batch: &Batch, lab, scores: [u32; 2]| {
+        let mut hits = Hits::default();
+        for (index, score) in (0..).zip(scores) {
+            let (peptide, usi) = ("PEPK".into(), None);
+            let (deposit, charge, precursor_mz, matched_peaks) = (1, 2, 500.0, 3);
+            let hit = Hit {
+                score,
+                lab,
+                deposit,
+                index,
+                peptide,
+                charge,
+                precursor_mz,
+                matched_peaks,
+                usi,
+            };
+            hits.push(0, (&hit).into());
+        }
+        let (roster, missing) = (batch.roster.clone(), batch.left_out.iter().copied().collect());
+        Answer { roster, missing, hits, counts: [(lab, 2)].into(), also_retired: [].into() }
+    };
+    let missing = [(0, Reason::Ahead(11)), (2, Reason::Stalled)].into();
+    let mut answer = Answer { missing, ..answer_to(&batch, 1, [9, 5]) };
+
+    let next = batch.next_try(&answer, |_| false).unwrap();
+    assert_eq!(Vec::from_iter(next.targets.iter().map(|target| target.lab)), [LAB]);
+    let options = SearchOptions { k: 3, distinct: Distinct::Spectrum, ..SearchOptions::default() };
+    answer.add_next_try(answer_to(&next, 0, [7, 3]), &options);
+    let hits = Vec::from_iter(answer.hits.iter().map(|(_, hit)| (hit.lab, hit.score)));
+    assert_eq!(hits, [(1, 9), (0, 7), (1, 5)]);
+    assert_eq!(answer.counts, [(0, 2), (1, 2)].into());
+    assert_eq!(answer.missing, [(2, Reason::Stalled)].into());
+    assert_eq!(Vec::from_iter(answer.roster.iter().map(|member| member.deposits)), [11, 10, 10]);
 }

@@ -21,7 +21,7 @@ const USUAL_LAB_BYTES: usize = 20;
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A batch waits for the directory no longer than this, nor for more than a third of its time.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
-/// A batch is asked again at most once after each of these.
+/// A lab is asked again at most once after each of these.
 const PAUSES_BETWEEN_TRIES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(60), Duration::from_millis(200)];
 
@@ -150,29 +150,24 @@ async fn ask_with_witness(
     }
 }
 
-/// Asks again, if there is time, for labs whose pins have just changed. Each answer is sound, and
-/// the one that covers most labs is returned.
+/// Labs that are missing because their pins have just changed are asked again, while there is time.
 async fn ask_labs(
     gateway: &Arc<Gateway>,
     caller: &Caller,
     mut batch: Batch,
     cut_off: Instant,
 ) -> Result<Answer, Problem> {
-    let began = Instant::now();
     let mut answer = ask_once(gateway, caller, batch.clone(), cut_off).await?;
-    let one_try = began.elapsed();
     for pause in PAUSES_BETWEEN_TRIES {
-        if answer.missing.is_empty() || cut_off < Instant::now() + pause + one_try {
+        if answer.missing.is_empty() || cut_off < Instant::now() + pause {
             break;
         }
         let is_settling = |lab| gateway.directory_cache.read().is_settling(lab);
         let Some(next_try) = batch.next_try(&answer, is_settling) else { break };
         batch = next_try;
         tokio::time::sleep(pause).await;
-        match ask_once(gateway, caller, batch.clone(), cut_off).await {
-            Ok(next) if next.missing.len() <= answer.missing.len() => answer = next,
-            _ => break,
-        }
+        let Ok(next) = ask_once(gateway, caller, batch.clone(), cut_off).await else { break };
+        answer.add_next_try(next, &batch.params.options);
     }
     Ok(answer)
 }
