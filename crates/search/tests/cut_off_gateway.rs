@@ -169,15 +169,19 @@ fn a_lab_that_is_behind_is_asked_again_only_for_a_new_pin() {
     assert!(batch.next_try(&answer, |_| true).unwrap().params.excuses_nothing);
 }
 
-/// A second search would be work for nothing, and would stand in the lab's log.
-#[test]
-fn only_the_lab_that_was_ahead_is_asked_again_and_the_others_keep_their_hits() {
-    let mut mesh = mesh_with_news([]);
+fn batch_for_three_labs() -> Batch {
+    let mut mesh = Mesh::new(10, []);
     for (id, name) in [(1, "quiet"), (2, "stalled")] {
         let like = mesh.view.roster()[0].clone();
         mesh.view.set_member(Member { id: LabId(id), name: name.into(), ..like });
     }
-    let batch = mesh.route(Work::Search, None).requiring_lease();
+    mesh.route(Work::Search, None).requiring_lease()
+}
+
+/// A second search would be work for nothing, and would stand in the lab's log.
+#[test]
+fn only_the_lab_that_was_ahead_is_asked_again_and_the_others_keep_their_hits() {
+    let batch = batch_for_three_labs();
     let answer_to = |batch: &Batch, lab, scores: [u32; 2]| {
         let mut hits = Hits::default();
         for (index, score) in (0..).zip(scores) {
@@ -211,4 +215,28 @@ fn only_the_lab_that_was_ahead_is_asked_again_and_the_others_keep_their_hits() {
     assert_eq!(answer.counts, [(0, 2), (1, 2)].into());
     assert_eq!(answer.missing, [(2, Reason::Stalled)].into());
     assert_eq!(Vec::from_iter(answer.roster.iter().map(|member| member.deposits)), [11, 10, 10]);
+}
+
+#[test]
+fn a_batch_that_expects_a_second_try_has_no_first_wave() {
+    for (expects_next_try, asked_at_once) in [(false, 1), (true, 3)] {
+        let (mut gateway, now) = (Coordinator::new(Tuning::default()), Instant::now());
+        let child = gateway.add_child(ChildKind::Aggregator, now);
+        let routes = Vec::from_iter((0..3).map(|lab| Route::new(LabId(lab), 0)));
+        gateway.handle_child_message(child, Up::Routes { version: 0, routes }, now);
+        // A first wave goes only to labs that are known to be near.
+        gateway.handle_child_message(child, Up::Pong(0), now);
+        let batch = Batch { expects_next_try, ..batch_for_three_labs() };
+        gateway.submit(batch, now + Duration::from_secs(1), now);
+        let mut asked = 0;
+        for command in (0..5).flat_map(|tick| gateway.poll(now + Duration::from_millis(10 * tick)))
+        {
+            let Command::SendDown(_, frame) = command else { panic!("the link is sound") };
+            for message in frame {
+                let Down::Request(request) = message else { continue };
+                asked += request.targets.len();
+            }
+        }
+        assert_eq!(asked, asked_at_once);
+    }
 }

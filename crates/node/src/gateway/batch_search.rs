@@ -157,6 +157,8 @@ async fn ask_labs(
     mut batch: Batch,
     cut_off: Instant,
 ) -> Result<Answer, Problem> {
+    batch.expects_next_try =
+        batch.params.excuses_nothing && gateway.directory_cache.read().is_outpaced();
     let mut answer = ask_once(gateway, caller, batch.clone(), cut_off).await?;
     for pause in PAUSES_BETWEEN_TRIES {
         if answer.missing.is_empty() || cut_off < Instant::now() + pause {

@@ -48,6 +48,8 @@ pub struct DirectoryCache {
     arriving: HashSet<String>,
     /// When the directory last told of a change of each lab.
     changed_at: HashMap<LabId, Instant>,
+    /// When a lab was last found ahead of its pin.
+    pub last_ahead: Option<Instant>,
 }
 
 impl DirectoryCache {
@@ -68,6 +70,11 @@ impl DirectoryCache {
     /// The lab's pin is so new that the lab may not have caught up with it yet.
     pub fn is_settling(&self, lab: LabId) -> bool {
         self.changed_at.get(&lab).is_some_and(|changed| changed.elapsed() < SETTLE)
+    }
+
+    /// Labs go on changing, and only they tell of it: this gateway alone is cut off.
+    pub fn is_outpaced(&self) -> bool {
+        self.last_ahead.is_some_and(|then| then.elapsed() < FRESH_FOR)
     }
 
     pub fn has_heard_of(&self, lab: &str) -> bool {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use search::{Answer, BatchParams, PackedBatch, Reason, Selection, Work};
 
@@ -47,7 +47,9 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
         match reason {
             Reason::Ahead(deposits) => {
                 let next = answer.also_retired_by(rank);
-                gateway.directory_cache.write().view.note_ahead(member, deposits, next);
+                let mut directory_cache = gateway.directory_cache.write();
+                directory_cache.view.note_ahead(member, deposits, next);
+                directory_cache.last_ahead = Some(Instant::now());
             }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {

@@ -47,6 +47,8 @@ pub struct Batch {
     pub ruled_out: Vec<Target>,
     /// They are missing without being asked.
     pub left_out: Vec<(u16, Reason)>,
+    /// Some lab will probably be asked twice, which leaves no time for a first wave too.
+    pub expects_next_try: bool,
 }
 
 impl Batch {
@@ -286,6 +288,7 @@ impl View {
             targets,
             ruled_out,
             left_out,
+            expects_next_try: false,
         }
     }
 

@@ -37,7 +37,8 @@ impl FirstWave {
         turn: &mut usize,
     ) -> Vec<u16> {
         let labs = batch.targets.len();
-        if labs < 2 || budget < LEAST_BUDGET || batch.params.work.is_lookup() {
+        let has_time = budget >= LEAST_BUDGET && !batch.expects_next_try;
+        if labs < 2 || !has_time || batch.params.work.is_lookup() {
             return Vec::new();
         }
         let size = labs.div_ceil(tuning.labs_per_first_wave_lab.max(2)).min(tuning.first_wave);
