@@ -25,5 +25,10 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | `probes/member_wire.py` | A route has a node, and the member skips a hint | It only follows the protocol |
 | `probes/revoked_lab_rejoins.py` | An answer has an `era` | It ignores that one field while it sets the scene. Its verdict is the same |
 | `probes/search_load.py` | It truncated a file that running nodes had mapped | The old one was wrong, since that killed them. No limit or timing changed |
+| `witnesses.rs`: `labs_must_vouch` became `has_witness_elsewhere` (F114) | Witnesses on the gateway's own machine no longer suffice | The dropped assertion was wrong: it said that they do, which is the bug. The new test asserts the opposite of the same gateway, and the case with a witness elsewhere is still asserted |
+| `members.rs`: `sole_machine` | The directory no longer says which machine it is on | Only that field's assertion is gone, with the field |
+| `eras.rs`: the first page after a restore | The function moved to `ChangeFeed` | As strict. Each call still starts from the beginning, and no assertion changed |
+| `lost_files.rs`, `lost_list.rs`, `cut_off_gateway.rs` (F94, F114, F115) | Steps moved into functions that new tests share | The same steps and assertions |
+| `probes/frozen_hub_rules_lab_out.py` | Its scene became a function of the machines | The same times, deposits and verdict |
 
 The planted bugs and the switched-off rules were compared by reading, and were not run.

@@ -36,3 +36,12 @@ The last three tests of `crates/search/tests/cut_off_gateway.rs` have the rules 
 - A batch that meets a new deposit or withdrawal while labs must vouch is searched twice. That lab is missing if there is no time for it, or while it has yet to index a deposit that it has published.
 - A node of three that has lost both peers stops vouching after 4 s, where it took 8.
 - The wire version is 7, and the search protocol 15.
+
+## Review
+
+The test with a real mesh fails when a batch does not wait for its read, and also when labs excuse a pin at the first try. The probes of [D10](D10-withdrawals-hid-a-healthy-lab.md) still pass.
+
+On one machine, no answer of about 1,400 lacked a lab: under steady deposits of 50 to 250,000 spectra, under withdrawals at a lab of three nodes, and with each of the directory's replicas stopped in turn.
+The median time went from 25 to 38 ms. When a replica stops, the batches of that moment lose a third of their deadline, and took up to 400 ms where they had taken 80.
+
+At a gateway that is cut off, the fix lost healthy labs and had others search twice, which is [F190](F190-deposits-hide-a-far-lab.md). Since then, only the lab that has changed is asked again.

@@ -21,3 +21,7 @@ A list gives `restore` only for a deposit that is neither withdrawn nor retired.
 ## Cost
 
 None.
+
+## Review
+
+It was reviewed by reading. The list is the only place that gives `restore`, and each page takes all three marks from the same ledger.

@@ -26,3 +26,7 @@ To record the retirement without its number would have let the lab be searched w
 ## Cost
 
 A gateway keeps a second copy of the retirements that it has read, about 100 bytes each. If giving them back takes over 2 s, other labs whose retirements were lost are `unproven` until theirs are back.
+
+## Review
+
+The directory's test never ends if the gateway waits without a limit, and fails if no lab is marked. Searches, look-ups, `as_of` and peaks were read for a way past the mark, and none was found.

@@ -135,4 +135,5 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F118 | [One lost packet doubled the queue at the labs](F118-lost-packet-doubles-a-queue.md) |
 | F150 | [A file of records that could not be read stopped its replica](F150-unreadable-file-stopped-a-replica.md) |
 | F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
+| F190 | [A cut-off gateway lost far labs that deposit, and had the others search twice](F190-deposits-hide-a-far-lab.md) |
 | F195 | [The directory gave one number to two readings of a file](F195-number-given-to-a-second-reading.md) |
