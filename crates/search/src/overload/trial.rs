@@ -85,7 +85,10 @@ impl Trials {
             if self.present.delay <= self.usual.longest_like_it() {
                 self.usual.requests += (self.present.requests - self.usual.requests) * weight;
             }
-            self.usual.delay += (self.present.delay - self.usual.delay) * weight;
+            // Between two requests there is no delay to be seen, however long it is.
+            if self.latest_delay > 0.0 {
+                self.usual.delay += (self.latest_delay.min(needed_at) - self.usual.delay) * weight;
+            }
         }
     }
 

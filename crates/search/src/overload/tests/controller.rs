@@ -122,6 +122,17 @@ fn a_cut_ends_when_things_are_as_they_were_before_it() {
 }
 
 #[test]
+fn the_gaps_between_requests_do_not_lower_the_usual_delay() {
+    let mut steered = on_a_busy_host();
+    for delay in [BUSY_HOST, 0.0, 0.0].repeat(30) {
+        steered.run(delay, ms(300));
+    }
+    steered.run(1.0, ms(4000));
+    steered.run(BUSY_HOST, ms(4000));
+    assert_eq!(steered.controller.cut(), None);
+}
+
+#[test]
 fn a_load_under_which_the_queue_only_grew_does_not_pass_for_usual() {
     let mut steered = Steered { weight: 100.0, ..on_a_busy_host() };
     for step in 1..=20 {
