@@ -117,9 +117,22 @@ impl Controller {
 
     /// `lowest` is the lowest usual priority of the work that is being done.
     pub fn steer(&mut self, delay: f64, aim: f64, lowest: Priority, now: Instant) {
+        self.steer_strictly(delay, 0.0, aim, lowest, now);
+    }
+
+    /// The same, where so much of the delay is `excused` without a cut, and so in a trial.
+    pub fn steer_strictly(
+        &mut self,
+        delay: f64,
+        excused: f64,
+        aim: f64,
+        lowest: Priority,
+        now: Instant,
+    ) {
         let Gains { onset, burst, proportional, integral, memory, fastest_fall, .. } = self.gains;
         let elapsed = now - self.steered.replace(now).unwrap_or(now);
-        self.hold_trials(delay.min(1.0), aim, elapsed, now);
+        let calm = self.gains.calm_share * aim - excused;
+        self.hold_trials((delay - excused).clamp(0.0, 1.0), calm, elapsed, now);
         let (error, seconds) = (delay.min(1.0) - aim, elapsed.as_secs_f64());
         let lasting =
             |error: f64| error * if error > 0.0 { seconds.min(LONGEST_STEP) } else { seconds };
@@ -151,14 +164,14 @@ impl Controller {
     }
 
     /// Lifts a cut whose cause seems to have gone, and puts it back if it has not.
-    fn hold_trials(&mut self, delay: f64, aim: f64, elapsed: Duration, now: Instant) {
+    fn hold_trials(&mut self, delay: f64, calm: f64, elapsed: Duration, now: Instant) {
         let (trials, needed_at) = (&mut self.trials, self.gains.needed_at);
         trials.note_delay(delay, elapsed);
         match self.state {
             State::Open(_) => trials.note_open(needed_at, elapsed),
             State::Cutting(cut) => {
                 // Heavy researchers are held well short of the limit, so their cut is often calm.
-                let calm = (cut.level >= HEAVY_ONLY).then_some(self.gains.calm_share * aim);
+                let calm = (cut.level >= HEAVY_ONLY).then_some(calm);
                 if trials.is_due(calm, needed_at, elapsed) {
                     self.state = State::Trying(cut, now + TRIAL);
                 }

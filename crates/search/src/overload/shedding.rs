@@ -182,7 +182,8 @@ impl LeafShedder {
             let is_far_behind = lab.replied(now) > Some(SPREAD * median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
-            lab.controller.steer((lab.delay(now) - not_its_own).max(0.0), LAB_AIM, lowest, now);
+            let own = (lab.delay(now) - not_its_own).max(0.0);
+            lab.controller.steer_strictly(own, own.min(shared - not_its_own), LAB_AIM, lowest, now);
         }
         Backlog::new(reported, count, lowest)
     }

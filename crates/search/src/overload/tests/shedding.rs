@@ -95,6 +95,15 @@ fn a_slow_lab_is_not_excused_by_one_other_that_is_as_late() {
 }
 
 #[test]
+fn a_lab_that_was_as_late_as_another_before_its_cut_loses_it_once_that_is_so_again() {
+    let mut leaf = Leaf::new(5);
+    leaf.run(&[160, 160, 40, 40, 40], ms(15_000));
+    assert!(leaf.run(&[600, 160, 40, 40, 40], ms(4000))[0] < 0.9);
+    leaf.run(&[160, 160, 40, 40, 40], ms(5000));
+    assert_eq!(leaf.run(&[160, 160, 40, 40, 40], ms(10_000))[0], 1.0);
+}
+
+#[test]
 fn a_large_lab_that_keeps_up_again_soon_gets_all_its_work() {
     let mut leaf = Leaf::new(5);
     leaf.run(&[400, 0, 0, 0, 0], ms(3000));
