@@ -1,5 +1,7 @@
 //! Works out what a directory lacks of a ledger, with the numbers that it had.
 
+use std::collections::BTreeSet;
+
 use directory::{DepositPage, NewDeposit, RecordedDeposit, Restoration};
 use library::Digest;
 use spectra::Bins;
@@ -8,9 +10,13 @@ use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
 use super::protocol::FileDescription;
 
-/// The numbers of the deposits that the lab has withdrawn and the directory has not.
-pub fn unrecorded_withdrawals(ledger: &Ledger, page: &DepositPage) -> Vec<u32> {
-    let numbers = ledger.withdrawn().iter().filter_map(|digest| ledger.number_of(digest));
+/// The numbers of those of the `withdrawn` that the directory has not withdrawn.
+pub fn unrecorded_withdrawals(
+    withdrawn: &BTreeSet<Digest>,
+    ledger: &Ledger,
+    page: &DepositPage,
+) -> Vec<u32> {
+    let numbers = withdrawn.iter().filter_map(|digest| ledger.number_of(digest));
     numbers.filter(|number| page.withdrawn.binary_search(number).is_err()).collect()
 }
 
@@ -38,7 +44,7 @@ pub fn build(
         first: page.count + 1,
         // In their old order, so that gateways which remember it still mean the same by a count.
         retired: absent_from(&page.retired, ledger.retired()),
-        withdrawn: unrecorded_withdrawals(ledger, page),
+        withdrawn: unrecorded_withdrawals(ledger.withdrawn(), ledger, page),
         ..Restoration::default()
     };
     files.retain(|file| !ledger.is_withdrawn(&file.deposit.digest));

@@ -1,27 +1,34 @@
 //! Taking one read of the directory into the ledger. Where the two differ, the directory's word stands.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use directory::{DepositPage, RecordedDeposit, extend_running_hash};
+use library::Digest;
 
+use super::directory_gaps::unrecorded_withdrawals;
 use super::inventory::Inventory;
 use super::ledger::{Ledger, absent_from};
 use super::protocol::Action;
 use super::turn::Turn;
 
 /// A read that is under way, with what the ledger had when it began. The read is linearizable, so
-/// whatever of that its reply lacks has been lost.
+/// whatever of that its reply lacks has been lost, or is a new withdrawal. What the ledger has
+/// gained since is left to a later pass, or a busy peer would keep this one from ever ending.
 pub struct DirectoryRead {
     after: u32,
     count: u32,
+    published: u32,
     running_hash: [u8; 32],
     retired: Arc<[u32]>,
+    withdrawn: BTreeSet<Digest>,
 }
 
 /// How the ledger compares with what a read of the directory gave.
 pub enum DirectoryVerdict {
-    /// The ledger now has all that the page has.
-    Agrees { has_lost: bool },
+    /// The ledger now has all that the page has. The page `has_gaps` if it lacks anything that the
+    /// ledger had when the read began.
+    Agrees { has_gaps: bool },
     /// The two differ in records that were not read. All must be, to find out where.
     OtherHistory,
     /// The two differ, but the ledger has changed meanwhile, and may be newer than the page.
@@ -35,7 +42,15 @@ impl DirectoryRead {
         let (count, running_hash) = (ledger.count(), ledger.running_hash());
         let after = if histories_differ { 0 } else { count };
         turn.act(Action::Read { after });
-        DirectoryRead { after, count, running_hash, retired: ledger.retired().clone() }
+        let (retired, withdrawn) = (ledger.retired().clone(), ledger.withdrawn().clone());
+        DirectoryRead {
+            after,
+            count,
+            published: ledger.published(),
+            running_hash,
+            retired,
+            withdrawn,
+        }
     }
 
     pub fn take_in(
@@ -72,7 +87,12 @@ impl DirectoryRead {
         if has_lost || difference.is_some() {
             report_loss(turn);
         }
-        DirectoryVerdict::Agrees { has_lost }
+        let ledger = inventory.ledger();
+        let has_gaps = has_lost
+            // The ledger may have been cut short just now.
+            || page.published < self.published.min(ledger.published())
+            || !unrecorded_withdrawals(&self.withdrawn, ledger, page).is_empty();
+        DirectoryVerdict::Agrees { has_gaps }
     }
 }
 

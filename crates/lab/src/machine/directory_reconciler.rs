@@ -196,8 +196,8 @@ impl DirectoryReconciler {
         if self.standing.numbered_in != Some(page.era) {
             (self.standing.numbered_in, self.era) = (None, None);
         }
-        let has_lost = match read.take_in(&mut page, inventory, turn) {
-            DirectoryVerdict::Agrees { has_lost } => has_lost,
+        let has_gaps = match read.take_in(&mut page, inventory, turn) {
+            DirectoryVerdict::Agrees { has_gaps } => has_gaps,
             DirectoryVerdict::Overtaken => return self.request(),
             DirectoryVerdict::OtherHistory => {
                 (self.standing, self.era) = (LedgerTrust::default(), None);
@@ -206,16 +206,13 @@ impl DirectoryReconciler {
             }
         };
         self.histories_differ = false;
-        let ledger = inventory.ledger();
-        self.to_publish = ledger.published();
+        self.to_publish = inventory.ledger().published();
         if !page.is_confirmed {
             self.stage = Stage::Hearing { page, ticket: peers.ask_all(), rest_until: None };
-        } else if has_lost
-            || page.published < ledger.published()
-            || !directory_gaps::unrecorded_withdrawals(ledger, &page).is_empty()
-        {
+        } else if has_gaps {
             self.describe(page, false, inventory, turn);
         } else {
+            self.to_publish = page.published;
             self.succeed(&page, inventory, turn);
         }
     }
