@@ -22,6 +22,7 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | `plant-bugs`: a node that stands in for a disk | The rule that it bent is gone | The new one plants the same mistake in labs of any size |
 | Python's `conftest.py` | The mesh has a session of its own | The old one was wrong, since a stopped node could be woken. No check changed |
 | `chaos`, `bench`, `audit` and `check` | An answer may omit a long list of retired deposits | As strict: any omission is a violation, so none can hide a missing entry. They cannot judge a run that retires over 10,000 |
+| F30's two tests in `revoked_keys.rs` | They read the directory as a gateway in the 2 s after a restart, which is now refused | The first is stricter: it waits with a check-in, and a revoked gateway is a third thief. The second is as strict: it takes the highest revision of any replica, with the same limits. Each fails when its rule is switched off |
 | `probes/member_wire.py` | A route has a node, and the member skips a hint | It only follows the protocol |
 | `probes/revoked_lab_rejoins.py` | An answer has an `era` | It ignores that one field while it sets the scene. Its verdict is the same |
 | `probes/search_load.py` | It truncated a file that running nodes had mapped | The old one was wrong, since that killed them. No limit or timing changed |

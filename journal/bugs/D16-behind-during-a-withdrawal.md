@@ -23,3 +23,7 @@ As before, nothing of a hint enters the ledger.
 ## Cost
 
 After a retirement, each gateway sends the lab a message of at most 256 numbers, and the lab's nodes read the directory once more. No format changed.
+
+## Review
+
+`probes/stalled_replica_leaves_lab_behind.py` still passes after the fix of F114, with no lab missing. Both tests of the hint fail with it switched off.

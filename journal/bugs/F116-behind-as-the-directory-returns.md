@@ -24,3 +24,7 @@ used a gateway's read during the 2 s, and now use a check-in and the replicas' o
 
 After a long outage, answers have `stale_members` for about 3.5 s more. A gateway that starts with the directory is ready 2 s later.
 A lab that needs over 1.5 s longer than a gateway to reach the directory is still `behind` for the rest.
+
+## Review
+
+The probe still passes after the fix of F114. The new test and the two changed ones fail with their fixes switched off. Nothing more was found.

@@ -26,3 +26,13 @@ A run that spans several eras has all their names as its `era`, so a later searc
 
 The directory's files have format 8, and gateways have one more endpoint. The directory keeps a count for each lab and each of the last 32 eras. An older era is in doubt, and so is a search that 8bd944f saved.
 A lab whose records a restore did lose is searched again even if it has put them all back.
+
+## Review
+
+No way was found to make a client trust a number that has changed. On a real mesh, searches were saved in three eras: before a restart, after it, and after a restore that gave a number to another file.
+Then a later backup of the first history was restored. At each step `--after` and `follow` missed nothing, and `--after` and `--as-of` warned just when the saved era was lost.
+An interrupted `identify` kept its batches after a restart, and searched them again after such a restore. The warning that `identify --after` prints on so small a mesh is about `--fdr`.
+Data folders of 8bd944f and of format 7 opened with their deposits and withdrawals. A gateway that lags, a lab that joined after the backup and an era beyond the last 32 were checked by reading: each gives doubt.
+
+`POST /v1/renumbered` needs a researcher's token, and has a search's limit on its body. One of 31 MB raised a gateway's peak memory by 330 MB, and a search with the same names by 210 MB. Such bodies are parsed one at a time.
+The four tests in Rust fail with the fix switched off.

@@ -20,3 +20,7 @@ A failure to open it still stops the replica, since that may be for want of file
 ## Cost
 
 None.
+
+## Review
+
+The test fails with the fix switched off. A failure to open the file is left as it is: without file descriptors the replica could not write its snapshot either, and a file with the wrong owner is better kept than removed.

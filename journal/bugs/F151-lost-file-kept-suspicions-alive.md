@@ -20,3 +20,7 @@ Missing files no longer count for that answer.
 ## Cost
 
 None.
+
+## Review
+
+The test fails with the fix switched off. Nothing more was found.

@@ -10,7 +10,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | D7 | [A leaf with slow links to its labs is never avoided](D7-slow-leaf-is-never-avoided.md) |
 | D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
-| F120 | [A peer's deposits hold up a withdrawal at a far node](F120-peers-deposits-hold-up-withdrawal.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F160 | [A newcomer lacks a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
 | F196 | [An old deposit that the command rewrote is not always restored from its files](F196-rewritten-deposit-is-not-restored.md) |
@@ -133,6 +132,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F116 | [A healthy lab was `behind` as the directory came back](F116-behind-as-the-directory-returns.md) |
 | F117 | [A mere restart of the directory made clients search everything again](F117-restart-made-clients-search-everything.md) |
 | F118 | [One lost packet doubled the queue at the labs](F118-lost-packet-doubles-a-queue.md) |
+| F120 | [A peer's deposits hold up a withdrawal at a far node](F120-peers-deposits-hold-up-withdrawal.md) |
 | F150 | [A file of records that could not be read stopped its replica](F150-unreadable-file-stopped-a-replica.md) |
 | F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
 | F190 | [A cut-off gateway lost far labs that deposit, and had the others search twice](F190-deposits-hide-a-far-lab.md) |
