@@ -6,9 +6,10 @@ pub(crate) mod inbound_limit;
 pub(crate) mod outlines;
 mod ticks;
 
+use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::smallvec;
 use spectra::LabId;
 
@@ -100,7 +101,8 @@ impl Tier for Leaf {
         let offer = fanout.may_be_shed().then(|| {
             let work = relative_cost(&params.options) * (packed.len() * plan.len()) as f64;
             self.shedder.note_work(params.priority, work, now);
-            Offer { id: fanout.id, priority: params.priority, budget: bearable }
+            let researcher = FxBuildHasher.hash_one(&params.researcher);
+            Offer { id: fanout.id, researcher, priority: params.priority, budget: bearable }
         });
 
         let mut shed = Vec::new();

@@ -66,6 +66,8 @@ const LOST_AFTER: Duration = ms(5000);
 #[derive(Clone, Copy)]
 pub(crate) struct Offer {
     pub id: u64,
+    /// A hash of the name.
+    pub researcher: u64,
     pub priority: Priority,
     /// The time that the leaf has for it, or the less that its [company](super::company) can bear.
     pub budget: Duration,
@@ -86,6 +88,8 @@ pub(crate) struct LabShedder {
     /// Oldest first, each with the time at which a reply would be back if the lab took no time.
     /// They outlive their batches, as the frames do.
     pending: VecDeque<(Offer, Instant)>,
+    /// Those that hold up only their own researcher's.
+    giving_way: VecDeque<(Offer, Instant)>,
     /// The longest delay among the latest replies, and when that reply came.
     latest: Option<(f64, Instant)>,
     wanted: Option<Instant>,
@@ -122,11 +126,7 @@ impl LeafShedder {
         now: Instant,
     ) -> bool {
         lab.wanted = Some(now);
-        let is_hopeless = lab
-            .pending
-            .front()
-            .is_some_and(|(_, oldest)| offer.delay(*oldest, now) > HOPELESS_DELAY);
-        let is_sent = !is_hopeless
+        let is_sent = !lab.turns_away(offer, now)
             && self.controller.lets_through(offer.priority, now)
             && lab.controller.lets_through(offer.priority, now);
         if is_sent {
@@ -194,6 +194,7 @@ impl Default for LabShedder {
         let controller = Controller::new(LAB_GAINS);
         LabShedder {
             pending: VecDeque::new(),
+            giving_way: VecDeque::new(),
             latest: None,
             wanted: None,
             waking_until: None,
@@ -233,26 +234,45 @@ impl LabShedder {
         Some((since, since + SLOW_LAB_SILENCE))
     }
 
+    /// Whether the request could not be answered in time, behind those that have been sent.
+    fn turns_away(&mut self, offer: Offer, now: Instant) -> bool {
+        let delay_behind = |(_, due): &(Offer, Instant)| offer.delay(*due, now);
+        let own = self.giving_way.iter().find(|(it, _)| it.researcher == offer.researcher);
+        let behind_own = own.map(delay_behind).filter(|&delay| delay > HOPELESS_DELAY);
+        // The lab would have reported that queue, and gateways must not take the flood for over.
+        if let Some(delay) = behind_own {
+            self.note_delay(delay, now);
+            return true;
+        }
+        self.pending.front().map(delay_behind) > Some(HOPELESS_DELAY)
+    }
+
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
-        // Replies nearly always come in order.
-        let place = self.pending.iter().position(|(offer, _)| offer.id == id);
-        if let Some((offer, due)) = place.and_then(|place| self.pending.remove(place)) {
-            self.latest = Some((offer.delay(due, now).max(self.faded(Duration::ZERO, now)), now));
+        match take(&mut self.pending, id) {
+            Some((offer, due)) => self.note_delay(offer.delay(due, now), now),
+            None => _ = take(&mut self.giving_way, id),
         }
     }
 
     /// The request holds up nobody else from now on, so only the `queue` that it joins counts as its
     /// delay. A flood finds that queue long. A burst does not, and is over before any cut could help.
     pub fn handle_gave_way(&mut self, id: u64, queue: Duration, now: Instant) {
-        if let Some((_, due)) = self.pending.iter_mut().find(|(offer, _)| offer.id == id) {
-            *due = now.checked_sub(queue).map_or(*due, |began| began.min(*due));
-            self.handle_reply(id, now);
+        if let Some((offer, due)) = take(&mut self.pending, id) {
+            let since = now.checked_sub(queue).map_or(due, |began| began.min(due));
+            self.note_delay(offer.delay(since, now), now);
+            self.giving_way.push_back((offer, due));
         }
     }
 
     /// The pong took `lag` longer than the round trip.
     pub fn handle_pong(&mut self, lag: Duration, now: Instant) {
-        while self.pending.pop_front_if(|(_, due)| *due + LOST_AFTER + lag < now).is_some() {}
+        for sent in [&mut self.pending, &mut self.giving_way] {
+            while sent.pop_front_if(|(_, due)| *due + LOST_AFTER + lag < now).is_some() {}
+        }
+    }
+
+    fn note_delay(&mut self, delay: f64, now: Instant) {
+        self.latest = Some((delay.max(self.faded(Duration::ZERO, now)), now));
     }
 
     fn delay(&self, now: Instant) -> f64 {
@@ -271,4 +291,9 @@ impl Offer {
     fn delay(&self, due: Instant, now: Instant) -> f64 {
         now.saturating_duration_since(due).div_duration_f64(self.budget.max(USUAL_BUDGET)).min(1.0)
     }
+}
+
+fn take(sent: &mut VecDeque<(Offer, Instant)>, id: u64) -> Option<(Offer, Instant)> {
+    // Replies nearly always come in order.
+    sent.remove(sent.iter().position(|(offer, _)| offer.id == id)?)
 }

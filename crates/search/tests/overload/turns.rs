@@ -43,3 +43,13 @@ fn a_flood_that_gives_way_is_still_refused_and_the_rest_of_it_stays_complete() {
     });
     assert!(shares.as_flattened().iter().all(|&share| share >= 0.95), "{shares:?}");
 }
+
+#[test]
+fn a_flood_that_gives_way_builds_no_queue_that_keeps_the_others_out_for_long() {
+    let mut federation = Federation::new(FEW_DEAR, seed());
+    federation.offer(5.0, ms(2000));
+    (federation.greedy_rate, federation.greedy_cut_off) = (10.0 * FEW_DEAR.peak, ms(60_000));
+    let (_, others) = federation.observe(5.0, 12, 10).split();
+    println!("{others}");
+    assert!(others.good() >= 0.9);
+}

@@ -31,7 +31,7 @@ impl Leaf {
         for _ in 0..steps {
             (self.now, self.batches) = (self.now + ms(10), self.batches + 1);
             let (now, priority) = (self.now, priority(self.batches));
-            let offer = Offer { id: self.batches.into(), priority, budget: BUDGET };
+            let offer = Offer { id: self.batches.into(), researcher: 0, priority, budget: BUDGET };
             self.shedder.note_work(priority, 1.0, now);
             for (place, (lab, replies)) in self.labs.iter_mut().enumerate() {
                 if place < sent.len() && self.shedder.admit(lab, offer, now, now) {
@@ -185,7 +185,7 @@ fn utilisation(declined_of_ten: u64) -> f64 {
     let (mut free_at, mut worked) = (start, Duration::ZERO);
     for id in 0..15_000 {
         let now = start + ms(2 * id);
-        let offer = Offer { id, priority: priority(id as u32), budget: ms(900) };
+        let offer = Offer { id, researcher: 0, priority: priority(id as u32), budget: ms(900) };
         leaf.shedder.note_work(offer.priority, 1.0, now);
         for (place, (lab, replies)) in leaf.labs.iter_mut().enumerate() {
             while let Some((at, id)) = replies.pop_front_if(|(at, _)| *at <= now) {
