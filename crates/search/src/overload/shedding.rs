@@ -229,9 +229,11 @@ impl LabShedder {
 
     /// From when to when its silence is excused, if it is slow and owes a reply.
     pub fn excused_silence(&self, last_heard: Instant) -> Option<(Instant, Instant)> {
-        let (_, due) = self.pending.front().filter(|_| self.is_slow())?;
+        let (offer, due) = self.pending.front()?;
+        // Long deadlines let a queue stand without a cut. A hedge would put it on the link twice.
+        let has_queue = offer.budget > SLOW_LAB_SILENCE && last_heard > *due + USUAL_BUDGET;
         let since = last_heard.max(*due);
-        Some((since, since + SLOW_LAB_SILENCE))
+        (self.is_slow() || has_queue).then(|| (since, since + SLOW_LAB_SILENCE))
     }
 
     /// Whether the request could not be answered in time, behind those that have been sent.

@@ -59,3 +59,13 @@ fn a_full_mesh_refuses_a_flood_with_a_long_deadline_and_keeps_the_rest_complete(
         assert!(others.good() >= 0.85, "{cut_off} ms");
     }
 }
+
+#[test]
+fn a_moments_silence_does_not_put_a_long_queue_on_its_link_twice() {
+    let mut federation = with_a_slow_lab(true);
+    (federation.greedy_rate, federation.greedy_cut_off) = (80.0, ms(60_000));
+    federation.offer(0.0, ms(2000));
+    federation.stop(&[federation.labs[0]], ms(300));
+    federation.offer(0.0, ms(1000));
+    assert_eq!(federation.pairs_at(federation.leaves[1]), 0);
+}
