@@ -55,20 +55,23 @@ fn one_open_search_does_not_weigh_on_a_researcher_whose_next_batches_are_refused
 
 #[test]
 fn an_aim_that_a_fault_has_lowered_begins_no_new_cut() {
-    let (mut admission, mut now) = (Admission::default(), Instant::now());
-    let mut refusals = |delay: f64, seconds: u32| {
-        let steps = (0..50 * seconds).filter(|step| {
-            now += ms(20);
-            admission.steer(Backlog::new(delay, 100, Priority::default()), now);
-            admission.admit(&step.to_string(), now).is_err()
-        });
-        steps.count()
-    };
-    assert_eq!(refusals(0.23, 15), 0);
-    for _ in 0..5 {
-        refusals(0.9, 1);
-        refusals(0.23, 2);
+    // A little over the highest aim passes for a burst, but only if that aim is in force.
+    for (later_delay, later_seconds) in [(0.23, 20), (0.255, 10)] {
+        let (mut admission, mut now) = (Admission::default(), Instant::now());
+        let mut refusals = |delay: f64, seconds: u32| {
+            let steps = (0..50 * seconds).filter(|step| {
+                now += ms(20);
+                admission.steer(Backlog::new(delay, 100, Priority::default()), now);
+                admission.admit(&step.to_string(), now).is_err()
+            });
+            steps.count()
+        };
+        assert_eq!(refusals(0.23, 15), 0);
+        for _ in 0..5 {
+            refusals(0.9, 1);
+            refusals(0.23, 2);
+        }
+        refusals(0.23, 3);
+        assert_eq!(refusals(later_delay, later_seconds), 0);
     }
-    refusals(0.23, 3);
-    assert_eq!(refusals(0.23, 20), 0);
 }
