@@ -97,6 +97,22 @@ fn the_mesh_recovers_from_stops() {
     }
 }
 
+/// F205, which is open. Nothing is known of such a load from before the fault.
+#[test]
+#[should_panic(expected = "refused")]
+fn a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault() {
+    assert_whole(|federation| {
+        federation.greedy_rate = 60.0;
+        federation.offer(0.0, ms(2000));
+        set_links(federation, SMALL.labs, us(750));
+        federation.offer(0.0, ms(2000));
+        set_links(federation, SMALL.labs, Duration::ZERO);
+        let queued = still_queued(federation);
+        federation.offer(0.0, queued);
+        federation.observe(0.0, 5, 4)
+    });
+}
+
 /// The labs are late at any load, but in time. So no cut can reach its aim, and none is needed.
 #[test]
 fn a_cut_ends_on_a_host_that_takes_its_cores_away_for_moments() {
