@@ -31,5 +31,11 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | `eras.rs`: the first page after a restore | The function moved to `ChangeFeed` | As strict. Each call still starts from the beginning, and no assertion changed |
 | `lost_files.rs`, `lost_list.rs`, `cut_off_gateway.rs` (F94, F114, F115) | Steps moved into functions that new tests share | The same steps and assertions |
 | `probes/frozen_hub_rules_lab_out.py` | Its scene became a function of the machines | The same times, deposits and verdict |
+| `a_deep_cut_does_not_let_the_whole_flood_in_at_once` (D3) | It required a release to take over 5 s | The old one contradicted the promise. The two new ones are tighter for 3 s, and bound a failed trial. What it guarded after that is given up on purpose, and [D3's page](bugs/D3-refusals-outlast-the-fault.md#review) has the cost |
+| `a_slow_lab_may_be_silent_for_as_long_as_a_deposit_can_take_it` (D4) | It required an excuse of 10 to 30 s | The old one contradicted the 5 s of the promise. The new one has the same scene, and narrower bounds |
+| `a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls` | 5 s to recover instead of 10 | Stricter |
+| `switch-off-rules`: the two entries for a slow lab's long silence | Their rule is gone | One entry bounds the excuse that is left. Both tests of it remain |
+| `switch-off-rules`: a batch weighs by its work | It also replaced the left side of an assignment, so the script did not compile | It switches off the same rule where the work is noted, and its test fails without it |
+| `an_aim_that_a_fault_has_lowered_begins_no_new_cut` | It passed without its rule | The old case is kept, and a second fails without the rule |
 
-The planted bugs and the switched-off rules were compared by reading, and were not run.
+The planted bugs were compared by reading, and were not run. Of the switched-off rules, those of C6, D2 to D4, D8 and F100 were run.

@@ -43,3 +43,8 @@ The three in `search/tests/overload/long_deadlines.rs`, and `a_long_budget_count
 
 While others use a lab, a long deadline no longer buys a longer queue there. So a large burst of such batches is now partly refused, or lacks a slow lab, where it used to be waited for.
 `--require-complete` asks again. A researcher who is alone is cut at a standing queue of about 3 s, where a deadline of 60 s allowed 20.
+
+## Review
+
+A lone researcher's queue is longer at the start of a flood than it later stands: on a link that carried half the flood, it reached 10 s before the cut took hold. A newcomer at that moment waits so long.
+One lost packet could double it, which was [F206](F206-long-queue-hedged-onto-its-own-link.md).

@@ -26,3 +26,9 @@ the first 3 s, and `a_cut_that_fails_its_trial_is_back_at_once_and_no_deeper` bo
 ## Cost
 
 If a hiccup deepens the cut during a flood, the calm that follows can end in a trial, which lets the whole flood in for most of a second. The answers of about 2 s are then partial.
+
+## Review
+
+Floods of 1.2 to 10 times the peak were simulated for up to 140 s: from cold, after a light load, after a hiccup, and from one heavy researcher. No cycle of trials and collapses sustained itself.
+But a mesh that carries only 50 batches a second is calm for 3.2 s by chance. It had a failed trial about every 30 s, and gave 4 to 5% fewer good batches than without trials. In the minute after a hiccup it gave 18% fewer.
+The others lost nothing by the trials of a heavy researcher's cut. One who had only just begun still recovers slowly, which is [F205](F205-heavy-researcher-refused-after-a-fault.md).

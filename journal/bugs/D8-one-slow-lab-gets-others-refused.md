@@ -19,3 +19,8 @@ A gateway also counts, as idle, the labs that are up and that nobody has asked. 
 ## Cost
 
 A flood that asks for under a fifth of the labs is never refused. Their leaves shed it.
+
+## Review
+
+A flood of all labs is still refused, also with half the regionals stopped. But while a gateway uses only one regional of a pair, it counts the other's labs as idle. So the share of the labs under which a
+flood is shed and not refused lies between one and two fifths. In simulation, a flood of 8 labs of 24 was not refused, and one of 16 of 64 was.

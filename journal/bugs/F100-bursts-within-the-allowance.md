@@ -30,3 +30,13 @@ The search protocol has a new message. Each part of a job takes two more reading
 
 Of a flood that gave way on a full mesh, 1 to 3% were let in and came back partial in simulation, against up to 1.5% before. A burst that is too large for its deadline is no longer
 partly refused. Its first batches are complete, and the others lack the lab. The others may still lose a batch while a first burst uses up its researcher's share.
+
+## Review
+
+The fix was incomplete. The leaf forgot a request that gave way, so nothing was ever hopeless behind it. A flood of ten times the peak with a deadline of 60 s then built a queue that
+stood for over 15 s, and its age kept the lab's cut so high that it hit the others too. From its eighth second, they had 30% good batches for 15 s, against 87% without the rule.
+
+The leaf now remembers such requests, and sends nothing more of the *same* researcher behind one that is hopeless. Over the flood's first 30 s the others have 95% good batches,
+against 67% before and 74% without giving way. They still lose about 4 s of them. The test is `a_flood_that_gives_way_builds_no_queue_that_keeps_the_others_out_for_long`.
+
+By reading, a lab gains little by a false notice. A long queue claims no more than a late reply would. A short one hides its delay, so that batches wait for it until their deadline, but no longer.

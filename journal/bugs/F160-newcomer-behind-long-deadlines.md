@@ -14,4 +14,4 @@ A researcher may queue for seconds if nobody else has asked the leaf's labs for 
 ## Fix
 
 None yet. A lower bound on that queue would shed the batches of a researcher who is alone with a slow lab, and has rightly set a long deadline.
-Such a queue would have to stand at the leaf. C6's page says why the first attempt at that failed.
+Half the bound cut the longest queue only from 10 s to 7 s, and was not kept. Such a queue would have to stand at the leaf. C6's page says why the first attempt at that failed.
