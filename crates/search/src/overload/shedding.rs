@@ -138,7 +138,8 @@ impl LeafShedder {
     /// The share of a request's time for which to wait for `lab`, if it is slow. Among many slow labs
     /// one is late for every batch, so the more there are, the less each gets.
     pub fn patience(&self, lab: &LabShedder) -> Option<f64> {
-        lab.is_slow().then(|| (1.0 / (1 + self.slow_labs.max(1)) as f64).max(LEAST_PATIENCE))
+        // On trial it is treated as any other, or it would be missing although it keeps up.
+        lab.controller.cut().map(|_| (1.0 / (1 + self.slow_labs.max(1)) as f64).max(LEAST_PATIENCE))
     }
 
     /// The longest that the labs' replies have lately waited for what those labs share. Silence does

@@ -100,6 +100,7 @@ fn a_lab_that_was_as_late_as_another_before_its_cut_loses_it_once_that_is_so_aga
     leaf.run(&[160, 160, 40, 40, 40], ms(15_000));
     assert!(leaf.run(&[600, 160, 40, 40, 40], ms(4000))[0] < 0.9);
     leaf.run(&[160, 160, 40, 40, 40], ms(5000));
+    assert_eq!(leaf.patience(), None);
     assert_eq!(leaf.run(&[160, 160, 40, 40, 40], ms(10_000))[0], 1.0);
 }
 
