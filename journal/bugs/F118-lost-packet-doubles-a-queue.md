@@ -16,7 +16,7 @@ Work that can make such a queue is hedged only once the aggregator is on probati
 
 ## Tests
 
-`work_with_ample_time_is_hedged_only_once_its_leaf_is_on_probation`, and the two simulations: `a_greedy_researcher_gets_only_what_the_others_leave` and `a_newcomer_who_meets_a_lone_flood_soon_has_the_slow_lab`.
+`work_with_ample_time_is_hedged_only_once_its_leaf_is_on_probation`, `heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation`, and the two simulations: `a_greedy_researcher_gets_only_what_the_others_leave` and `a_newcomer_who_meets_a_lone_flood_soon_has_the_slow_lab`.
 To confirm the cause, we replayed the first with the rule in force for that one packet alone, and no batch was spoilt.
 
 ## Cost

@@ -163,6 +163,25 @@ fn work_with_ample_time_is_hedged_only_once_its_leaf_is_on_probation() {
 }
 
 #[test]
+fn heavy_work_for_busy_labs_is_hedged_only_once_its_leaf_is_on_probation() {
+    /// Only the wire can make a priority or a backlog. Both count in thousandths.
+    fn received<T: serde::de::DeserializeOwned>(fields: impl serde::Serialize) -> T {
+        postcard::from_bytes(postcard::to_slice(&fields, &mut [0; 16]).unwrap()).unwrap()
+    }
+    for (priority, delay, hedged_early) in [(-2000i16, 200u16, 0), (-2000, 0, LABS), (0, 200, LABS)]
+    {
+        let mut regional = Node::regional();
+        regional.hear(1, Up::Backlog(received((delay, LABS, 0i16))));
+        let params = Arc::new(BatchParams { priority: received(priority), ..Default::default() });
+        regional.ask(Request { params, ..request(LABS, 1) });
+        regional.run_for(ms(250), &[None, Some(ms(0))]);
+        assert_eq!(regional.owed_by(1), hedged_early.into(), "{priority}, {delay}");
+        regional.run_for(ms(250), &[None, Some(ms(0))]);
+        assert_eq!(regional.owed_by(1), LABS.into());
+    }
+}
+
+#[test]
 fn what_a_leaf_sheds_goes_to_another_only_if_that_leads_to_another_node() {
     for (costs, asked_again) in [([0, 0], 1), ([0, 1], 0)] {
         let mut regional = Node::regional_with_costs(costs);

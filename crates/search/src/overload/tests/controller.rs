@@ -136,7 +136,7 @@ fn the_gaps_between_requests_do_not_lower_the_usual_delay() {
 fn a_load_under_which_the_queue_only_grew_does_not_pass_for_usual() {
     let mut steered = Steered { weight: 100.0, ..on_a_busy_host() };
     for step in 1..=20 {
-        steered.run(0.02 * f64::from(step), ms(300));
+        steered.run(0.02 * f64::from(step), ms(800));
     }
     steered.run(1.0, ms(2000));
     steered.run(AIM, ms(4000));
