@@ -106,9 +106,11 @@ impl Trials {
             as_usual: extend(self.spells.as_usual, Some(usual_delay)),
             bearable: extend(self.spells.bearable, Some(needed_at)),
         };
+        let is_near_limit = calm.is_some_and(|mark| LEEWAY * self.present.delay > mark);
         let Spells { untried, calm, as_usual, bearable } = self.spells;
         let is_usual_load = self.present.requests < LEEWAY * self.usual.requests;
-        calm > SPELL
+        // A cut that overshot in a flood is calm too, but its delay creeps back as it falls.
+        calm > SPELL * if is_near_limit { 2 } else { 1 }
             || as_usual > SPELL && is_usual_load && untried > self.doubt
             || bearable > SPELL && untried > LONGEST_UNTRIED
     }

@@ -86,13 +86,23 @@ fn a_cut_that_fails_its_trial_is_back_at_once_and_no_deeper() {
 }
 
 #[test]
+fn a_calm_whose_delay_has_crept_back_to_the_aim_must_last_longer() {
+    let mut steered = Steered::new();
+    steered.run(1.0, ms(10_000));
+    steered.run(0.0, ms(2000));
+    steered.run(0.9 * AIM, ms(4000));
+    assert!(steered.controller.cut().is_some());
+    steered.run(0.9 * AIM, ms(1000));
+    assert_eq!(steered.controller.cut(), None);
+}
+
+#[test]
 fn a_ripple_does_not_put_off_the_trial() {
     let mut steered = Steered::new();
     steered.run(1.0, ms(10_000));
-    for _ in 0..2 {
-        steered.run(0.0, ms(1900));
-        steered.run(0.2, ms(100));
-    }
+    steered.run(0.0, ms(1900));
+    steered.run(0.2, ms(100));
+    steered.run(0.0, ms(1500));
     assert_eq!(steered.controller.cut(), None);
 }
 
