@@ -1,20 +1,40 @@
-# D7: a leaf with slow links to its labs is never avoided (still open)
+# D7: a leaf with slow links to its labs was never avoided
 
 ## How it showed
 
-84 to 89% of a light load was refused, while the leaf's twin idled.
+The way between one leaf and its labs was congested. Gateways refused 84 to 89% of a light load, while every lab's second leaf was idle.
 
 ## Cause
 
-An aggregator is judged by its pongs, and this one's are prompt.
+An aggregator was judged only by its own pongs, and this one's were prompt. From above, it looked like a leaf whose labs are all overloaded.
 
-## What was tried
+## Fix
 
-Commit 1957624, which is in the history and was never in force, has an attempt at this bug and those that share its cause. [D2's page](D2-cut-outlives-its-cause.md#fix) says why it was not kept.
+A leaf tells its regionals when most of its labs' pongs are late, and far later than the labs take to search. The regional then has that leaf and its twin ping those labs side by side,
+and avoids the leaf if the twin does far better (`relay/slow_links.rs`). Labs that are slow themselves are late for both, so their work nearly always stays where it is.
+The avoided leaf does not get the work that its twin sheds either, which had kept both leaves' links full.
+An idle link is prompt however thin it is. So if the twin's links fill up too, the work goes back, and stays for five minutes.
+Each regional decides alone, so two of them may also end up with a congested leaf each, and try the other at growing intervals.
 
-In a second attempt, a regional had the leaf and its twin ping the late labs side by side, and avoided the leaf if the twin did far better. It passed the probe, and raised the good batches of a simulation from 4% to over 95%.
-But the start of a flood sets off such pings too, and with the fix of D2 in force, `a_cut_ends_on_a_host_that_takes_its_cores_away_for_moments` and `labs_on_one_machine_have_no_cliff` failed. So it is not in force.
+[The earlier attempt](D2-cut-outlives-its-cause.md#fix) moved the work to find out, and did so once a minute for thin labs on a full machine. Only its model of a congested link was kept.
+
+Three versions failed on the way. The first compared leaves whenever pongs were late, and `labs_on_one_machine_have_no_cliff` failed with it.
+The second gave up at the first prompt ping, and took 27 s to find a link that was idle now and then, because its leaf was shedding.
+The third pinged labs once for each regional, and `a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls` failed with it.
+Both of those simulations are marginal on their seed, and the start of a flood still sets off comparisons, so their passing now is partly luck.
 
 ## Tests
 
-These are expected to fail: `probes/slow_leaf_is_never_avoided.py`.
+The tests are in `crates/search/tests/overload/slow_links.rs`. Before the fix, `a_leaf_whose_links_to_its_labs_are_congested_is_avoided` had 4% of good batches,
+and `a_leaf_gets_its_work_back_once_its_links_are_clear` failed too. The others show that work does not flap. The probe is `probes/slow_leaf_is_never_avoided.py`.
+
+## Cost
+
+The search protocol is version 17. The congestion takes a few seconds to be found, and batches are partial or refused meanwhile. The leaf is tried again after 5, 20, 80 and then every 120 s,
+and each try can spoil half a second of batches. A comparison costs each lab a few pings, also after a stop of all labs or at the start of a flood.
+
+If most labs of a leaf are slow themselves, the twin's pings may happen to find them idle, and one regional's work then moves in vain for 5 s.
+In runs of 30 s, that happened at least twice in eight: once for labs short of CPU, and once for labs on thin links.
+Counting unanswered pings as late sooner did not prevent it.
+
+The rule is for a leaf with at least two labs, of which most are affected. Fewer are [slow labs](../../docs/design/slow-labs.md), and are shed.

@@ -8,7 +8,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | Id | What happened |
 |---|---|
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
-| D7 | [A leaf with slow links to its labs is never avoided](D7-slow-leaf-is-never-avoided.md) |
 | D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F160 | [A newcomer lacks a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
@@ -77,6 +76,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D3 | [Refusals lasted 8 to 14 s after a fault](D3-refusals-outlast-the-fault.md) |
 | D4 | [A slow lab that stopped held every look-up and costly search for 20 s](D4-stopped-slow-lab.md) |
 | D6 | [A paused gateway answered late over TLS](D6-paused-gateway-late-over-tls.md) |
+| D7 | [A leaf with slow links to its labs was never avoided](D7-slow-leaf-is-never-avoided.md) |
 | D8 | [Asking one slow lab by name got others refused](D8-one-slow-lab-gets-others-refused.md) |
 | D9 | [A long reply passed for a stall](D9-long-reply-passes-for-a-stall.md) |
 | D10 | [Withdrawals hid a healthy lab from a gateway that was cut off](D10-withdrawals-hid-a-healthy-lab.md) |

@@ -112,7 +112,11 @@ impl Aggregator {
                 if let Some(backlog) = backlog {
                     parent.outbox.extend([Up::Pong(micros), Up::Backlog(backlog)]);
                     parent.outbox.extend(parent.queue_delay.report(now));
+                    parent.outbox.extend(self.labs.late_links(now));
                 }
+            }
+            Down::PingLabs { labs, at_once } => {
+                parent.outbox.push(self.labs.ping_labs(&labs, at_once, now));
             }
             Down::ClockSlipped => parent.queue_delay = QueueDelay::default(),
             Down::ClockQuery(query) => {

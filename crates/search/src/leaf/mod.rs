@@ -3,6 +3,7 @@
 
 mod hit_checks;
 pub(crate) mod inbound_limit;
+mod link_lags;
 pub(crate) mod outlines;
 mod ticks;
 
@@ -14,6 +15,7 @@ use smallvec::smallvec;
 use spectra::LabId;
 
 use self::hit_checks::HitChecks;
+use self::link_lags::Pings;
 use self::outlines::Outlines;
 use self::ticks::Ticks;
 use crate::overload::company::Company;
@@ -46,6 +48,7 @@ pub(crate) struct LabLink {
     shedder: LabShedder,
     /// What has been shed for it since its last frame.
     shed: ShedCounts,
+    pings: Pings,
 }
 
 impl Leaf {
@@ -63,8 +66,8 @@ impl Leaf {
 
 impl LabLink {
     pub fn new(lab: LabId) -> LabLink {
-        let (shedder, shed) = Default::default();
-        LabLink { lab, shedder, shed }
+        let (shedder, shed, pings) = Default::default();
+        LabLink { lab, shedder, shed, pings }
     }
 }
 
@@ -135,6 +138,7 @@ impl Tier for Leaf {
             {
                 fanout.wait_briefly_for(place, now + budget.mul_f64(patience));
             }
+            child.link.pings.note_request();
             child.ask(fanout, smallvec![target], entries, tick);
         }
         shed
@@ -158,6 +162,7 @@ impl Tier for Leaf {
         now: Instant,
     ) -> Result<(), Violation> {
         link.shedder.handle_reply(reply.id, now);
+        link.pings.handle_reply(now);
         let Some(Fanout { packed, params, .. }) = fanout else { return Ok(()) };
         // A lab has one outcome, and its word on its own ceilings would pass for the leaf's.
         if reply.outcomes.len() > 1 || !reply.ceilings.is_empty() {
@@ -175,13 +180,19 @@ impl Tier for Leaf {
 
     fn handle_pong(link: &mut LabLink, lag: Duration, now: Instant) {
         link.shedder.handle_pong(lag, now);
+        link.pings.handle_pong(lag, now);
     }
 
     fn handle_gave_way(link: &mut LabLink, id: u64, queue: Duration, now: Instant) {
         link.shedder.handle_gave_way(id, queue, now);
     }
 
-    fn handle_other(&mut self, link: &mut LabLink, message: Up) -> Result<(), Violation> {
+    fn handle_other(
+        &mut self,
+        link: &mut LabLink,
+        message: Up,
+        _: Instant,
+    ) -> Result<(), Violation> {
         let Up::Outline { era, after, through, retired, outline } = message else {
             return Err(Violation);
         };
@@ -207,6 +218,7 @@ impl Tier for Leaf {
     }
 
     fn before_frame(child: &mut Child<LabLink>, now: Instant) {
+        child.link.pings.note_frame(child.is_ping_due(now), now);
         if child.link.shed.batches > 0 {
             let counts = std::mem::take(&mut child.link.shed);
             child.post(Down::Shed(counts), now);

@@ -2,18 +2,15 @@
 
 use std::time::{Duration, Instant};
 
+use super::avoidance::Avoidance;
 use super::backlog::Backlog;
+use super::lab_links::LabLinks;
 use crate::tuning::ms;
 
 /// The lag is an average over about this long, in which no pong counts as later than this.
 const MEMORY: Duration = ms(300);
 /// A lost packet can raise the lag over this too, but not for as long as [`MEMORY`].
 const TOLERATED_LAG: Duration = ms(60);
-/// Only real work shows whether it has recovered, and that may spoil batches. So it is avoided for
-/// this long at first, and then this many times as long each time.
-const FIRST_AVOIDANCE: Duration = ms(5000);
-const BACKOFF: u32 = 4;
-const LONGEST_AVOIDANCE: Duration = ms(120_000);
 /// Some aggregator of many is always having a bad moment. So a few count only up to this multiple of
 /// their mean delay, which is taken over about this long.
 const SURGE: f64 = 1.5;
@@ -31,8 +28,8 @@ pub(crate) struct AggregatorLoad {
     backlog: Backlog,
     mean_delay: f64,
     lagging_since: Option<Instant>,
-    /// Until when it was last avoided, and for how long.
-    avoidance: Option<(Instant, Duration)>,
+    avoidance: Avoidance,
+    pub links: LabLinks,
 }
 
 impl AggregatorLoad {
@@ -71,15 +68,13 @@ impl AggregatorLoad {
     }
 
     fn is_avoided(&self, now: Instant) -> bool {
-        self.avoidance.is_some_and(|(until, _)| now < until)
+        self.avoidance.lasts(now)
     }
 
     /// For when all its siblings are avoided too. That is a full mesh, and must not be held against
     /// them for minutes afterwards.
     pub fn shorten_avoidance(&mut self, now: Instant) {
-        if let Some((until, length)) = &mut self.avoidance {
-            (*until, *length) = ((*until).min(now + FIRST_AVOIDANCE), FIRST_AVOIDANCE);
-        }
+        self.avoidance.shorten(now);
     }
 
     /// Whether to prefer any other path. `usual` is the lag of the relay's other children: if they
@@ -96,12 +91,9 @@ impl AggregatorLoad {
             .zip(self.last_pong)
             .is_some_and(|(since, pong)| pong >= since + MEMORY);
         // One that is being tried again gets no benefit of the doubt.
-        let recent = self.avoidance.filter(|&(until, length)| now < until + length);
-        let is_lagging = has_lasted || is_late && recent.is_some();
+        let is_lagging = has_lasted || is_late && self.avoidance.is_recent(now);
         if is_lagging {
-            let length = recent.map_or(FIRST_AVOIDANCE, |(_, length)| BACKOFF * length);
-            let length = length.min(LONGEST_AVOIDANCE);
-            self.avoidance = Some((now + length, length));
+            self.avoidance.begin(now);
         }
         is_lagging
     }

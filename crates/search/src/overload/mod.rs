@@ -19,10 +19,12 @@
 
 pub(crate) mod admission;
 mod aim;
+mod avoidance;
 pub(crate) mod backlog;
 pub(crate) mod company;
 mod controller;
 pub(crate) mod cost;
+pub(crate) mod lab_links;
 pub(crate) mod lag;
 pub(crate) mod priority;
 pub(crate) mod route_change;

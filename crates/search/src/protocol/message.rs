@@ -35,6 +35,12 @@ pub enum Down {
     ClockSlipped,
     /// From a gateway: asks for an [`Up::Clock`], with a number that it repeats.
     ClockQuery(u64),
+    /// To a leaf: ping these labs, and answer with [`Up::LinkLags`].
+    PingLabs {
+        labs: Vec<LabId>,
+        /// Otherwise each ping waits for a frame that leaves anyway.
+        at_once: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +92,10 @@ pub enum Up {
         id: u64,
         queue_ms: u16,
     },
+    /// From a leaf, after a pong, while most of its labs' pongs are late: those labs.
+    LateLinks(Vec<LabId>),
+    /// By how many milliseconds these labs' latest pongs were late.
+    LinkLags(Vec<(LabId, u32)>),
 }
 
 /// Processes of one machine share their clocks, and are frozen together.

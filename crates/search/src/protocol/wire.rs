@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use spectra::{FragmentTolerance, PrecursorTolerance, SearchOptions};
+use spectra::{FragmentTolerance, LabId, PrecursorTolerance, SearchOptions};
 
 use super::metered::Metered;
 use crate::{
@@ -65,6 +65,7 @@ enum WireDown<BatchParams, Targets, PeaksFetch> {
     Shed(ShedCounts),
     ClockSlipped,
     ClockQuery(u64),
+    PingLabs(Vec<LabId>, bool),
 }
 
 fn append(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
@@ -101,6 +102,7 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             Down::Shed(counts) => WireDown::Shed(*counts),
             Down::ClockSlipped => WireDown::ClockSlipped,
             Down::ClockQuery(query) => WireDown::ClockQuery(*query),
+            Down::PingLabs { labs, at_once } => WireDown::PingLabs(labs.clone(), *at_once),
         };
         heads = append(heads, &head);
         places.push((heads.len(), place));
@@ -142,6 +144,7 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             WireDown::Shed(counts) => Down::Shed(counts),
             WireDown::ClockSlipped => Down::ClockSlipped,
             WireDown::ClockQuery(query) => Down::ClockQuery(query),
+            WireDown::PingLabs(labs, at_once) => Down::PingLabs { labs, at_once },
         });
     }
     Ok(messages)

@@ -49,6 +49,8 @@ pub(crate) struct Child<Link> {
     pub health: Health,
     /// It answers, but so slowly that any other path is better.
     pub is_avoided: bool,
+    /// It is avoided for its links to its labs, and so is no place for what its twin sheds either.
+    pub has_slow_links: bool,
     /// It may be silent for this much longer than usual.
     pub extra_patience: Duration,
     /// From when to when a slow lab may be silent. It replaces the usual rule for suspicion.
@@ -82,6 +84,7 @@ impl<Link> Child<Link> {
             link,
             health: Health::Live,
             is_avoided: false,
+            has_slow_links: false,
             extra_patience: Duration::ZERO,
             excused_silence: None,
             is_excused_from_probation: false,
@@ -191,8 +194,16 @@ impl<Link> Child<Link> {
         self.send_at = earlier(self.send_at, Some(self.next_ping.max(now)));
     }
 
+    pub fn ping_with_next_frame(&mut self, now: Instant) {
+        self.next_ping = self.next_ping.min(now);
+    }
+
+    pub fn is_ping_due(&self, now: Instant) -> bool {
+        self.next_ping <= now
+    }
+
     pub fn take_outbox(&mut self, now: Instant) -> Vec<Down> {
-        let (micros, is_ping) = ((now - self.connected).as_micros() as u64, self.next_ping <= now);
+        let (micros, is_ping) = ((now - self.connected).as_micros() as u64, self.is_ping_due(now));
         if is_ping {
             self.next_ping = now + self.ping_every;
         }

@@ -149,7 +149,8 @@ impl<Link> Children<Link> {
     ) -> Option<ChildId> {
         let paths = self.paths.get(&lab)?.iter();
         let usable = paths.filter(|&&Path { child: id, cost, .. }| {
-            cost <= dearest && allowed(id) && self.by_id[&id].health == Health::Live
+            let child = &self.by_id[&id];
+            cost <= dearest && allowed(id) && child.health == Health::Live && !child.has_slow_links
         });
         usable.map(|path| path.child).min_by_key(|id| self.by_id[id].load)
     }

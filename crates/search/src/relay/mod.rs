@@ -10,6 +10,7 @@ pub(crate) mod fanout;
 mod fetches;
 mod hedging;
 mod merging;
+pub(crate) mod slow_links;
 pub(crate) mod tier;
 pub(crate) mod upper_tier;
 
@@ -137,9 +138,11 @@ impl<T: Tier> Relay<T> {
                 self.children.set_routes(id, routes);
                 self.outputs.push(RelayOutput::RoutesChanged);
             }
-            Up::Outline { .. } | Up::Backlog(_) | Up::Clock(_) => {
-                self.tier.handle_other(&mut child.link, message)?
-            }
+            Up::Outline { .. }
+            | Up::Backlog(_)
+            | Up::Clock(_)
+            | Up::LateLinks(_)
+            | Up::LinkLags(_) => self.tier.handle_other(&mut child.link, message, now)?,
         }
         Ok(())
     }

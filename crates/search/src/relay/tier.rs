@@ -88,7 +88,12 @@ pub(crate) trait Tier {
     fn handle_gave_way(_link: &mut Self::Link, _id: u64, _queue: Duration, _now: Instant) {}
 
     /// Takes in a message that only one tier understands.
-    fn handle_other(&mut self, link: &mut Self::Link, message: Up) -> Result<(), Violation>;
+    fn handle_other(
+        &mut self,
+        link: &mut Self::Link,
+        message: Up,
+        now: Instant,
+    ) -> Result<(), Violation>;
 
     /// Looks at the children's load, and says how far behind their labs are.
     fn review_load(&mut self, children: &mut Children<Self::Link>, now: Instant) -> Backlog;

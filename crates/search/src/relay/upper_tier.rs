@@ -90,9 +90,18 @@ impl Tier for UpperTier {
         load.handle_pong(lag, now);
     }
 
-    fn handle_other(&mut self, load: &mut AggregatorLoad, message: Up) -> Result<(), Violation> {
-        let Up::Backlog(backlog) = message else { return Err(Violation) };
-        load.handle_backlog(backlog);
+    fn handle_other(
+        &mut self,
+        load: &mut AggregatorLoad,
+        message: Up,
+        now: Instant,
+    ) -> Result<(), Violation> {
+        match message {
+            Up::Backlog(backlog) => load.handle_backlog(backlog),
+            Up::LateLinks(labs) if labs.len() <= MAX_LABS => load.links.handle_late(labs),
+            Up::LinkLags(lags) if lags.len() <= MAX_LABS => load.links.handle_lags(lags, now),
+            _ => return Err(Violation),
+        }
         Ok(())
     }
 
@@ -107,8 +116,10 @@ impl Tier for UpperTier {
         let mut lags: Vec<Duration> = loads.filter_map(|load| load.lag(now)).collect();
         lags.sort_unstable();
         let usual = lags[..lags.len() / 2].last().copied().unwrap_or_default();
+        children.review_links(now);
         for child in children.by_id.values_mut() {
-            child.is_avoided = child.link.review(usual, now);
+            child.has_slow_links = child.link.links.is_avoided(now);
+            child.is_avoided = child.link.review(usual, now) || child.has_slow_links;
         }
         if children.by_id.values().all(|child| child.is_avoided) {
             children.by_id.values_mut().for_each(|child| child.link.shorten_avoidance(now));

@@ -11,6 +11,7 @@ mod machine;
 mod mesh;
 mod record;
 mod recovery;
+mod slow_links;
 mod slow_nodes;
 mod turns;
 

@@ -36,6 +36,8 @@ struct Link {
     child: NodeId,
     child_end: ChildEnd,
     latency: Duration,
+    /// The time that a query spectrum takes on this link alone, and when the link is free.
+    congestion: (Duration, Instant),
     /// When the last frame arrives, downward and upward.
     busy_until: [Instant; 2],
 }
@@ -123,7 +125,8 @@ impl Mesh {
         };
         self.nodes[parent].children.insert(id, link);
         let (latency, busy_until) = (round_trip / 2, [now; 2]);
-        self.links.push(Link { parent: (parent, id), child, child_end, latency, busy_until });
+        let (ends, congestion) = ((parent, id), (Duration::ZERO, now));
+        self.links.push(Link { parent: ends, child, child_end, latency, congestion, busy_until });
         if let ChildKind::Lab(id) = kind {
             self.send_up(link, lab::greeting(id, cost));
         }
@@ -140,6 +143,11 @@ impl Mesh {
     pub fn lengthen_links_above(&mut self, node: NodeId, more: Duration) {
         let links = self.links.iter_mut().filter(|link| link.child == node);
         links.for_each(|link| link.latency += more / 2);
+    }
+
+    pub fn congest_links_below(&mut self, node: NodeId, per_spectrum: Duration) {
+        let links = self.links.iter_mut().filter(|link| link.parent.0 == node);
+        links.for_each(|link| link.congestion.0 = per_spectrum);
     }
 
     pub fn run_until(&mut self, end: Instant) {
@@ -339,6 +347,9 @@ impl Mesh {
             lab.spectra_received += spectra;
             sent = sent.max(lab.link_free_at.unwrap_or(sent));
             sent = *lab.link_free_at.insert(sent + lab.link_per_spectrum * spectra as u32);
+            let (per_spectrum, free_at) = &mut self.links[link].congestion;
+            *free_at = sent.max(*free_at) + *per_spectrum * spectra as u32;
+            sent = *free_at;
         }
         let arrival = self.arrival(link, 0, sent);
         self.schedule(arrival, child, Event::Arrival(Task::Down(link, frame)));
