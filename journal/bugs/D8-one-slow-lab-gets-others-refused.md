@@ -22,5 +22,5 @@ A flood that asks for under a fifth of the labs is never refused. Their leaves s
 
 ## Review
 
-A flood of all labs is still refused, also with half the regionals stopped. But while a gateway uses only one regional of a pair, it counts the other's labs as idle. So the share of the labs under which a
-flood is shed and not refused lies between one and two fifths. In simulation, a flood of 8 labs of 24 was not refused, and one of 16 of 64 was.
+A flood of all labs is still refused, also with half the regionals stopped. But while a gateway used only one regional of a pair, it counted the other's labs as idle, and so refused only from two fifths on.
+That is mended, and `a_fifth_of_all_labs_make_a_mesh_full_however_many_regionals_report_them` shows it.

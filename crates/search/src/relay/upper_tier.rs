@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::child::{Child, Health};
+use super::child::Health;
 use super::children::Children;
 use super::fanout::Fanout;
 use super::tier::{AGGREGATOR_HOLD, Plan, SecondTry, Tier, Violation};
@@ -128,7 +128,9 @@ impl Tier for UpperTier {
         let one_in = |full_at| (children.lab_count() / 2).clamp(2, full_at);
         // Only a gateway refuses, so only there must a few labs that are asked not pass for them all.
         let idle = match self {
-            UpperTier::Gateway => children.by_id.values().map(|it| idle_labs(it, now)).sum(),
+            UpperTier::Gateway => {
+                children.by_id.keys().map(|&id| idle_labs(children, id, now)).sum()
+            }
             UpperTier::Regional => 0,
         };
         let of_labs = Backlog::of_all(parts, idle, one_in(FULL_AT));
@@ -138,11 +140,16 @@ impl Tier for UpperTier {
 }
 
 /// The labs that are up behind an aggregator, and that nobody has asked lately.
-fn idle_labs(child: &Child<AggregatorLoad>, now: Instant) -> usize {
-    // The work of one that is shunned goes to its twin, which counts the same labs.
-    if child.is_avoided || child.health != Health::Live {
+fn idle_labs(children: &Children<AggregatorLoad>, id: ChildId, now: Instant) -> usize {
+    let child = &children.by_id[&id];
+    let up = || child.routes.iter().filter(|route| route.cost < Route::DOWN);
+    let asked = child.link.labs_asked(now);
+    let is_in_use = |other| other != id && children.by_id[&other].link.labs_asked(now) > 0;
+    let has_twin_in_use =
+        || up().next().is_some_and(|it| children.best(it.lab, is_in_use).is_some());
+    // If its work goes to its twin, that one counts the same labs.
+    if child.is_avoided || child.health != Health::Live || asked == 0 && has_twin_in_use() {
         return 0;
     }
-    let up = child.routes.iter().filter(|route| route.cost < Route::DOWN).count();
-    up.saturating_sub(child.link.labs_asked(now))
+    up().count().saturating_sub(asked)
 }

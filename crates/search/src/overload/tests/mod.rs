@@ -1,6 +1,7 @@
 //! The rules whose cases are too rare, or take too long, for the simulation in `tests/overload`.
 
 mod admission;
+mod backlog;
 mod controller;
 mod lag;
 mod route_change;
