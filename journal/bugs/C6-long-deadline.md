@@ -49,6 +49,4 @@ While others use a lab, a long deadline no longer buys a longer queue there. So 
 A lone researcher's queue is longer at the start of a flood than it later stands: on a link that carried half the flood, it reached 10 s before the cut took hold. A newcomer at that moment waits so long.
 One lost packet could double it, which was [F206](F206-long-queue-hedged-onto-its-own-link.md).
 
-The cost reaches `identify` with its usual settings. With one lab on a link of 1 Mbit/s, and one other researcher who sent two small batches a second, it lacked that lab for 2,000 of 3,000 spectra.
-With `--require-complete` it finished in 11.6 s. Over both runs the other researcher lacked the lab in 9 of 32 batches. On b6419d2, each run took 4.5 s and neither lost anything. Each was measured once.
-Alone, it is as quick and complete as before.
+The cost reaches `identify` with its usual settings, which is [F207](F207-identify-loses-a-slow-lab.md).

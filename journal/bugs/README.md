@@ -7,17 +7,18 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 
 | Id | What happened |
 |---|---|
-| D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F160 | [A newcomer lacks a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
 | F196 | [An old deposit that the command rewrote is not always restored from its files](F196-rewritten-deposit-is-not-restored.md) |
 | F205 | [A heavy researcher who had just begun is refused for 10 s after a fault](F205-heavy-researcher-refused-after-a-fault.md) |
+| F207 | [`identify` loses a slow lab as soon as it has company](F207-identify-loses-a-slow-lab.md) |
 
 ## Shown to have no fix
 
 | Id | What happened |
 |---|---|
+| D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
 
 ## Fixed
