@@ -21,6 +21,7 @@ Each regional decides alone, so two of them may also end up with a congested lea
 Three versions failed on the way. The first compared leaves whenever pongs were late, and `labs_on_one_machine_have_no_cliff` failed with it.
 The second gave up at the first prompt ping, and took 27 s to find a link that was idle now and then, because its leaf was shedding.
 The third pinged labs once for each regional, and `a_mesh_that_is_far_too_full_refuses_and_recovers_when_the_load_falls` failed with it.
+The fourth failed the first of those again, because a cut was lifted on trial in the flood, and [that rule](D3-refusals-outlast-the-fault.md#fix) was made stricter.
 Both of those simulations are marginal on their seed, and the start of a flood still sets off comparisons, so their passing now is partly luck.
 
 ## Tests

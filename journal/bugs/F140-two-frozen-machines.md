@@ -19,7 +19,7 @@ A witness shows lost time only if its own clock ran on.
 ## What was tried
 
 No rule that rests on clocks can do better: to nodes that were all frozen, the request looks like one that came right after the receipt. So each batch needs word from the directory or from every lab, in every mesh.
-That was written and measured, as one rule in place of the witnesses and of F114's special case. **It mends the first case, and is not merged.**
+That was written and measured, as one rule in place of the witnesses and of F114's special case. **It mends the first case, and is not in force.** It is in the history, as 1b225a6.
 
 1. A batch starts at once on the present view, and asks for a read of the directory that begins after it came. Reads overlap, at most one every 20 ms, and each goes into the view without settling.
 2. When the read is in, the batch is routed again. Only the labs whose pins have changed are asked, beside the first search, and the two answers are merged.
