@@ -31,3 +31,5 @@ Now two equal numbers count only where a charge or nothing follows them, and wha
 
 A second review found the date still taken before a space or a short number, as in `2024.05.05 HeLa spectrum 17` and `2024.05.05.17.19.2`. Now `05.05` after a year is never a scan, and nor is `11.11` after a year and before nothing
 (`a_date_is_no_scan_even_before_a_space_a_number_or_the_end`). `HeLa_2024.11.11.2` cannot be told from scan 11 of the run `HeLa_2024`.
+
+A third review tried thirteen small runs with the command. It found five more forms of a date that are taken for the scan: [F210](F210-other-dates-taken-for-a-scan.md).

@@ -26,3 +26,8 @@ Both tests in `crates/lab/tests/busy_peer.rs` fail without the fix. In the probe
 Each read copies the ledger's set of withdrawn digests. No format changed.
 
 A pass that does have a withdrawal to record still sends the records that came during its read, with every bin for one whose file the node lacks. That can only make the lab be asked more often, and was not seen to.
+
+## Review
+
+By reading: news that comes during a read is now treated as if it had come just after it. A peer's withdrawal or retirement, and records of another era, each ask for another pass,
+and a directory that is not confirmed is still given all that the ledger has. No pass was found that ends with a gap that nothing fills. The probe held once more. No restore was staged.

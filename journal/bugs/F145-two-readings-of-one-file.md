@@ -31,3 +31,5 @@ Three ways were left for the two readings to meet.
 - If a peer's copy and an upload arrived together, the log kept the first, and the index could get the second. The second is now refused (`a_second_reading_is_not_indexed_in_place_of_the_one_in_the_log`).
 - Each node could record its own reading, which is [F195](F195-number-given-to-a-second-reading.md).
 
+
+A second review read the repeated offer and the steps of a deposit around it, and found no receipt without two copies of the recorded reading. It ran only the probe of F195.

@@ -24,3 +24,11 @@ The last two tests of `crates/search/tests/cut_off_gateway.rs`. `probes/deposits
 Without a first wave there are no thresholds, so the batches of such a gateway cost labs about twice as much. When the whole directory is down there are no deposits, and that ends within 8 s.
 
 A second trip still needs its time. It begins when the first has ended, so a lab that has just deposited is missing if another keeps the batch waiting until its deadline.
+
+## Review
+
+The merge was read against thresholds, the early stop, `distinct`, ruled-out labs and look-ups. A relay passes on only the hits of covered labs, and no covered lab is asked again, so no fault was found.
+
+Then gateways were cut off from the directory on one machine, while three of five labs took about 400 deposits and withdrew nearly all of them again. 232 searches, with varied `k`, `distinct` and `min_score` and many ties,
+and 54 look-ups were compared with what the deposits gave for each answer's own counts and retirements. All were exact, and none lacked a lab. How many had a second try was not counted.
+`as_of`, labs that are `behind` and far labs were not tried.

@@ -24,3 +24,7 @@ A restoration takes nothing from a file that other rules have read.
 ## Cost
 
 The directory's protocol has one more error.
+
+## Review
+
+The fix was read, and its probe was run once and held. Nothing was found. A restoration that meets the refusal was not staged.

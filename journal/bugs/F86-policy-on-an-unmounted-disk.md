@@ -33,3 +33,6 @@ A second review found that the place also changes with the certificate's, and th
 After a move, a file that lacks any of those edits stops the node (`a_policy_whose_place_changes_may_be_neither_left_behind_nor_older`). In its old place an older file is still taken, since that is how a backup is restored.
 
 The version is not synced, so that a slow data disk holds up no block. After a power cut it may be older until the next start. Nor has a node a mark if the place changes at the very start that upgrades it.
+
+A third review restarted a real node ten times. It refused an older copy at a new place. It started after a plain restart, moves of the file and of the certificate's folder, a backup restored in place and then moved,
+a torn `policy-version`, an emptied `data_dir`, and a changed setting before it had any policy.
