@@ -30,3 +30,8 @@ The second failed once on a busy machine: its cut had ended within 2 s, but the 
 
 A mesh that is full under a load that it bore before has a trial now and then, and any full mesh may have one every two minutes. Each can leave the answers of a second or two partial.
 A link whose pongs are very or equally late is pinged every 200 ms. A new route takes 1 to 5 s to learn, in which batches may be refused.
+
+## Review
+
+The rules that were added after 1bc96ec were read for arithmetic that a lab could make panic, and none was found. A pong counts as a sample only if it repeats a stamp of the leaf's own,
+and samples are taken in order and 200 ms apart. A real leaf that was sent pongs and waits with times from 0 to 2^64 - 1 went on serving. The rules' effect on load was not tried again.

@@ -34,3 +34,5 @@ Where labs are so large that even an idle one has most of the aim for a delay, a
 Floods of 1.2 to 10 times the peak were simulated for up to 140 s: from cold, after a light load, after a hiccup, and from one heavy researcher. No cycle of trials and collapses sustained itself.
 But a mesh that carries only 50 batches a second is calm for 3.2 s by chance. It had a failed trial about every 30 s, and gave 4 to 5% fewer good batches than without trials. In the minute after a hiccup it gave 18% fewer.
 The others lost nothing by the trials of a heavy researcher's cut. One who had only just begun still recovers slowly, which is [F205](F205-heavy-researcher-refused-after-a-fault.md).
+
+The longer calm for a delay that creeps back came after those runs, and was only read. Its delays lie between 0 and 1 whatever a lab sends, and it at most doubles the wait.

@@ -39,3 +39,15 @@ In runs of 30 s, that happened at least twice in eight: once for labs short of C
 Counting unanswered pings as late sooner did not prevent it.
 
 The rule is for a leaf with at least two labs, of which most are affected. Fewer are [slow labs](../../docs/design/slow-labs.md), and are shed.
+
+## Review
+
+The probe was run once, on a debug build, and had 400 of 400 batches complete. A lab's key was then used to send a leaf `LateLinks`, `LinkLags`, lists of 30 MB and a list that claims 2^60 entries.
+Each closed the link, the long ones put the lab in debt, and the leaf grew by 41 MB. Pongs, waits and notices of giving way with extreme times did no harm, and others' searches stayed complete.
+Only a parent can send `PingLabs`. By reading, no child can leave between being found and being used.
+
+Three weaknesses were found by reading. They were neither reproduced nor mended.
+
+- The rule counts nodes and not labs. So one lab with several nodes could get a leaf avoided, if they are most of what that leaf hears.
+- An avoided leaf gets no second try for `damaged` or `unproven` either. A lab whose sound node has only that leaf would be named as missing.
+- A regional's work for one round can grow with the square of the list, which may name 65,536 labs. Only an aggregator can send it one.

@@ -24,3 +24,5 @@ A flood that asks for under a fifth of the labs is never refused. Their leaves s
 
 A flood of all labs is still refused, also with half the regionals stopped. But while a gateway used only one regional of a pair, it counted the other's labs as idle, and so refused only from two fifths on.
 That is mended, and `a_fifth_of_all_labs_make_a_mesh_full_however_many_regionals_report_them` shows it.
+
+That mending was only read. It takes a regional's first lab to stand for all of them, which holds while twins have the same labs.

@@ -40,3 +40,6 @@ The leaf now remembers such requests, and sends nothing more of the *same* resea
 against 67% before and 74% without giving way. They still lose about 4 s of them. The test is `a_flood_that_gives_way_builds_no_queue_that_keeps_the_others_out_for_long`.
 
 By reading, a lab gains little by a false notice. A long queue claims no more than a late reply would. A short one hides its delay, so that batches wait for it until their deadline, but no longer.
+
+That second part was only read. A lab that claims to give way and never answers is sent nothing more of a researcher after three quarters of a deadline, so the list is bounded for each researcher.
+But if it withholds its pongs too, those entries stay until its link closes, and each request and reply scans them. What that costs with thousands of researchers was not measured.

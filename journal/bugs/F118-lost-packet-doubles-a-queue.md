@@ -22,3 +22,8 @@ To confirm the cause, we replayed the first with the rule in force for that one 
 ## Cost
 
 When an aggregator really falls silent, those batches take 250 ms longer. A heavy researcher's that were in flight to a busy, far region may then run out of time for its labs.
+
+## Review
+
+The fix was read, and was not attacked on real processes. No fault was found. Work that is passed over on suspicion is hedged on probation, or when the link closes.
+Its labs are reported as late meanwhile, which a gateway neither takes for final nor sends elsewhere.

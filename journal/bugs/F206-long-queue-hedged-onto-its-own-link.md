@@ -20,3 +20,8 @@ A lab is also excused if its oldest request may wait for over 2 s, and the lab h
 ## Cost
 
 If the link of such a lab really fails in silence, its batches go to the other leaf after 2 s and not after 150 ms. Look-ups and costly searches are hedged as before.
+
+## Review
+
+The fix was read, and was not attacked on real processes. No fault was found. A lab can earn the excuse by holding back one reply, but only for its own link, and for 2 s of silence at a time.
+The excuse covers that link's ordinary batches with short deadlines too, which can then lack the lab.
