@@ -39,7 +39,7 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | `an_aim_that_a_fault_has_lowered_begins_no_new_cut` | It passed without its rule | Stricter. The old case is kept whole, and a second fails without the rule |
 | `a_load_under_which_the_queue_only_grew_does_not_pass_for_usual` | It passed without its rule, so its queue now grows for 16 s instead of 6 | The same assertion, on a ramp that is harder to tell from a usual load. The quick ramp is no longer checked |
 | `switch-off-rules`: a flood is not hedged on suspicion | It names a new test instead of a simulation | Stricter: the new test has each condition alone. The simulation is unchanged |
-| `a_ripple_does_not_put_off_the_trial` | One ripple in 3.5 s instead of two in 4 s | Half a second stricter for its rule. In a model of the rule, the old one still passes too, so it was not shown to be wrong. The dropped ripple came during the trial, and was too small to end one |
+| `a_ripple_does_not_put_off_the_trial` | One ripple in 3.5 s instead of two in 4 s | Half a second stricter for its rule. In a model of the rule, the old one still passes too, so it was not shown to be wrong. So the test now has both cases |
 | `a_change_of_route_is_not_taken_for_load` | It settles for 8 s and watches for 7, instead of 9 and 6 | Stricter: the same run, of which one more second is judged |
 
 The planted bugs were compared by reading, and were not run. Of the switched-off rules, those of C6, D2 to D4, D8 and F100 were run.

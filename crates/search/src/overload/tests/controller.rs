@@ -98,12 +98,15 @@ fn a_calm_whose_delay_has_crept_back_to_the_aim_must_last_longer() {
 
 #[test]
 fn a_ripple_does_not_put_off_the_trial() {
-    let mut steered = Steered::new();
-    steered.run(1.0, ms(10_000));
-    steered.run(0.0, ms(1900));
-    steered.run(0.2, ms(100));
-    steered.run(0.0, ms(1500));
-    assert_eq!(steered.controller.cut(), None);
+    let one = [(0.0, 1900), (0.2, 100), (0.0, 1500)].as_slice();
+    for spells in [one, &[(0.0, 1900), (0.2, 100), (0.0, 1900), (0.2, 100)]] {
+        let mut steered = Steered::new();
+        steered.run(1.0, ms(10_000));
+        for &(delay, length) in spells {
+            steered.run(delay, ms(length));
+        }
+        assert_eq!(steered.controller.cut(), None);
+    }
 }
 
 #[test]
