@@ -46,8 +46,8 @@ The probe was run once, on a debug build, and had 400 of 400 batches complete. A
 Each closed the link, the long ones put the lab in debt, and the leaf grew by 41 MB. Pongs, waits and notices of giving way with extreme times did no harm, and others' searches stayed complete.
 Only a parent can send `PingLabs`. By reading, no child can leave between being found and being used.
 
-Three weaknesses were found by reading. They were neither reproduced nor mended.
+An avoided leaf got no second try even for another node of a lab, which could then be missing. That is mended, and `a_leaf_with_slow_links_gets_a_second_try_only_for_another_node` shows it.
+Two more weaknesses were found by reading. They were neither reproduced nor mended.
 
 - The rule counts nodes and not labs. So one lab with several nodes could get a leaf avoided, if they are most of what that leaf hears.
-- An avoided leaf gets no second try for `damaged` or `unproven` either. A lab whose sound node has only that leaf would be named as missing.
 - A regional's work for one round can grow with the square of the list, which may name 65,536 labs. Only an aggregator can send it one.

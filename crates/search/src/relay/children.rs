@@ -147,10 +147,13 @@ impl<Link> Children<Link> {
         dearest: u8,
         allowed: impl Fn(ChildId) -> bool,
     ) -> Option<ChildId> {
-        let paths = self.paths.get(&lab)?.iter();
-        let usable = paths.filter(|&&Path { child: id, cost, .. }| {
+        let paths = self.paths.get(&lab)?;
+        let is_tried = |node| paths.iter().any(|path| path.node == node && !allowed(path.child));
+        let usable = paths.iter().filter(|&&Path { child: id, cost, node }| {
             let child = &self.by_id[&id];
-            cost <= dearest && allowed(id) && child.health == Health::Live && !child.has_slow_links
+            // A leaf with slow links may have handed this very node over to its twin.
+            let is_futile = child.has_slow_links && is_tried(node);
+            cost <= dearest && allowed(id) && child.health == Health::Live && !is_futile
         });
         usable.map(|path| path.child).min_by_key(|id| self.by_id[id].load)
     }
@@ -199,5 +202,25 @@ impl<Link> Children<Link> {
         self.guards.iter().filter_map(|(&lab, &guard)| {
             self.offer(lab).map(|(cost, node)| Route { lab, cost, guard, node })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leaf_with_slow_links_gets_a_second_try_only_for_another_node() {
+        let (lab, [tried, slow]) = (LabId(0), [0, 1].map(ChildId));
+        for (node, expected) in [(0, None), (1, Some(slow))] {
+            let mut children = Children::default();
+            for (id, node) in [(tried, 0), (slow, node)] {
+                let mut child = Child::new((), Duration::ZERO, Instant::now());
+                child.has_slow_links = id == slow;
+                children.insert(id, child);
+                children.set_routes(id, vec![Route { node, ..Route::new(lab, 0) }]);
+            }
+            assert_eq!(children.other_node(lab, 0, |id| id != tried), expected);
+        }
     }
 }
