@@ -20,6 +20,10 @@ const USUAL_OVER: Duration = ms(4000);
 /// Things are as usual with up to so many times the requests and the delay, and so much more delay still.
 const LEEWAY: f64 = 1.5;
 const MORE_DELAY: f64 = 0.03;
+/// A flood has ebbed once its requests are down to this share.
+const EBBED: f64 = 0.6;
+/// The mesh is all but idle if its mean delay is under this share of the delay at which it is calm.
+const IDLE_SHARE: f64 = 1.0 / 3.0;
 /// If that has misled, it is not believed for this long, and twice as long each time.
 const FIRST_DOUBT: Duration = ms(4000);
 /// Any cut is tried this often, unless the delay shows that it is needed.
@@ -44,8 +48,12 @@ impl Load {
 struct Spells {
     untried: Duration,
     calm: Duration,
+    /// The delay times the seconds, over that calm.
+    calm_delay: f64,
     as_usual: Duration,
     bearable: Duration,
+    /// The highest rate of requests in that time.
+    most_requests: f64,
 }
 
 /// What one controller has seen, with a cut and without.
@@ -103,14 +111,22 @@ impl Trials {
         self.spells = Spells {
             untried: self.spells.untried + elapsed,
             calm: extend(self.spells.calm, calm),
+            calm_delay: self.spells.calm_delay + self.latest_delay * elapsed.as_secs_f64(),
+            most_requests: self.spells.most_requests.max(self.present.requests),
             as_usual: extend(self.spells.as_usual, Some(usual_delay)),
             bearable: extend(self.spells.bearable, Some(needed_at)),
         };
+        if self.spells.calm.is_zero() {
+            self.spells.calm_delay = 0.0;
+        }
+        let mean = self.spells.calm_delay / self.spells.calm.as_secs_f64();
+        let is_idle = calm.is_some_and(|mark| mean < IDLE_SHARE * mark);
         let is_near_limit = calm.is_some_and(|mark| LEEWAY * self.present.delay > mark);
-        let Spells { untried, calm, as_usual, bearable } = self.spells;
+        let Spells { untried, calm, as_usual, bearable, most_requests, .. } = self.spells;
         let is_usual_load = self.present.requests < LEEWAY * self.usual.requests;
+        let may_be_flood = !is_usual_load && self.present.requests > EBBED * most_requests;
         // A cut that overshot in a flood is calm too, but its delay creeps back as it falls.
-        calm > SPELL * if is_near_limit { 2 } else { 1 }
+        calm > SPELL * if is_near_limit || may_be_flood && !is_idle { 2 } else { 1 }
             || as_usual > SPELL && is_usual_load && untried > self.doubt
             || bearable > SPELL && untried > LONGEST_UNTRIED
     }

@@ -97,6 +97,16 @@ fn a_calm_whose_delay_has_crept_back_to_the_aim_must_last_longer() {
 }
 
 #[test]
+fn under_more_requests_than_were_ever_borne_only_an_idle_spell_is_soon_enough() {
+    for (delay, is_lifted) in [(0.2 * AIM, true), (0.5 * AIM, false)] {
+        let mut steered = Steered::new();
+        steered.run(1.0, ms(10_000));
+        steered.run(delay, ms(4000));
+        assert_eq!(steered.controller.cut().is_none(), is_lifted);
+    }
+}
+
+#[test]
 fn a_ripple_does_not_put_off_the_trial() {
     let one = [(0.0, 1900), (0.2, 100), (0.0, 1500)].as_slice();
     for spells in [one, &[(0.0, 1900), (0.2, 100), (0.0, 1900), (0.2, 100)]] {
