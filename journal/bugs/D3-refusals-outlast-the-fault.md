@@ -12,6 +12,7 @@ A gateway's cut falls by at most 0.25 a second, from as high as 5, and a leaf's 
 
 A quicker fall would overshoot in every flood. So a cut falls as before, and after 3.2 s under its aim it is lifted on trial (`overload/trial.rs`). If the delay returns within 3 s, the cut is back
 at once, no deeper than it was. A cut that overshoots at the start of a flood can be calm for as long, but its delay creeps back. So the calm must last twice as long if the delay is over two thirds of the aim.
+That was not enough [on real processes](../cost-of-fixes.md). So it must also last twice as long under far more requests than before the cut, unless they have ebbed or the mean delay is under a third of the aim.
 A cut that stops only heavy researchers is calm by design, so it is tried only under [D2's rules](D2-cut-outlives-its-cause.md#fix).
 
 An aggregator that has been idle for half a second reports no backlog.
@@ -27,7 +28,7 @@ the first 3 s, and `a_cut_that_fails_its_trial_is_back_at_once_and_no_deeper` bo
 ## Cost
 
 If a hiccup deepens the cut during a flood, the calm that follows can end in a trial, which lets the whole flood in for most of a second. The answers of about 2 s are then partial.
-Where labs are so large that even an idle one has most of the aim for a delay, and the load is unlike that from before the fault, the trial comes only after 6.4 s.
+Where even an idle lab has a third of the aim for a delay, and the load is well above that from before the fault, the trial comes only after 6.4 s. Recovery then misses its five seconds.
 
 ## Review
 
