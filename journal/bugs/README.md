@@ -14,7 +14,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F205 | [A heavy researcher who had just begun is refused for 10 s after a fault](F205-heavy-researcher-refused-after-a-fault.md) |
 | F207 | [`identify` loses a slow lab as soon as it has company](F207-identify-loses-a-slow-lab.md) |
 | F210 | [Some ways of writing a date are still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
-| F220 | [On one machine, a slow read of the directory leaves healthy labs `unproven`](F220-slow-read-leaves-lab-unproven.md) |
+| F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
 
 ## Shown to have no fix
