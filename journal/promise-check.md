@@ -152,3 +152,31 @@ The audit's other floods, its removals and its three scripts were not run.
 
 **[F120](bugs/F120-peers-deposits-hold-up-withdrawal.md) is new.** It was found in the nodes' logs, and may have had a part in the withdrawal that took 10.3 s.
 The logs also show that the log's scrub warns "the deposit must be restored" of a file that was withdrawn and erased while it waited. Nothing else follows from that warning.
+
+## 823f2af
+
+**None of the three parts passed.** No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked. This time the host took under 1% of the nodes' time.
+Parts 1 and 2 ran side by side with 4 cores for their nodes, which were full even at a quarter of the limit. So part 3 gave its nodes 8 (`--mesh-cores 8`). Other runs shared the machine, and for a minute its clients' cores. All folders were in memory.
+
+| Seed | Part | The nodes' cores were idle | Limit | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|---|---|
+| 5801 | 1 | 3% | 163 | 118 | 34,183 | 746,394 | 14,864 | 42 of 42 | 1 |
+| 5802 | 2, five replicas | 8% | 97 | 92 | 30,194 | 617,239 | 11,525 | 42 of 42 | 1 |
+| 5803 | 3, TLS | 19% | 466 | 114 | 98,566 | 2,548,490 | 13,003 | 42 of 42 | 1 |
+
+| Promise | 5801 | 5802 | 5803 | What happened | Cause |
+|---|---|---|---|---|---|
+| TIM-1 | 7 | | 4 | A gateway that had been frozen with its clocks answered late | F31 |
+| LIV-1, LIV-3, FRE-3 | 48 | 162 | 554 | Healthy labs were `unproven`, mostly in batches that ran to their deadline on full cores | [F220](bugs/F220-slow-read-leaves-lab-unproven.md), which is new, and came with F114's fix. A probe confirms it, and the spells are matched to it by how they look |
+| LIV-1, LIV-8 | | 721 | | Labs were `behind` or late, and 8 batches were refused, up to 10 s after a power cut everywhere | 24 nodes rebuilt parts of their indexes on 4 full cores. It ended in the second in which the last one logged that it was done |
+| LIV-1, LIV-2, FRE-3 | 247 | 145 | | Healthy labs were `deadline`, `overloaded` or `stalled`, in spells of about a second | Want of CPU. The cores were at least 88% busy around each spell, and mostly 99%. Some followed a restore of the directory, where F114's wait and second tries may have had a part |
+| LIV-1, LIV-7, LIV-8 | 158 | 35 | | Batches were refused at a quarter of the limit, or most were 5 s after an episode at 70% | Want of CPU. The cores were 99% busy throughout, and in the spells at a quarter the refusals faded within 7 s. No cut was seen to outlive its cause (D2, D3) |
+
+With 8 cores, nothing was refused or shed under a light load, and no answer over TLS was late but for F31. No lab was `behind` as the directory came back (F116) or around a withdrawal (D16), and none was wrongly `unreachable`.
+The limits are far below the 1,024 of the first run. That build was not run beside these, so the gap is not explained. Changes after 823f2af have not been through the check.
+
+| Other run | Result |
+|---|---|
+| `chaos --seed 5805 --seconds 60` | Passed: 94 faults, 1,620 answers, and 98.2% good batches |
+| `audit run --seed 5804 --rounds 8` | Passed: 53 faults, 1,930 answers and 1,390 deposits. The usual run has 15 rounds |
+| `audit.floods --scene nearly_costly` | Failed twice: 52 of 409 batches were partial or refused on 4 cores, and 28 of 410 on the 8 that it asks for. That is now [F221](bugs/F221-flood-of-wide-searches-costs-others.md) |
