@@ -11,6 +11,8 @@ and for about 7 s on a real mesh. Nobody else is refused. A researcher who had b
 
 A cut that stops only heavy researchers is not tried for being calm, but only if the load is like that from before it. Nothing is known of a load that has just begun, so the cut falls by 0.25 a second.
 
+By reading, light researchers can meet a milder form. If far more is offered than before the fault, and even idle labs have some delay, a flood cannot be ruled out, and the trial comes only after 6.4 s.
+
 ## What was tried
 
 Such a cut was also tried after 3.2 s under half its aim. That ended the refusals within 5 s. But the first cut of a real flood overshoots, and is as calm for as long. The trial then let the whole
