@@ -55,15 +55,37 @@ impl ChangeFeed {
                 let _ = timeout(PATIENCE, self.giving_back.join_next()).await;
                 continue;
             }
-            self.cursor = page.cursor;
-            let retirements = page.revocations.iter().filter(|one| retired_at(one).is_some());
-            self.listed.extend(retirements.map(|one| one.revocation.clone()));
+            self.pass(&page);
             // An earlier page may have the retirement, and not yet the change of its lab.
             if page.complete {
                 self.unplaced.retain(|one| !is_all_taken && !self.listed.contains(&one.revocation));
             }
             return Ok(page);
         }
+    }
+
+    /// Asks for a page while others may be under way. It must go through [`take`](Self::take).
+    pub fn ask_ahead(&self) -> impl Future<Output = Result<Delta, DirectoryError>> + use<> {
+        let (directory, cursor) = (self.directory.clone(), self.cursor);
+        async move { directory.changes_since(cursor).await }
+    }
+
+    /// The news in such a page, unless it is one that only [`next_page`](Self::next_page) can handle.
+    pub fn take(&mut self, page: Delta) -> Option<Delta> {
+        if !page.complete || page.cursor.era != self.cursor.era {
+            return None;
+        }
+        if page.cursor <= self.cursor {
+            return Some(Delta { cursor: self.cursor, complete: true, ..Delta::default() });
+        }
+        self.pass(&page);
+        Some(page)
+    }
+
+    fn pass(&mut self, page: &Delta) {
+        self.cursor = page.cursor;
+        let retirements = page.revocations.iter().filter(|one| retired_at(one).is_some());
+        self.listed.extend(retirements.map(|one| one.revocation.clone()));
     }
 
     /// The labs that must not be searched, as of the last page.

@@ -1,10 +1,12 @@
 //! The one search behind every endpoint: a prepared batch goes in, and the labs' answer comes out.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use api::{Problem, SearchRequest};
-use search::{Answer, Batch, BatchParams, ClockMarks, PackedBatch, Selection, Work};
+use futures::future::maybe_done;
+use search::{Answer, Batch, BatchParams, PackedBatch, Selection, Work};
 use spectra::{Query, SearchOptions};
 
 use super::answer::ViewFacts;
@@ -17,9 +19,7 @@ use super::{Gateway, lease_refresh, selection};
 
 /// What a lab takes in an answer's coverage.
 const USUAL_LAB_BYTES: usize = 20;
-/// A witness whose reply takes longer could confirm nothing.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
-/// A batch waits for the directory no longer than this, nor for more than a third of its time.
+/// A batch waits for the directory no longer than this, nor for more than half its time.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// A lab is asked again at most once after each of these.
 const PAUSES_BETWEEN_TRIES: [Duration; 3] =
@@ -73,53 +73,36 @@ pub(super) async fn search(
     refuse_after(deadline.last_start(0))?;
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
     selection::catch_up(gateway, &selection, deadline.arrival, cut_off).await;
-    let is_renewed = renew_view_if_unwitnessed(gateway, cut_off).await;
+    let patience = (cut_off.saturating_duration_since(Instant::now()) / 2).min(READ_TIMEOUT);
+    let renewal = gateway.directory_reads.renewal(patience);
 
-    let (batch, clock_marks) = {
+    let (researcher, priority, id) = (caller.researcher.clone(), caller.priority, rand::random());
+    let route = |require_lease| {
         let directory_cache = gateway.directory_cache.read();
-        let clock_marks =
-            gateway.can_rely_on(&directory_cache).then(|| directory_cache.clock_marks.clone());
-        let is_fresh = |marks: &Arc<ClockMarks>| is_renewed || marks.has_witness_elsewhere;
-        let require_lease = !clock_marks.as_ref().is_some_and(is_fresh);
-        let groups = directory_cache.groups_of(&caller.researcher);
-        let (researcher, batch) = ((*caller.researcher).into(), rand::random());
         let params = BatchParams {
-            options,
-            researcher,
-            groups,
-            batch,
+            options: options.clone(),
+            researcher: (*researcher).into(),
+            groups: directory_cache.groups_of(&researcher),
+            batch: id,
             require_lease,
             excuses_nothing: require_lease,
-            priority: caller.priority,
-            work,
+            priority,
+            work: work.clone(),
             ..BatchParams::default()
         };
-        (directory_cache.view.route(params, packed, &selection), clock_marks)
+        directory_cache.view.route(params, packed.clone(), &selection)
+    };
+    let batch = route(renewal.is_none());
+    caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
+    let (answer, view) = match renewal {
+        Some(renewal) => ask_beside_read(gateway, caller, batch, renewal, route, cut_off).await?,
+        None => ask_anew(gateway, caller, batch, cut_off).await?,
     };
     // A researcher who narrows a search also chooses which lab wins it.
-    let is_even_contest = selection == Selection::default();
-    // It can be as large as the body, whose memory is about to be given back.
-    drop(selection);
-    let era = batch.params.era;
-    caller.memory.resize(usual_answer_bytes(&batch, &ids)).map_err(out_of_memory)?;
-    let (answer, is_stale) = match clock_marks {
-        Some(marks) => ask_with_witness(gateway, caller, batch, marks, cut_off).await?,
-        None => (ask_labs(gateway, caller, batch, cut_off).await?, true),
-    };
-    if is_even_contest {
+    if selection == Selection::default() {
         gateway.top_hit_counts.note(&answer);
     }
-    Ok(Searched { answer, ids, view: ViewFacts { is_stale, era } })
-}
-
-/// With no witness on another machine, a view may be of any age, unless it was read after the batch
-/// came. Says whether it was.
-async fn renew_view_if_unwitnessed(gateway: &Gateway, cut_off: Instant) -> bool {
-    if gateway.directory_cache.read().clock_marks.has_witness_elsewhere {
-        return false;
-    }
-    let patience = (cut_off.saturating_duration_since(Instant::now()) / 3).min(READ_TIMEOUT);
-    gateway.directory_reads.renew_view(patience).await
+    Ok(Searched { answer, ids, view })
 }
 
 fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
@@ -129,25 +112,41 @@ fn usual_answer_bytes(batch: &Batch, ids: &[String]) -> usize {
     hits * USUAL_HIT_BYTES + id_bytes + coverage
 }
 
-/// Asks the labs while a witness confirms that the view is fresh. If none does, the view counts as
-/// stale, which is returned too, and the labs are asked again to vouch for their pins.
-async fn ask_with_witness(
+/// Asks the labs while the directory is read, and then those that the read shows to have changed.
+/// If the read fails, every lab must vouch for its pin.
+async fn ask_beside_read(
     gateway: &Arc<Gateway>,
     caller: &Caller,
     batch: Batch,
-    marks: Arc<ClockMarks>,
+    renewal: impl Future<Output = bool>,
+    route: impl Fn(bool) -> Batch,
     cut_off: Instant,
-) -> Result<(Answer, bool), Problem> {
-    let (confirmation, give_up) = gateway.driver.handle(|waiters, now| {
-        let patience = (cut_off.saturating_duration_since(now) / 2).min(WITNESS_TIMEOUT);
-        (waiters.confirm(marks, now), now + patience)
-    });
-    let answer = ask_labs(gateway, caller, batch.clone(), cut_off).await?;
-    match tokio::time::timeout_at(give_up.into(), confirmation).await {
-        Ok(Ok(())) => Ok((answer, false)),
-        _ if batch.params.require_lease => Ok((answer, true)),
-        _ => Ok((ask_labs(gateway, caller, batch.requiring_lease(), cut_off).await?, true)),
+) -> Result<(Answer, ViewFacts), Problem> {
+    let mut first = pin!(maybe_done(ask_labs(gateway, caller, batch.clone(), cut_off)));
+    let mut renewal = pin!(renewal);
+    let is_renewed = tokio::select! {
+        is_renewed = &mut renewal => is_renewed,
+        () = &mut first => renewal.await,
+    };
+    let newer = route(!is_renewed);
+    if let Some((news, changed)) = newer.clone().news_since(&batch) {
+        let ((), news) = tokio::join!(&mut first, ask_labs(gateway, caller, news, cut_off));
+        let answer = first.as_mut().take_output().expect("it has been awaited")?;
+        if let Some(answer) = answer.with_news(news?, &changed, &batch.params.options) {
+            return Ok((answer, ViewFacts { is_stale: false, era: batch.params.era }));
+        }
     }
+    ask_anew(gateway, caller, newer, cut_off).await
+}
+
+async fn ask_anew(
+    gateway: &Arc<Gateway>,
+    caller: &Caller,
+    batch: Batch,
+    cut_off: Instant,
+) -> Result<(Answer, ViewFacts), Problem> {
+    let view = ViewFacts { is_stale: batch.params.require_lease, era: batch.params.era };
+    Ok((ask_labs(gateway, caller, batch, cut_off).await?, view))
 }
 
 /// Labs that are missing because their pins have just changed are asked again, while there is time.

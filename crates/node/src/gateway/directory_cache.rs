@@ -1,12 +1,5 @@
-//! Following the directory, and knowing how old that knowledge is without comparing two machines'
-//! times of day.
-//!
-//! The time is noted *before* a linearizable read, so the read holds every deposit acknowledged
-//! before that time, however long the reply took and however long this node was paused. In case the
-//! stopwatch itself stands still, the aggregators' are noted too, as [`ClockMarks`].
-//!
-//! While none of those is on another machine, nothing can tell how old the view is. Each batch then
-//! waits for a read of its own, which goes into the view at once.
+//! Following the directory. No clock can tell how old a view is, so each batch needs a read that
+//! began after it came, and that goes into the view at once.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -15,17 +8,16 @@ use std::time::{Duration, Instant};
 use compact_str::CompactString;
 use directory::{ChangeFeed, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
 use net::{DualClockInstant, Endpoint};
-use search::{ClockMarks, EraId, Member, Retirements, View};
+use search::{EraId, Member, Retirements, View};
 use spectra::LabId;
 use tokio::sync::mpsc;
 
 use super::Gateway;
-use super::directory_reads::{POLL, ReadNumber};
+use super::directory_reads::{POLL, Read, Reader};
 
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.
 const FRESH_FOR: Duration = Duration::from_secs(8);
-/// New counts wait this long before batches are pinned to them, so that each lab has heard its
-/// deposit's number, and its leaves the new outline.
+/// After this, each lab has heard its deposit's number, and its leaves the new outline.
 const SETTLE: Duration = Duration::from_secs(1);
 /// A lab that missed the directory's last words can be covered only in the era that it knows. So a new
 /// one waits this long, in which each lab tries the directory again. Batches go on as in an outage.
@@ -37,8 +29,6 @@ pub struct DirectoryCache {
     /// How often the directory was found to have gone back.
     pub rewinds: u64,
     as_of: Option<DualClockInstant>,
-    /// Of the same moment.
-    pub clock_marks: Arc<ClockMarks>,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
     groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
@@ -144,14 +134,6 @@ impl DirectoryCache {
     }
 }
 
-impl Gateway {
-    /// Whether a batch may start on the view. It must still have a witness confirm it.
-    pub(super) fn can_rely_on(&self, directory_cache: &DirectoryCache) -> bool {
-        directory_cache.is_fresh()
-            && self.driver.handle(|waiters, _| waiters.can_confirm(&directory_cache.clock_marks))
-    }
-}
-
 /// One page of changes, on its way into the view.
 struct Settling {
     due: Instant,
@@ -161,7 +143,7 @@ struct Settling {
     /// The labs that must not be searched from this page on.
     unplaced: BTreeSet<LabId>,
     /// Set on the last page of a read.
-    as_of: Option<(ReadNumber, DualClockInstant, Arc<ClockMarks>)>,
+    as_of: Option<Read>,
     /// Set on the first page after the directory went back.
     starts_over: bool,
 }
@@ -175,13 +157,11 @@ pub(super) async fn follow(
     let (queue, settling) = mpsc::channel(64);
     tokio::spawn(settle(gateway.clone(), settling));
     let directory = DirectoryClient::new(endpoint, replicas);
-    let mut feed = ChangeFeed::new(directory.clone(), held.clone());
+    let mut reader = Reader::new(ChangeFeed::new(directory.clone(), held.clone()));
     let (mut starts_over, mut has_warned) = (false, false);
     loop {
-        let asked_at = DualClockInstant::now();
-        let read = gateway.directory_reads.begin(asked_at.monotonic);
-        let clock_marks = gateway.driver.handle(|waiters, now| waiters.mark_clocks(now));
-        let delta = match feed.next_page().await {
+        let (read, page) = reader.next_page(&gateway.directory_reads).await;
+        let delta = match page {
             Ok(delta) => delta,
             Err(DirectoryError::Rewound) => {
                 tracing::error!("{}", directory::WENT_BACK);
@@ -209,27 +189,21 @@ pub(super) async fn follow(
             && delta.labs.iter().any(|lab| !lab.is_confirmed && !lab.revoked);
 
         held.merge(&delta.revocations);
-        let is_awaited = !clock_marks.has_witness_elsewhere;
         let (era, is_complete) = (EraId(delta.cursor.era.number()), delta.complete);
-        let as_of = is_complete.then_some((read, asked_at, Arc::new(clock_marks)));
+        let as_of = is_complete.then_some(read);
         // Sorting a long list under the lock would hold up every search.
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
         let members = gateway.directory_cache.write().learn(delta, retired, &held);
-        let is_in_use = gateway.can_rely_on(&gateway.directory_cache.read());
-        let settling = match (awaits_labs, is_in_use && !is_awaited) {
-            (true, _) => SETTLE_NEW_ERA,
-            (false, true) => SETTLE,
-            (false, false) => Duration::ZERO,
-        };
+        let settling = if awaits_labs { SETTLE_NEW_ERA } else { Duration::ZERO };
         let due = Instant::now() + settling;
         let starts_over = std::mem::take(&mut starts_over);
         hint_ahead(&gateway, era, &members);
-        let unplaced = feed.unplaced_labs();
+        let unplaced = reader.feed.unplaced_labs();
         if queue.send(Settling { due, era, members, unplaced, as_of, starts_over }).await.is_err() {
             return;
         }
         if is_complete {
-            gateway.directory_reads.pause_after(asked_at.monotonic).await;
+            gateway.directory_reads.note_whole(read.1.monotonic);
         }
     }
 }
@@ -262,10 +236,11 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
                 directory_cache.view.set_member(member);
             }
         }
-        if let Some((read, as_of, clock_marks)) = as_of {
-            (directory_cache.as_of, directory_cache.clock_marks) = (Some(as_of), clock_marks);
+        if let Some((read, as_of)) = as_of
+            && gateway.directory_reads.note_in_view(read)
+        {
+            directory_cache.as_of = Some(as_of);
             directory_cache.view.forget_leased();
-            gateway.directory_reads.note_in_view(read);
         }
     }
 }

@@ -158,13 +158,9 @@ impl Monitored for Gateway {
             return Some("the directory is not answering".to_owned());
         }
         let has_members = !directory_cache.view.roster().is_empty();
-        let has_witness = self.can_rely_on(&directory_cache);
         drop(directory_cache);
-        if has_members && self.driver.labs_up().is_empty() {
-            return Some("no lab can be reached".to_owned());
-        }
-        (has_members && !has_witness)
-            .then(|| "no aggregator has yet confirmed that the view is fresh".to_owned())
+        (has_members && self.driver.labs_up().is_empty())
+            .then(|| "no lab can be reached".to_owned())
     }
 
     fn measure(&self, metrics: &mut Metrics) {
