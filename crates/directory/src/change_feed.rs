@@ -67,7 +67,7 @@ impl ChangeFeed {
     /// Asks for a page while others may be under way. It must go through [`take`](Self::take).
     pub fn ask_ahead(&self) -> impl Future<Output = Result<Delta, DirectoryError>> + use<> {
         let (directory, cursor) = (self.directory.clone(), self.cursor);
-        async move { directory.changes_since(cursor).await }
+        async move { directory.changes_at_once(cursor).await }
     }
 
     /// The news in such a page, unless it is one that only [`next_page`](Self::next_page) can handle.

@@ -192,6 +192,16 @@ impl DirectoryClient {
         Ok(delta)
     }
 
+    /// Likewise, from whichever replica answers first. It asks each one once.
+    pub async fn changes_at_once(&self, cursor: Cursor) -> Result<Delta, DirectoryError> {
+        let request = Request::Changes { cursor, page_bytes: self.paging().page_bytes };
+        let asked = (0..self.0.replicas.len()).map(|slot| Box::pin(self.ask(slot, &request)));
+        match futures::future::select_ok(asked).await?.0 {
+            Reply::Delta(delta) => Ok(delta),
+            _ => Err(out_of_turn()),
+        }
+    }
+
     /// The current era, and how those before it ended. For gateways.
     pub async fn era_ends(&self) -> Result<(Era, Arc<EraEnds>), DirectoryError> {
         match self.call(Request::EraEnds).await? {
