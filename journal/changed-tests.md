@@ -44,3 +44,10 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 
 The planted bugs were compared by reading, and were not run. Of the switched-off rules, those of C6, D2 to D4, D8 and F100 were run.
 The last five rows were checked by reading, and not by running them.
+
+These changes still await such a check:
+
+| Test | Why it changed | What its author saw |
+|---|---|---|
+| `probes/member_wire.py` | A request has a fourth flag, `excuses_nothing` | It only follows the protocol. C5's probe crashed without it, and passes with it |
+| `probes/one_wide_search_locks_researcher_out.py` (D12) | Its crowd sent a fixed 47 batches a second, which the mesh now carries, so nothing was refused and the scene was not staged. It now measures what the labs can take, and sends 1.9 times that | At 8bd944f that is the same load, 47 for 25, and the probe fails. At 043e7ad it is 87 for 46, and the probe passes. On both, 43 to 44% of the crowd's batches were refused. The researchers, the times and the verdict are unchanged |
