@@ -16,6 +16,8 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F210 | [Some ways of writing a date are still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
 | F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
+| F230 | [A file that is sent again beside its withdrawal gets a misleading 503](F230-repeat-beside-a-withdrawal.md) |
+| F231 | [A leaf that turns deaf gets a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |
 
 ## Shown to have no fix
 
