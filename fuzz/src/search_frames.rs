@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use search::{
     Access, Aggregator, BatchParams, Budgets, ChildId, ChildKind, Command, Coordinator, Down, Hits,
-    LeafLink, Member, Outcome, PackedBatch, ParentNode, PeaksFetch, Permission, Policy, Reason,
-    Reply, Request, Route, SearchableState, Selection, Tuning, Up, View, wire,
+    LeafLink, Lease, Member, Outcome, PackedBatch, ParentNode, PeaksFetch, Permission, Policy,
+    Reason, Reply, Request, Route, SearchableState, Selection, Tuning, Up, View, wire,
 };
 use spectra::{Bins, HitRef, LabId, Outline, Query};
 
@@ -81,8 +81,8 @@ pub fn down(bytes: &[u8]) {
         hinted: 0,
         retired_at_least: 0,
         damaged: false,
-        leased_count: &|| Some(1),
-        was_complete_lately: &|pin| pin.deposits == 0,
+        keeps_up: true,
+        lease: Lease::without_peers(1),
     };
     for everyone in [Permission::Trusted, Permission::Standard] {
         let policy = Policy::for_everyone(everyone);

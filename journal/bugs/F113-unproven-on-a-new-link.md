@@ -1,5 +1,7 @@
 # F113: a lab of three was `unproven` on a new link
 
+The fix below has since given way to that of [F251](F251-frozen-node-of-three.md), by which a node asks its peers for each request, on any link. Its probe remains.
+
 ## How it showed
 
 During an outage of the directory, a leaf was restarted. For up to a second after it came back, answers lacked a healthy lab of three nodes, and called it `unproven`.

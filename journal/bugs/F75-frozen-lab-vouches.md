@@ -1,5 +1,7 @@
 # F75: a lab that was frozen with its clocks vouched for an old pin
 
+The fix below has since given way to that of [F251](F251-frozen-node-of-three.md), which needs no clock. Its probe remains.
+
 ## How it showed
 
 The review of [A15](A15-frozen-gateway.md) looked for the same mistake in labs. A lab acknowledged a deposit, and the directory stopped before the gateway had read it.

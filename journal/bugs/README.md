@@ -145,3 +145,5 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F190 | [A cut-off gateway lost far labs that deposit, and had the others search twice](F190-deposits-hide-a-far-lab.md) |
 | F195 | [The directory gave one number to two readings of a file](F195-number-given-to-a-second-reading.md) |
 | F206 | [A moment's silence put a lab's long queue on its link twice](F206-long-queue-hedged-onto-its-own-link.md) |
+| F250 | [A healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |
+| F251 | [A node of three that was frozen with its leaf vouched for an old pin](F251-frozen-node-of-three.md) |

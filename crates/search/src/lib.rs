@@ -33,7 +33,8 @@ pub use lab::access::{
     Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, Usage,
     UsageOfFormat1,
 };
-pub use lab::leaf_link::{FrameActions, LeafLink, LogEntry, SearchableState};
+pub use lab::leaf_link::{FrameActions, LeafLink, LogEntry};
+pub use lab::searchable::{Lease, SearchableState};
 pub use lab::turns::Turns;
 pub use leaf::inbound_limit::InboundLimit;
 pub use leaf::outlines::PairCounts;

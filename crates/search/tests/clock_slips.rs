@@ -203,8 +203,8 @@ fn a_lab_reports_a_wait_and_forgets_it_when_told_that_a_clock_slipped() {
         hinted: 0,
         retired_at_least: 0,
         damaged: false,
-        leased_count: &|| None,
-        was_complete_lately: &|_| false,
+        keeps_up: false,
+        lease: Lease::default(),
     };
     let mut access = Access { policy: Policy::default(), budgets: Budgets::new(u64::MAX, 0, 0) };
     let (mut link, start) = (LeafLink::new(LAB), Instant::now());

@@ -12,8 +12,6 @@ struct Mesh {
     view: View,
     deposits: u32,
     retired: Vec<u32>,
-    /// What the lab had a moment ago.
-    lately: Option<Pin>,
 }
 
 impl Mesh {
@@ -28,7 +26,7 @@ impl Mesh {
             retired: none,
             is_confirmed: true,
         });
-        Mesh { view, deposits, retired: retired.into_iter().collect(), lately: None }
+        Mesh { view, deposits, retired: retired.into_iter().collect() }
     }
 
     fn lab_replies(&self, frame: Vec<Down>, now: Instant) -> Vec<Up> {
@@ -39,11 +37,8 @@ impl Mesh {
             hinted: 0,
             retired_at_least: 0,
             damaged: false,
-            leased_count: &|| Some(self.deposits),
-            was_complete_lately: &|pin| {
-                self.lately
-                    .is_some_and(|it| it.deposits <= pin.deposits && it.retired <= pin.retired)
-            },
+            keeps_up: false,
+            lease: Lease::without_peers(self.deposits),
         };
         let budgets = Budgets::new(u64::MAX, 0, 0);
         let mut access = Access { policy: Policy::default(), budgets };
@@ -105,11 +100,9 @@ fn a_retired_deposit_that_is_not_published_yet_hides_no_later_retirement() {
 }
 
 #[test]
-fn an_as_of_search_has_as_long_as_any_other_to_hear_of_a_retirement() {
+fn an_as_of_search_needs_all_the_retirements_and_not_all_the_deposits() {
+    assert!(Mesh::new(12, []).ask(Work::Search, Some(5)));
     let mut mesh = Mesh::new(12, [3]);
-    mesh.lately = Some(Pin { deposits: 12, retired: 0, after: 0 });
-    assert!(mesh.ask(Work::Search, Some(5)));
-    mesh.lately = Some(Pin { deposits: 12, retired: 1, after: 0 });
     assert!(!mesh.ask(Work::Search, Some(5)));
     assert!(mesh.ask(Work::Search, Some(5)));
 }
@@ -129,15 +122,10 @@ fn a_lab_with_an_unplaced_retirement_is_missing_whatever_it_would_say() {
     assert!(mesh.ask(Work::Search, None));
 }
 
-/// By the lab's clocks, which may have stood still, it had ten deposits a moment ago.
-fn mesh_with_news(retired: impl IntoIterator<Item = u32>) -> Mesh {
-    Mesh { lately: Some(Pin { deposits: 10, retired: 0, after: 0 }), ..Mesh::new(11, retired) }
-}
-
 #[test]
 fn a_lab_excuses_only_what_it_gained_after_the_batch_came() {
     for (as_of, pinned) in [(None, 11), (Some(5), 5)] {
-        let mut mesh = mesh_with_news([3]);
+        let mut mesh = Mesh::new(11, [3]);
         let batch = mesh.route(Work::Search, as_of).requiring_lease();
         let answer = mesh.answer(batch.clone());
         assert_eq!(answer.missing.get(&0), Some(&Reason::Ahead(11)));
@@ -152,8 +140,19 @@ fn a_lab_excuses_only_what_it_gained_after_the_batch_came() {
 }
 
 #[test]
+fn a_lab_in_doubt_excuses_nothing_at_first() {
+    let mut mesh = Mesh::new(11, []);
+    mesh.view.doubt_all();
+    let batch =
+        mesh.view.route(BatchParams::default(), PackedBatch::new(&[]), &Selection::default());
+    let answer = mesh.answer(batch.clone());
+    assert_eq!(answer.missing.get(&0), Some(&Reason::Ahead(11)));
+    assert!(mesh.answer(batch.next_try(&answer, |_| false).unwrap()).missing.is_empty());
+}
+
+#[test]
 fn nothing_is_excused_until_a_lab_has_named_all_its_retirements() {
-    let mesh = mesh_with_news(1..=600);
+    let mesh = Mesh::new(11, 1..=600);
     let batch = mesh.route(Work::Search, None).requiring_lease();
     let batch = batch.clone().next_try(&mesh.answer(batch), |_| false).unwrap();
     assert_eq!(mesh.answer(batch).missing.get(&0), Some(&Reason::Ahead(11)));
@@ -166,7 +165,7 @@ fn a_lab_that_is_behind_is_asked_again_only_for_a_new_pin() {
     let missing = [(0, Reason::Behind)].into();
     let answer = Answer { missing, ..mesh.answer(batch.clone()) };
     assert!(batch.clone().next_try(&answer, |_| false).is_none());
-    assert!(batch.next_try(&answer, |_| true).unwrap().params.excuses_nothing);
+    assert!(!batch.next_try(&answer, |_| true).unwrap().params.has_fresh_pins);
 }
 
 fn batch_for_three_labs() -> Batch {

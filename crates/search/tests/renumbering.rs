@@ -33,8 +33,8 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
         hinted: 0,
         retired_at_least: 0,
         damaged: false,
-        leased_count: &|| Some(10),
-        was_complete_lately: &|_| true,
+        keeps_up: false,
+        lease: Lease::without_peers(10),
     };
     let mut access = Access { policy: Policy::default(), budgets: Budgets::new(u64::MAX, 0, 0) };
     let frame = vec![Down::Request(request)];

@@ -11,7 +11,7 @@ use index::Snapshot;
 use library::Digest;
 use net::DualClockInstant;
 use parking_lot::Mutex;
-use search::{EraId, Retirements};
+use search::{EraId, Lease, Retirements};
 use spectra::ReadingRules;
 use tokio::sync::{oneshot, watch};
 
@@ -71,6 +71,7 @@ pub struct Driver {
     wake_at: watch::Sender<Option<Instant>>,
     status: watch::Sender<SearchStatus>,
     searchable: watch::Sender<Searchable>,
+    lease: watch::Sender<Lease>,
     /// Whether the ledger has been given the directory's names since the start.
     has_names: watch::Sender<bool>,
     /// Held from taking a snapshot until the machine knows of it, so that they stay in order.
@@ -106,6 +107,7 @@ impl Driver {
                 machine.status(),
                 Retirements::default(),
             )),
+            lease: watch::Sender::new(machine.lease()),
             locked: Mutex::new(Locked { machine, last_request: 0, waiting: HashMap::new() }),
             effects: Effects { storage, directory, peers },
             access,
@@ -130,6 +132,11 @@ impl Driver {
 
     pub fn searchable(&self) -> watch::Receiver<Searchable> {
         self.searchable.subscribe()
+    }
+
+    /// What is [`searchable`](Self::searchable) afterwards has all that the peers said for it.
+    pub fn lease(&self) -> watch::Receiver<Lease> {
+        self.lease.subscribe()
     }
 
     pub fn has_names(&self) -> &watch::Sender<bool> {
@@ -202,6 +209,8 @@ impl Driver {
             self.searchable.send_replace(searchable);
             self.status.send_replace(status);
         }
+        let lease = locked.machine.lease();
+        self.lease.send_if_modified(|known| std::mem::replace(known, lease) != lease);
         self.wake_at.send_if_modified(|time| std::mem::replace(time, wake_at) != wake_at);
         for action in actions {
             match action {

@@ -1,6 +1,7 @@
 //! Puts the deposits that the log holds into the index, under their numbers.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use library::Digest;
@@ -22,6 +23,10 @@ pub struct Indexer {
 impl Indexer {
     pub fn is_installing(&self, number: u32) -> bool {
         self.installing.contains(&number)
+    }
+
+    pub fn is_installing_any(&self, numbers: RangeInclusive<u32>) -> bool {
+        self.installing.range(numbers.start()..).next().is_some_and(|it| numbers.contains(it))
     }
 
     pub fn failure(&self) -> Option<&String> {

@@ -21,6 +21,7 @@ pub enum Needed {
     Everything,
 }
 
+#[derive(Clone, Copy)]
 pub struct LedgerCopies {
     /// The ledger's count when the wait began.
     pub count: u32,

@@ -48,10 +48,9 @@ use std::time::Instant;
 use directory::RecordedDeposit;
 use library::Digest;
 use net::DualClockInstant;
-use search::{Decisions, Pin};
+use search::{Decisions, Lease};
 
 use self::inventory::Inventory;
-use self::lease::RecentDepositCounts;
 pub use self::ledger::Fact;
 use self::ledger::Ledger;
 pub use self::listing::Listing;
@@ -87,7 +86,6 @@ pub struct LabMachine {
     services: Services,
     requests: Requests,
     upkeep: Upkeep,
-    past_counts: RecentDepositCounts,
     wake_at: Option<Instant>,
 }
 
@@ -107,15 +105,14 @@ impl LabMachine {
         // The node's last run may have sent one.
         services.reconciler.expect_late_commit(&turn);
         let upkeep = Upkeep::new(&mut services, &turn);
-        let (requests, past_counts) = Default::default();
-        LabMachine { services, requests, upkeep, past_counts, wake_at: Some(now.monotonic) }
+        LabMachine { services, requests: Requests::default(), upkeep, wake_at: Some(now.monotonic) }
     }
 
-    /// Afterwards, [`status`](Self::status) must be published before any of the actions is begun.
+    /// Afterwards, [`status`](Self::status) and then [`lease`](Self::lease) must be published before
+    /// any of the actions is begun.
     pub fn handle(&mut self, event: Event, now: DualClockInstant) -> Vec<Action> {
         let (mut turn, ledger) = (Turn::at(now), self.services.inventory.ledger());
-        let before = (ledger.withdrawn().len(), ledger.has_left(), ledger.truncations());
-        self.note_counts(now);
+        let before = (ledger.withdrawn().len(), ledger.has_left());
         self.apply(event, &mut turn);
         self.step(&mut turn);
         self.wake_at = turn.wake_at;
@@ -123,9 +120,6 @@ impl LabMachine {
         let ledger = self.services.inventory.ledger();
         assert!(ledger.withdrawn().len() >= before.0, "no withdrawal is ever forgotten");
         assert!(ledger.has_left() >= before.1, "a lab that has left stays away");
-        if ledger.truncations() != before.2 {
-            self.past_counts = RecentDepositCounts::default();
-        }
         turn.actions
     }
 
@@ -208,23 +202,12 @@ impl LabMachine {
             }
         }
         upkeep.catch_up(services, turn);
-        let Services { inventory, saver, policy, peers, reconciler, publisher, .. } = services;
-        publisher.step(reconciler.era(), inventory.ledger(), saver, peers, turn);
+        let Services { inventory, saver, policy, peers, reconciler, publisher, indexer } = services;
+        publisher.step(reconciler.era(), inventory, indexer, saver, peers, turn);
         reconciler.step(inventory.ledger(), turn);
         peers.step(inventory.ledger(), reconciler.standing(), policy, turn);
         saver.step(inventory.ledger_mut(), turn);
         policy.step(turn);
-    }
-
-    /// Called before the counts may change, so that the node can still vouch for the old ones.
-    fn note_counts(&mut self, now: DualClockInstant) {
-        let Services { inventory, peers, reconciler, .. } = &self.services;
-        if let Some(as_of) = peers.leases.complete_as_of(now).filter(|_| reconciler.is_reconciled())
-        {
-            let ledger = inventory.ledger();
-            let (deposits, retired) = (ledger.published(), ledger.retired().len() as u32);
-            self.past_counts.note(Pin { deposits, retired, after: 0 }, as_of);
-        }
     }
 
     /// When the machine wants an [`Event::Timer`], unless another event comes first.
@@ -237,30 +220,10 @@ impl LabMachine {
         self.upkeep.status(&self.services)
     }
 
-    /// `Some(n)`: deposits 1 to `n` are published and searchable, and no other was acknowledged more
-    /// than 4 s ago. It needs no directory; `lease` has the argument, and says what `steady_since` is for.
-    pub fn leased_through(&self, steady_since: Instant, now: DualClockInstant) -> Option<u32> {
-        let Services { inventory, peers, .. } = &self.services;
-        let SearchStatus { through, is_ready, .. } = self.status();
-        let published = inventory.ledger().published();
-        (is_ready && through >= published && peers.leases.suffice(steady_since, now))
-            .then_some(published)
-    }
-
-    /// Whether the node has its peers' word, but only from before `steady_since`.
-    pub fn is_lease_older_than(&self, steady_since: Instant, now: DualClockInstant) -> bool {
-        self.services.peers.leases.predate(steady_since, now)
-    }
-
-    /// Whether `pin` lacks nothing that was acknowledged 8 s ago, and counts only what is published.
-    pub fn was_complete_lately(
-        &self,
-        pin: Pin,
-        steady_since: Instant,
-        now: DualClockInstant,
-    ) -> bool {
-        pin.deposits <= self.services.inventory.ledger().published()
-            && self.past_counts.excuse(pin, steady_since, now)
+    /// What the node can vouch for. It needs no directory; `lease.rs` has the argument.
+    pub fn lease(&self) -> Lease {
+        let published = self.services.inventory.ledger().published();
+        self.services.peers.lease(self.upkeep.is_ready(&self.services).then_some(published))
     }
 
     /// The record that a file has already, unless such a deposit would be refused.

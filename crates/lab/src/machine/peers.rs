@@ -4,8 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use net::DualClockInstant;
-use search::PolicyVersion;
+use search::{Lease, PolicyVersion};
 
 use super::lease::PeerLeases;
 use super::ledger::{Ledger, absent_from};
@@ -21,7 +20,6 @@ const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// A comparison that is under way.
 struct Question {
     round: Ticket,
-    asked_at: DualClockInstant,
     sent: Summary,
     has_sent_withdrawn: bool,
 }
@@ -56,7 +54,7 @@ pub struct Peers {
     all: Vec<Peer>,
     /// Comparisons that begin now count for the tickets up to this.
     round: Ticket,
-    pub leases: PeerLeases,
+    leases: PeerLeases,
 }
 
 impl Peers {
@@ -86,6 +84,20 @@ impl Peers {
         self.all.iter_mut().for_each(|peer| peer.next_at = None);
         self.round = self.round.next();
         self.round
+    }
+
+    /// For a node that knows of so many `published` deposits, if it has checked its ledger.
+    pub fn lease(&self, published: Option<u32>) -> Lease {
+        let Some(heard) = self.leases.complete_as_of() else {
+            return Lease { published, ..Lease::default() };
+        };
+        let answering = self.all.iter().filter(|peer| !peer.is_down);
+        Lease {
+            published,
+            next_round: self.round.next().number(),
+            heard: heard.number(),
+            tried: answering.map(|peer| peer.answered.number()).min().unwrap_or(u64::MAX),
+        }
     }
 
     pub fn has_any_answered(&self, ticket: Ticket) -> bool {
@@ -166,7 +178,6 @@ impl Peers {
             let state = policy.add_to(SyncMessage::of(ledger, standing, theirs), theirs);
             peer.question = Some(Question {
                 round: self.round,
-                asked_at: turn.now,
                 sent: state.summary.clone(),
                 has_sent_withdrawn: state.withdrawn.is_some(),
             });
@@ -185,7 +196,7 @@ impl Peers {
         own: &Ledger,
     ) {
         let peer = &mut self.all[id];
-        let Question { round, asked_at, sent, has_sent_withdrawn } =
+        let Question { round, sent, has_sent_withdrawn } =
             peer.question.take().expect("only a question is answered");
         let SyncMessage { summary: theirs, standing, is_saved, holds_unsettled, .. } = state;
         if std::mem::take(&mut peer.is_down) {
@@ -203,7 +214,7 @@ impl Peers {
             && agreement == LedgerAgreement::Includes
             && absent_from(own.retired(), &theirs.retired).is_empty()
         {
-            self.leases.note(name.clone(), asked_at);
+            self.leases.note(name.clone(), round);
         }
         match agreement {
             LedgerAgreement::Includes => peer.heard = round,

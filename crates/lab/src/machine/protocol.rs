@@ -63,7 +63,7 @@ pub enum Event {
     Request(RequestId, Request),
     /// Somebody expects more than what is searchable, so the directory should be read.
     SyncRequested,
-    /// On some leaf's link, nothing counts that the peers have said so far.
+    /// A search waits for word from the peers that is newer than all they have said so far.
     LeaseWanted,
     /// What the directory said of this lab when the node checked in.
     CheckedIn {

@@ -3,12 +3,16 @@
 //! The directory gives a deposit its number, and shows it to no gateway until a node *publishes*
 //! it. The node first waits for the [copies](super::ledger_copies) of its ledger. So a number that
 //! an answer has counted keeps its content through a restore, with or without a receipt.
+//!
+//! It also waits while it is indexing the new deposits, since gateways ask for them at once.
 
 use std::time::Instant;
 
 use directory::{DirectoryError, Era};
 
 use super::directory_reconciler::DirectoryReconciler;
+use super::indexer::Indexer;
+use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::ledger_copies::{LedgerCopies, Needed};
 use super::peers::Peers;
@@ -23,6 +27,7 @@ enum Stage {
     #[default]
     Idle,
     Copying(LedgerCopies),
+    Indexing(LedgerCopies),
     Publishing {
         era: Era,
         count: u32,
@@ -50,29 +55,39 @@ impl Publisher {
         self.failure.clone().filter(|_| has_failed).map(|(refusal, _)| refusal)
     }
 
+    pub fn awaits_index(&self) -> bool {
+        matches!(self.stage, Stage::Indexing(_))
+    }
+
     /// `era` is the one in which the directory has all of the ledger's records, if that is known.
     pub fn step(
         &mut self,
         era: Option<Era>,
-        ledger: &Ledger,
+        inventory: &Inventory,
+        indexer: &Indexer,
         saver: &mut LedgerSaver,
         peers: &mut Peers,
         turn: &mut Turn,
     ) {
+        let ledger = inventory.ledger();
         if matches!(self.stage, Stage::Idle) && era.is_some() && self.is_due(ledger, turn) {
             self.attempts.begin();
             self.stage =
                 Stage::Copying(LedgerCopies::begin(Needed::Records, ledger, saver, peers, turn));
         }
-        let Stage::Copying(copies) = &self.stage else { return };
+        let (Stage::Copying(copies) | Stage::Indexing(copies)) = self.stage else { return };
+        // A node that rebuilds its index is behind anyway, and may be so for minutes.
+        let is_indexing = inventory.through() >= ledger.published()
+            && indexer.is_installing_any(ledger.published() + 1..=copies.count);
         match (copies.outcome(ledger, saver, peers, turn), era) {
+            (Some(Ok(())), Some(_)) if is_indexing => self.stage = Stage::Indexing(copies),
             (Some(Ok(())), Some(era)) => {
                 let (count, truncations) = (copies.count, ledger.truncations());
                 self.stage = Stage::Publishing { era, count, truncations };
                 turn.act(Action::Publish(era, count));
             }
             (Some(Err(refusal)), _) => self.fail(refusal, turn),
-            _ => {}
+            _ => self.stage = Stage::Copying(copies),
         }
     }
 

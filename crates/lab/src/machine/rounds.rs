@@ -8,6 +8,10 @@ impl Ticket {
     pub fn next(self) -> Ticket {
         Ticket(self.0 + 1)
     }
+
+    pub fn number(self) -> u64 {
+        self.0
+    }
 }
 
 #[derive(Default)]

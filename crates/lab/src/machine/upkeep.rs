@@ -54,7 +54,7 @@ impl Upkeep {
         }
     }
 
-    fn is_ready(&self, services: &Services) -> bool {
+    pub fn is_ready(&self, services: &Services) -> bool {
         self.has_started && services.reconciler.is_reconciled()
     }
 

@@ -1,9 +1,9 @@
 //! Searching the lab's deposits for its leaves. Of the deposits, it sees only what is
 //! [`Searchable`](crate::driver::Searchable).
 
+pub mod answering;
 pub mod cancellation;
 pub mod capacity_report;
-pub mod clock_witness;
 pub mod lab;
 pub mod leaf_preference;
 pub mod link_health;

@@ -11,6 +11,7 @@ mod disk;
 mod effects;
 mod faults;
 mod files;
+mod frozen_node;
 mod gateway;
 mod node;
 mod recovery;

@@ -180,7 +180,9 @@ impl World {
             }
             _ => None,
         };
+        let lease = running.machine.lease();
         let actions = running.machine.handle(event, now);
+        let has_new_lease = running.machine.lease() != lease;
         let status = running.machine.status();
         let has_changed = std::mem::replace(&mut running.status, status) != running.status;
         running.check_grace_periods(now.monotonic);
@@ -218,6 +220,9 @@ impl World {
         }
         if has_changed {
             self.update_uplink(id);
+        }
+        if has_changed || has_new_lease {
+            self.review_held(id);
         }
     }
 

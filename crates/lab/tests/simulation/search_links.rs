@@ -16,8 +16,8 @@ use crate::world::{Host, NodeId, World, ms};
 struct Uplink {
     child: ChildId,
     link: LeafLink,
-    /// By the node's clock.
-    linked: Instant,
+    /// When it next looks at the requests that it holds.
+    alarm: Option<Instant>,
     /// The deposits that the leaf has an outline of.
     published: Option<(EraId, u32)>,
     route: Option<Route>,
@@ -97,7 +97,7 @@ impl World {
                     let uplink = self.tier.uplinks.iter().find(|(_, uplink)| uplink.child == child);
                     if let Some((&node, _)) = uplink {
                         self.transmit((Host::Leaf, Host::Node(node)), move |world| {
-                            world.handle_frame(node, messages)
+                            world.answer(node, Some(messages))
                         });
                     }
                 }
@@ -152,10 +152,9 @@ impl World {
             return;
         };
         let Running { status, snapshot, access, .. } = running;
-        let linked = self.clock_of(id).monotonic;
         let uplink = self.tier.uplinks.entry(id).or_insert_with(|| {
             let child = self.tier.leaf.add_child(ChildKind::Lab(lab), self.now);
-            Uplink { linked, child, link: LeafLink::new(lab), published: None, route: None }
+            Uplink { alarm: None, child, link: LeafLink::new(lab), published: None, route: None }
         });
         let (mut messages, through) = (Vec::new(), status.through);
         let before =
@@ -186,12 +185,19 @@ impl World {
         self.send_to_leaf(id, child, messages);
     }
 
-    fn handle_frame(&mut self, id: NodeId, messages: Vec<Down>) {
+    /// After anything that may let the node answer the requests that it holds.
+    pub fn review_held(&mut self, id: NodeId) {
+        if self.tier.uplinks.get(&id).is_some_and(|uplink| uplink.link.wake_at().is_some()) {
+            self.at_node(id, |world, id| world.answer(id, None));
+        }
+    }
+
+    /// The requests of a frame, or else those that are held.
+    fn answer(&mut self, id: NodeId, frame: Option<Vec<Down>>) {
         let now = self.clock_of(id);
         let Some(uplink) = self.tier.uplinks.get_mut(&id) else { return };
         let Running { machine, status, snapshot, access, .. } =
             self.nodes[id].running.as_mut().unwrap();
-        let linked = uplink.linked;
         let state = SearchableState {
             through: status.through,
             era: status.era,
@@ -199,10 +205,13 @@ impl World {
             hinted: status.hinted,
             retired_at_least: status.retired_at_least,
             damaged: status.health == Health::Damaged,
-            leased_count: &|| machine.leased_through(linked, now),
-            was_complete_lately: &|pin| machine.was_complete_lately(pin, linked, now),
+            keeps_up: status.health == Health::Sound,
+            lease: machine.lease(),
         };
-        let mut actions = uplink.link.handle_frame(messages, &state, access, now.monotonic);
+        let mut actions = match frame {
+            Some(messages) => uplink.link.handle_frame(messages, &state, access, now.monotonic),
+            None => uplink.link.review_held(&state, access, now.monotonic),
+        };
         for request in actions.searches.iter().flatten() {
             let (Target { ordinal, pin, .. }, options) =
                 (request.targets[0], &request.params.options);
@@ -223,8 +232,17 @@ impl World {
             }
             actions.replies.push(Up::Reply(reply));
         }
-        let child = uplink.child;
+        let (child, due) = (uplink.child, uplink.link.wake_at());
+        if std::mem::replace(&mut uplink.alarm, due) != due
+            && let Some(due) = due
+        {
+            let delay = due.saturating_duration_since(now.monotonic);
+            self.after(delay, Host::Node(id), move |world| world.review_held(id));
+        }
         self.send_to_leaf(id, child, actions.replies);
+        if actions.needs_lease {
+            self.send(id, Event::LeaseWanted);
+        }
         if actions.needs_sync {
             self.send(id, Event::SyncRequested);
         }

@@ -89,7 +89,6 @@ pub(super) async fn search(
             groups,
             batch,
             require_lease,
-            excuses_nothing: require_lease,
             priority: caller.priority,
             work,
             ..BatchParams::default()
@@ -158,7 +157,7 @@ async fn ask_labs(
     cut_off: Instant,
 ) -> Result<Answer, Problem> {
     batch.expects_next_try =
-        batch.params.excuses_nothing && gateway.directory_cache.read().is_outpaced();
+        batch.params.require_lease && gateway.directory_cache.read().is_outpaced();
     let mut answer = ask_once(gateway, caller, batch.clone(), cut_off).await?;
     for pause in PAUSES_BETWEEN_TRIES {
         if answer.missing.is_empty() || cut_off < Instant::now() + pause {

@@ -17,7 +17,7 @@ impl Batch {
     pub fn next_try(mut self, answer: &Answer, is_new: impl Fn(LabId) -> bool) -> Option<Batch> {
         let mut has_heard_all = true;
         self.targets.retain_mut(|target| match answer.missing.get(&target.ordinal) {
-            Some(&Reason::Ahead(deposits)) if self.params.excuses_nothing => {
+            Some(&Reason::Ahead(deposits)) if !self.params.has_fresh_pins => {
                 let member = &mut Arc::make_mut(&mut self.roster)[usize::from(target.ordinal)];
                 let deposits = if self.params.as_of { member.deposits } else { deposits };
                 let next = answer.also_retired_by(target.ordinal);
@@ -36,7 +36,7 @@ impl Batch {
         let left_out = answer.missing.iter().filter(|(ordinal, _)| !is_asked(ordinal));
         self.left_out = left_out.map(|(&ordinal, &reason)| (ordinal, reason)).collect();
         self.ruled_out.clear();
-        Arc::make_mut(&mut self.params).excuses_nothing &= !has_heard_all;
+        Arc::make_mut(&mut self.params).has_fresh_pins |= has_heard_all;
         (!self.targets.is_empty()).then_some(self)
     }
 }

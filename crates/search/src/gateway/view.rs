@@ -54,8 +54,7 @@ pub struct Batch {
 impl Batch {
     /// The same batch, once its view is in doubt: every lab is asked, and must vouch for its pin.
     pub fn requiring_lease(mut self) -> Batch {
-        let params = Arc::make_mut(&mut self.params);
-        (params.require_lease, params.excuses_nothing) = (true, true);
+        Arc::make_mut(&mut self.params).require_lease = true;
         self.also_ask(|_| true);
         self
     }

@@ -1,7 +1,8 @@
 //! Which of a leaf's requests a lab answers, and which of them together.
 //!
 //! The lab's node owns the sockets, the index and the threads. It hands each frame from a leaf to a
-//! [`LeafLink`], and carries out the [`FrameActions`] that come back.
+//! [`LeafLink`], and carries out the [`FrameActions`] that come back. While the link holds
+//! requests, the node has it [look at them again](LeafLink::review_held) whenever its state changes.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,40 +10,12 @@ use std::time::{Duration, Instant};
 use compact_str::CompactString;
 use spectra::LabId;
 
-use crate::protocol::retirements::retired_checksum;
+use super::held::{HeldRequests, Waiting};
+use super::searchable::{Obstacle, SearchableState};
 use crate::{
-    Access, BatchParams, CatchUpHint, Decline, Down, EraId, PeaksFetch, PeaksReply, Pin,
-    QueueDelay, Reason, Reply, Request, ShedCounts, Up, Work,
+    Access, BatchParams, CatchUpHint, Decline, Down, Outcome, PeaksFetch, PeaksReply, QueueDelay,
+    Reason, Reply, Request, ShedCounts, Up, Work,
 };
-
-/// What a lab's node can search at the moment when a frame is read.
-pub struct SearchableState<'a> {
-    /// The node holds every deposit from 1 to this that is not retired.
-    pub through: u32,
-    /// The era in which the node's numbers are known to mean the same as the directory's.
-    pub era: Option<EraId>,
-    /// In order of retirement.
-    pub retired: &'a [u32],
-    /// The last so many of those are only a gateway's word, which the node must not pass on.
-    pub hinted: usize,
-    /// Every search must leave out the first so many of them. The node still has the rest, for
-    /// gateways that have not heard of them yet.
-    pub retired_at_least: usize,
-    /// A recorded deposit is lost, and waits for the operator to restore it.
-    pub damaged: bool,
-    /// The deposit count that the node can prove to be current without a directory, if any.
-    pub leased_count: &'a dyn Fn() -> Option<u32>,
-    /// Whether the node can prove that a pin lacks only what is too new for the freshness promise.
-    pub was_complete_lately: &'a dyn Fn(Pin) -> bool,
-}
-
-impl SearchableState<'_> {
-    /// The node's own retirements that `pin` lacks.
-    fn retired_beyond(&self, pin: Pin) -> &[u32] {
-        let own = &self.retired[..self.retired.len() - self.hinted];
-        own.get(pin.retired as usize..).unwrap_or_default()
-    }
-}
 
 /// What the node must do about one frame.
 #[derive(Debug, Default)]
@@ -60,6 +33,8 @@ pub struct FrameActions {
     pub catch_up_hint: Option<CatchUpHint>,
     /// A gateway knows of records that this node lacks, or the reverse: it should read the directory.
     pub needs_sync: bool,
+    /// A request waits for the [next round](crate::Lease::next_round), which the node should begin.
+    pub needs_lease: bool,
     /// For the lab's log of who searched.
     pub log: Vec<LogEntry>,
     /// For the same log: who was refused the peaks of a hit, and why.
@@ -82,11 +57,12 @@ pub struct LogEntry {
 pub struct LeafLink {
     lab: LabId,
     queue_delay: QueueDelay,
+    held: HeldRequests,
 }
 
 impl LeafLink {
     pub fn new(lab: LabId) -> LeafLink {
-        LeafLink { lab, queue_delay: QueueDelay::default() }
+        LeafLink { lab, queue_delay: QueueDelay::default(), held: HeldRequests::default() }
     }
 
     /// How long the latest frame waited before it was read.
@@ -123,7 +99,10 @@ impl LeafLink {
                 }
                 Down::CatchUpHint(_) | Down::ClockQuery(_) | Down::PingLabs { .. } => {}
                 Down::Shed(counts) => actions.shed = counts,
-                Down::Cancel(id) => actions.cancelled.push(id),
+                Down::Cancel(id) => {
+                    self.held.cancel(id);
+                    actions.cancelled.push(id);
+                }
                 Down::PeaksFetch(id, fetch) => match access.check_fetch(&fetch) {
                     Ok(()) => actions.fetches.push((id, fetch)),
                     Err(decline) => {
@@ -133,87 +112,87 @@ impl LeafLink {
                 },
                 Down::Request(mut request) => {
                     self.queue_delay.discount(&mut request);
-                    let verdict = self.admit(&request, state, access);
-                    actions.add_to_log(&request, verdict);
-                    match verdict {
-                        Ok(_) => actions.add_search(request, message_count),
-                        Err(reason) => actions.refuse(&request, reason, state),
-                    }
+                    let waiting = Waiting::new(request, state.lease.next_round, now);
+                    self.attend(waiting, state, access, &mut actions, message_count, now);
                 }
             }
         }
         actions
     }
 
+    /// When [`review_held`](Self::review_held) is due even if nothing changes. None if nothing is held.
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.held.wake_at()
+    }
+
+    /// Lets go of the held requests that the node can answer now, or that have waited long enough.
+    pub fn review_held(
+        &mut self,
+        state: &SearchableState,
+        access: &mut Access,
+        now: Instant,
+    ) -> FrameActions {
+        let (mut actions, held) = (FrameActions::default(), self.held.take_all());
+        let count = held.len();
+        for mut waiting in held {
+            waiting.discount(now);
+            self.attend(waiting, state, access, &mut actions, count, now);
+        }
+        actions
+    }
+
+    /// Has one of `count` requests searched, held or refused.
+    fn attend(
+        &mut self,
+        mut waiting: Waiting,
+        state: &SearchableState,
+        access: &mut Access,
+        actions: &mut FrameActions,
+        count: usize,
+        now: Instant,
+    ) {
+        let verdict = self.admit(&waiting, state, access);
+        if let Err(obstacle) = verdict {
+            actions.needs_sync |= matches!(obstacle.reason(), Reason::Behind | Reason::Damaged);
+            if self.held.may_hold(&waiting, obstacle, state, now) {
+                actions.needs_lease |=
+                    obstacle == Obstacle::PeerIsAsked && waiting.round == state.lease.next_round;
+                if waiting.has_become_late(now) {
+                    let late = Reply::saying(&waiting.request, Outcome::Late);
+                    actions.replies.push(Up::Reply(late));
+                }
+                return self.held.hold(waiting);
+            }
+        }
+        let (request, verdict) = (waiting.request, verdict.map_err(Obstacle::reason));
+        actions.add_to_log(&request, verdict);
+        match verdict {
+            Ok(_) => actions.add_search(request, count),
+            Err(reason) => actions.refuse(&request, reason, state),
+        }
+    }
+
     /// Whether the request is searched, and if so the budget used. The policy comes first, so that
     /// nobody waits for a lab that would decline anyway, and the charge last.
     fn admit(
         &self,
-        request: &Request,
+        Waiting { request, round, .. }: &Waiting,
         state: &SearchableState,
         access: &mut Access,
-    ) -> Result<u64, Reason> {
+    ) -> Result<u64, Obstacle> {
+        let declined = |decline| Obstacle::Lasting(Reason::Declined(decline));
         let BatchParams { researcher, batch, spectra, work, .. } = &*request.params;
         let spectra = u32::from(*spectra).max(request.entries.len() as u32);
-        let has_budget = *work != Work::LeaseRefresh
-            && access.check(&request.params).map_err(Reason::Declined)?;
-        self.check(request, state)?;
+        let has_budget =
+            *work != Work::LeaseRefresh && access.check(&request.params).map_err(declined)?;
+        state.check(self.lab, request, *round)?;
         if !has_budget || request.entries.is_empty() {
             return Ok(0);
         }
         if request.budget_ms == 0 {
-            return Err(Reason::Deadline);
+            return Err(Obstacle::Lasting(Reason::Deadline));
         }
-        access.budgets.charge(researcher, *batch, spectra).map_err(Reason::Declined)
-    }
-
-    /// Whether the node can answer for exactly the request's pin.
-    fn check(&self, request: &Request, state: &SearchableState) -> Result<(), Reason> {
-        let target = match request.targets.as_slice() {
-            [target] if target.lab == self.lab => target,
-            _ => return Err(Reason::Unreachable),
-        };
-        // In another era, the pin may count a deposit that this node has never heard of.
-        let is_of_another_era = state.era != Some(request.params.era);
-        let (pin, requires_lease) =
-            (target.pin, is_of_another_era || target.requires_lease(&request.params));
-        // A gateway that asks the lab to vouch is told below what it has missed.
-        let at_least = if requires_lease { 0 } else { state.retired_at_least };
-        // A hint is of the node's era, and says nothing of another.
-        let can_leave_out =
-            at_least..=state.retired.len() - if is_of_another_era { state.hinted } else { 0 };
-        if state.through < pin.deposits || !can_leave_out.contains(&(pin.retired as usize)) {
-            return Err(if state.damaged { Reason::Damaged } else { Reason::Behind });
-        }
-        if retired_checksum(&state.retired[..pin.retired as usize]) != target.retired_checksum {
-            return Err(Reason::Behind);
-        }
-        if !requires_lease {
-            return Ok(());
-        }
-        // A lease refresh is sent to hear of anything newer, however new.
-        let is_excused = |pin: Pin| {
-            request.params.work != Work::LeaseRefresh
-                && !request.params.excuses_nothing
-                && pin.retired as usize >= state.retired_at_least
-                && (state.was_complete_lately)(pin)
-        };
-        if is_excused(pin) {
-            return Ok(());
-        }
-        let deposits = (state.leased_count)().ok_or(Reason::Unproven)?;
-        // Another era may have given the numbers that were not published to other files.
-        if deposits < pin.deposits && is_of_another_era {
-            return Err(Reason::Behind);
-        }
-        let lacks_retirements = !state.retired_beyond(pin).is_empty();
-        let is_ahead = if request.params.as_of {
-            // The researcher chose the count, so only the retirements must be recent.
-            lacks_retirements && !is_excused(Pin { deposits: deposits.max(pin.deposits), ..pin })
-        } else {
-            lacks_retirements || deposits > pin.deposits
-        };
-        if is_ahead { Err(Reason::Ahead(deposits)) } else { Ok(()) }
+        access.budgets.charge(researcher, *batch, spectra).map_err(declined)
     }
 }
 
@@ -249,7 +228,6 @@ impl FrameActions {
     }
 
     fn refuse(&mut self, request: &Request, reason: Reason, state: &SearchableState) {
-        self.needs_sync |= matches!(reason, Reason::Behind | Reason::Damaged);
         let mut reply = Reply::refusing(request, reason);
         if let (Reason::Ahead(_), [target]) = (reason, request.targets.as_slice()) {
             let next = state.retired_beyond(target.pin).iter().take(Reply::MAX_ALSO_RETIRED);

@@ -239,8 +239,9 @@ pub struct BatchParams {
     /// The gateway's view has expired, so that no lab may be ruled out, and each must vouch that
     /// its pin is still current.
     pub require_lease: bool,
-    /// A lab that vouches may not excuse a pin for lacking only what its clocks call recent.
-    pub excuses_nothing: bool,
+    /// Each pin has all that its lab had acknowledged when the batch came, since the lab has named
+    /// it since then. So a lab that vouches excuses whatever it has gained later.
+    pub has_fresh_pins: bool,
     /// Given when the batch is admitted.
     pub priority: Priority,
     pub work: Work,
@@ -298,8 +299,11 @@ impl Reply {
 
     /// Says that all of a request's labs are missing.
     pub fn refusing(request: &Request, reason: Reason) -> Reply {
-        let outcomes =
-            request.targets.iter().map(|target| (target.ordinal, Outcome::Missing(reason)));
+        Reply::saying(request, Outcome::Missing(reason))
+    }
+
+    pub(crate) fn saying(request: &Request, outcome: Outcome) -> Reply {
+        let outcomes = request.targets.iter().map(|target| (target.ordinal, outcome));
         Reply { id: request.id, outcomes: outcomes.collect(), ..Reply::default() }
     }
 }
@@ -307,7 +311,7 @@ impl Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Covered,
-    /// The lab has become suspect; another outcome will follow.
+    /// The lab has become suspect, or has held the request for a while; another outcome will follow.
     Late,
     Missing(Reason),
 }

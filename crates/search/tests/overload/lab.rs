@@ -85,8 +85,8 @@ impl Lab {
             damaged: false,
             era: Some(Default::default()),
             hinted: 0,
-            leased_count: &|| None,
-            was_complete_lately: &|_| false,
+            keeps_up: false,
+            lease: Lease::default(),
         };
         let actions = link.handle_frame(frame, &state, &mut self.access, now);
         let requests = actions.searches.into_iter().flatten();

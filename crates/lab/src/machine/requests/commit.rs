@@ -4,7 +4,7 @@
 //! 2. In a lab of several nodes, it is durable on a second. If that holds the same file as other
 //!    rules read it, only the record can choose between the two, and this step is repeated after step 3.
 //! 3. The directory records it, and gives it its number.
-//! 4. It is searchable here, and its number is [published](crate::machine::publisher).
+//! 4. It is searchable here, and then its number is [published](crate::machine::publisher).
 //! 5. That is [confirmed](super::confirmation).
 //!
 //! Every step may be repeated. A deposit that stops before step 3 is *uncommitted*: its record may
@@ -156,6 +156,10 @@ impl Commit {
                         number,
                         Confirmation::begin(Needed::Everything, services, turn),
                     )
+                }
+                (Stage::Publishing(_, deadline), Some(_)) if publisher.awaits_index() => {
+                    *deadline = turn.after(DIRECTORY_TIMEOUT);
+                    return Ok(None);
                 }
                 (Stage::Publishing(ticket, deadline), Some(_)) => {
                     let is_late = turn.has_reached(*deadline).then_some(Refusal::Unpublished);

@@ -300,8 +300,11 @@ impl Mesh {
             hinted: 0,
             retired_at_least: held.retired as usize,
             damaged: false,
-            leased_count: &|| (held.deposits == recorded).then_some(recorded),
-            was_complete_lately: &|_| false,
+            keeps_up: false,
+            lease: Lease {
+                published: (held.deposits == recorded).then_some(recorded),
+                ..Lease::default()
+            },
         };
         let leaf_link = self.links[link].leaf_link.as_mut().expect("the child is a lab");
         let FrameActions { mut replies, searches, needs_sync, .. } =

@@ -1,4 +1,4 @@
-//! A node of three does not wait for its next regular comparison when a link needs a new lease.
+//! A node of three does not wait for its next regular comparison when a search needs a peer's word.
 
 use net::DualClockInstant;
 use spectramesh_lab::machine::*;

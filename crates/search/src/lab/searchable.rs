@@ -1,0 +1,134 @@
+//! What a lab's node has, and whether that lets it answer for a request's pin.
+
+use spectra::LabId;
+
+use crate::protocol::retirements::retired_checksum;
+use crate::{EraId, Pin, Reason, Request};
+
+/// What a lab's node can search at the moment.
+#[derive(Clone, Copy, Default)]
+pub struct SearchableState<'a> {
+    /// The node holds every deposit from 1 to this that is not retired.
+    pub through: u32,
+    /// The era in which the node's numbers are known to mean the same as the directory's.
+    pub era: Option<EraId>,
+    /// In order of retirement.
+    pub retired: &'a [u32],
+    /// The last so many of those are only a gateway's word, which the node must not pass on.
+    pub hinted: usize,
+    /// Every search must leave out the first so many of them. The node still has the rest, for
+    /// gateways that have not heard of them yet.
+    pub retired_at_least: usize,
+    /// A recorded deposit is lost, and waits for the operator to restore it.
+    pub damaged: bool,
+    /// The node is not starting, rebuilding or stuck, so it takes in what is new within moments.
+    pub keeps_up: bool,
+    /// It must have been read after the requests came, and no later than the other fields.
+    pub lease: Lease,
+}
+
+/// What a node needs in order to vouch for a pin with no directory to ask.
+///
+/// A node of three must have the word of a peer that it asked after the request came. It asks in
+/// numbered rounds, so that no clock comes into it, and one round serves many requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lease {
+    /// The most deposits that the node knows to be published, once it has checked its ledger.
+    pub published: Option<u32>,
+    /// No peer has been asked in this round yet.
+    pub next_round: u64,
+    /// Enough peers have given their word in this round, or in a later one.
+    pub heard: u64,
+    /// Nothing more is to be expected of the rounds up to this.
+    pub tried: u64,
+}
+
+impl Lease {
+    /// For a node that needs nobody's word.
+    pub fn without_peers(published: u32) -> Lease {
+        Lease { published: Some(published), ..Lease::default() }
+    }
+}
+
+/// Why a node does not search a request at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Obstacle {
+    Lasting(Reason),
+    /// The pin has a deposit or a retirement that the node should have in a moment.
+    PinIsNew,
+    /// A peer's word is on its way.
+    PeerIsAsked,
+}
+
+impl Obstacle {
+    pub fn reason(self) -> Reason {
+        match self {
+            Obstacle::Lasting(reason) => reason,
+            Obstacle::PinIsNew => Reason::Behind,
+            Obstacle::PeerIsAsked => Reason::Unproven,
+        }
+    }
+}
+
+impl SearchableState<'_> {
+    /// The node's own retirements that `pin` lacks.
+    pub(super) fn retired_beyond(&self, pin: Pin) -> &[u32] {
+        let own = &self.retired[..self.retired.len() - self.hinted];
+        own.get(pin.retired as usize..).unwrap_or_default()
+    }
+
+    /// Whether the node can answer for exactly the request's pin. `round` is the
+    /// [next](Lease::next_round) as of when the request came.
+    pub(super) fn check(&self, lab: LabId, request: &Request, round: u64) -> Result<(), Obstacle> {
+        let target = match request.targets.as_slice() {
+            [target] if target.lab == lab => target,
+            _ => return Err(Obstacle::Lasting(Reason::Unreachable)),
+        };
+        // In another era, the pin may count a deposit that this node has never heard of.
+        let is_of_another_era = self.era != Some(request.params.era);
+        let (pin, requires_lease) =
+            (target.pin, is_of_another_era || target.requires_lease(&request.params));
+        // A gateway that asks the lab to vouch is told below what it has missed.
+        let at_least = if requires_lease { 0 } else { self.retired_at_least };
+        // A hint is of the node's era, and says nothing of another.
+        let can_leave_out =
+            at_least..=self.retired.len() - if is_of_another_era { self.hinted } else { 0 };
+        if self.through < pin.deposits || !can_leave_out.contains(&(pin.retired as usize)) {
+            return Err(if self.damaged {
+                Obstacle::Lasting(Reason::Damaged)
+            } else if self.keeps_up && at_least <= pin.retired as usize {
+                Obstacle::PinIsNew
+            } else {
+                Obstacle::Lasting(Reason::Behind)
+            });
+        }
+        if retired_checksum(&self.retired[..pin.retired as usize]) != target.retired_checksum {
+            return Err(Obstacle::Lasting(Reason::Behind));
+        }
+        if !requires_lease {
+            return Ok(());
+        }
+        let deposits = self.vouched_count(round)?;
+        // Another era may have given the numbers that were not published to other files.
+        if deposits < pin.deposits && is_of_another_era {
+            return Err(Obstacle::Lasting(Reason::Behind));
+        }
+        let is_excused =
+            request.params.has_fresh_pins && pin.retired as usize >= self.retired_at_least;
+        // With `as_of` the researcher chose the count, so only the retirements must be current.
+        let lacks_deposits = !request.params.as_of && deposits > pin.deposits;
+        if !is_excused && (lacks_deposits || !self.retired_beyond(pin).is_empty()) {
+            return Err(Obstacle::Lasting(Reason::Ahead(deposits)));
+        }
+        Ok(())
+    }
+
+    /// No deposit beyond it was acknowledged before `round` began. It need not be indexed yet.
+    fn vouched_count(&self, round: u64) -> Result<u32, Obstacle> {
+        match self.lease {
+            Lease { published: Some(count), heard, .. } if heard >= round => Ok(count),
+            Lease { published: Some(_), tried, .. } if tried < round => Err(Obstacle::PeerIsAsked),
+            _ => Err(Obstacle::Lasting(Reason::Unproven)),
+        }
+    }
+}
