@@ -18,6 +18,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
 | F230 | [A file that is sent again beside its withdrawal gets a misleading 503](F230-repeat-beside-a-withdrawal.md) |
 | F231 | [A leaf that turns deaf gets a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |
+| F232 | [After a power cut everywhere, small labs are `behind` for over 5 s](F232-small-lab-behind-after-a-power-cut.md) |
 
 ## Shown to have no fix
 
