@@ -17,7 +17,7 @@ of a lab that must vouch although the view is fresh, as after a restart of the d
 Vouching rests on no clock (`lab/machine/lease.rs` has the argument).
 
 - A node of three asks its peers in numbered rounds. A request notes the number of the next round when it comes, and is [held](F250-slow-index-leaves-lab-missing.md) until a peer has answered in that round or a later one.
-  Each peer has one question under way at a time, so one round serves all the requests that came meanwhile. If both peers have failed, the node is `unproven` at once.
+  Each peer has one question under way at a time, so one round serves all the requests that came meanwhile. If both peers have failed, or none has answered for a second, the node is `unproven` at once.
 - No first try excuses anything. A second try says that its pins were named after the batch came (`has_fresh_pins`), and then whatever came later is excused, for any time.
 
 The leaf's stopwatch is no witness any more, and a node no longer waits before it takes up a new link ([F113](F113-unproven-on-a-new-link.md)).

@@ -152,6 +152,19 @@ fn a_node_of_three_is_unproven_as_soon_as_its_peers_have_failed() {
     assert_eq!(outcomes(node.ask(request(1, true))), [UNPROVEN]);
 }
 
+/// A peer whose disk hangs says that it is working, and so never fails.
+#[test]
+fn a_node_whose_peers_owe_it_an_answer_for_long_keeps_nobody_waiting() {
+    let mut node = Node::of_three();
+    node.ask(request(1, true));
+    assert_eq!(outcomes(node.after(1000)), [UNPROVEN]);
+    let actions = node.ask(request(1, true));
+    assert!(actions.needs_lease);
+    assert_eq!(outcomes(actions), [UNPROVEN]);
+    node.state.lease = Lease { published: Some(1), next_round: 6, heard: 5, tried: 5 };
+    assert_eq!(outcomes(node.ask(request(1, true))), []);
+}
+
 #[test]
 fn a_leaf_asks_the_twin_of_a_node_that_has_held_a_request_for_a_while() {
     let (mut node, mut leaf) = (Node::new(), Aggregator::new(Tuning::default()));

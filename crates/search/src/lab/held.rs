@@ -50,15 +50,27 @@ impl Waiting {
     }
 }
 
-/// A node's era, its deposits and its retirements.
-type Progress = (Option<EraId>, u32, usize);
+/// How far a node had come when a request last waited for more, and since when that has been so.
+#[derive(Default)]
+struct Standstill<Progress>(Option<(Progress, Instant)>);
+
+impl<Progress: Copy + PartialEq> Standstill<Progress> {
+    /// A node that has gained nothing during a whole hold keeps nobody waiting until it does.
+    fn has_hope(&mut self, progress: Progress, now: Instant) -> bool {
+        self.0.take_if(|(earlier, _)| *earlier != progress);
+        let (_, since) = *self.0.get_or_insert((progress, now));
+        now < since + LONGEST_HOLD
+    }
+}
 
 #[derive(Default)]
 pub(super) struct HeldRequests {
     all: Vec<Waiting>,
     entries: usize,
-    /// What the node had when it last lacked a pin, and since when it has lacked one with just that.
-    short_since: Option<(Progress, Instant)>,
+    /// By the node's era, its deposits and its retirements.
+    catching_up: Standstill<(Option<EraId>, u32, usize)>,
+    /// By the round in which its peers were last heard.
+    asking_peers: Standstill<u64>,
 }
 
 impl HeldRequests {
@@ -72,21 +84,15 @@ impl HeldRequests {
     ) -> bool {
         let has_hope = match obstacle {
             Obstacle::Lasting(_) => false,
-            Obstacle::PinIsNew => !self.is_stuck(state, now),
-            Obstacle::PeerIsAsked => true,
+            Obstacle::PinIsNew => {
+                self.catching_up.has_hope((state.era, state.through, state.retired.len()), now)
+            }
+            Obstacle::PeerIsAsked => self.asking_peers.has_hope(state.lease.heard, now),
         };
         has_hope
             && now < waiting.give_up_at
             && self.all.len() < MAX_HELD_REQUESTS
             && self.entries + waiting.request.entries.len() <= MAX_HELD_ENTRIES
-    }
-
-    /// A node that has gained nothing during a whole hold keeps nobody waiting until it does.
-    fn is_stuck(&mut self, state: &SearchableState, now: Instant) -> bool {
-        let progress = (state.era, state.through, state.retired.len());
-        self.short_since.take_if(|(earlier, _)| *earlier != progress);
-        let (_, since) = *self.short_since.get_or_insert((progress, now));
-        since + LONGEST_HOLD <= now
     }
 
     pub fn hold(&mut self, waiting: Waiting) {

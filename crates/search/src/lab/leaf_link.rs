@@ -33,7 +33,7 @@ pub struct FrameActions {
     pub catch_up_hint: Option<CatchUpHint>,
     /// A gateway knows of records that this node lacks, or the reverse: it should read the directory.
     pub needs_sync: bool,
-    /// A request waits for the [next round](crate::Lease::next_round), which the node should begin.
+    /// A request needs the [next round](crate::Lease::next_round), which the node should begin.
     pub needs_lease: bool,
     /// For the lab's log of who searched.
     pub log: Vec<LogEntry>,
@@ -154,9 +154,9 @@ impl LeafLink {
         let verdict = self.admit(&waiting, state, access);
         if let Err(obstacle) = verdict {
             actions.needs_sync |= matches!(obstacle.reason(), Reason::Behind | Reason::Damaged);
+            actions.needs_lease |=
+                obstacle == Obstacle::PeerIsAsked && waiting.round == state.lease.next_round;
             if self.held.may_hold(&waiting, obstacle, state, now) {
-                actions.needs_lease |=
-                    obstacle == Obstacle::PeerIsAsked && waiting.round == state.lease.next_round;
                 if waiting.has_become_late(now) {
                     let late = Reply::saying(&waiting.request, Outcome::Late);
                     actions.replies.push(Up::Reply(late));
