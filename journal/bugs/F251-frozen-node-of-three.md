@@ -29,6 +29,7 @@ The leaf's stopwatch is no witness any more, and a node no longer waits before i
 
 The tests of the 4 s, the 8 s and the stopwatch, in `lease.rs` and `clock_witness.rs`, went with those rules. `an_as_of_search_has_as_long_as_any_other_to_hear_of_a_retirement` allowed a first try to lack a recent retirement.
 It has given way to `an_as_of_search_needs_all_the_retirements_and_not_all_the_deposits`, which allows none.
+The lab in `renumbering.rs` excused any pin by its clock. Its batch now has fresh pins, to the same effect.
 
 ## Cost
 

@@ -17,7 +17,9 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
         is_confirmed: false,
     });
     let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-    let batch = view.route(Default::default(), PackedBatch::new(&[query]), &Selection::default());
+    // So that the lab excuses what it has retired later.
+    let params = BatchParams { has_fresh_pins: true, ..BatchParams::default() };
+    let batch = view.route(params, PackedBatch::new(&[query]), &Selection::default());
     let request = Request {
         id: 1,
         budget_ms: 900,
