@@ -15,7 +15,7 @@ An id that ends as Percolator's do has its scan there.
 
 ## Tests
 
-`a_date_in_the_name_of_a_run_is_not_taken_for_a_scan` in `merged_runs.rs`.
+`a_date_in_the_name_of_a_run_is_not_taken_for_a_scan` in `dated_titles.rs`.
 
 ## Cost
 
@@ -33,3 +33,4 @@ A second review found the date still taken before a space or a short number, as 
 (`a_date_is_no_scan_even_before_a_space_a_number_or_the_end`). `HeLa_2024.11.11.2` cannot be told from scan 11 of the run `HeLa_2024`.
 
 A third review tried thirteen small runs with the command. It found five more forms of a date that are taken for the scan: [F210](F210-other-dates-taken-for-a-scan.md).
+Its fix has replaced these special cases, and their tests.

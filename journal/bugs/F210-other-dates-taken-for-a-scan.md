@@ -1,6 +1,6 @@
-# F210: some ways of writing a date are still taken for a scan
+# F210: some ways of writing a date were still taken for a scan
 
-This bug is open. It is what the fix of [F105](F105-date-taken-for-a-scan.md) leaves.
+It is what the fix of [F105](F105-date-taken-for-a-scan.md) left.
 
 ## How it showed
 
@@ -11,9 +11,31 @@ The spectrum must fit the row's charge and mass, and be the only one that seems 
 
 ## Cause
 
-Two equal numbers between dots are read as in `run.17.17.2`, unless they have one of the few forms that `is_date` knows.
+Two equal numbers between dots were read as in `run.17.17.2`, unless they had one of a few known forms of a date. So a title was taken for a scan until it was shown to be a date,
+and no list of forms could be complete. `HeLa_2024_2_1` was likewise read as an id of Percolator's. The titles in a table had the same fault.
 
 ## Fix
 
-None has been tried beyond the three of F105, each of which left other forms. A title alone cannot settle it: `24.11.11` is also scan 11 of the run `24`.
-The reader would have to choose one way of reading for all the titles of a file, and take no scan from a number that they share. Until then, name such spectra by their titles.
+The burden of proof is turned round, and the list of forms is gone (`identifications/numbered_names.rs`). All the titles of a file that begin with the same run are read in one way. They have scans only if
+
+- one of the numbers has three digits or more, as no part of a date or a time has twice in a row;
+- there are more than twelve different ones, which is more than a year has days with the number of their month; or
+- every one is the whole convention, ends in its spectrum's charge, and could not be a month after a year.
+
+Otherwise they have none. A row that needs such a number is refused, and its error says what to do. The run and the table are each judged by themselves.
+
+A title is free text, so one can still be made up that obeys the convention and means something else, such as a lone `HeLa.5.5.2` for the second spectrum of the 5th of May.
+Nothing in such a file differs from one that a converter wrote.
+
+## Tests
+
+`dated_titles.rs`. Four of its tests fail without the fix.
+
+Two tests of F105 required a guess: that a lone `a.5.5`, `a.5.5.`, `a.5.5.dta`, `a.11.11` or `a_2024.11.11.2` is a scan. These forms now stand among other titles of their run
+(`the_other_titles_of_a_run_vouch_for_a_doubtful_one`). All the dates of those tests are kept, and must now also give the right error.
+
+## Cost
+
+- An MGF run is read three times, and not twice.
+- A file with at most twelve scans of a run, all below 100, is refused if its titles lack the charge and it has no `SCANS=`.
+- `identify` reads a run only once, so it judges each title alone. For a doubtful one, its PIN has the spectrum's place as `ScanNr`.

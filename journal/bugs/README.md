@@ -13,7 +13,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F196 | [An old deposit that the command rewrote is not always restored from its files](F196-rewritten-deposit-is-not-restored.md) |
 | F205 | [A heavy researcher who had just begun is refused for 10 s after a fault](F205-heavy-researcher-refused-after-a-fault.md) |
 | F207 | [`identify` loses a slow lab as soon as it has company](F207-identify-loses-a-slow-lab.md) |
-| F210 | [Some ways of writing a date are still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
 | F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
 | F230 | [A file that is sent again beside its withdrawal gets a misleading 503](F230-repeat-beside-a-withdrawal.md) |
@@ -146,5 +145,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F190 | [A cut-off gateway lost far labs that deposit, and had the others search twice](F190-deposits-hide-a-far-lab.md) |
 | F195 | [The directory gave one number to two readings of a file](F195-number-given-to-a-second-reading.md) |
 | F206 | [A moment's silence put a lab's long queue on its link twice](F206-long-queue-hedged-onto-its-own-link.md) |
+| F210 | [Some ways of writing a date were still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
 | F250 | [A healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |
 | F251 | [A node of three that was frozen with its leaf vouched for an old pin](F251-frozen-node-of-three.md) |

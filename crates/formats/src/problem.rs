@@ -161,6 +161,12 @@ pub(crate) enum Fault {
          one by one, or name the spectra by their titles"
     )]
     SeveralSpectra { spectrum: String, run: String },
+    #[error(
+        "{run} has no spectrum that is surely \"{spectrum}\", since a number in a title may be a \
+         date as well as a scan; name the spectra by their exact titles, or give the scans in a \
+         column of the table and as SCANS= in the run"
+    )]
+    DoubtfulScan { spectrum: String, run: String },
     #[error(transparent)]
     Spectrum(#[from] spectra::InvalidSpectrum),
 

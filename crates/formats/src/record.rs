@@ -3,7 +3,7 @@
 use spectra::{Entry, Spectrum};
 
 use crate::fields::Charge;
-use crate::identifications::scan_in;
+use crate::identifications::{NumberedName, labelled_scan};
 use crate::peak_list::PeakList;
 use crate::peptide::{FixedModification, Peptide, PeptideError};
 use crate::problem::{Fault, Finding};
@@ -20,7 +20,7 @@ pub struct NamedSpectrum {
     pub position: u64,
     /// As mzTab's `spectra_ref` names it: the id of mzML, mzXML's `scan=N`, or else `index=` and its position.
     pub native_id: String,
-    /// The instrument's number for it, if the file or the title gives one.
+    /// The instrument's number for it, if the file gives one, or the title clearly does.
     pub scan: Option<u64>,
     pub spectrum: Spectrum,
     pub acquisition: Acquisition,
@@ -104,8 +104,14 @@ impl Record {
         }
     }
 
-    pub fn scan_number(&self) -> Option<u64> {
-        self.scan.or_else(|| scan_in(self.title.as_deref()?))
+    /// The number that the file calls a scan.
+    pub fn stated_scan(&self) -> Option<u64> {
+        self.scan.or_else(|| labelled_scan(self.title.as_deref()?))
+    }
+
+    /// Its title, if that is all that may give it a scan.
+    pub fn numbered_name(&self) -> Option<NumberedName> {
+        NumberedName::parse(self.title.as_deref().filter(|_| self.stated_scan().is_none())?)
     }
 
     pub fn position_in_file(&self) -> u64 {
@@ -133,7 +139,9 @@ impl Record {
 
     pub fn into_query(mut self, format: Format) -> Result<NamedSpectrum, Finding> {
         let spectrum = self.take_spectrum(format)?;
-        let (index, position, scan) = (self.index, self.position_in_file(), self.scan_number());
+        let (index, position) = (self.index, self.position_in_file());
+        let name = self.numbered_name().filter(|name| name.is_clear(self.charge));
+        let scan = self.stated_scan().or(name.map(|name| name.scan));
         let has_native_ids = matches!(format, Format::MzMl | Format::MzXml);
         let native_id = self.title.as_ref().filter(|id| has_native_ids && !id.trim().is_empty());
         let native_id = native_id.cloned().unwrap_or_else(|| format!("index={position}"));

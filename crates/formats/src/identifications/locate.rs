@@ -4,6 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use super::numbered_names::NameSurvey;
 use super::reference::{Reference, run_in};
 use super::table::Match;
 use crate::fields::Charge;
@@ -23,6 +24,8 @@ pub(super) enum Location {
     Absent,
     /// Several entries fit equally well.
     Ambiguous,
+    /// It is absent, unless a number in a title is a scan after all.
+    InDoubt,
 }
 
 /// How well a spectrum fits a row. The greater is the better, and an earlier field weighs more.
@@ -48,9 +51,10 @@ impl SpectrumAgreement {
 }
 
 /// One location for each of `rows`. With `exact_precursors`, not even a title excuses another m/z.
-pub(super) fn locate(
-    rows: &[Match],
+pub(super) fn locate<'a>(
+    rows: &'a [Match],
     records: impl Iterator<Item = Record>,
+    survey: &NameSurvey,
     exact_precursors: bool,
 ) -> Vec<Location> {
     let mut places: HashMap<&Reference, Vec<usize>> = HashMap::new();
@@ -61,13 +65,19 @@ pub(super) fn locate(
     let mut present_runs = HashSet::new();
     let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
     let mut scans_mislead = false;
+    let mut doubted_scans = HashSet::new();
     for record in records {
-        let (names, here) = (names_of(&record), Location::Entry(record.index));
+        let name = record.numbered_name();
+        let scan = record.stated_scan().or_else(|| survey.scan(name?));
+        let doubted = name.filter(|_| scan.is_none()).map(|name| Reference::Scan(name.scan));
+        doubted_scans.extend(doubted.filter(|scan| places.contains_key(scan)));
+        let (names, here) = (names_of(&record, scan), Location::Entry(record.index));
         let run = record.title.as_deref().and_then(run_in);
         present_runs.extend(run.and_then(|run| named_runs.get(run)).copied());
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
             let Some(fit) = fit(&rows[place], &record, &names, exact_precursors) else { continue };
-            scans_mislead |= fit.title && fit.plausible && has_other_scan(&rows[place], &record);
+            scans_mislead |=
+                fit.title && fit.plausible && has_other_scan(&rows[place], &record, scan);
             match &mut best[place] {
                 Some((known, at)) if *known == fit && *at != here => *at = Location::Ambiguous,
                 Some((known, _)) if *known >= fit => {}
@@ -83,12 +93,18 @@ pub(super) fn locate(
         // A title has shown that the table's numbers are not this run's scans.
         found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
     }
-    keep_surest(&best)
+    let is_doubted =
+        |name| matches!(name, &Reference::PerhapsScan(_)) || doubted_scans.contains(name);
+    let explain = |(row, location): (&'a Match, Location)| match location {
+        Location::Absent if row.references.iter().any(is_doubted) => Location::InDoubt,
+        location => location,
+    };
+    rows.iter().zip(keep_surest(&best)).map(explain).collect()
 }
 
 /// A title that is a bare number shows nothing, since it may have been meant as the scan.
-fn has_other_scan(row: &Match, record: &Record) -> bool {
-    let is_other = |name: &Reference| matches!((name, record.scan_number()), (Reference::Scan(named), Some(own)) if *named != own);
+fn has_other_scan(row: &Match, record: &Record, scan: Option<u64>) -> bool {
+    let is_other = |name: &Reference| matches!((name, scan), (Reference::Scan(named), Some(own)) if *named != own);
     let is_number = record.title.as_ref().is_some_and(|title| title.parse::<u64>().is_ok());
     !is_number && row.references.iter().any(is_other)
 }
@@ -117,9 +133,9 @@ fn titled_run(row: &Match) -> Option<&str> {
     })
 }
 
-fn names_of(record: &Record) -> Vec<Reference> {
+fn names_of(record: &Record, scan: Option<u64>) -> Vec<Reference> {
     let position = record.position_in_file();
-    let number = record.scan_number().map_or(Reference::Ordinal(position + 1), Reference::Scan);
+    let number = scan.map_or(Reference::Ordinal(position + 1), Reference::Scan);
     let title = record.title.clone().map(Reference::Title);
     title.into_iter().chain([number, Reference::Position(position)]).collect()
 }
@@ -151,6 +167,7 @@ fn fit(
             Reference::Scan(_) => scan = is_near && !charges_differ,
             Reference::Ordinal(_) => ordinal = is_same == Some(true) && !charges_differ,
             Reference::Position(_) => position = is_same != Some(false) && !charges_differ,
+            Reference::PerhapsScan(_) => {}
         }
     }
     let run = record.title.as_deref().and_then(run_in);

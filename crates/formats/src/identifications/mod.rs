@@ -4,6 +4,7 @@ mod columns;
 mod confidence;
 mod locate;
 mod mzidentml;
+mod numbered_names;
 mod pepxml;
 mod pin_id;
 mod reference;
@@ -16,14 +17,16 @@ use std::io::{Read, Seek};
 
 pub use self::confidence::{CONFIDENT_MARGIN, Confidence, WRONG_TARGETS_PER_DECOY};
 use self::locate::{Location, locate};
+use self::numbered_names::NameSurvey;
+pub(crate) use self::numbered_names::NumberedName;
 pub use self::pin_id::PinId;
-pub(crate) use self::reference::scan_in;
+pub(crate) use self::reference::labelled_scan;
 pub use self::runs::run_stem;
 pub use self::table::Summary;
 use self::table::{Match, RunRows, Table};
 use crate::advice;
 use crate::fields::Charge;
-use crate::format::{contains, first_text, recognise};
+use crate::format::{Format, contains, first_text, recognise};
 use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
@@ -87,7 +90,7 @@ impl Identifications {
         &self.table.summary
     }
 
-    /// Streams the run's identified spectra, after a first pass that finds them. Where the table
+    /// Streams the run's identified spectra, after passes that find them. Where the table
     /// covers several runs, `run_path` picks one: by its name, and then by its folders.
     pub fn annotate<'a>(
         self,
@@ -98,28 +101,52 @@ impl Identifications {
         let rows = self.table.into_run(run_path);
         let RunRows { matches, is_declared_twice } =
             rows.map_err(|reason| FileError::Identifications { file: self.file.clone(), reason })?;
-        // The second pass meets every fault of the file again, but not one of the disk.
-        let mut of_disk = None;
-        let records = Records::open(&mut run, run_name)?.filter_map(|record| {
-            record.map_err(|finding| of_disk = Some(finding.fault).filter(Fault::is_of_disk)).ok()
-        });
-        let locations = locate(&matches, records, is_declared_twice);
-        if let Some(fault) = of_disk {
-            return Err(FileError::unreadable(run_name, fault));
-        }
-        run.rewind().map_err(|error| FileError::unreadable(run_name, Fault::from_io(&error)))?;
+        let survey = pass_over(&mut run, run_name, |format, records| {
+            let mut survey = NameSurvey::default();
+            // These have native ids, so a pass over gigabytes is spared.
+            if !matches!(format, Format::MzMl | Format::MzXml) {
+                let names = records.filter_map(|it| Some((it.numbered_name()?, it.charge)));
+                names.for_each(|(name, charge)| survey.add(name, charge));
+            }
+            survey
+        })?;
+        let locations = pass_over(&mut run, run_name, |_, records| {
+            locate(&matches, records, &survey, is_declared_twice)
+        })?;
 
         let (mut located, mut unlocated) = (HashMap::<u32, Vec<Match>>::new(), Vec::new());
         for (row, location) in matches.into_iter().zip(locations) {
             match location {
                 Location::Entry(index) => located.entry(index).or_default().push(row),
-                Location::Absent | Location::Ambiguous => unlocated.push((row, location)),
+                _ => unlocated.push((row, location)),
             }
         }
         unlocated.reverse();
         let records = Records::open(run, run_name)?;
         Ok(AnnotatedRun { records, table_file: self.file, located, unlocated, unidentified: 0 })
     }
+}
+
+/// Gives `read` the run's whole entries, and rewinds it.
+fn pass_over<T>(
+    mut run: impl Read + Seek + Send,
+    name: &str,
+    read: impl FnOnce(Format, &mut dyn Iterator<Item = Record>) -> T,
+) -> Result<T, FileError> {
+    // The last pass meets every fault of the file again, but not one of the disk.
+    let mut of_disk = None;
+    let records = Records::open(&mut run, name)?;
+    let format = records.format;
+    let mut whole = records.filter_map(|record| {
+        record.map_err(|finding| of_disk = Some(finding.fault).filter(Fault::is_of_disk)).ok()
+    });
+    let outcome = read(format, &mut whole);
+    drop(whole);
+    if let Some(fault) = of_disk {
+        return Err(FileError::unreadable(name, fault));
+    }
+    run.rewind().map_err(|error| FileError::unreadable(name, Fault::from_io(&error)))?;
+    Ok(outcome)
 }
 
 fn read_table(mut lines: Lines<'_>, name: &str, max_q: Option<f64>) -> Result<Table, Stop> {
@@ -178,6 +205,7 @@ impl AnnotatedRun<'_> {
         let (spectrum, run) = (excerpt(&row.spectrum), self.records.file.clone());
         let fault = match location {
             Location::Ambiguous => Fault::SeveralSpectra { spectrum, run },
+            Location::InDoubt => Fault::DoubtfulScan { spectrum, run },
             _ => Fault::Orphan { spectrum, run },
         };
         Some(Finding::between_entries(fault, row.line).in_file(&self.table_file))

@@ -52,7 +52,7 @@ fn read_query(element: &Element<'_>, run: &str) -> Result<Match, Fault> {
     let native_id = Some(&*native_id).filter(|id| !id.bytes().all(|byte| byte.is_ascii_digit()));
     let mut found = native_id.map_or(Vec::new(), |id| references(id, Numbers::Titles));
     match scan {
-        _ if found.iter().any(|reference| matches!(reference, Reference::Scan(_))) => {}
+        _ if found.iter().any(|reference| reference.scan().is_some()) => {}
         Some(scan) => {
             let title = Reference::Title(name.to_string());
             found.extend([title, Reference::Scan(scan), Reference::Ordinal(scan)]);

@@ -1,5 +1,7 @@
 //! How a row names its spectrum.
 
+use super::numbered_names::{Form, NumberedName};
+use crate::fields::Charge;
 use crate::text::leading_integer;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -7,10 +9,23 @@ pub(super) enum Reference {
     /// An MGF title or an mzML id, exactly.
     Title(String),
     Scan(u64),
+    /// It becomes a `Scan` if the whole table bears that out, and otherwise finds nothing.
+    PerhapsScan(NumberedName),
     /// The place in the file, from 0.
     Position(u64),
     /// The place from 1, which engines write as the scan number of a spectrum that has none.
     Ordinal(u64),
+}
+
+impl Reference {
+    /// The scan that it names, or may name.
+    pub fn scan(&self) -> Option<u64> {
+        match self {
+            Self::Scan(scan) => Some(*scan),
+            Self::PerhapsScan(name) => Some(name.scan),
+            _ => None,
+        }
+    }
 }
 
 /// What a bare number in a column stands for.
@@ -22,6 +37,15 @@ pub(super) enum Numbers {
 }
 
 pub(super) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
+    references_of(text, numbers, Form::Doubtful)
+}
+
+/// For a column of Percolator's ids, in which `run_17_2_1` is no date.
+pub(super) fn id_references(id: &str, numbers: Numbers) -> Vec<Reference> {
+    references_of(id, numbers, Form::Sure)
+}
+
+fn references_of(text: &str, numbers: Numbers, ids: Form) -> Vec<Reference> {
     let title = Reference::Title(text.to_owned());
     match (text.parse(), numbers) {
         (Ok(scan), Numbers::Scans) => vec![Reference::Scan(scan)],
@@ -32,52 +56,27 @@ pub(super) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
                 text.strip_prefix("index=").and_then(leading_integer).map(Reference::Position);
             // Waters and Bruker count the scans anew in each function or frame.
             let is_unique = !text.contains("function=") && !text.contains("frame=");
-            let scan = scan_in(text).or_else(|| Some(PercolatorId::parse(text)?.scan));
-            let scan = scan.filter(|_| is_unique).map(Reference::Scan);
+            let scan = scan_of_row(text, ids).filter(|_| is_unique);
             [title].into_iter().chain(scan).chain(position).collect()
         }
     }
 }
 
-/// The scan number in a native id, a USI, `run.17.17.2`, or Percolator's `run_17_2_1`.
-pub(crate) fn scan_in(title: &str) -> Option<u64> {
-    let labelled = ["scan=", "scanId=", ":scan:"].iter().find_map(|label| title.split_once(label));
-    if let Some((_, rest)) = labelled {
-        return leading_integer(rest);
+fn scan_of_row(text: &str, ids: Form) -> Option<Reference> {
+    if let Some(scan) = labelled_scan(text) {
+        return Some(Reference::Scan(scan));
     }
-    let name = title.split(' ').next()?;
-    let dotted = Vec::from_iter(name.split('.'));
-    let first_and_last = (2..dotted.len()).rev().find_map(|last| {
-        let (scan, next) = (dotted[last].parse::<u64>().ok()?, dotted.get(last + 1).copied());
-        let is_pair = dotted[last - 1].parse() == Ok(scan) && next.is_none_or(may_follow_scans);
-        (is_pair && !is_date(dotted[last - 2], dotted[last], next)).then_some((scan, next))
-    });
-    if let Some((scan, next)) = first_and_last {
-        // The pair may still be part of the run's name, as in `24.5.5 HeLa_17_2_1`.
-        let id = PercolatorId::parse(if next.is_some() { name } else { title });
-        return Some(id.map_or(scan, |id| id.scan));
-    }
-    match Vec::from_iter(name.split('_').skip(1).map(|part| part.parse::<u64>().ok()))[..] {
-        [.., scan, Some(1..=9), Some(1)] => scan,
-        _ => None,
-    }
+    let name = NumberedName::parse(text);
+    let as_id = PercolatorId::parse(text)
+        .map(|id| NumberedName::new(id.run.unwrap_or_default(), id.scan, ids));
+    let clear = name.filter(|name| name.is_clear(Charge::Unstated));
+    clear.or(as_id).or(name).map(Reference::PerhapsScan)
 }
 
-/// A charge, perhaps an unknown one, and not more of a run's name, as in `2024.05.05.HeLa`.
-fn may_follow_scans(part: &str) -> bool {
-    let rest = part.trim_start_matches(|it: char| it.is_ascii_digit());
-    part == "dta" || part.len() - rest.len() <= 2 && !rest.starts_with(char::is_alphabetic)
-}
-
-/// Whether two equal numbers are the month and the day after a year. Hardly anybody pads a scan to two digits,
-/// or leaves out its charge.
-fn is_date(before: &str, number: &str, after: Option<&str>) -> bool {
-    let year = &before[before.trim_end_matches(|it: char| it.is_ascii_digit()).len()..];
-    match number.as_bytes() {
-        [b'0', b'1'..=b'9'] => matches!(year.len(), 2 | 4),
-        [b'1', b'0'..=b'2'] => year.len() == 4 && year.starts_with("20") && after.is_none(),
-        _ => false,
-    }
+/// The scan number in a native id or a USI.
+pub(crate) fn labelled_scan(title: &str) -> Option<u64> {
+    let labels = ["scan=", "scanId=", ":scan:"];
+    leading_integer(labels.iter().find_map(|label| title.split_once(label))?.1)
 }
 
 /// The run in a title such as `run.17.17.2`.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::columns::{fold, is_match_q_value};
 use super::confidence::{self, Confidence, Score, ScoreKind};
+use super::numbered_names::NameSurvey;
 use super::reference::Reference;
 use super::runs;
 use crate::fields::{self, Charge};
@@ -94,6 +95,7 @@ pub(super) struct Table {
     run_paths: BTreeSet<String>,
     /// Declared more than once: as two searches of one run, or as two runs that share a name.
     repeated_runs: BTreeSet<String>,
+    names: NameSurvey,
     matches: Vec<Match>,
     kept_bytes: usize,
 }
@@ -117,8 +119,8 @@ impl Table {
             rejected: 0,
             lowest_q: None,
         };
-        let (run_paths, repeated_runs) = Default::default();
-        Self { summary, max_q, run_paths, repeated_runs, matches: Vec::new(), kept_bytes: 0 }
+        let (run_paths, repeated_runs, names, matches) = Default::default();
+        Self { summary, max_q, run_paths, repeated_runs, names, matches, kept_bytes: 0 }
     }
 
     pub fn needs_q_values(&self) -> bool {
@@ -154,6 +156,11 @@ impl Table {
 
     pub fn add(&mut self, row: Match) -> Result<(), String> {
         self.summary.matches += 1;
+        for reference in &row.references {
+            if let Reference::PerhapsScan(name) = reference {
+                self.names.add(*name, row.charge);
+            }
+        }
         if let Some(q_value) = row.q_value {
             self.summary.confidence = Confidence::Stated;
             self.summary.note_q_value(&row);
@@ -180,6 +187,13 @@ impl Table {
                 self.matches.iter().for_each(|row| self.summary.note_q_value(row));
             }
             self.matches.retain(|row| row.q_value.is_some_and(|q_value| q_value <= max_q));
+        }
+        for reference in self.matches.iter_mut().flat_map(|row| &mut row.references) {
+            if let Reference::PerhapsScan(name) = reference
+                && let Some(scan) = self.names.scan(*name)
+            {
+                *reference = Reference::Scan(scan);
+            }
         }
         self.summary.rejected = self.matches.extract_if(.., |row| row.rejected).count() as u64;
         self.summary.passing = self.matches.iter().filter(|row| !row.decoy).count() as u64;

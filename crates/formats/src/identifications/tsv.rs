@@ -6,7 +6,7 @@ use super::Stop;
 use super::columns::{Columns, Sites, fold, is_match_q_value};
 use super::confidence::Score;
 use super::pin_id::PinId;
-use super::reference::{Numbers, PercolatorId, Reference, references, scan_in};
+use super::reference::{Numbers, PercolatorId, Reference, id_references, references};
 use super::runs::run_path;
 use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::{self, Charge};
@@ -198,16 +198,19 @@ impl<'a> Row<'a> {
     /// spectrum, but any will do, so an id beside a column of scans may know better.
     fn references(&self, spectrum: &'a str) -> (&'a str, Vec<Reference>) {
         let numbers = self.columns.spectrum.1;
+        let id = self.cell(self.columns.percolator_id);
+        if id == Some(spectrum) {
+            return (spectrum, id_references(spectrum, numbers));
+        }
         let mut found = references(spectrum, numbers);
-        let id = self.cell(self.columns.percolator_id).filter(|_| numbers == Numbers::Scans);
-        let Some(id) = id.filter(|&id| id != spectrum) else { return (spectrum, found) };
+        let Some(id) = id.filter(|_| numbers == Numbers::Scans) else { return (spectrum, found) };
         // psm_utils counts its rows there. It is known by the empty flanks of its `.PEPK.`.
         let peptide = self.cell(Some(self.columns.peptide)).unwrap_or_default();
         let counts_rows = peptide.starts_with('.') && peptide.ends_with('.');
-        let is_contradicted =
-            scan_in(id).is_some_and(|scan| !found.contains(&Reference::Scan(scan)));
+        let in_id = id_references(id, Numbers::Titles).iter().find_map(Reference::scan);
+        let is_contradicted = in_id.is_some_and(|_| found.iter().all(|it| it.scan() != in_id));
         if self.columns.is_pin && (counts_rows || is_contradicted) {
-            return (id, references(id, Numbers::Either));
+            return (id, id_references(id, Numbers::Either));
         }
         // Other tools count their rows in the id.
         if id.parse::<u64>().is_err() {

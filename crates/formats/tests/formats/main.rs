@@ -5,6 +5,7 @@ mod advice;
 mod blib;
 mod counting;
 mod damage;
+mod dated_titles;
 mod engines;
 mod identifications;
 mod invariants;

@@ -6,7 +6,7 @@ use spectramesh_formats::{Identifications, LibraryItem};
 
 use crate::any_mass;
 
-fn mgf(spectra: &[(&str, f64)]) -> String {
+pub fn mgf(spectra: &[(&str, f64)]) -> String {
     let entry = |(title, mz): &(&str, f64)| {
         format!("BEGIN IONS\nTITLE={title}\nPEPMASS={mz}\nCHARGE=2+\n200 1\nEND IONS\n")
     };
@@ -14,7 +14,7 @@ fn mgf(spectra: &[(&str, f64)]) -> String {
 }
 
 /// Each entry's index and peptide, and each problem.
-fn annotate(table: &str, run: &str, path: &str) -> String {
+pub fn annotate(table: &str, run: &str, path: &str) -> String {
     let table = Identifications::read(table.as_bytes(), "table", None).unwrap();
     let describe = |item| match item {
         Ok(LibraryItem::Entry(entry)) => format!("{} {}", entry.index, entry.peptide),
@@ -112,55 +112,4 @@ fn a_row_counter_in_a_pins_ids_does_not_beat_its_scans() {
     let run = mgf(&[("1\nSCANS=1", 500.0), ("2\nSCANS=0", 500.0)]);
     let table = counted_pin(&[("1", "AAK"), ("2", "EEK")]);
     assert_eq!(annotate(&table, &run, "run.mgf"), "0 EEK, 1 AAK");
-}
-
-#[test]
-fn a_date_in_the_name_of_a_run_is_not_taken_for_a_scan() {
-    let run = mgf(&[("a\nSCANS=5", 500.0), ("b\nSCANS=17", 500.0)]);
-    for table in [
-        "SpecId\tLabel\tScanNr\tPeptide\n2024.05.05.HeLa_17_2_1\t1\t17\tK.AAK.A\n",
-        "PSMId\tpeptide\n2024.05.05.HeLa_17_2_1\tK.AAK.A\n",
-        "PSMId\tpeptide\n2024.05.05.HeLa_17_2_2\tK.AAK.A\n",
-        "PSMId\tpeptide\n2024.05.05 HeLa_17_2_1\tK.AAK.A\n",
-        "PSMId\tpeptide\n2024.05.05.HeLa.17.17.2_1\tK.AAK.A\n",
-    ] {
-        assert_eq!(annotate(table, &run, "2024.05.05.HeLa.mgf"), "1 AAK", "{table}");
-    }
-}
-
-#[test]
-fn a_date_in_a_title_is_not_taken_for_a_scan() {
-    let table = "scan\tpeptide\n5\tAAK\n";
-    for title in ["2024.05.05.HeLa.17.19.2", "2024.05.05.HeLa_17", "2024.05.05.293T_17"] {
-        let outcome = annotate(table, &mgf(&[(title, 500.0)]), "run.mgf");
-        assert!(!outcome.contains("0 AAK"), "{title}: {outcome}");
-    }
-}
-
-#[test]
-fn the_scan_in_a_dotted_title_is_found_whatever_follows_it() {
-    for title in
-        ["a.5.5.2 well_12_2_1", "a.5.5.2.0.dta", "a.5.5.", "a.5.5", "a.5.5.2+", "a.5.5.dta"]
-    {
-        let run = mgf(&[("other", 500.0), (title, 500.0)]);
-        assert_eq!(annotate("scan\tpeptide\n5\tAAK\n", &run, "a.mgf"), "1 AAK", "{title}");
-    }
-}
-
-#[test]
-fn a_date_is_no_scan_even_before_a_space_a_number_or_the_end() {
-    for (title, scan) in [
-        ("2024.05.05 HeLa spectrum 17", 5),
-        ("2024.05.05.17.19.2", 5),
-        ("24.05.05.1_HeLa", 5),
-        ("HeLa_2024.11.11", 11),
-    ] {
-        let table = format!("scan\tpeptide\n{scan}\tAAK\n");
-        let outcome = annotate(&table, &mgf(&[(title, 500.0)]), "run.mgf");
-        assert!(!outcome.contains("0 AAK"), "{title}: {outcome}");
-    }
-    for title in ["a_2024.11.11.2", "a_2024.00011.00011", "a.11.11"] {
-        let run = mgf(&[("other", 500.0), (title, 500.0)]);
-        assert_eq!(annotate("scan\tpeptide\n11\tAAK\n", &run, "a.mgf"), "1 AAK", "{title}");
-    }
 }

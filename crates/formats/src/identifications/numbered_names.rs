@@ -1,0 +1,130 @@
+//! Telling the scan in a title such as `run.17.17.2` from a date such as `2024.5.5`.
+//!
+//! One title cannot always settle it: `24.11.11` is also scan 11 of the run `24`. So all the titles
+//! of a file that begin with the same run are read in one way, and in doubt they have no scans.
+
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use crate::fields::Charge;
+
+/// So many dates of a year have the same day and month.
+const MONTHS: u64 = 12;
+/// Further runs stay in doubt, so that memory is bounded.
+const MAX_RUNS: usize = 100_000;
+
+/// A title that seems to name a run and a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct NumberedName {
+    /// A hash of what stands before the scan.
+    run: u64,
+    pub scan: u64,
+    form: Form,
+}
+
+/// What a title shows by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Form {
+    /// No date or time is written so.
+    Sure,
+    /// The whole convention, if this is the spectrum's charge.
+    WithCharge(u8),
+    Doubtful,
+}
+
+impl NumberedName {
+    pub(super) fn new(run: &str, scan: u64, form: Form) -> Self {
+        let mut hasher = DefaultHasher::new();
+        run.hash(&mut hasher);
+        Self { run: hasher.finish(), scan, form }
+    }
+
+    /// Only the title's first word counts.
+    pub fn parse(title: &str) -> Option<Self> {
+        let name = title.split(' ').next()?;
+        Self::with_underscores(name).or_else(|| Self::with_dots(name))
+    }
+
+    /// Percolator's `run_17_2_1`, which always looks like a date.
+    fn with_underscores(name: &str) -> Option<Self> {
+        let mut parts = name.rsplitn(4, '_');
+        let mut number = || parts.next()?.parse::<u64>().ok();
+        let (1, 1..=9, scan) = (number()?, number()?, number()?) else { return None };
+        Some(Self::new(parts.next()?, scan, Form::Doubtful))
+    }
+
+    /// The first scan and the last, which must be the same.
+    fn with_dots(name: &str) -> Option<Self> {
+        let parts = Vec::from_iter(name.strip_suffix(".dta").unwrap_or(name).split('.'));
+        // The usual place comes first, since `run.2.2.2` has the pair twice.
+        let places = [parts.len().saturating_sub(2)].into_iter().chain((0..parts.len()).rev());
+        let (last, scan) = places.filter(|&last| last >= 2).find_map(|last| {
+            let scan = parts[last].parse::<u64>().ok()?;
+            let ends_name = parts.get(last + 1).is_none_or(|next| may_be_charge(next));
+            (parts[last - 1].parse() == Ok(scan) && ends_name).then_some((last, scan))
+        })?;
+        let run = parts[..last - 1].join(".");
+        let may_follow_year = scan <= MONTHS && run.ends_with(|it: char| it.is_ascii_digit());
+        let charge = match parts[last + 1..] {
+            [charge] => charge,
+            // pParse counts the precursors of a scan there.
+            [charge, _] if name.ends_with(".dta") => charge,
+            _ => "",
+        };
+        let form = match charge.trim_end_matches('+').as_bytes() {
+            _ if parts[last].len() > 2 => Form::Sure,
+            [digit @ b'1'..=b'9'] if !may_follow_year => Form::WithCharge(digit - b'0'),
+            _ => Form::Doubtful,
+        };
+        Some(Self::new(&run, scan, form))
+    }
+
+    /// Whether nothing in this title, on a spectrum of this charge, suggests another reading.
+    pub fn is_clear(&self, charge: Charge) -> bool {
+        match self.form {
+            Form::Sure => true,
+            Form::WithCharge(named) => charge.known().is_none_or(|own| own == named),
+            Form::Doubtful => false,
+        }
+    }
+}
+
+/// Perhaps an unknown one, but not more of a run's name, as in `1.100.100.HeLa`.
+fn may_be_charge(part: &str) -> bool {
+    let rest = part.trim_start_matches(|it: char| it.is_ascii_digit());
+    part.len() - rest.len() <= 2 && !rest.starts_with(char::is_alphabetic)
+}
+
+/// What the titles of one file show together.
+#[derive(Clone, Default)]
+pub(super) struct NameSurvey {
+    runs: HashMap<u64, Evidence>,
+}
+
+#[derive(Clone, Default)]
+struct Evidence {
+    is_proven: bool,
+    has_doubtful_title: bool,
+    /// The different ones, until it is proven.
+    scans: Vec<u64>,
+}
+
+impl NameSurvey {
+    pub fn add(&mut self, name: NumberedName, charge: Charge) {
+        if self.runs.len() == MAX_RUNS && !self.runs.contains_key(&name.run) {
+            return;
+        }
+        let run = self.runs.entry(name.run).or_default();
+        if !run.is_proven && !run.scans.contains(&name.scan) {
+            run.scans.push(name.scan);
+        }
+        run.is_proven |= name.form == Form::Sure || run.scans.len() as u64 > MONTHS;
+        run.has_doubtful_title |= !name.is_clear(charge);
+    }
+
+    pub fn scan(&self, name: NumberedName) -> Option<u64> {
+        let has_scans = |run: &Evidence| run.is_proven || !run.has_doubtful_title;
+        (name.form == Form::Sure || self.runs.get(&name.run).is_some_and(has_scans))
+            .then_some(name.scan)
+    }
+}
