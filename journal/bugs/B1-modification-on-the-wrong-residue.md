@@ -24,7 +24,7 @@ none, or the file counts both ways, it is refused.
 - An entry with modifications is parsed twice. A small library without evidence or marks is refused, until its names show the modifications.
 - Saved deposits keep their wrong peptides. Withdraw such a library, and deposit it again with a changed byte, such as a blank line at its end.
 - A restore of such a deposit from its file gives the same wrong peptides, since a number never changes its content ([F69](F69-restore-changes-old-peptides.md)).
-- With `--fixed-modification` the rewritten file has other bytes now. Restore such a deposit with the command of the release that made it.
+- With `--fixed-modification` the rewritten file has other bytes now, but the command still finds the old deposit ([F196](F196-rewritten-deposit-is-not-restored.md)).
 
 ## Review
 

@@ -21,7 +21,7 @@ The three tests `a_row_counter_...` in `merged_runs.rs`. Two fail without the fi
 
 ## Cost
 
-A run that was paired wrongly gives other bytes now, and so a new deposit. Withdraw the old one.
+A run that was paired wrongly keeps its deposit. Withdraw that, and deposit the run again ([F196](F196-rewritten-deposit-is-not-restored.md)).
 
 ## Review
 

@@ -19,7 +19,7 @@ An id that ends as Percolator's do has its scan there.
 
 ## Cost
 
-A run that was paired wrongly gives other bytes now, and so a new deposit. Withdraw the old one.
+A run that was paired wrongly keeps its deposit. Withdraw that, and deposit the run again ([F196](F196-rewritten-deposit-is-not-restored.md)).
 
 ## Review
 

@@ -1,6 +1,6 @@
-# F196: an old deposit that the command rewrote is not always restored from its files
+# F196: an old deposit that the command rewrote was not always restored from its files
 
-This bug is open. It is what the fix of [F69](F69-restore-changes-old-peptides.md) leaves.
+It is what the fix of [F69](F69-restore-changes-old-peptides.md) left.
 
 ## How it showed
 
@@ -12,9 +12,31 @@ No number changed its content, and the command of 8bd944f then restored both at 
 ## Cause
 
 With those flags the command reads the files itself, and sends an MGF. Where a fix has changed what it makes of them, the MGF has other bytes, and a deposit is its bytes.
-For the same reason, repeating such a command after the upgrade adds a deposit even if nothing was lost.
+For the same reason, repeating such a command after the upgrade added a deposit even if nothing was lost.
 
 ## Fix
 
-None has been tried. The command would have to write the MGF by the original rules too, and send that one if the lab lists its digest. For a library those rules are at hand.
-For a run it would also have to keep every earlier way of pairing rows with spectra, such as those of B8 and F105.
+The command rewrites the files by the original rules too. If that gives other bytes, or if only those rules take the files, it asks the lab for its confirmed list (`cli/src/depositor/readings.rs`).
+
+| The original bytes are | What is sent |
+|---|---|
+| Not listed | The corrected reading. The original rules never make a new deposit |
+| A deposit, lost or not | Those bytes, with a warning that says how to replace the deposit. If the corrected reading is a deposit as well, both are sent |
+| Retired or withdrawn | The corrected reading, as a new deposit. `deposit` warns of a withdrawal, and `lab watch` leaves such a run |
+
+`formats/src/rulebook.rs` still holds all that differs. It now also covers the pairing of rows with spectra (B8, F105 and F210), the isomers in tables and in `--fixed-modification`,
+zero bytes in XML, and a table without its last line break.
+
+## Tests
+
+`custody/rewritten.rs`, `a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_revived` in `operating/watched_folder.rs`, and the last three tests of `formats/tests/formats/original_rules.rs`.
+
+The command of 8bd944f was also given 1,530 inputs: the real files, and made-up runs, tables and libraries, some of them cut or zeroed. It took 953. With that deposit on the lab's list,
+today's command sent the very same bytes for every one, though it reads 704 of them differently or would refuse them.
+
+## Cost
+
+- Such files are read twice over, and need twice the room in the temporary folder. A table or library that comes through a pipe is copied there too.
+- Where the readings differ, the command needs the lab's list. So it waits while the lab cannot give one, even to refuse a faulty file.
+- Only the rules of 8bd944f are kept, and not those of the unreleased builds since.
+- An upload of the old command that got no receipt, and that the lab has not yet recorded, is on no list. Repeat it with the old command, or wait for it, before you upgrade.

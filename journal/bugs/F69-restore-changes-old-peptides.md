@@ -40,4 +40,4 @@ Every block of entries came back the same to the byte, though 80 of the files ar
 
 Every use of the count was read. Sums, lists and the limit all take it without the bit, a lab that sets a higher bit is refused, and no running hash covers it.
 With the original rulebook switched off, the tests of restores fail. Labs of several nodes were still at fault ([F145](F145-two-readings-of-one-file.md#review), [F195](F195-number-given-to-a-second-reading.md)).
-A file that the command rewrites before it sends it is not covered ([F196](F196-rewritten-deposit-is-not-restored.md)).
+A file that the command rewrites before it sends it was not covered ([F196](F196-rewritten-deposit-is-not-restored.md)).

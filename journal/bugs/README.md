@@ -10,7 +10,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F160 | [A newcomer lacks a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
-| F196 | [An old deposit that the command rewrote is not always restored from its files](F196-rewritten-deposit-is-not-restored.md) |
 | F205 | [A heavy researcher who had just begun is refused for 10 s after a fault](F205-heavy-researcher-refused-after-a-fault.md) |
 | F207 | [`identify` loses a slow lab as soon as it has company](F207-identify-loses-a-slow-lab.md) |
 | F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
@@ -144,6 +143,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
 | F190 | [A cut-off gateway lost far labs that deposit, and had the others search twice](F190-deposits-hide-a-far-lab.md) |
 | F195 | [The directory gave one number to two readings of a file](F195-number-given-to-a-second-reading.md) |
+| F196 | [An old deposit that the command rewrote was not always restored from its files](F196-rewritten-deposit-is-not-restored.md) |
 | F206 | [A moment's silence put a lab's long queue on its link twice](F206-long-queue-hedged-onto-its-own-link.md) |
 | F210 | [Some ways of writing a date were still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
 | F250 | [A healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |

@@ -41,7 +41,7 @@ impl Inspection {
         rules: PeptideRules,
     ) -> Result<Self, FileError> {
         let mut records = Records::open(source, file_name)?;
-        records.rules = rules;
+        records.set_rules(rules);
         let format = records.format;
         let mut found = Self {
             format,

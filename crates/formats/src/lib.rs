@@ -55,5 +55,7 @@ pub use peptide::{
     PlacedModification,
 };
 pub use problem::{FileError, Problem};
-pub use reader::{LibraryReader, QueryReader, open, read_library, read_library_in, read_queries};
+pub use reader::{
+    LibraryReader, QueryReader, open, read_library, read_library_by, read_library_in, read_queries,
+};
 pub use record::{LibraryItem, NamedSpectrum, PeptideRules};

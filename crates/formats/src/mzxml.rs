@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use crate::acquisition::measure;
 use crate::fields::{self, Charge};
-use crate::input::Input;
+use crate::lines::Lines;
 use crate::mzml::Array;
 use crate::problem::{Fault, Finding};
 use crate::record::{Parser, Record};
@@ -32,8 +32,8 @@ struct Run {
 }
 
 impl<'a> MzXml<'a> {
-    pub fn new(input: Input<'a>) -> Self {
-        Self { elements: Elements::new(input), run: Run::default(), scan: None }
+    pub fn new(lines: Lines<'a>) -> Self {
+        Self { elements: Elements::new(lines), run: Run::default(), scan: None }
     }
 
     /// A scan is complete at its end tag, or where a scan inside it begins.

@@ -40,7 +40,16 @@ pub fn read_library<'a>(
     Records::open(source, file_name).map(LibraryReader)
 }
 
-/// Like [`read_library`], for a server. A blib library is copied to `scratch` and not to TMPDIR.
+/// Like [`read_library`], for a file that may have been deposited by earlier rules.
+pub fn read_library_by<'a>(
+    source: impl Read + Send + 'a,
+    file_name: &str,
+    rules: ReadingRules,
+) -> Result<LibraryReader<'a>, FileError> {
+    Records::open_in(None, source, file_name, Rulebook::of(rules)).map(LibraryReader)
+}
+
+/// Like [`read_library_by`], for a server. A blib library is copied to `scratch` and not to TMPDIR.
 /// A crash leaves that copy behind, so the caller must empty the folder whenever it starts.
 pub fn read_library_in<'a>(
     scratch: &Path,
@@ -66,7 +75,7 @@ impl QueryReader<'_> {
 
 impl LibraryReader<'_> {
     pub fn with_rules(mut self, rules: PeptideRules) -> Self {
-        self.0.rules = rules;
+        self.0.set_rules(rules);
         self
     }
 
@@ -97,8 +106,8 @@ impl Iterator for LibraryReader<'_> {
 pub(crate) struct Records<'a> {
     pub file: String,
     pub format: Format,
-    pub rules: PeptideRules,
     pub warnings: Vec<Problem>,
+    rules: PeptideRules,
     /// `None` once reading has ended.
     parser: Option<Box<dyn Parser + 'a>>,
     next_index: u32,
@@ -110,7 +119,7 @@ impl<'a> Records<'a> {
         Self::open_in(None, source, file, &CORRECTED)
     }
 
-    fn open_in(
+    pub fn open_in(
         scratch: Option<&Path>,
         source: impl Read + Send + 'a,
         file: &str,
@@ -121,14 +130,19 @@ impl<'a> Records<'a> {
         let format = Format::detect(&mut lines, file)?;
         let parser: Box<dyn Parser + 'a> = match format {
             Format::Mgf => Box::new(mgf::Mgf::new(lines)),
-            Format::MzMl => Box::new(mzml::MzMl::new(lines.into_input())),
-            Format::MzXml => Box::new(mzxml::MzXml::new(lines.into_input())),
+            Format::MzMl => Box::new(mzml::MzMl::new(lines)),
+            Format::MzXml => Box::new(mzxml::MzXml::new(lines)),
             Format::Blib => Box::new(blib::Blib::open(lines.into_input(), file, scratch, book)?),
             Format::Msp | Format::Sptxt => Box::new(msp::parser(lines, format)),
             Format::MzSpecLib => Box::new(mzspeclib::MzSpecLib::new(lines)),
         };
         let (file, rules, warnings) = (file.to_owned(), PeptideRules::default(), Vec::new());
         Ok(Self { file, format, rules, warnings, parser: Some(parser), next_index: 0, book })
+    }
+
+    pub fn set_rules(&mut self, rules: PeptideRules) {
+        let fixed = rules.fixed.into_iter().map(|fixed| fixed.by_book(self.book)).collect();
+        self.rules = PeptideRules { fixed, ..rules };
     }
 
     pub fn library_item(&mut self, record: Record) -> Result<LibraryItem, Finding> {

@@ -1,20 +1,29 @@
 //! All that differs between the rules that have read deposits.
 //!
 //! A deposit that is restored from its file must get exactly the entries that it had. So neither
-//! book may ever change what it makes of a library: a new way of reading needs a new book.
+//! book may ever change what it makes of a library, or of a run and its identifications: a new way
+//! of reading needs a new book.
 
 use spectra::{Entry, ReadingRules};
 
+use crate::identifications::{SCAN_LABELS, labelled_scan};
+
 pub(crate) struct Rulebook {
-    /// In a text, and as a whole page in a blib's array.
+    /// In a text or XML, and as a whole page in a blib's array.
     pub refuses_zero_bytes: bool,
-    /// A last entry that lacks peaks, or that ends in a digit.
+    /// A last entry that lacks peaks, or that ends in a digit, and a last row without a line break.
     pub refuses_doubtful_end: bool,
     /// Whether the whole file tells how MSP's `Mods=` count. If not, each entry tries 0 first.
     pub counts_by_file: bool,
     /// Each has the very atoms of an artefact or a reagent that Unimod lists earlier, and is far
     /// more often what a search for that mass was after.
     pub likelier_isomers: &'static [&'static str],
+    /// Whether pepXML's description of a modification chooses among isomers.
+    pub reads_descriptions: bool,
+    /// Whether a row's id, or another row's title, can show that its number is not its scan.
+    pub doubts_scan_column: bool,
+    /// Takes a scan from one title alone. Without it, all the titles of a file are judged together.
+    pub guess_scan: Option<fn(&str) -> Option<u64>>,
     /// The most modifications that a peptide's notation may have.
     pub max_tags: usize,
     /// The most text that its fixed modifications may stand for.
@@ -26,6 +35,9 @@ const ORIGINAL: Rulebook = Rulebook {
     refuses_doubtful_end: false,
     counts_by_file: false,
     likelier_isomers: &[],
+    reads_descriptions: false,
+    doubts_scan_column: false,
+    guess_scan: Some(any_two_equal_numbers),
     max_tags: 4 * Entry::MAX_PEPTIDE_BYTES,
     max_spread_bytes: usize::MAX,
 };
@@ -35,6 +47,9 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     refuses_doubtful_end: true,
     counts_by_file: true,
     likelier_isomers: &["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"],
+    reads_descriptions: true,
+    doubts_scan_column: true,
+    guess_scan: None,
     // No more fit in a canonical peptide, where each takes a letter and two brackets.
     max_tags: Entry::MAX_PEPTIDE_BYTES / 3,
     // No more could have been written out, so the work stays within that of the longest notation.
@@ -47,5 +62,23 @@ impl Rulebook {
             ReadingRules::Original => &ORIGINAL,
             ReadingRules::Corrected => &CORRECTED,
         }
+    }
+}
+
+/// As in `run.17.17.2`, but wherever they stand. Or else the scan of Percolator's `run_17_2_1`.
+fn any_two_equal_numbers(title: &str) -> Option<u64> {
+    if SCAN_LABELS.iter().any(|label| title.contains(label)) {
+        return labelled_scan(title);
+    }
+    let name = title.split(' ').next()?;
+    let numbers = |separator| {
+        Vec::from_iter(name.split(separator).skip(1).map(|part: &str| part.parse::<u64>().ok()))
+    };
+    let dotted = numbers('.');
+    let pair = dotted.windows(2).rev().find(|pair| pair[0].is_some() && pair[0] == pair[1]);
+    match (pair, &numbers('_')[..]) {
+        (Some(pair), _) => pair[0],
+        (None, &[.., scan, Some(1..=9), Some(1)]) => scan,
+        _ => None,
     }
 }

@@ -8,6 +8,7 @@ use quick_xml::events::{BytesEnd, BytesStart, Event};
 use quick_xml::{Error, Reader, XmlVersion};
 
 use crate::input::Input;
+use crate::lines::Lines;
 use crate::problem::Fault;
 use crate::text::excerpt;
 
@@ -37,8 +38,10 @@ pub(crate) struct Element<'a>(BytesStart<'a>);
 pub(crate) struct Closing<'a>(BytesEnd<'a>);
 
 impl<'a> Elements<'a> {
-    pub fn new(input: Input<'a>) -> Self {
-        let rationed = Rationed { input, allowance: MAX_EVENT_BYTES, ended: false };
+    pub fn new(lines: Lines<'a>) -> Self {
+        let (refuses_zero_bytes, input) = (lines.book.refuses_zero_bytes, lines.into_input());
+        let rationed =
+            Rationed { input, allowance: MAX_EVENT_BYTES, ended: false, refuses_zero_bytes };
         let mut reader = Reader::from_reader(BufReader::with_capacity(128 << 10, rationed));
         reader.config_mut().expand_empty_elements = true;
         // Some converters leave the `&` of a file's path unescaped.
@@ -132,6 +135,7 @@ struct Rationed<'a> {
     input: Input<'a>,
     allowance: usize,
     ended: bool,
+    refuses_zero_bytes: bool,
 }
 
 impl Read for Rationed<'_> {
@@ -142,7 +146,7 @@ impl Read for Rationed<'_> {
             let excess = format!("there is an XML element of over {} MiB", MAX_EVENT_BYTES >> 20);
             io::Error::other(Fault::Excess(excess))
         })?;
-        if buffer[..count].contains(&0) {
+        if self.refuses_zero_bytes && buffer[..count].contains(&0) {
             return Err(io::Error::other(Fault::ZeroBytes));
         }
         // The parser insists on UTF-8, but many files are Latin-1. Nothing that we read needs either.

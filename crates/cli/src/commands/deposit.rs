@@ -32,8 +32,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut files = arguments.files.iter();
     for file in files.by_ref() {
         let name = file.to_string_lossy();
-        let prepared = arguments.selection.prepare(file, arguments.identifications.as_deref());
-        match prepared.and_then(|prepared| runtime.block_on(prepared.send(&lab))) {
+        let readings = arguments.selection.prepare(file, arguments.identifications.as_deref());
+        match runtime.block_on(async { readings?.choose(&lab).await?.prepared.send(&lab).await }) {
             Ok(receipt) => {
                 println!("{}", describe(file, &receipt));
                 let mut described = json!(receipt);

@@ -11,4 +11,5 @@ mod naming;
 mod old_deposits;
 mod removals;
 mod replicas;
+mod rewritten;
 mod withdrawing;

@@ -133,3 +133,26 @@ async fn it_goes_on_when_its_log_cannot_grow() {
     let _watcher = Background(watcher.unwrap());
     assert_eq!(deposits_through(&operator, "c.mgf").await, "b.mgf:2 c.mgf:1");
 }
+
+/// Neither is in this folder's state, so only the lab's list can tell.
+#[tokio::test]
+async fn a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_revived() {
+    let operator = Operator::of_labs(1).await;
+    let run = |scan: u32| run(scan..scan + 1).replace("235.634", "270.655");
+    for (name, scan) in [("a", 1), ("b", 2), ("c", 3)] {
+        put(&operator, &format!("{name}.mgf"), run(scan));
+        put(&operator, &format!("{name}.tsv"), table(scan..scan + 1).replace("K", "K[+70.0419]"));
+    }
+    // A name gives the bytes that the bare mass once gave.
+    fs::write(operator.path("old.tsv"), table(1..3).replace("K", "K[Crotonaldehyde]")).unwrap();
+    for name in ["a", "b"] {
+        operator
+            .run(&format!("deposit new/{name}.mgf --identifications old.tsv --skip-invalid {LAB}"));
+    }
+    operator.run(&format!("withdraw 3 --yes {LAB}"));
+
+    let _watch = operator.start("watch", &watch());
+    operator.await_text("watch.out", "a.mgf: saved at lab-0000 as deposit 2,").await;
+    operator.await_text("watch.out", "b.mgf is left").await;
+    assert_eq!(deposits_through(&operator, "c.mgf").await, "a.mgf:1 :1 c.mgf:1");
+}

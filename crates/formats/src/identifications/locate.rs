@@ -9,6 +9,7 @@ use super::reference::{Reference, run_in};
 use super::table::Match;
 use crate::fields::Charge;
 use crate::record::Record;
+use crate::rulebook::Rulebook;
 
 /// Leaves room for an engine's correction by three isotopes.
 const MAX_PRECURSOR_DISAGREEMENT: f64 = 3.1;
@@ -56,6 +57,7 @@ pub(super) fn locate<'a>(
     records: impl Iterator<Item = Record>,
     survey: &NameSurvey,
     exact_precursors: bool,
+    book: &Rulebook,
 ) -> Vec<Location> {
     let mut places: HashMap<&Reference, Vec<usize>> = HashMap::new();
     for (place, row) in rows.iter().enumerate() {
@@ -68,7 +70,10 @@ pub(super) fn locate<'a>(
     let mut doubted_scans = HashSet::new();
     for record in records {
         let name = record.numbered_name();
-        let scan = record.stated_scan().or_else(|| survey.scan(name?));
+        let scan = record.stated_scan().or_else(|| match book.guess_scan {
+            Some(guess) => guess(record.title.as_deref()?),
+            None => survey.scan(name?),
+        });
         let doubted = name.filter(|_| scan.is_none()).map(|name| Reference::Scan(name.scan));
         doubted_scans.extend(doubted.filter(|scan| places.contains_key(scan)));
         let (names, here) = (names_of(&record, scan), Location::Entry(record.index));
@@ -86,6 +91,7 @@ pub(super) fn locate<'a>(
         }
     }
 
+    scans_mislead &= book.doubts_scan_column;
     for (row, found) in rows.iter().zip(&mut best) {
         // If the row's own run is in the file, another run's scan does not stand in for it.
         let run_is_present = titled_run(row).is_some_and(|run| present_runs.contains(run));

@@ -15,12 +15,14 @@ mod tsv;
 use std::collections::HashMap;
 use std::io::{Read, Seek};
 
+use spectra::ReadingRules;
+
 pub use self::confidence::{CONFIDENT_MARGIN, Confidence, WRONG_TARGETS_PER_DECOY};
 use self::locate::{Location, locate};
 use self::numbered_names::NameSurvey;
 pub(crate) use self::numbered_names::NumberedName;
 pub use self::pin_id::PinId;
-pub(crate) use self::reference::labelled_scan;
+pub(crate) use self::reference::{SCAN_LABELS, labelled_scan};
 pub use self::runs::run_stem;
 pub use self::table::Summary;
 use self::table::{Match, RunRows, Table};
@@ -31,6 +33,7 @@ use crate::lines::Lines;
 use crate::problem::{Fault, FileError, Finding, Problem};
 use crate::reader::Records;
 use crate::record::{LibraryItem, PeptideRules, Record};
+use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::xml::Elements;
 
@@ -78,8 +81,19 @@ impl Identifications {
         file_name: &str,
         max_q: Option<f64>,
     ) -> Result<Self, FileError> {
-        let file = file_name.to_owned();
-        match read_table(Lines::open(source, file_name)?, file_name, max_q) {
+        Self::read_by(source, file_name, max_q, ReadingRules::Corrected)
+    }
+
+    /// The same for files that may have been deposited by earlier rules. Those then read the run too.
+    pub fn read_by(
+        source: impl Read + Send,
+        file_name: &str,
+        max_q: Option<f64>,
+        rules: ReadingRules,
+    ) -> Result<Self, FileError> {
+        let (file, mut lines) = (file_name.to_owned(), Lines::open(source, file_name)?);
+        lines.book = Rulebook::of(rules);
+        match read_table(lines, file_name, max_q) {
             Ok(table) => Ok(Self { file, table }),
             Err(Stop::Faulty(reason)) => Err(FileError::Identifications { file, reason }),
             Err(Stop::Disk(reason)) => Err(FileError::Disk { file, reason }),
@@ -98,20 +112,20 @@ impl Identifications {
         run_path: &str,
     ) -> Result<AnnotatedRun<'a>, FileError> {
         let run_name = run_path.rsplit('/').next().unwrap_or(run_path);
-        let rows = self.table.into_run(run_path);
+        let (book, rows) = (self.table.book, self.table.into_run(run_path));
         let RunRows { matches, is_declared_twice } =
             rows.map_err(|reason| FileError::Identifications { file: self.file.clone(), reason })?;
-        let survey = pass_over(&mut run, run_name, |format, records| {
+        let survey = pass_over(&mut run, run_name, book, |format, records| {
             let mut survey = NameSurvey::default();
             // These have native ids, so a pass over gigabytes is spared.
-            if !matches!(format, Format::MzMl | Format::MzXml) {
+            if book.guess_scan.is_none() && !matches!(format, Format::MzMl | Format::MzXml) {
                 let names = records.filter_map(|it| Some((it.numbered_name()?, it.charge)));
                 names.for_each(|(name, charge)| survey.add(name, charge));
             }
             survey
         })?;
-        let locations = pass_over(&mut run, run_name, |_, records| {
-            locate(&matches, records, &survey, is_declared_twice)
+        let locations = pass_over(&mut run, run_name, book, |_, records| {
+            locate(&matches, records, &survey, is_declared_twice, book)
         })?;
 
         let (mut located, mut unlocated) = (HashMap::<u32, Vec<Match>>::new(), Vec::new());
@@ -122,7 +136,7 @@ impl Identifications {
             }
         }
         unlocated.reverse();
-        let records = Records::open(run, run_name)?;
+        let records = Records::open_in(None, run, run_name, book)?;
         Ok(AnnotatedRun { records, table_file: self.file, located, unlocated, unidentified: 0 })
     }
 }
@@ -131,11 +145,12 @@ impl Identifications {
 fn pass_over<T>(
     mut run: impl Read + Seek + Send,
     name: &str,
+    book: &'static Rulebook,
     read: impl FnOnce(Format, &mut dyn Iterator<Item = Record>) -> T,
 ) -> Result<T, FileError> {
     // The last pass meets every fault of the file again, but not one of the disk.
     let mut of_disk = None;
-    let records = Records::open(&mut run, name)?;
+    let records = Records::open_in(None, &mut run, name, book)?;
     let format = records.format;
     let mut whole = records.filter_map(|record| {
         record.map_err(|finding| of_disk = Some(finding.fault).filter(Fault::is_of_disk)).ok()
@@ -154,15 +169,15 @@ fn read_table(mut lines: Lines<'_>, name: &str, max_q: Option<f64>) -> Result<Ta
     if let Some(fault) = lines.failure().filter(|fault| fault.is_of_disk()) {
         return Err(fault.clone().into());
     }
+    let mut table = Table::new("tsv", max_q, lines.book);
     let head = first_text(lines.peek());
     let has_root = |root| head.starts_with(b"<") && contains(head, root);
-    let mut table = Table::new("tsv", max_q);
     if has_root("msms_pipeline_analysis") {
         table.summary.format = "pepxml";
-        pepxml::read(Elements::new(lines.into_input()), &mut table)?;
+        pepxml::read(Elements::new(lines), &mut table)?;
     } else if has_root("<MzIdentML") || has_root("<mzIdentML") || has_root(":MzIdentML ") {
         table.summary.format = "mzidentml";
-        mzidentml::read(Elements::new(lines.into_input()), &mut table)?;
+        mzidentml::read(Elements::new(lines), &mut table)?;
     } else {
         let other = advice::known(head, name).or(recognise(head).map(|_| "it holds spectra"));
         tsv::read(lines, &mut table).map_err(|stop| match other {
@@ -186,7 +201,7 @@ pub struct AnnotatedRun<'a> {
 
 impl AnnotatedRun<'_> {
     pub fn with_rules(mut self, rules: PeptideRules) -> Self {
-        self.records.rules = rules;
+        self.records.set_rules(rules);
         self
     }
 

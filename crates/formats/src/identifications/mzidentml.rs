@@ -9,6 +9,7 @@ use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::Charge;
 use crate::peptide::{self, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
+use crate::rulebook::Rulebook;
 use crate::text::{excerpt, leading_integer};
 use crate::xml::{Element, Elements, Step};
 
@@ -82,7 +83,7 @@ impl File {
                 self.result = Some(SpectrumResult {
                     run: run.cloned().unwrap_or_default(),
                     spectrum: id.to_owned(),
-                    references: references(id, Numbers::Either),
+                    references: references(id, Numbers::Either, table.book),
                     items: Vec::new(),
                 });
             }
@@ -92,7 +93,7 @@ impl File {
             }
             ("cvParam", None) if let Some(result) = &mut self.result => {
                 let (accession, value) = element.parameter()?;
-                result.add_parameter(&accession, &value);
+                result.add_parameter(&accession, &value, table.book);
             }
             _ => {}
         }
@@ -125,7 +126,7 @@ impl File {
     fn close_element(&mut self, name: &str, table: &mut Table) -> Result<(), Stop> {
         match name {
             "Peptide" if let Some(open) = self.peptide.take() => {
-                let (id, sequence, peptide) = open.finish();
+                let (id, sequence, peptide) = open.finish(table.book);
                 let proforma = peptide.as_ref().map_or(0, |peptide| peptide.proforma().len());
                 table.reserve(128 + id.len() + sequence.len() + proforma)?;
                 self.peptides.insert(id, (sequence, peptide));
@@ -177,10 +178,10 @@ impl SpectrumResult {
         }
     }
 
-    fn add_parameter(&mut self, accession: &str, value: &str) {
+    fn add_parameter(&mut self, accession: &str, value: &str, book: &Rulebook) {
         if self.references.len() > 16 || value.len() > Self::MAX_LENGTH {
         } else if accession == SPECTRUM_TITLE {
-            self.references.extend(references(value.trim(), Numbers::Titles));
+            self.references.extend(references(value.trim(), Numbers::Titles, book));
         } else if SCAN_NUMBERS.contains(&accession) {
             self.references.extend(leading_integer(value).map(Reference::Scan));
         }
@@ -264,9 +265,9 @@ impl OpenPeptide {
         self.in_modification &= name != "Modification";
     }
 
-    fn finish(self) -> (String, String, Result<Peptide, PeptideError>) {
+    fn finish(self, book: &Rulebook) -> (String, String, Result<Peptide, PeptideError>) {
         let sequence = String::from_utf8_lossy(&self.residues).into_owned();
-        let parse = || Peptide::with_sites(&sequence, SiteList::Placed(&self.modifications));
+        let parse = || Peptide::by_book(&sequence, SiteList::Placed(&self.modifications), book);
         let peptide = self.fault.map_or_else(parse, Err);
         (self.id, sequence, peptide)
     }

@@ -7,6 +7,7 @@ use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::Charge;
 use crate::peptide::{self, PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
+use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 use crate::xml::{Element, Elements, Step};
 
@@ -17,7 +18,7 @@ const N_TERMINUS: u8 = b'n';
 const C_TERMINUS: u8 = b'c';
 
 pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), Stop> {
-    let mut search = Search::default();
+    let mut search = Search::new(String::new(), table.book);
     let mut query = Match::default();
     let mut hit: Option<Hit> = None;
     loop {
@@ -27,9 +28,9 @@ pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), 
                 ("msms_run_summary", _) => {
                     let run = run_path(&element.text("base_name")?);
                     table.declare_run(&run)?;
-                    search = Search { run, ..Search::default() };
+                    search = Search::new(run, table.book);
                 }
-                ("spectrum_query", _) => query = read_query(&element, &search.run)?,
+                ("spectrum_query", _) => query = read_query(&element, &search)?,
                 ("search_hit", _) if element.number("hit_rank")?.unwrap_or(1) <= 1 => {
                     hit = Some(Hit::begin(&element, query.clone(), &search)?);
                 }
@@ -45,26 +46,26 @@ pub(super) fn read(mut elements: Elements<'_>, table: &mut Table) -> Result<(), 
 }
 
 /// The part of a match that its spectrum gives.
-fn read_query(element: &Element<'_>, run: &str) -> Result<Match, Fault> {
+fn read_query(element: &Element<'_>, search: &Search) -> Result<Match, Fault> {
     let (name, native_id) = (element.text("spectrum")?, element.text("spectrumNativeID")?);
     let scan = element.number::<u64>("start_scan")?.filter(|&scan| scan > 0);
     // For an MGF the native id is its title, or merely the scan's number again.
     let native_id = Some(&*native_id).filter(|id| !id.bytes().all(|byte| byte.is_ascii_digit()));
-    let mut found = native_id.map_or(Vec::new(), |id| references(id, Numbers::Titles));
+    let mut found = native_id.map_or(Vec::new(), |id| references(id, Numbers::Titles, search.book));
     match scan {
         _ if found.iter().any(|reference| reference.scan().is_some()) => {}
         Some(scan) => {
             let title = Reference::Title(name.to_string());
             found.extend([title, Reference::Scan(scan), Reference::Ordinal(scan)]);
         }
-        None => found.extend(references(&name, Numbers::Titles)),
+        None => found.extend(references(&name, Numbers::Titles, search.book)),
     }
     let spectrum = native_id.map(String::from).or(scan.map(|scan| format!("scan={scan}")));
 
     let charge = Charge::parse(element.text("assumed_charge")?.as_bytes())?;
     let mass = element.number::<f64>("precursor_neutral_mass")?.filter(|&mass| mass > 0.0);
     Ok(Match {
-        run: run.to_owned(),
+        run: search.run.clone(),
         spectrum: spectrum.unwrap_or_else(|| name.to_string()),
         references: found,
         charge,
@@ -74,8 +75,8 @@ fn read_query(element: &Element<'_>, run: &str) -> Result<Match, Fault> {
 }
 
 /// What a `<search_summary>` declares for the hits after it.
-#[derive(Default)]
 struct Search {
+    book: &'static Rulebook,
     run: String,
     decoy_prefix: Option<String>,
     modifications: Vec<Declared>,
@@ -92,6 +93,10 @@ struct Declared {
 }
 
 impl Search {
+    fn new(run: String, book: &'static Rulebook) -> Self {
+        Self { book, run, decoy_prefix: None, modifications: Vec::new() }
+    }
+
     fn open_element(&mut self, element: &Element<'_>) -> Result<(), Fault> {
         let site = match element.name() {
             "aminoacid_modification" => element.text("aminoacid")?.to_ascii_uppercase(),
@@ -113,7 +118,10 @@ impl Search {
             // On top of a fixed modification, the difference is not the whole shift.
             let base = mass - shift.value;
             if (base - unmodified_mass(site)).abs() < 0.2 || base.abs() < 0.2 {
-                let named = peptide::other_isomer(&element.text("description")?, shift.value, site);
+                let named = match self.book.reads_descriptions {
+                    true => peptide::other_isomer(&element.text("description")?, shift.value, site),
+                    false => None,
+                };
                 let shift = named.unwrap_or_else(|| peptide::shift(shift.value, shift.decimals));
                 self.modifications.push(Declared { site, mass, shift, everywhere });
             }
@@ -232,7 +240,8 @@ impl Hit {
 
     /// Some writers leave the fixed modifications to the declaration. The hit's own mass tells.
     fn peptide(&self, search: &Search) -> Result<Peptide, PeptideError> {
-        let with = |listed| Peptide::with_sites(&self.row.notation, SiteList::Placed(listed));
+        let with =
+            |listed| Peptide::by_book(&self.row.notation, SiteList::Placed(listed), search.book);
         let as_listed = with(&self.modifications)?;
         let mut completed = self.modifications.clone();
         for position in 0..=self.row.notation.len() as i64 + 1 {

@@ -2,7 +2,10 @@
 
 use super::numbered_names::{Form, NumberedName};
 use crate::fields::Charge;
+use crate::rulebook::Rulebook;
 use crate::text::leading_integer;
+
+pub(crate) const SCAN_LABELS: [&str; 3] = ["scan=", "scanId=", ":scan:"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Reference {
@@ -36,16 +39,16 @@ pub(super) enum Numbers {
     Either,
 }
 
-pub(super) fn references(text: &str, numbers: Numbers) -> Vec<Reference> {
-    references_of(text, numbers, Form::Doubtful)
+pub(super) fn references(text: &str, numbers: Numbers, book: &Rulebook) -> Vec<Reference> {
+    references_of(text, numbers, Form::Doubtful, book)
 }
 
 /// For a column of Percolator's ids, in which `run_17_2_1` is no date.
-pub(super) fn id_references(id: &str, numbers: Numbers) -> Vec<Reference> {
-    references_of(id, numbers, Form::Sure)
+pub(super) fn id_references(id: &str, numbers: Numbers, book: &Rulebook) -> Vec<Reference> {
+    references_of(id, numbers, Form::Sure, book)
 }
 
-fn references_of(text: &str, numbers: Numbers, ids: Form) -> Vec<Reference> {
+fn references_of(text: &str, numbers: Numbers, ids: Form, book: &Rulebook) -> Vec<Reference> {
     let title = Reference::Title(text.to_owned());
     match (text.parse(), numbers) {
         (Ok(scan), Numbers::Scans) => vec![Reference::Scan(scan)],
@@ -56,13 +59,16 @@ fn references_of(text: &str, numbers: Numbers, ids: Form) -> Vec<Reference> {
                 text.strip_prefix("index=").and_then(leading_integer).map(Reference::Position);
             // Waters and Bruker count the scans anew in each function or frame.
             let is_unique = !text.contains("function=") && !text.contains("frame=");
-            let scan = scan_of_row(text, ids).filter(|_| is_unique);
+            let scan = scan_of_row(text, ids, book).filter(|_| is_unique);
             [title].into_iter().chain(scan).chain(position).collect()
         }
     }
 }
 
-fn scan_of_row(text: &str, ids: Form) -> Option<Reference> {
+fn scan_of_row(text: &str, ids: Form, book: &Rulebook) -> Option<Reference> {
+    if let Some(guess) = book.guess_scan {
+        return guess(text).or_else(|| Some(PercolatorId::parse(text)?.scan)).map(Reference::Scan);
+    }
     if let Some(scan) = labelled_scan(text) {
         return Some(Reference::Scan(scan));
     }
@@ -75,8 +81,7 @@ fn scan_of_row(text: &str, ids: Form) -> Option<Reference> {
 
 /// The scan number in a native id or a USI.
 pub(crate) fn labelled_scan(title: &str) -> Option<u64> {
-    let labels = ["scan=", "scanId=", ":scan:"];
-    leading_integer(labels.iter().find_map(|label| title.split_once(label))?.1)
+    leading_integer(SCAN_LABELS.iter().find_map(|label| title.split_once(label))?.1)
 }
 
 /// The run in a title such as `run.17.17.2`.

@@ -9,6 +9,7 @@ use super::reference::Reference;
 use super::runs;
 use crate::fields::{self, Charge};
 use crate::peptide::{Peptide, PeptideError};
+use crate::rulebook::Rulebook;
 
 /// The rows stay in memory while the run streams by. This is room for about two million.
 const MAX_KEPT_BYTES: usize = 1 << 30;
@@ -91,6 +92,7 @@ pub struct Summary {
 #[derive(Clone)]
 pub(super) struct Table {
     pub summary: Summary,
+    pub book: &'static Rulebook,
     max_q: Option<f64>,
     run_paths: BTreeSet<String>,
     /// Declared more than once: as two searches of one run, or as two runs that share a name.
@@ -108,7 +110,7 @@ pub(super) struct RunRows {
 }
 
 impl Table {
-    pub fn new(format: &'static str, max_q: Option<f64>) -> Self {
+    pub fn new(format: &'static str, max_q: Option<f64>, book: &'static Rulebook) -> Self {
         let (runs, confidence) = (BTreeSet::new(), Confidence::Unknown);
         let summary = Summary {
             format,
@@ -120,7 +122,7 @@ impl Table {
             lowest_q: None,
         };
         let (run_paths, repeated_runs, names, matches) = Default::default();
-        Self { summary, max_q, run_paths, repeated_runs, names, matches, kept_bytes: 0 }
+        Self { summary, book, max_q, run_paths, repeated_runs, names, matches, kept_bytes: 0 }
     }
 
     pub fn needs_q_values(&self) -> bool {

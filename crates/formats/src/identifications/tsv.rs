@@ -13,6 +13,7 @@ use crate::fields::{self, Charge};
 use crate::lines::{Line, Lines};
 use crate::peptide::{PROTON, Peptide, PeptideError, SiteList};
 use crate::problem::Fault;
+use crate::rulebook::Rulebook;
 use crate::text::leading_integer;
 
 pub(super) fn read(mut lines: Lines<'_>, table: &mut Table) -> Result<(), Stop> {
@@ -101,10 +102,10 @@ impl TableReader<'_> {
             return Err(Fault::CutOff.to_string());
         }
         // A q-value of 0.85 that is cut to 0 would pass, and so would a decoy that has lost its mark.
-        if !line.terminated {
+        if !line.terminated && self.table.book.refuses_doubtful_end {
             return Err(Fault::EndMayBeCut.to_string());
         }
-        let row = Row { cells, columns };
+        let row = Row { cells, columns, book: self.table.book };
         let (run, spectrum, references) = match row.pin_id() {
             Some(id) => (run_path(&id.run), format!("index={}", id.position), id.references()),
             None => {
@@ -162,6 +163,7 @@ impl TableReader<'_> {
 struct Row<'a> {
     cells: &'a [&'a str],
     columns: &'a Columns,
+    book: &'a Rulebook,
 }
 
 impl<'a> Row<'a> {
@@ -200,17 +202,18 @@ impl<'a> Row<'a> {
         let numbers = self.columns.spectrum.1;
         let id = self.cell(self.columns.percolator_id);
         if id == Some(spectrum) {
-            return (spectrum, id_references(spectrum, numbers));
+            return (spectrum, id_references(spectrum, numbers, self.book));
         }
-        let mut found = references(spectrum, numbers);
-        let Some(id) = id.filter(|_| numbers == Numbers::Scans) else { return (spectrum, found) };
+        let mut found = references(spectrum, numbers, self.book);
+        let may_know_better = numbers == Numbers::Scans && self.book.doubts_scan_column;
+        let Some(id) = id.filter(|_| may_know_better) else { return (spectrum, found) };
         // psm_utils counts its rows there. It is known by the empty flanks of its `.PEPK.`.
         let peptide = self.cell(Some(self.columns.peptide)).unwrap_or_default();
         let counts_rows = peptide.starts_with('.') && peptide.ends_with('.');
-        let in_id = id_references(id, Numbers::Titles).iter().find_map(Reference::scan);
+        let in_id = id_references(id, Numbers::Titles, self.book).iter().find_map(Reference::scan);
         let is_contradicted = in_id.is_some_and(|_| found.iter().all(|it| it.scan() != in_id));
         if self.columns.is_pin && (counts_rows || is_contradicted) {
-            return (id, id_references(id, Numbers::Either));
+            return (id, id_references(id, Numbers::Either, self.book));
         }
         // Other tools count their rows in the id.
         if id.parse::<u64>().is_err() {
@@ -256,23 +259,24 @@ impl<'a> Row<'a> {
 
     fn peptide(&self, notation: &str) -> Result<Peptide, PeptideError> {
         let list = |column| self.cell(Some(column)).unwrap_or_default();
+        let inline = |text| Peptide::by_book(text, SiteList::NONE, self.book);
         match self.columns.sites {
             // MSFragger puts the charge before the next residue: `K.PEPK2.A`.
             Sites::Inline if self.columns.percolator_id.is_some() => match notation.as_bytes() {
                 [.., b'A'..=b'Z' | b']', b'1'..=b'9', b'.', b'A'..=b'Z' | b'-'] => {
-                    Peptide::parse(&notation[..notation.len() - 2])
+                    inline(&notation[..notation.len() - 2])
                 }
-                _ => Peptide::parse(notation),
+                _ => inline(notation),
             },
-            Sites::Inline => Peptide::parse(notation),
+            Sites::Inline => inline(notation),
             Sites::MzTab(column) if SiteList::is_prides(list(column)) => {
-                Peptide::with_sites(notation, SiteList::Pride(list(column)))
+                Peptide::by_book(notation, SiteList::Pride(list(column)), self.book)
             }
             Sites::MzTab(column) | Sites::Other(column) => {
-                Peptide::with_any_list(notation, list(column))
+                Peptide::with_any_list(notation, list(column), self.book)
             }
             Sites::FragPipe(column) => {
-                Peptide::with_sites(notation, SiteList::FragPipe(list(column)))
+                Peptide::by_book(notation, SiteList::FragPipe(list(column)), self.book)
             }
         }
     }

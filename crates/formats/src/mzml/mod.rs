@@ -11,7 +11,7 @@ use self::array::Quantity;
 use self::instruments::Instruments;
 use crate::acquisition::measure;
 use crate::fields::{self, Charge};
-use crate::input::Input;
+use crate::lines::Lines;
 use crate::problem::{Fault, Finding};
 use crate::record::{Parser, Record};
 use crate::xml::{Element, Elements, Step};
@@ -37,9 +37,9 @@ struct Groups {
 }
 
 impl<'a> MzMl<'a> {
-    pub fn new(input: Input<'a>) -> Self {
+    pub fn new(lines: Lines<'a>) -> Self {
         Self {
-            elements: Elements::new(input),
+            elements: Elements::new(lines),
             groups: Groups::default(),
             instruments: Instruments::default(),
             position: 0,

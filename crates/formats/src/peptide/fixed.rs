@@ -5,11 +5,13 @@ use std::str::FromStr;
 
 use super::modification::{Modification, Termini, resolve};
 use super::{Draft, Site};
-use crate::rulebook::CORRECTED;
+use crate::rulebook::{CORRECTED, Rulebook};
 
 /// A name or a signed mass, and its sites: `Carbamidomethyl@C`, `+229.1629@K,N-term`.
 #[derive(Clone, Debug)]
 pub struct FixedModification {
+    /// As it was given.
+    spelling: String,
     modification: Modification,
     targets: Vec<Target>,
 }
@@ -37,17 +39,9 @@ impl FromStr for FixedModification {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (name, sites) = text.rsplit_once('@').ok_or(FixedModificationError::Form)?;
         let targets: Vec<Target> = sites.split(',').map(Target::parse).collect::<Result<_, _>>()?;
-        // A mass gets its name from the site, so it is read on a peptide that has the first one.
-        let (site, residue) = match targets[0] {
-            Target::NTerminus => (Site::NTerminus, b'X'),
-            Target::Residue(residue) => (Site::Residue(1), residue),
-            Target::CTerminus => (Site::CTerminus, b'X'),
-        };
-        match resolve(name, site, &[b'X', residue, b'X'], Termini::Distinct, &CORRECTED) {
-            Ok((_, modification)) if modification.mass().is_some() => {
-                Ok(Self { modification, targets })
-            }
-            _ => Err(FixedModificationError::Name(name.to_owned())),
+        match targets[0].resolve(name, &CORRECTED) {
+            Some(modification) => Ok(Self { spelling: name.to_owned(), modification, targets }),
+            None => Err(FixedModificationError::Name(name.to_owned())),
         }
     }
 }
@@ -73,9 +67,26 @@ impl Target {
             _ => Err(FixedModificationError::Site(text.to_owned())),
         }
     }
+
+    /// A mass gets its name from the site, so it is read on a peptide that has this one.
+    fn resolve(self, spelling: &str, book: &Rulebook) -> Option<Modification> {
+        let (site, residue) = match self {
+            Self::NTerminus => (Site::NTerminus, b'X'),
+            Self::Residue(residue) => (Site::Residue(1), residue),
+            Self::CTerminus => (Site::CTerminus, b'X'),
+        };
+        let placed = resolve(spelling, site, &[b'X', residue, b'X'], Termini::Distinct, book);
+        placed.ok().map(|(_, modification)| modification).filter(|it| it.mass().is_some())
+    }
 }
 
 impl FixedModification {
+    /// Books differ in the names that they give to masses.
+    pub(crate) fn by_book(self, book: &Rulebook) -> Self {
+        let named = self.targets[0].resolve(&self.spelling, book);
+        Self { modification: named.unwrap_or(self.modification), ..self }
+    }
+
     /// Its sites that carry nothing yet. So a file that does state it is not given it twice.
     fn free_sites(&self, draft: &Draft) -> Vec<Site> {
         let residues = draft.residues.iter().enumerate();

@@ -79,11 +79,6 @@ impl Peptide {
     }
 
     /// For formats that list the modifications apart from the sequence.
-    pub(crate) fn with_sites(text: &str, list: SiteList<'_>) -> Result<Self, PeptideError> {
-        Self::by_book(text, list, &CORRECTED)
-    }
-
-    /// The same for a library, which may be that of an old deposit.
     pub(crate) fn by_book(
         text: &str,
         list: SiteList<'_>,
@@ -99,10 +94,14 @@ impl Peptide {
 
     /// For a table's column of modifications, in whatever notation. Words that give no sites, such as
     /// MaxQuant's `Oxidation (M)`, are passed over only if the sequence shows as many modifications.
-    pub(crate) fn with_any_list(text: &str, list: &str) -> Result<Self, PeptideError> {
-        let mut draft = notation::parse(text)?;
+    pub(crate) fn with_any_list(
+        text: &str,
+        list: &str,
+        book: &Rulebook,
+    ) -> Result<Self, PeptideError> {
+        let mut draft = notation::parse_within(text, usize::MAX, book)?;
         match SiteList::recognise(list, draft.modifications.is_empty()) {
-            Some(sites) => draft.add_listed(sites.parse(&draft.residues, &CORRECTED)?),
+            Some(sites) => draft.add_listed(sites.parse(&draft.residues, book)?),
             None if site_list::count_words(list) <= draft.modifications.len() => {}
             None => return Err(PeptideError::UnknownList(excerpt(list))),
         }

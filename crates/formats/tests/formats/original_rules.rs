@@ -1,10 +1,15 @@
 //! The original rules restore old deposits, so what they make of a file must never change. Each
 //! peptide on the left is the one that commit 8bd944f saved.
 
+use std::io::Cursor;
+
 use spectra::ReadingRules;
-use spectramesh_formats::{LibraryItem, read_library_in};
+use spectramesh_formats::{
+    Identifications, LibraryItem, PeptideRules, read_library_by, read_library_in,
+};
 
 use crate::any_mass;
+use crate::merged_runs;
 use crate::more_samples::blib;
 
 /// The last entry's peptide by the original rules and by the corrected ones, or "faulty".
@@ -67,4 +72,67 @@ fn zero_bytes_and_doubtful_ends_are_taken() {
 fn a_wordy_fixed_modification_is_spread() {
     let file = mgf(&format!("SEQ=<[Oxidation|INFO:{}]@M>MMK", "a".repeat(3000)));
     assert_eq!(readings(file), ["M[Oxidation]M[Oxidation]K", "faulty"]);
+}
+
+#[test]
+fn a_fixed_modification_gets_the_first_of_its_isomers() {
+    let peptides = [ReadingRules::Original, ReadingRules::Corrected].map(|rules| {
+        let fixed = PeptideRules { fixed: vec!["+70.0419@K".parse().unwrap()], ..any_mass() };
+        let reader = read_library_by(Cursor::new(mgf("SEQ=ACK")), "file", rules).unwrap();
+        entries(reader.with_rules(fixed).flatten())
+    });
+    assert_eq!(peptides, ["0 ACK[Crotonaldehyde]", "0 ACK[Butyryl]"]);
+}
+
+fn entries(items: impl Iterator<Item = LibraryItem>) -> String {
+    let describe = |item| match item {
+        LibraryItem::Entry(entry) => format!("{} {}", entry.index, entry.peptide),
+        LibraryItem::Decoy { .. } => "decoy".to_owned(),
+    };
+    Vec::from_iter(items.map(describe)).join(", ")
+}
+
+/// The entries that the original rules and the corrected ones make of a run with these titles.
+fn pairings(table: &str, titles: &[&str]) -> [String; 2] {
+    let run = merged_runs::mgf(&Vec::from_iter(titles.iter().map(|&title| (title, 500.0))));
+    [ReadingRules::Original, ReadingRules::Corrected].map(|rules| {
+        let Ok(table) = Identifications::read_by(table.as_bytes(), "table", None, rules) else {
+            return "faulty".to_owned();
+        };
+        let items = table.annotate(Cursor::new(&run), "run.mgf").unwrap();
+        entries(items.with_rules(any_mass()).flatten())
+    })
+}
+
+#[test]
+fn a_date_is_a_scan_and_so_is_a_row_counter() {
+    let scans = ["scan=5", "scan=17"];
+    assert_eq!(pairings("scan\tpeptide\n5\tAAK\n", &["2024.05.05.HeLa_17"]), ["0 AAK", ""]);
+    let dated = "PSMId\tpeptide\n2024.05.05.HeLa_17_2_1\tAAK\n";
+    assert_eq!(pairings(dated, &scans), ["0 AAK", "1 AAK"]);
+    let counted = "SpecId\tLabel\tScanNr\tPeptide\nscan=17\t1\t5\tAAK\n";
+    assert_eq!(pairings(counted, &scans), ["0 AAK", "1 AAK"]);
+    let misleading = "title\tpeptide\nscan=9\tAAK\nx scan=5\tEEK\n";
+    assert_eq!(pairings(misleading, &["scan=5", "scan=9\nSCANS=17"]), ["0 EEK, 1 AAK", "1 AAK"]);
+}
+
+#[test]
+fn a_table_gets_the_first_isomer_whatever_it_declares() {
+    let pepxml = r#"<msms_pipeline_analysis><msms_run_summary><aminoacid_modification
+        aminoacid="K" massdiff="70.0419" mass="198.1368" variable="N" description="Butyryl"/>
+        <spectrum_query start_scan="5"><search_hit peptide="ACK"/></spectrum_query>
+        </msms_run_summary></msms_pipeline_analysis>"#;
+    let mzidentml = r#"<MzIdentML><Peptide id="p"><PeptideSequence>ACK</PeptideSequence>
+        <Modification location="3" monoisotopicMassDelta="70.0419"/></Peptide>
+        <SpectrumIdentificationResult spectrumID="scan=5"><SpectrumIdentificationItem
+        peptide_ref="p"/></SpectrumIdentificationResult></MzIdentML>"#;
+    let inline = "scan\tpeptide\n5\tACK[+70.0419]\n";
+    let listed = "scan\tpeptide\tmodifications\n5\tACK\t3-CHEMMOD:+70.0419\n";
+    for table in [pepxml, mzidentml, inline, listed] {
+        assert_eq!(pairings(table, &["scan=5"]), ["0 ACK[Crotonaldehyde]", "0 ACK[Butyryl]"]);
+    }
+    let zeroed = pepxml.replace("<spectrum_query", "\0<spectrum_query");
+    for damaged in [&zeroed, inline.trim_end()] {
+        assert_eq!(pairings(damaged, &["scan=5"]), ["0 ACK[Crotonaldehyde]", "faulty"]);
+    }
 }

@@ -5,12 +5,11 @@ use std::io::{self, Seek};
 use anyhow::Context;
 use api::DepositReceipt;
 use client::Lab;
-use formats::{FileError, Problem};
 
 use super::pairing::Candidate;
-use super::source::{Digest, Source, digest_of};
+use super::source::{Digest, Source};
 use super::state::{Earlier, State};
-use crate::depositor::{Prepared, Selection, blames_the_file};
+use crate::depositor::{Choice, Prepared, Readings, Selection, blames_the_file, is_of_disk};
 
 pub enum Outcome {
     Saved(DepositReceipt),
@@ -29,12 +28,7 @@ pub enum Failure {
 
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
-        let is_of_disk = error.chain().any(|cause| {
-            cause.is::<io::Error>()
-                || matches!(cause.downcast_ref(), Some(FileError::Disk { .. }))
-                || cause.downcast_ref::<Problem>().is_some_and(|problem| problem.of_disk)
-        });
-        match blames_the_file(&error) && !is_of_disk {
+        match blames_the_file(&error) && !is_of_disk(&error) {
             true => Self::OfTheFile(error),
             false => Self::Passing(error),
         }
@@ -51,8 +45,9 @@ pub async fn deposit(
     let Some(read) = read.filter(|_| candidate.is_unchanged()) else {
         return Ok(Outcome::Changed);
     };
-    let (run, prepared) = read?;
-    let digest = digest_of(&candidate.spectra, &prepared.file)?;
+    let (run, readings) = read?;
+    let Choice { prepared, follows_withdrawal } = readings.choose(lab).await?;
+    let digest = prepared.digest()?;
     let mut earlier = None;
     // The very same bytes need no check, because the lab would know them.
     if state.was_sent_otherwise(&run, &digest) {
@@ -63,7 +58,7 @@ pub async fn deposit(
     }
     state.note_sending(&run, &digest).map_err(Failure::Passing)?;
     Ok(match earlier {
-        _ if state.is_withdrawn(&run) => Outcome::Withdrawn,
+        _ if follows_withdrawal || state.is_withdrawn(&run) => Outcome::Withdrawn,
         Some(earlier) => Outcome::Repeated(earlier),
         None => Outcome::Saved(send(prepared, &digest, lab, state).await?),
     })
@@ -84,21 +79,21 @@ async fn send(
 }
 
 /// Nothing is read from the folder after this, however long the lab makes the upload wait.
-fn read(candidate: &Candidate, selection: &Selection) -> anyhow::Result<(Source, Prepared)> {
+fn read(candidate: &Candidate, selection: &Selection) -> anyhow::Result<(Source, Readings)> {
     let (spectra, table) = (&candidate.spectra, candidate.identifications.as_deref());
-    let mut prepared = selection.prepare(spectra, table)?;
+    let mut readings = selection.prepare(spectra, table)?;
     // A run with a table has been rewritten into a temporary file already.
-    if table.is_none() {
+    if let Some(file) = readings.file_mut().filter(|_| table.is_none()) {
         let mut copy = || {
             let mut copy = tempfile::tempfile()?;
-            io::copy(&mut prepared.file, &mut copy)?;
+            io::copy(file, &mut copy)?;
             copy.rewind().map(|()| copy)
         };
-        prepared.file = copy().with_context(|| {
+        *file = copy().with_context(|| {
             format!("cannot copy {} to the folder that TMPDIR names", spectra.display())
         })?;
     }
-    Ok((Source::of(spectra, table)?, prepared))
+    Ok((Source::of(spectra, table)?, readings))
 }
 
 #[cfg(test)]

@@ -12,8 +12,7 @@ use super::folder::plain_name;
 /// In hexadecimal.
 pub type Digest = String;
 
-/// The digest by which a lab would know the file.
-pub fn digest_of(path: &Path, file: &File) -> anyhow::Result<Digest> {
+fn digest_of(path: &Path, file: &File) -> anyhow::Result<Digest> {
     let mut hasher = blake3::Hasher::new();
     hasher.update_reader(file).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(hasher.finalize().to_string())

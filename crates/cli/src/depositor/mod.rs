@@ -1,7 +1,9 @@
 //! Depositing one file and saying how it went, for `deposit` and `watch` alike.
 
+mod readings;
+
 use std::fs::File;
-use std::io::{BufWriter, Seek, Write};
+use std::io::{self, BufWriter, Seek, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,12 +12,15 @@ use api::DepositReceipt;
 use client::report::printable;
 use client::{Lab, Upload};
 use formats::{
-    FixedModification, Format, Identifications, LibraryItem, PeptideRules, Problem, Summary, open,
+    FileError, FixedModification, Format, Identifications, LibraryItem, PeptideRules, Problem,
+    Summary, open,
 };
+use spectra::ReadingRules;
 use tokio::runtime::Runtime;
 
+pub use self::readings::{Choice, Readings};
 use crate::connection::Connection;
-use crate::output::{say, warn};
+use crate::output::warn;
 
 #[derive(clap::Args)]
 pub struct LabChoice {
@@ -74,7 +79,7 @@ impl Selection {
     }
 
     /// `path` is a library, or a run if there are `identifications`.
-    pub fn prepare(&self, path: &Path, identifications: Option<&Path>) -> anyhow::Result<Prepared> {
+    pub fn prepare(&self, path: &Path, identifications: Option<&Path>) -> anyhow::Result<Readings> {
         let name = path.file_name().with_context(|| format!("{} is no file", path.display()))?;
         let name = name.to_string_lossy().into_owned();
         // A vendor's file has gigabytes, and need not be sent to be refused. A pipe is read only once.
@@ -88,52 +93,82 @@ impl Selection {
         }
         if identifications.is_none() && self.fixed.fixed_modification.is_empty() {
             let (file, skip_invalid) = (open(path)?, self.skip_invalid);
-            return Ok(Prepared { file, name, skip_invalid, left_out: None });
+            let (left_out, account) = (None, Vec::new());
+            return Ok(Readings::only(Prepared { file, name, skip_invalid, left_out, account }));
         }
-        // A deposit is its bytes, so whatever changes its content is done before they are sent.
-        // The same files and flags give the same bytes, so that depositing them again adds nothing.
+        let table = identifications.map(Input::open).transpose()?;
+        let spectra = Input::open(path)?;
+        Readings::by_each_rule(|rules| self.rewrite(&spectra, &name, table.as_ref(), rules))
+    }
+
+    /// A deposit is its bytes, so whatever changes its content is done before they are sent.
+    /// The same files, flags and rules give the same bytes, so that depositing them again adds nothing.
+    fn rewrite(
+        &self,
+        spectra: &Input<'_>,
+        name: &str,
+        table: Option<&Input<'_>>,
+        rules: ReadingRules,
+    ) -> anyhow::Result<Prepared> {
         // The file has no name, so that no copy of the spectra outlasts this process.
         let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
         let mut rewritten = Rewritten::to(&file, self.skip_invalid);
-        match identifications {
-            Some(table) => self.join(path, &name, table, &mut rewritten)?,
-            None => self.modify(path, &name, &mut rewritten)?,
+        match table {
+            Some(table) => self.join(spectra, name, table, rules, &mut rewritten)?,
+            None => self.modify(spectra, name, rules, &mut rewritten)?,
         }
-        let left_out = Some(rewritten.finish()?);
+        let (left_out, account) = rewritten.finish()?;
         file.rewind()?;
-        Ok(Prepared { file, name, skip_invalid: false, left_out })
+        Ok(Prepared {
+            file,
+            name: name.to_owned(),
+            skip_invalid: false,
+            left_out: Some(left_out),
+            account,
+        })
     }
 
     /// Writes the run's identified spectra.
     fn join(
         &self,
-        run: &Path,
+        run: &Input<'_>,
         name: &str,
-        table: &Path,
+        table: &Input<'_>,
+        rules: ReadingRules,
         out: &mut Rewritten<'_>,
     ) -> anyhow::Result<()> {
-        let max_q = self.max_q()?;
-        let passing = Identifications::read(open(table)?, &table.to_string_lossy(), max_q)?;
+        let (max_q, table_name) = (self.max_q()?, table.path.to_string_lossy());
+        let passing = Identifications::read_by(table.rewound()?, &table_name, max_q, rules)?;
         let summary = passing.summary().clone();
-        let path = std::path::absolute(run)?;
-        let items = passing.annotate(open_seekable(run)?, &path.to_string_lossy())?;
+        let path = std::path::absolute(run.path)?;
+        let items = passing.annotate(run.rewound()?, &path.to_string_lossy())?;
         let mut items = items.with_rules(self.fixed.rules());
         items.try_for_each(|item| out.add(item))?;
         out.warn_of(items.warnings());
         let (identified, others) = (out.receipt.spectra, items.unidentified());
         ensure!(identified > 0, nothing_passes(name, &summary, max_q));
-        say(format_args!("{name}: {identified} spectra are identified and {others} are not"));
-        if let Some(max_q) = max_q {
-            let (table, confidence) = (table.display(), summary.confidence);
-            say(format_args!("  by {table} at a q-value of {max_q}; q-values are {confidence}"));
-        }
+        out.account
+            .push(format!("{name}: {identified} spectra are identified and {others} are not"));
+        out.account.extend(max_q.map(|max_q| {
+            format!(
+                "  by {table_name} at a q-value of {max_q}; q-values are {}",
+                summary.confidence
+            )
+        }));
         Ok(())
     }
 
     /// Writes the library with its fixed modifications, each entry in its old place.
-    fn modify(&self, library: &Path, name: &str, out: &mut Rewritten<'_>) -> anyhow::Result<()> {
+    fn modify(
+        &self,
+        library: &Input<'_>,
+        name: &str,
+        rules: ReadingRules,
+        out: &mut Rewritten<'_>,
+    ) -> anyhow::Result<()> {
         let mut next_index = 0;
-        let mut items = formats::read_library(open(library)?, name)?.with_rules(self.fixed.rules());
+        let items = formats::read_library_by(library.rewound()?, name, rules)?;
+        let mut items = items.with_rules(self.fixed.rules());
         for item in &mut items {
             if let Ok(LibraryItem::Entry(entry)) = &item {
                 for _ in next_index..entry.index {
@@ -151,17 +186,27 @@ impl Selection {
 
 /// A deposit that is ready to be sent.
 pub struct Prepared {
-    /// The very bytes that the lab will get.
-    pub file: File,
+    /// The very bytes that the lab will get, with the cursor at their start.
+    file: File,
     name: String,
     skip_invalid: bool,
     /// Present if the curator's file was rewritten, so that the lab cannot tell what it lacks.
     left_out: Option<DepositReceipt>,
+    /// Lines that say how it was made.
+    account: Vec<String>,
 }
 
 impl Prepared {
+    /// In hexadecimal, as the lab lists it.
+    pub fn digest(&self) -> anyhow::Result<String> {
+        let (mut hasher, mut file) = (blake3::Hasher::new(), &self.file);
+        let hashed = hasher.update_reader(file).and_then(|_| file.rewind());
+        hashed.with_context(|| format!("cannot read {}", self.name))?;
+        Ok(hasher.finalize().to_string())
+    }
+
     pub async fn send(self, lab: &Lab) -> anyhow::Result<DepositReceipt> {
-        let Self { file, name, skip_invalid, left_out } = self;
+        let Self { file, name, skip_invalid, left_out, .. } = self;
         let saved = lab.deposit(Upload { file: &file, name: &name, skip_invalid }).await?;
         let Some(DepositReceipt { decoys, skipped, problems, warnings, .. }) = left_out else {
             return Ok(saved);
@@ -170,17 +215,28 @@ impl Prepared {
     }
 }
 
-/// A run is read twice, so a pipe is first copied to a file without a name.
-fn open_seekable(run: &Path) -> anyhow::Result<File> {
-    let mut source = open(run)?;
-    if run.is_file() {
-        return Ok(source);
+/// A curator's file, which can be read several times.
+struct Input<'a> {
+    path: &'a Path,
+    file: File,
+}
+
+impl<'a> Input<'a> {
+    /// A pipe is copied to a file without a name.
+    fn open(path: &'a Path) -> anyhow::Result<Self> {
+        let mut source = open(path)?;
+        if path.is_file() {
+            return Ok(Self { path, file: source });
+        }
+        let mut file = tempfile::tempfile().context("cannot make a temporary file")?;
+        io::copy(&mut source, &mut file)
+            .with_context(|| format!("cannot copy {} to a temporary file", path.display()))?;
+        Ok(Self { path, file })
     }
-    let mut copy = tempfile::tempfile().context("cannot make a temporary file")?;
-    std::io::copy(&mut source, &mut copy)
-        .with_context(|| format!("cannot copy {} to a temporary file", run.display()))?;
-    copy.rewind()?;
-    Ok(copy)
+
+    fn rewound(&self) -> io::Result<&File> {
+        (&self.file).rewind().map(|()| &self.file)
+    }
 }
 
 fn nothing_passes(run: &str, table: &Summary, max_q: Option<f64>) -> String {
@@ -204,11 +260,13 @@ struct Rewritten<'a> {
     mgf: BufWriter<&'a File>,
     skip_invalid: bool,
     receipt: DepositReceipt,
+    account: Vec<String>,
 }
 
 impl<'a> Rewritten<'a> {
     fn to(file: &'a File, skip_invalid: bool) -> Self {
-        Self { mgf: BufWriter::new(file), skip_invalid, receipt: DepositReceipt::default() }
+        let (receipt, account) = Default::default();
+        Self { mgf: BufWriter::new(file), skip_invalid, receipt, account }
     }
 
     fn add(&mut self, item: Result<LibraryItem, Problem>) -> anyhow::Result<()> {
@@ -236,9 +294,9 @@ impl<'a> Rewritten<'a> {
         self.receipt.warnings.extend(warnings.iter().map(Problem::to_string));
     }
 
-    fn finish(mut self) -> anyhow::Result<DepositReceipt> {
+    fn finish(mut self) -> anyhow::Result<(DepositReceipt, Vec<String>)> {
         self.mgf.flush()?;
-        Ok(self.receipt)
+        Ok((self.receipt, self.account))
     }
 }
 
@@ -249,6 +307,15 @@ pub fn blames_the_file(error: &anyhow::Error) -> bool {
         Some(client::Error::File(..)) | None => true,
         Some(_) => false,
     }
+}
+
+/// Whether a disk or a share has failed, so that the file itself may be sound.
+pub fn is_of_disk(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        cause.is::<io::Error>()
+            || matches!(cause.downcast_ref(), Some(FileError::Disk { .. }))
+            || cause.downcast_ref::<Problem>().is_some_and(|problem| problem.of_disk)
+    })
 }
 
 /// A receipt in words.
