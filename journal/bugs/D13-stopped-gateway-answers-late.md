@@ -18,7 +18,7 @@ The gateway looked at the clock and then wrote. A stop between the two made the 
 This takes two lines of `unsafe`, the first outside `index`. We found no safe way: the check has to be part of the system call, and Linux has no write with a latest time for TCP.
 
 **What no sender can promise** is the time after the call has begun. The kernel may preempt the call, a host may stop the whole machine inside it, and a link or a reader may hold the bytes.
-Any last check is followed by a step that can be delayed, so only the receiver can refuse a late answer, as our clients do. Systems other than Linux with glibc have only the look at the clock.
+Any last check is followed by a step that can be delayed, so only the receiver can refuse a late answer, as our clients do. Systems other than Linux have only the look at the clock ([F260](F260-no-timer-outside-linux.md)).
 
 ## Tests
 
@@ -44,6 +44,7 @@ is sealed later is held behind it. So counting back by the records that were hel
 `no_refusal_is_sealed_across_a_change_of_keys`, `a_refusal_can_be_read_under_every_cipher_suite` and `only_whole_records_are_counted` show these. Read that argument again whenever rustls gets a new major version.
 
 We found nothing unsound in the `unsafe` lines. The handler stores to one atomic of its own thread, the kernel only reads the buffer, and a stray `SIGURG` can only shorten a write to nothing, which is then made again after a look at the clock.
-But `nix` has no timer for one thread with musl, so by its source the crate could not have been built there. The alarm is now for glibc only. No build for musl or macOS was tried.
+But `nix` has no timer for one thread with musl, so by its source the crate could not have been built there. The timer's event is now filled in from `libc`'s own fields, which every C library on Linux has, so all of them take the same code.
+Only glibc was built and tested; for musl the sources of `nix` and `libc` were read. A blocked signal was found on the way ([F261](F261-blocked-signal-silences-the-timer.md)).
 
 The stricter count was reviewed by reading, and nothing was found. It can only turn a refusal into a closed connection, and never makes the count larger. Held bytes that may begin inside a record are not taken back in the first place.

@@ -17,6 +17,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F230 | [A file that is sent again beside its withdrawal gets a misleading 503](F230-repeat-beside-a-withdrawal.md) |
 | F231 | [A leaf that turns deaf gets a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |
 | F232 | [After a power cut everywhere, small labs are `behind` for over 5 s](F232-small-lab-behind-after-a-power-cut.md) |
+| F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 
 ## Shown to have no fix
 
@@ -148,3 +149,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F210 | [Some ways of writing a date were still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
 | F250 | [A healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |
 | F251 | [A node of three that was frozen with its leaf vouched for an old pin](F251-frozen-node-of-three.md) |
+| F261 | [A blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |

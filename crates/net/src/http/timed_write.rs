@@ -25,17 +25,17 @@ fn write_after_look(
         after_look();
         if is_in_time { Ok(()) } else { Err(io::Error::from(io::ErrorKind::TimedOut)) }
     };
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[cfg(target_os = "linux")]
     if let written @ 1.. = alarm::write(socket.as_fd(), bytes, limit, look)? {
         return Ok(written);
     }
-    // The alarm has rung, and this look fails. Or there is no alarm, and a look is all we have.
+    // The alarm has rung, and this look fails. Or there is no alarm, and a look is all we have (F260).
     look()?;
     Ok(rustix::io::write(socket, bytes)?)
 }
 
-/// `nix` has no timers for one thread with musl.
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
+/// POSIX has no timer that signals one chosen thread.
+#[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no safe interface lets a signal change a system call's argument")]
 mod alarm {
     use std::cell::RefCell;
@@ -66,7 +66,7 @@ mod alarm {
         static BUFFER: Buffer = const {
             Buffer { start: AtomicPtr::new(std::ptr::null_mut()), length: AtomicUsize::new(0) }
         };
-        static TIMER: RefCell<Option<Timer>> = RefCell::new(timer_for_this_thread().ok());
+        static TIMER: RefCell<Option<Timer>> = const { RefCell::new(None) };
     }
 
     extern "C" fn empty_buffer(_: libc::c_int) {
@@ -79,9 +79,14 @@ mod alarm {
         unsafe {
             sigaction(SIGNAL, &SigAction::new(handler, SaFlags::SA_RESTART, SigSet::empty()))
         }?;
-        let thread_id = nix::unistd::gettid().as_raw();
-        let notice = SigevNotify::SigevThreadId { signal: SIGNAL, thread_id, si_value: 0 };
-        Timer::new(ClockId::CLOCK_MONOTONIC, SigEvent::new(notice))
+        // Whoever started this process may have blocked it.
+        SigSet::from(SIGNAL).thread_unblock()?;
+        // `nix` offers `SigevThreadId` only with some C libraries, though it is the kernel's.
+        let mut event =
+            SigEvent::new(SigevNotify::SigevSignal { signal: SIGNAL, si_value: 0 }).sigevent();
+        event.sigev_notify = libc::SIGEV_THREAD_ID;
+        event.sigev_notify_thread_id = nix::unistd::gettid().as_raw();
+        Timer::new(ClockId::CLOCK_MONOTONIC, SigEvent::from(&event))
     }
 
     /// Writes nothing if the alarm rings first, or cannot be set.
@@ -115,12 +120,14 @@ mod alarm {
         let (moment, absolute) =
             (Expiration::OneShot(moment.into()), TimerSetTimeFlags::TFD_TIMER_ABSTIME);
         TIMER.with_borrow_mut(|timer| {
+            // Timers count against a limit that all the user's processes share, so a failure may pass.
+            *timer = timer.take().or_else(|| timer_for_this_thread().ok());
             timer.as_mut().is_some_and(|timer| timer.set(moment, absolute).is_ok())
         })
     }
 }
 
-#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::io::Read;
     use std::os::unix::net::UnixStream;
@@ -142,5 +149,14 @@ mod tests {
         let mut received = String::new();
         far.read_to_string(&mut received).unwrap();
         assert_eq!(received, "in time");
+    }
+
+    #[test]
+    fn the_alarm_rings_in_a_thread_that_began_with_all_signals_blocked() {
+        let blocked = std::thread::spawn(|| {
+            nix::sys::signal::SigSet::all().thread_block().unwrap();
+            a_thread_that_is_held_up_after_its_look_at_the_clock_writes_nothing();
+        });
+        blocked.join().unwrap();
     }
 }

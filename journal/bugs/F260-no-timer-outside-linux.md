@@ -1,0 +1,27 @@
+# F260: without a timer for its thread, a stopped gateway can answer late
+
+This bug is open. It is what the fix of [D13](D13-stopped-gateway-answers-late.md) leaves.
+
+## How it showed
+
+By reading. The wheel, the binary and the container are all for Linux, but the source has code for other Unix systems too, and there a gateway only looks at the clock before it writes.
+It does the same on Linux while `timer_create` fails, as under a `ulimit -i` that is used up.
+
+`probes/gateway_without_a_timer_answers_late.py` denies a gateway its timer, and holds it up after that look. It then answers 200 after its deadline.
+
+## Cause
+
+The kernel itself must interrupt the one thread that is about to write. POSIX has timers that signal a process, but none that signals a chosen thread.
+
+## Fix
+
+There is none yet. These were thought through:
+
+| Idea | Why not |
+|---|---|
+| A watchdog thread that signals the writer, or shuts its socket | It is stopped together with the writer, and may wake after it |
+| `setitimer`, with a handler that empties every buffer | Another thread may be chosen for the handler, and the writer need not wait for it |
+| The same, with the signal blocked in all threads but one writer at a time | It is sound by POSIX. But one preempted writer would hold up every answer, and it rests on how each kernel signals a stopped process, which we have no such system to test |
+| Refusing every answer that has no timer | No gateway, and so no `demo`, would work on those systems |
+
+The third is the one to try, with such a machine at hand. FreeBSD has Linux's kind of timer, and would need only its own id for the thread.
