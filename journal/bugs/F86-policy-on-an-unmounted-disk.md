@@ -36,3 +36,7 @@ The version is not synced, so that a slow data disk holds up no block. After a p
 
 A third review restarted a real node ten times. It refused an older copy at a new place. It started after a plain restart, moves of the file and of the certificate's folder, a backup restored in place and then moved,
 a torn `policy-version`, an emptied `data_dir`, and a changed setting before it had any policy.
+
+A fourth review held the two leftovers against the promise, which is that a policy outlasts restarts and old or empty *data* disks. Neither breaks it, since the marks never supply a policy: they can only stop a start.
+A save is synced before it is confirmed, and no crash or data disk puts an older `policy.toml` in its place. Only an operator does, or a disk that loses synced writes, and the node then still merges its peers' policies before it answers.
+An unsynced version, likewise, matters only if an operator also brings an older file to a new place, before the node has started again. The node then takes that file as it would a backup.

@@ -26,3 +26,7 @@ A lab may give back a volume, without its names, that a replica which is down st
 It was reviewed by reading. A replica that lags also says that it has no file, so with three replicas, one failed call to the only holder is enough to install a snapshot without it.
 That loses nothing: no file is removed, the replica goes on asking, and whatever a lab gives back must fit the running hash. But the replica then votes while it still lacks the file.
 So wait for its `/healthz` before you empty the next replica's disk.
+
+A second review asked whether that vote breaks a promise, and found by reading that it does not. A vote and an acknowledgement concern the log alone, and applying an entry reads no file.
+Whatever needs the file is fetched from another replica, or refused. If the replica had only lagged, then a majority without it acknowledged those records, and each of them has the file, or the entries from which it will write it.
+If its disk had been emptied, it stays unrepaired until its `/healthz` answers 200. To lose the holder's disk meanwhile is a second unrepaired disk, and even then the lab gives the records back.
