@@ -40,3 +40,4 @@ today's command sent the very same bytes for every one, though it reads 704 of t
 - Where the readings differ, the command needs the lab's list. So it waits while the lab cannot give one, even to refuse a faulty file.
 - Only the rules of 8bd944f are kept, and not those of the unreleased builds since.
 - An upload of the old command that got no receipt, and that the lab has not yet recorded, is on no list. Repeat it with the old command, or wait for it, before you upgrade.
+- `lab watch` names and leaves a table that today's rules refuse outright, before it asks the lab. `deposit` with the same flags restores that run.
