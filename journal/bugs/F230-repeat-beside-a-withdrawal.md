@@ -1,6 +1,6 @@
-# F230: a file that is sent again beside its withdrawal gets a misleading 503
+# F230: a file that is sent again beside its withdrawal got a misleading 503
 
-This bug is open. It is in 8bd944f too.
+It is in 8bd944f too.
 
 ## How it showed
 
@@ -16,8 +16,14 @@ Its commit has then run out of nodes, and is refused with `NoPeer` before the ne
 
 ## Fix
 
-None has been tried yet. The commit could compare ledgers with its peers before it gives up.
+When no peer has kept the file, the commit compares ledgers with them before it gives up (`Stage::Unwanted` in `lab/machine/requests/commit.rs`).
+A peer's answer brings its withdrawals, and the file is then refused with 409. The commit does not wait for a peer that is known to be down, nor for longer than 3 s.
 
 ## Tests
 
-`probes/repeat_beside_withdrawal_blames_peer.py` is expected to fail.
+`crates/lab/tests/refused_copy.rs` failed with `NoPeer` before the fix. It also shows that a peer which fails, is silent or has withdrawn nothing is still blamed.
+`probes/repeat_beside_withdrawal_blames_peer.py` is the race on real processes.
+
+## Cost
+
+A deposit that no peer keeps is refused one comparison later: mostly a round trip, and 3 s at most.

@@ -28,11 +28,15 @@ use crate::machine::turn::Turn;
 
 /// How long a deposit waits for the node to check its records, after the directory has restarted.
 const ERA_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the peers have to say that they have withdrawn a file that they did not keep.
+const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 enum Stage {
     New,
     /// With the peers that have neither kept the file nor failed to.
     Copying(BTreeSet<PeerId>),
+    /// No peer kept it. One that has just withdrawn the file says so when it is compared with.
+    Unwanted(Ticket, Instant),
     Copied,
     AwaitingEra(Instant),
     Recording(Era),
@@ -127,8 +131,14 @@ impl Commit {
                     (0..peers.count()).for_each(|peer| turn.act(Action::Offer(peer, digest)));
                     Stage::Copying((0..peers.count()).collect())
                 }
-                (Stage::Copying(awaited), _) if awaited.is_empty() => return Err(Refusal::NoPeer),
+                (Stage::Copying(awaited), _) if awaited.is_empty() => {
+                    Stage::Unwanted(peers.ask_all(), turn.after(EXPLANATION_TIMEOUT))
+                }
                 (Stage::Copying(_), _) => return Ok(None),
+                (&mut Stage::Unwanted(ticket, deadline), _) => {
+                    let may_hear = peers.is_any_awaited(ticket) && !turn.has_reached(deadline);
+                    return if may_hear { Ok(None) } else { Err(Refusal::NoPeer) };
+                }
                 // The deposit is saved even if the index fails: it is built again from the log.
                 (Stage::Confirming(number, _), _) if indexer.is_installing(*number) => {
                     return Ok(None);
