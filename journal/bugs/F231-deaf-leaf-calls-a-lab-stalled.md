@@ -1,6 +1,6 @@
-# F231: a leaf that turns deaf gets a healthy lab called `stalled`
+# F231: a leaf that turned deaf got a healthy lab called `stalled`
 
-This bug is open. It is in 8bd944f too.
+It is in 8bd944f too.
 
 ## How it showed
 
@@ -11,13 +11,24 @@ On an idle mesh, a leaf turned deaf during a search that takes 2.4 s. Each time,
 
 ## Cause
 
-This is from reading the code. The leaf reports a silent lab as late, and its parent asks the twin. When the leaf calls the lab stalled, at most 250 ms later, the parent takes it that the lab
-"has had its chance on the other path" (`handle_failures` in `search/relay/hedging.rs`). It gives the lab up, although the twin still hears from it. So a hedge that takes longer than that is of no use.
+The leaf reports a silent lab as late, and its parent asks the twin. When the leaf called the lab stalled, at most 250 ms later, the parent took it that the lab
+had "had its chance on the other path" (`handle_failures` in `search/relay/hedging.rs`). It gave the lab up, although the twin still heard from it. So a hedge that took longer than that was of no use.
 
 ## Fix
 
-None has been tried yet. The parent could wait until the twin, too, has called the lab late.
+One leaf's verdict now ends the other tries only if each of those leaves has itself called the lab late. Otherwise the parent waits for their outcomes.
+
+The first attempt removed the shortcut altogether. That made every batch that meets a stopped lab wait for the second verdict, and the overload simulation
+`a_slow_links_queue_drains_and_holds_up_no_other_lab` failed with it (a queue of 1.6 s, where 1 s is allowed). The fix that was kept changes nothing where both leaves miss the lab.
 
 ## Tests
 
-`probes/deaf_leaf_calls_healthy_lab_stalled.py` is expected to fail.
+`one_leafs_word_does_not_make_a_lab_stalled_while_another_hears_from_it` in `crates/search/tests/returning_node.rs` failed before the fix, and the test after it keeps the shortcut.
+`probes/deaf_leaf_calls_healthy_lab_stalled.py` shows it on real processes.
+
+## Cost
+
+If a lab has really stopped, and the twin has not yet called it late when the first leaf gives its verdict, those batches wait for the twin's verdict too. That is about 400 ms more when all three nodes of a lab stop at once.
+Later batches already waited for that verdict, so the lab holds up no more batches than before.
+
+A lab is still given up if one leaf is deaf and the lab is also silent towards the other for over 130 ms, which is a second fault.

@@ -1,4 +1,5 @@
-//! A lab's node that has just returned must not cost the lab its coverage while a peer can answer.
+//! A node that has just returned, or a leaf that is deaf, must not cost a lab its coverage while
+//! another path can answer.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -57,4 +58,38 @@ fn a_lab_that_is_behind_at_one_leaf_is_asked_at_another() {
     let (first, request) = next_request(&mut relay, now).unwrap();
     relay.handle_child_message(first, Up::Reply(Reply::refusing(&request, Reason::Behind)), now);
     assert_eq!(next_request(&mut relay, now).map(|(leaf, _)| leaf), Some(leaves[1]));
+}
+
+/// What the regional says of the lab, after its first (0) and second (1) leaf have said this.
+fn passed_up(words: &[(usize, Outcome)]) -> Vec<Outcome> {
+    let now = Instant::now();
+    let (mut relay, leaves) = regional([0, 1], now);
+    let (_, Request { id, .. }) = next_request(&mut relay, now).unwrap();
+    let mut outcomes = Vec::new();
+    for &(leaf, outcome) in words {
+        let reply = Reply { id, outcomes: [(0, outcome)].into(), ..Reply::default() };
+        relay.handle_child_message(leaves[leaf], Up::Reply(reply), now);
+        for command in relay.poll(now) {
+            let Command::SendUp(_, frame) = command else { continue };
+            for message in frame {
+                let Up::Reply(reply) = message else { continue };
+                outcomes.extend(reply.outcomes.iter().map(|&(_, outcome)| outcome));
+            }
+        }
+    }
+    outcomes
+}
+
+#[test]
+fn one_leafs_word_does_not_make_a_lab_stalled_while_another_hears_from_it() {
+    let (late, stalled) = (Outcome::Late, Outcome::Missing(Reason::Stalled));
+    for last in [Outcome::Covered, stalled] {
+        assert_eq!(passed_up(&[(0, late), (0, stalled), (1, last)]), [late, last]);
+    }
+}
+
+#[test]
+fn a_lab_that_is_stalled_at_one_leaf_and_late_at_the_other_is_not_waited_for() {
+    let (late, stalled) = (Outcome::Late, Outcome::Missing(Reason::Stalled));
+    assert_eq!(passed_up(&[(0, late), (1, late), (0, stalled)]), [late, stalled]);
 }

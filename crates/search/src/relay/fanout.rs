@@ -32,6 +32,8 @@ pub(crate) struct Slot {
     pub progress: LabProgress,
     /// Each child that was asked, and whether its outcome is still to come.
     pub tries: SmallVec<[(ChildId, bool); 2]>,
+    /// The children that have called the lab late.
+    late_at: SmallVec<[ChildId; 2]>,
     /// This node has looked for the lab's ceilings.
     pub was_weighed: bool,
     has_ceilings: bool,
@@ -53,6 +55,17 @@ impl Slot {
 
     pub fn awaits_any(&self) -> bool {
         self.awaited().next().is_some()
+    }
+
+    pub fn note_late_at(&mut self, child: ChildId) {
+        if !self.late_at.contains(&child) {
+            self.late_at.push(child);
+        }
+    }
+
+    /// Whether children are awaited, and each of them has called the lab late.
+    pub fn is_late_wherever_awaited(&self) -> bool {
+        self.awaits_any() && self.awaited().all(|child| self.late_at.contains(&child))
     }
 
     /// Returns whether the child was awaited.
@@ -97,6 +110,7 @@ impl Fanout {
             target,
             progress: LabProgress::Awaited,
             tries: SmallVec::new(),
+            late_at: SmallVec::new(),
             was_weighed: false,
             has_ceilings: false,
         };

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::child::Health;
-use super::fanout::{Fanout, LabProgress};
+use super::fanout::Fanout;
 use super::tier::{SecondTry, Tier};
 use super::{HEARTBEAT, Relay, RelayOutput};
 use crate::tuning::ms;
@@ -26,11 +26,10 @@ impl<T: Tier> Relay<T> {
     pub(super) fn handle_failures(&mut self, id: u64, failures: &[(usize, Outcome)], now: Instant) {
         let (mut dispatch, fanouts) = self.dispatch(now);
         let Some(fanout) = fanouts.get_mut(&id) else { return };
-        // A lab that was hedged when it became suspect has had its chance on the other path by now.
+        // A child may be deaf, so its verdict ends the other tries only if they bear it out.
         for &(place, outcome) in failures {
             if outcome == Outcome::Missing(Reason::Stalled)
-                && fanout.slots[place].progress == LabProgress::Late
-                && fanout.slots[place].tries.len() > 1
+                && fanout.slots[place].is_late_wherever_awaited()
             {
                 fanout.record(place, outcome);
             }

@@ -51,7 +51,9 @@ impl<T: Tier> Relay<T> {
         fanout.merge(&mut reply, &places);
         let mut failures = Vec::new();
         for (&(_, outcome), &place) in reply.outcomes.iter().zip(&places) {
-            if outcome != Outcome::Late && fanout.slots[place].stop_awaiting(child_id) {
+            if outcome == Outcome::Late {
+                fanout.slots[place].note_late_at(child_id);
+            } else if fanout.slots[place].stop_awaiting(child_id) {
                 child.complete(reply.id);
             }
             if outcome != Outcome::Covered {
