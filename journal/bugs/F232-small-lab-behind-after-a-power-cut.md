@@ -1,23 +1,29 @@
-# F232: after a power cut everywhere, small labs are `behind` for over 5 s
+# F232: after a power cut everywhere, small labs were `behind` for over 5 s
 
-This bug is open. It is in 8bd944f too.
+It is in 8bd944f too.
 
 ## How it showed
 
 In [the promise check](../promise-check.md), seed 6802, all nodes lost their power at once. All 24 nodes of labs dropped files of their indexes, and the last two were searchable again after 6.8 s.
 The promise is 5 s, unless a large index is rebuilt. Seeds 4702, 5702 and 5802 had shown the same on starved machines.
 
-A lab of 150,000 spectra is back after 3.6 s on an idle core, and after 11 s beside one busy process. At 8bd944f it took 1.1 s, and over a minute.
+A lab of 150,000 spectra was back after 3.6 s on an idle core, and after 11 s beside one busy process. At 8bd944f it took 1.1 s, and over a minute.
 
 ## Cause
 
-A layer of under 500,000 spectra is not synced, since it is quickly built again. But the rebuild begins only once the lab has checked its ledger (`catch_up` in `lab/machine/upkeep.rs`),
-and a directory that has just started [turns labs away for 2 s](F30-restored-directory-obeys-revoked-keys.md). The cores were 39% idle meanwhile. Then the rebuild runs at niceness 10, against the searches of the labs that are back.
+A layer of under 500,000 spectra is not synced, since it is quickly built again. But the rebuild began only once the lab had checked its ledger (`catch_up` in `lab/machine/upkeep.rs`),
+and a directory that has just started [turns labs away for 2 s](F30-restored-directory-obeys-revoked-keys.md). The cores were 39% idle meanwhile. Then the rebuild ran at niceness 10, against the searches of the labs that were back.
 
 ## Fix
 
-None has been tried yet. A small rebuild could run at the ordinary priority, and could begin from the saved ledger.
+A node that starts now builds its index from its saved ledger at once, if its log has every file. That index is treated like one that was never lost: it is not searched until the ledger has been checked,
+and it is dropped if the directory disagrees. A rebuild of under 500,000 spectra runs at the ordinary priority (`lab/driver/effects.rs`).
 
 ## Tests
 
-`probes/small_lab_is_behind_after_a_power_cut.py` is expected to fail.
+`crates/lab/tests/lost_index.rs` shows the early start. `probes/small_lab_is_behind_after_a_power_cut.py` needs the priority too, and is its only test.
+
+## Cost
+
+Where labs share a machine, a small rebuild takes its full share of up to eight cores from the others' searches, for about 3 s of processor time at most.
+A node may index a deposit that was withdrawn while it was down, and then erases it as it does from any other index.

@@ -3,19 +3,21 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use directory::DirectoryClient;
+use directory::{DirectoryClient, Reading};
 use library::{Digest, Error};
-use spectra::ReadingRules;
 
 use crate::machine::{Action, DirectoryChange, Event, FileDescription, LogOrIndex};
 use crate::replication::peer::Peer;
 use crate::storage::Storage;
 
+/// An index of fewer spectra is built in seconds. The lab waits for it, so it gives way to nothing.
+const BRIEF_REBUILD: u64 = 500_000;
+
 /// Whom an action tells of what it has touched, before it ends.
 pub trait ProgressSink: Sync {
     fn file(&self, digest: Digest);
-    /// The rules that the ledger has for a deposit.
-    fn recorded_rules(&self, digest: &Digest) -> Option<ReadingRules>;
+    /// The reading that the ledger has for a deposit.
+    fn recorded_reading(&self, digest: &Digest) -> Option<Reading>;
     fn index(&self) -> impl Future<Output = ()> + Send;
 }
 
@@ -58,7 +60,8 @@ impl Effects {
             }
             Action::Compare(peer, own) => Event::Compared(peer, peers[peer].compare(own).await),
             Action::Offer(peer, digest) => {
-                let outcome = peers[peer].offer(digest, progress.recorded_rules(&digest)).await;
+                let rules = progress.recorded_reading(&digest).map(Reading::rules);
+                let outcome = peers[peer].offer(digest, rules).await;
                 let outcome =
                     outcome.inspect_err(|error| tracing::debug!(%error, "an offer failed"));
                 Event::Offered { peer, digest, kept: outcome.ok() }
@@ -131,18 +134,24 @@ impl Effects {
         all: &[(u32, Digest)],
         progress: &impl ProgressSink,
     ) -> Result<(), String> {
-        let with_rules = |&(_, digest): &_| Some((digest, progress.recorded_rules(&digest)?));
-        let recorded = Vec::from_iter(all.iter().filter_map(with_rules));
+        let with_reading = |&(_, digest): &_| Some((digest, progress.recorded_reading(&digest)?));
+        let recorded = Vec::from_iter(all.iter().filter_map(with_reading));
+        let spectra: u64 = recorded.iter().map(|(_, reading)| reading.spectra()).sum();
         let checking = self.storage.blocking(move |disk| {
-            recorded.iter().for_each(|(digest, rules)| disk.library.require_rules(digest, *rules));
+            for (digest, reading) in &recorded {
+                disk.library.require_rules(digest, reading.rules());
+            }
         });
         checking.await;
         if all.len() > 1 {
             let (all, threads) =
                 (all.to_vec(), std::thread::available_parallelism().map_or(1, usize::from));
-            let building =
-                self.storage.in_background(move |disk| disk.library.rebuild_all(&all, threads));
-            if let Err(error) = building.await {
+            let build = move |disk: &Storage| disk.library.rebuild_all(&all, threads);
+            let built = match spectra < BRIEF_REBUILD {
+                true => self.storage.blocking(build).await,
+                false => self.storage.in_background(build).await,
+            };
+            if let Err(error) = built {
                 tracing::warn!(%error, "cannot build the index in one piece");
             }
         }

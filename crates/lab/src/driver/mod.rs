@@ -6,13 +6,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use directory::DirectoryClient;
+use directory::{DirectoryClient, Reading};
 use index::Snapshot;
 use library::Digest;
 use net::DualClockInstant;
 use parking_lot::Mutex;
 use search::{EraId, Lease, Retirements};
-use spectra::ReadingRules;
 use tokio::sync::{oneshot, watch};
 
 use self::effects::{Effects, ProgressSink};
@@ -248,8 +247,8 @@ impl ProgressSink for Arc<Driver> {
         self.note_file(digest);
     }
 
-    fn recorded_rules(&self, digest: &Digest) -> Option<ReadingRules> {
-        self.query(|machine| machine.record_of(digest).map(|record| record.reading.rules()))
+    fn recorded_reading(&self, digest: &Digest) -> Option<Reading> {
+        self.query(|machine| machine.record_of(digest).map(|record| record.reading))
     }
 
     async fn index(&self) {

@@ -113,6 +113,7 @@ impl Refill {
     }
 }
 
-fn lacking(inventory: &Inventory) -> impl Iterator<Item = Digest> {
+/// The deposits that are neither in the index nor in the log.
+pub fn lacking(inventory: &Inventory) -> impl Iterator<Item = Digest> {
     inventory.unsearchable().map(|(_, digest)| digest).filter(|digest| !inventory.holds(digest))
 }

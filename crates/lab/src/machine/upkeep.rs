@@ -10,7 +10,7 @@ use super::grace::{GracePeriods, TIME_FOR_GATEWAYS};
 use super::hints::HintedRetirements;
 use super::inventory::Inventory;
 use super::protocol::LogOrIndex;
-use super::refill::Refill;
+use super::refill::{Refill, lacking};
 use super::requests::policy_change::PolicyCatchUp;
 use super::services::Services;
 use super::settler::Settler;
@@ -93,7 +93,15 @@ impl Upkeep {
         if services.reconciler.is_at_rest() || era_of(services).is_none() {
             self.hints = HintedRetirements::default();
         }
-        if !self.is_ready(services) || services.inventory.ledger().has_left() {
+        if services.inventory.ledger().has_left() {
+            return;
+        }
+        if !self.is_ready(services) {
+            // The directory may be starting too. What is built meanwhile is as good as an index that
+            // was never lost: it is not searched until the ledger has been checked.
+            if !self.has_started && lacking(&services.inventory).next().is_none() {
+                services.indexer.step(&services.inventory, turn);
+            }
             return;
         }
         let Services { inventory, peers, reconciler, indexer, .. } = services;
