@@ -14,9 +14,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F207 | [`identify` loses a slow lab as soon as it has company](F207-identify-loses-a-slow-lab.md) |
 | F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
-| F230 | [A file that is sent again beside its withdrawal gets a misleading 503](F230-repeat-beside-a-withdrawal.md) |
-| F231 | [A leaf that turns deaf gets a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |
-| F232 | [After a power cut everywhere, small labs are `behind` for over 5 s](F232-small-lab-behind-after-a-power-cut.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 
 ## Shown to have no fix
@@ -147,6 +144,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F196 | [An old deposit that the command rewrote was not always restored from its files](F196-rewritten-deposit-is-not-restored.md) |
 | F206 | [A moment's silence put a lab's long queue on its link twice](F206-long-queue-hedged-onto-its-own-link.md) |
 | F210 | [Some ways of writing a date were still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
+| F230 | [A file that is sent again beside its withdrawal got a misleading 503](F230-repeat-beside-a-withdrawal.md) |
+| F231 | [A leaf that turned deaf got a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |
+| F232 | [After a power cut everywhere, small labs were `behind` for over 5 s](F232-small-lab-behind-after-a-power-cut.md) |
 | F250 | [A healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |
 | F251 | [A node of three that was frozen with its leaf vouched for an old pin](F251-frozen-node-of-three.md) |
 | F261 | [A blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |
