@@ -29,6 +29,7 @@ what failed, and our wrong guesses. Designs that lost are in the history, at the
 | [withdrawal.md](withdrawal.md) | Taking a deposit back, and names that stay at the lab |
 | [revocations.md](revocations.md) | Revocations that any node can give back, and none can make up |
 | [joining.md](joining.md) | Invitations, renewal and revocation |
+| [upgrading.md](upgrading.md) | A mesh of 8bd944f, started by the new binary |
 
 | A lab's speed | |
 |---|---|

@@ -1,0 +1,38 @@
+# Upgrading a mesh of 8bd944f
+
+The fixes changed the formats of the directory's files, the labs' logs, indexes and policies. Each conversion has tests of its own.
+`probes/old_mesh_is_upgraded.py` tries them all together, on folders that the old binary has really written:
+
+```sh
+SPECTRAMESH_OLD=path/to/the/binary/of/8bd944f SPECTRAMESH=target/release/spectramesh probes/old_mesh_is_upgraded.py
+```
+
+It takes about four minutes. `probes/run` leaves it out, since it needs that second binary.
+
+## What it does
+
+The old binary runs eight labs of one, two and three nodes. Each has deposits, a withdrawal and a retirement by the administrator. There are policies, a group and a budget in use.
+One lab is suspended, one has left and one is revoked. One token is revoked and one replaced, and the keys of a node and of an administrator are revoked.
+A lab's node and a replica of the directory are down during the last of these changes. The mesh is then stopped amid deposits.
+
+The new binary starts on the same folders and configuration files, is killed, and starts again.
+
+- From the first moment of each start, no removed deposit may be found, no revoked token or key may work, and no blocked researcher may get a hit.
+- After each start, 1,677 answers must equal the old mesh's: every researcher's hits and coverage at both gateways, look-ups, each node's deposits and policy, the use of the budget, the groups and the status.
+- Every deposit that got a receipt must be found under its number. Each node must have the files of its lab, and none that was withdrawn.
+- In the end, an old file must get its old number, a removed one 409, and a new one the next number. The suspended lab is reinstated, and must give its old hits.
+
+It does not cover five replicas, a mesh on several machines, or files that the two binaries read differently. [F69](bugs/F69-restore-changes-old-peptides.md) is about such files.
+
+## The runs
+
+| Scene | 043e7ad |
+|---|---|
+| After SIGTERM | holds |
+| After SIGKILL | holds |
+| After SIGKILL, with 5,000 deposits at one lab | holds |
+| After SIGTERM, started by `up` | holds |
+
+Four runs failed while the probe was being written, and none for a fault of the upgrade. One looked for a setting that the directory does not have. In one, the hits differed, and no longer did once the last second's deposits were kept out of the searched windows.
+In one, the killed old node had not saved the use of 3 spectra of a budget, which [is allowed](../docs/guide/access.md#the-daily-budget) below 1%; the probe now uses more than that.
+In one, the old mesh did not give the same answers twice before it was stopped. The probe did not yet print what differed, and it has not happened again.
