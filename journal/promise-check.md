@@ -180,3 +180,36 @@ The limits are far below the 1,024 of the first run. That build was not run besi
 | `chaos --seed 5805 --seconds 60` | Passed: 94 faults, 1,620 answers, and 98.2% good batches |
 | `audit run --seed 5804 --rounds 8` | Passed: 53 faults, 1,930 answers and 1,390 deposits. The usual run has 15 rounds |
 | `audit.floods --scene nearly_costly` | Failed twice: 52 of 409 batches were partial or refused on 4 cores, and 28 of 410 on the 8 that it asks for. That is now [F221](bugs/F221-flood-of-wide-searches-costs-others.md) |
+
+## 043e7ad
+
+**No run passed.** No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked where it was not excused. The runs came one after the other, with 8 cores for their nodes and their folders in memory.
+Builds ran on the machine's other cores beside the last three. The limit is back at or near that of the first run, so the low ones above came from the machine.
+
+| Seed | Part | Stolen from the nodes' cores | Idle | Limit | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5811 | 1 | Not noted | Not noted | 466 | 113 | 83,820 | 2,238,066 | 14,184 | 42 of 42 | 1 |
+| 6801 | 1 | 12% | 19% | 1,024 | 114 | 148,860 | 4,168,325 | 14,694 | 42 of 42 | 1 |
+| 6802 | 2, five replicas | 13% | 18% | 787 | 95 | 127,915 | 3,503,832 | 13,372 | 42 of 42 | 1 |
+| 6803 | 3, TLS | 13% | 19% | 787 | 126 | 160,265 | 4,401,692 | 13,043 | 42 of 42 | 1 |
+
+Seed 5811 was run by one who had written fixes, and traced by one who had not.
+
+| Promise | 5811 | 6801 | 6802 | 6803 | What happened | Cause |
+|---|---|---|---|---|---|---|
+| TIM-1 | 27 | 56 | | 207 | A gateway that had been frozen with its clocks answered late | F31 |
+| LIV-2, LIV-3, FRE-3, SAV-2 | | | 131 | | Healthy labs were `unproven`, in batches that all ran to their deadline | The first cause of [F220](bugs/F220-slow-read-leaves-lab-unproven.md) |
+| FRE-3 | 44 | | | 68 | Healthy labs were `unproven` in batches with time left | Its second cause. In 6803 each such lab had deposits under way. The spell in 5811 is matched by how it looks |
+| LIV-1 | 1 | | | | A file that was sent again got 503, while the lab's other node was withdrawing it | [F230](bugs/F230-repeat-beside-a-withdrawal.md), which is new |
+| FRE-3 | 1 | | | | A healthy lab was `stalled`, 0.44 s after its leaf had turned deaf | [F231](bugs/F231-deaf-leaf-calls-a-lab-stalled.md), which is new |
+| LIV-2 | | | 1 | | A healthy lab was `stalled` after 0.23 s, and `overloaded` in the batches beside that one | Probably akin to F231. A throttled leaf was 0.66 s behind with its sockets, so that its labs would have seemed silent. The logs do not show which path gave the reason |
+| LIV-1 | | | 29 | | Two labs were `behind` for 6.8 s after a power cut everywhere | [F232](bugs/F232-small-lab-behind-after-a-power-cut.md), which is new. The runs above put it down to starvation |
+| LIV-1 | 1 | | | | Only 362 of 991 batches were complete from 5 s after `given_up`, at 70% of the limit | Not traced here. Seed 6801 played that episode at 25% |
+
+### Other runs on that build
+
+| Run | Result |
+|---|---|
+| `audit.removals` | All 62 cases passed |
+| `audit/all` | Failed. Seeds 1 and 4 passed. Seeds 2, 3 and 5, which have `--wan global`, broke L3 11 times and nothing else: [F233](bugs/F233-restart-of-a-far-directory.md), which is new. The removals shared its 8 cores, which were a third idle |
+| The 14 older probes, and 11 of E3, E5, E7, F93, F95 and F113 | All passed. `old_lab_restarts_slowly` took 116 s in all, so it is still close to not being staged |

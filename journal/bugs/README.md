@@ -14,6 +14,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F207 | [`identify` loses a slow lab as soon as it has company](F207-identify-loses-a-slow-lab.md) |
 | F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
+| F233 | [Answers stay partial for over 5 s after a far-flung directory restarts](F233-restart-of-a-far-directory.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 
 ## Shown to have no fix
