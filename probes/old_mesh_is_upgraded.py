@@ -104,6 +104,7 @@ class History:
         self.set_policy("solo", researchers={"ada": "blocked", "di": "trusted"}, daily_budget=15_000)
         self.set_policy(self.pair, everyone="blocked", groups={"consortium": "standard"}, researchers={"researcher-0000": "trusted"})
         self.set_policy(self.trio, researchers={"bo": "blocked", "di": "blocked"})
+        until("the deposits are searched", lambda: self.found_at("solo") == self.owed_by("solo"))
         # A node that is killed may forget the use of under 1% of a budget.
         until("a budget is used", lambda: "solo" in self.search("thrifty", [*self.peptides("solo", 0)] * 60)[1].get("coverage", {}).get("covered", {}))
         self.hits_before_suspension = until("a lab is searched", lambda: (found := self.found_at(self.suspended)) == self.owed_by(self.suspended) and found)
@@ -263,7 +264,8 @@ def upgrade(how, busy_deposits=0, by_up=False):
         (history := History(mesh)).make(busy_deposits)
         need("the old mesh finds what it should", all(history.found_at(lab) == history.owed_by(lab) for lab in history.members))
         before = history.observe()
-        need(f"the old mesh answers steadily: {(changes := differences(before, history.observe()))}", not changes and before["search log"])
+        need(f"the old mesh answers steadily: {(changes := differences(before, history.observe()))}", not changes)
+        need("the search log has the use of the budget", before["search log"])
         (curator := threading.Thread(target=history.keep_busy, args=[(is_stopped := threading.Event()).is_set], daemon=True)).start()
         time.sleep(1)
         history.stop_all(how)
