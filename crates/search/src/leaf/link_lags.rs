@@ -3,6 +3,7 @@
 //! The leaf cannot tell whether its links are to blame or the labs. Its parents find that out, by
 //! [comparing](crate::relay::slow_links) it with the labs' other leaves.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashSet;
@@ -77,22 +78,27 @@ fn lag(child: &Child<LabLink>, now: Instant) -> Option<(LabId, Duration)> {
 }
 
 impl Relay<Leaf> {
-    /// What goes with a pong while most labs' own pongs are late.
+    /// What goes with a pong while most labs' own pongs are late. A lab is as late as the latest of
+    /// its nodes, since the others may be idle.
     pub fn late_links(&self, now: Instant) -> Option<Up> {
         let heard = self.children.by_id.values().filter(|it| now - it.last_heard <= HEARD_WITHIN);
         let late = heard.clone().filter(|child| child.link.pings.suggest_congestion(now));
-        let late: Vec<LabId> = late.map(|child| child.link.lab).collect();
-        (2 * late.len() > heard.count()).then_some(Up::LateLinks(late))
+        let late: BTreeSet<LabId> = late.map(|child| child.link.lab).collect();
+        let count = || heard.map(|child| child.link.lab).collect::<FxHashSet<_>>().len();
+        (!late.is_empty() && 2 * late.len() > count()).then(|| Up::LateLinks(Vec::from_iter(late)))
     }
 
     /// Pings these labs, and says how late the pings before were.
     pub fn ping_labs(&mut self, labs: &[LabId], at_once: bool, now: Instant) -> Up {
         let labs: FxHashSet<&LabId> = labs.iter().collect();
         let meant = self.children.by_id.iter().filter(|(_, child)| labs.contains(&child.link.lab));
-        let mut lags = Vec::new();
+        let mut lags = BTreeMap::new();
         for id in meant.map(|(&id, _)| id).collect::<Vec<_>>() {
             let child = self.children.get_mut(id).expect("it was just found");
-            lags.extend(lag(child, now).map(|(lab, lag)| (lab, lag.as_millis() as u32)));
+            if let Some((lab, lag)) = lag(child, now) {
+                let longest = lags.entry(lab).or_insert(0);
+                *longest = (lag.as_millis() as u32).max(*longest);
+            }
             // All its parents may ask at once, and a frame costs a busy lab CPU.
             if child.link.pings.latest_ping.is_some_and(|left| now - left < PING_EVERY / 2) {
                 continue;
@@ -102,6 +108,6 @@ impl Relay<Leaf> {
                 child.keep_in_touch(now);
             }
         }
-        Up::LinkLags(lags)
+        Up::LinkLags(Vec::from_iter(lags))
     }
 }

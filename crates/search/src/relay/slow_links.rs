@@ -120,8 +120,9 @@ impl Children<AggregatorLoad> {
         let labs =
             by_twin.iter().flat_map(|(&twin, labs)| labs.iter().map(move |&lab| (twin, lab)));
         let all: Vec<Option<Finding>> = labs.map(|(twin, lab)| of_lab(twin, lab)).collect();
-        let is_of_most = |one| 2 * all.iter().filter(|&&other| other == one).count() > all.len();
-        all.iter().copied().find(|&one| is_of_most(one))?
+        let is_of_most = |one| 2 * all.iter().filter(|&&it| it == Some(one)).count() > all.len();
+        let findings = [Finding::Prompt, Finding::LateHereOnly, Finding::LateEverywhere];
+        findings.into_iter().find(|&one| is_of_most(one))
     }
 
     /// An idle link is prompt however thin it is. So if the work came from one of the `twins`, both
