@@ -13,7 +13,7 @@ A gateway's cut falls by at most 0.25 a second, from as high as 5, and a leaf's 
 A quicker fall would overshoot in every flood. So a cut falls as before, and after 3.2 s under its aim it is lifted on trial (`overload/trial.rs`). If the delay returns within 3 s, the cut is back
 at once, no deeper than it was. A cut that overshoots at the start of a flood can be calm for as long, but its delay creeps back. So the calm must last twice as long if the delay is over two thirds of the aim.
 That was not enough [on real processes](../cost-of-fixes.md). So it must also last twice as long under far more requests than before the cut, unless they have ebbed or the mean delay is under a third of the aim.
-A cut that stops only heavy researchers is calm by design, so it is tried only under [D2's rules](D2-cut-outlives-its-cause.md#fix).
+A cut that stops only heavy researchers is calm by design, so it is tried only under [D2's rules](D2-cut-outlives-its-cause.md#fix), or after it has been [eased](F205-heavy-researcher-refused-after-a-fault.md#fix).
 
 An aggregator that has been idle for half a second reports no backlog.
 
@@ -34,6 +34,14 @@ Where even an idle lab has a third of the aim for a delay, and the load is well 
 
 Floods of 1.2 to 10 times the peak were simulated for up to 140 s: from cold, after a light load, after a hiccup, and from one heavy researcher. No cycle of trials and collapses sustained itself.
 But a mesh that carries only 50 batches a second is calm for 3.2 s by chance. It had a failed trial about every 30 s, and gave 4 to 5% fewer good batches than without trials. In the minute after a hiccup it gave 18% fewer.
-The others lost nothing by the trials of a heavy researcher's cut. One who had only just begun still recovers slowly, which is [F205](F205-heavy-researcher-refused-after-a-fault.md).
+The others lost nothing by the trials of a heavy researcher's cut. One who had only just begun recovered slowly, which is [F205](F205-heavy-researcher-refused-after-a-fault.md).
 
 The longer calm for a delay that creeps back came after those runs, and was only read. Its delays lie between 0 and 1 whatever a lab sends, and it at most doubles the wait.
+
+The longer calm under more requests was then attacked in simulation. A light load that grew fourfold during a fault was whole after 5 s at labs that stop for 45 ms at a time, and not at those that stop for 60 or 80 ms.
+That is the cost above, and is part of F205.
+
+In the promise check's seed 5811, two thirds of the batches were refused 5 s after `given_up`, at 70% of the limit. That was not this bug, for the mesh was full.
+The limit had been measured five minutes and 14,000 deposits earlier, and a quarter of it had come to wait 145 ms in place of 76. Batches had been refused for 40 s, those admitted waited 240 to 420 ms, and the refusals ended within 2 s of the load's fall.
+Three more plays of that episode, on a fresh mesh, broke no promise. In them the labs' erasing of withdrawn deposits took up to a quarter of the cores. It pauses for 10 s after a restore, and the worst refusals began when it went on.
+Making it give way to searches, as a merge does, did not help in two pairs of runs, so that is not in force.

@@ -47,7 +47,8 @@ Each closed the link, the long ones put the lab in debt, and the leaf grew by 41
 Only a parent can send `PingLabs`. By reading, no child can leave between being found and being used.
 
 An avoided leaf got no second try even for another node of a lab, which could then be missing. That is mended, and `a_leaf_with_slow_links_gets_a_second_try_only_for_another_node` shows it.
-Two more weaknesses were found by reading. They were neither reproduced nor mended.
+A second try still goes only by the node that each leaf names. So by reading, a lab's other node is passed over if it has only the avoided leaf, and that leaf names the first.
 
-- The rule counts nodes and not labs. So one lab with several nodes could get a leaf avoided, if they are most of what that leaf hears.
-- A regional's work for one round can grow with the square of the list, which may name 65,536 labs. Only an aggregator can send it one.
+The rule counted nodes and not labs. One lab of three late nodes passed for most of three labs, and the idle nodes of replicated labs hid that every lab was late.
+A lab now counts once, and is as late as the latest of its nodes. Both tests in `crates/search/tests/late_links.rs` failed before that.
+A regional's work for one round also grew with the square of the list, which may name 65,536 labs. It now counts each of the three findings once.

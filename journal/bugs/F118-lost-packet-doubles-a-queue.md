@@ -27,3 +27,6 @@ When an aggregator really falls silent, those batches take 250 ms longer. A heav
 
 The fix was read, and was not attacked on real processes. No fault was found. Work that is passed over on suspicion is hedged on probation, or when the link closes.
 Its labs are reported as late meanwhile, which a gateway neither takes for final nor sends elsewhere.
+
+It was then attacked in simulation, on one seed: a leaf or a regional stopped for good, under batches with 3.1 s or 60 s left, and under a heavy researcher's flood. Every patient batch was complete and in time.
+So was every admitted batch of the flood. The others lost none of theirs to the leaf, and 1.4% of four seconds' to the regional.

@@ -1,24 +1,43 @@
-# F205: a heavy researcher who had just begun is refused for 10 s after a fault
+# F205: a load that began around a fault is refused for long after it
 
-This bug is open. It is what the fix of [D3](D3-refusals-outlast-the-fault.md) leaves.
+This bug is what the fix of [D3](D3-refusals-outlast-the-fault.md) left. It is fixed for heavy researchers, and open where labs are late even when they are idle.
 
 ## How it showed
 
 One researcher sent 6,000 spectra a second, which the mesh carried with ease. A fault of 2 to 4 s came within two seconds of their first batch. They were then refused with 429 for up to 12 s in simulation,
-and for about 7 s on a real mesh. Nobody else is refused. A researcher who had been sending for 15 s was whole again after 5 s.
+and for about 7 s on a real mesh. A researcher who had been sending for 15 s was whole again after 5 s.
 
 ## Cause
 
-A cut that stops only heavy researchers is not tried for being calm, but only if the load is like that from before it. Nothing is known of a load that has just begun, so the cut falls by 0.25 a second.
+A trial let everything in at once, and a cut that stops only heavy researchers is calm by design. So it was tried only if the load was like that from before it.
+Nothing is known of a load that has just begun, and the cut fell by 0.25 a second.
 
-By reading, light researchers can meet a milder form. If far more is offered than before the fault, and even idle labs have some delay, a flood cannot be ruled out, and the trial comes only after 6.4 s.
+## Fix
+
+Such a cut now has a graded trial (`overload/easing.rs`). While the delay is under two thirds of the aim, the cut is *eased* at an even pace, and after 3.2 s it stops nothing that is on offer. Only then is it lifted.
+One sample above that mark suspends the easing, and a delay that lasts undoes it. So a flood shows itself while most of it is still refused, and nothing need be known of the load.
 
 ## What was tried
 
-Such a cut was also tried after 3.2 s under half its aim. That ended the refusals within 5 s. But the first cut of a real flood overshoots, and is as calm for as long. The trial then let the whole
-flood in, the others lost 8 to 27% of their batches, and three simulations failed. That is worse than this bug, so it is not in force.
+- Lifting the cut at once, after a calm. The others lost 8 to 27% of their batches in a flood.
+- Easing slowly at first and then faster. A flood's first cut overshoots by three quarters of its depth, so the limit was met at full speed, and the others lost 7 to 9%.
+- Suspending the easing only for a delay that lasts. That is known 0.2 s later, and the others lost 6%.
+- Holding the easing, and not undoing it, while the delay is between that mark and the aim. On one seed of five the others lost 6%.
+- Easing every cut, in place of the guesses at whether a flood has ebbed. It made the controller ring near the limit. Each of three versions failed one of the simulations of a full mesh, or more.
+
+## What is left
+
+Where even idle labs have some delay, nothing tells a new load from a flood that is held at the limit. From a wait of 30 ms, light researchers whose load has grown by half get their trial only after 6.4 s.
+From 40 ms, a heavy researcher's cut is not eased. If the idle labs' delay is over the aim, the cut stays until the trial that [D2](D2-cut-outlives-its-cause.md#fix) holds every two minutes.
 
 ## Tests
 
-These are expected to fail: `a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault`, in the simulation, and `probes/heavy_researcher_is_refused_after_a_fault.py`.
-The probe is near its limit, and does not fail in every run.
+`a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault`, in the simulation, failed before the fix. `a_heavy_flood_shows_itself_before_a_cut_that_overshot_is_lifted` bounds the queue that an easing can make.
+The probe is `probes/heavy_researcher_is_refused_after_a_fault.py`.
+
+These are expected to fail: `a_load_that_grew_during_a_fault_is_not_refused_on_a_busy_host`, and `probes/new_load_is_refused_on_a_busy_host.py`.
+
+## Cost
+
+A heavy researcher's flood is let in in waves of a few seconds, until its cut has fallen to the limit. A crowd that follows such a flood takes longer to be held, and the simulated mesh gives several percent fewer good batches for ten seconds.
+Floods were not measured again on real processes.

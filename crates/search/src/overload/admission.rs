@@ -47,7 +47,7 @@ impl Default for Admission {
 
 impl Admission {
     pub fn steer(&mut self, backlog: Backlog, now: Instant) {
-        let aim = self.aim.update(backlog, self.controller.cut(), now);
+        let aim = self.aim.update(backlog, self.controller.full_cut(), now);
         let was_on_trial = self.controller.is_on_trial();
         self.controller.steer(backlog.delay(), aim, backlog.lowest, now);
         // What lowered the aim has gone, and a low aim could begin a new cut by itself.

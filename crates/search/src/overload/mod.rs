@@ -11,7 +11,8 @@
 //!
 //! Since all cuts are on one scale, the batches above the highest cut stay complete. An aggregator
 //! that is slow has a twin, so its work is moved and not cut ([`lag`]). A cut that seems to have
-//! outlived its cause is lifted on [`trial`], and a longer way is not taken for a queue ([`route_change`]).
+//! outlived its cause is lifted on [`trial`], for heavy researchers after an [`easing`],
+//! and a longer way is not taken for a queue ([`route_change`]).
 //!
 //! A *delay* here is the share of a request's time that it has spent waiting at a lab, so a
 //! researcher who sets a long deadline may queue for longer, if that holds up nobody else ([`company`]).
@@ -24,6 +25,7 @@ pub(crate) mod backlog;
 pub(crate) mod company;
 mod controller;
 pub(crate) mod cost;
+mod easing;
 pub(crate) mod lab_links;
 pub(crate) mod lag;
 pub(crate) mod priority;

@@ -9,6 +9,8 @@
 
 use std::time::Duration;
 
+use super::easing::Easing;
+use super::priority::Priority;
 use crate::tuning::ms;
 
 /// A full mesh is seldom calm for so long, and it leaves time to recover within five seconds.
@@ -54,6 +56,7 @@ struct Spells {
     bearable: Duration,
     /// The highest rate of requests in that time.
     most_requests: f64,
+    easing: Easing,
 }
 
 /// What one controller has seen, with a cut and without.
@@ -68,7 +71,8 @@ pub(super) struct Trials {
 }
 
 impl Trials {
-    pub fn note_request(&mut self) {
+    pub fn note_request(&mut self, priority: Priority) {
+        self.spells.easing.note_request(priority);
         self.present.requests += 1.0 / RATE_OVER.as_secs_f64();
     }
 
@@ -100,9 +104,17 @@ impl Trials {
         }
     }
 
-    /// There has been a cut for so long. Returns whether to lift it. It is `calm` up to that delay,
-    /// if at all.
-    pub fn is_due(&mut self, calm: Option<f64>, needed_at: f64, elapsed: Duration) -> bool {
+    /// There has been a cut for so long. Returns whether to lift it. It is `calm` up to that delay.
+    pub fn is_due(
+        &mut self,
+        calm: f64,
+        is_heavy_only: bool,
+        needed_at: f64,
+        elapsed: Duration,
+    ) -> bool {
+        let easing = self.next_easing(calm / LEEWAY, is_heavy_only, elapsed);
+        // Heavy researchers are held well short of the limit, so their cut is often calm.
+        let calm = (!is_heavy_only).then_some(calm);
         let extend = |spell, mark: Option<f64>| match mark {
             Some(mark) if !self.is_over(mark) => spell + elapsed,
             _ => Duration::ZERO,
@@ -115,6 +127,7 @@ impl Trials {
             most_requests: self.spells.most_requests.max(self.present.requests),
             as_usual: extend(self.spells.as_usual, Some(usual_delay)),
             bearable: extend(self.spells.bearable, Some(needed_at)),
+            easing,
         };
         if self.spells.calm.is_zero() {
             self.spells.calm_delay = 0.0;
@@ -127,8 +140,26 @@ impl Trials {
         let may_be_flood = !is_usual_load && self.present.requests > EBBED * most_requests;
         // A cut that overshot in a flood is calm too, but its delay creeps back as it falls.
         calm > SPELL * if is_near_limit || may_be_flood && !is_idle { 2 } else { 1 }
+            || easing.share > 1.0
             || as_usual > SPELL && is_usual_load && untried > self.doubt
             || bearable > SPELL && untried > LONGEST_UNTRIED
+    }
+
+    /// The idle time counts under any cut, since a light one may fall until it stops only heavy researchers.
+    fn next_easing(&self, idle_at: f64, is_heavy_only: bool, elapsed: Duration) -> Easing {
+        if self.is_over(idle_at) {
+            return Easing::default();
+        }
+        let idle = self.spells.easing.idle + elapsed;
+        // A delay is heard of late, so even what may be a ripple holds a flood back at once.
+        let is_eased = is_heavy_only && self.latest_delay <= idle_at;
+        let share = if is_eased { idle.div_duration_f64(SPELL) } else { 0.0 };
+        Easing { idle, share, ..self.spells.easing }
+    }
+
+    /// What is left of the cut after its easing.
+    pub fn eased(&self, cut: Priority) -> Priority {
+        self.spells.easing.apply(cut)
     }
 
     /// The cut was needed after all.

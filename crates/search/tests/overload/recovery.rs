@@ -1,5 +1,6 @@
 //! Five seconds after a fault ends, a light load is complete and nothing is refused.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::federation::{Federation, Shape};
@@ -97,9 +98,8 @@ fn the_mesh_recovers_from_stops() {
     }
 }
 
-/// F205, which is open. Nothing is known of such a load from before the fault.
+/// Nothing is known of such a load from before the fault.
 #[test]
-#[should_panic(expected = "refused")]
 fn a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault() {
     assert_whole(|federation| {
         federation.greedy_rate = 60.0;
@@ -113,18 +113,51 @@ fn a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault() {
     });
 }
 
+/// So many labs run for only 40 ms between two stops.
+fn offer_on_a_busy_host(
+    federation: &mut Federation,
+    labs: usize,
+    stop: Duration,
+    rate: f64,
+    seconds: u32,
+) -> Range<usize> {
+    let (mut batches, turn) = (federation.offer(rate, ms(0)), stop + ms(40));
+    for _ in 0..(seconds * ms(1000)).div_duration_f64(turn) as u32 {
+        federation.stop(&federation.labs.clone()[..labs], stop);
+        batches.end = federation.offer(rate, turn).end;
+    }
+    batches
+}
+
+/// What is left of F205. Even idle labs are late, so a load that grew in the fault looks like a flood.
+#[test]
+#[should_panic(expected = "refused")]
+fn a_load_that_grew_during_a_fault_is_not_refused_on_a_busy_host() {
+    let stop = ms(115);
+    assert_whole(|federation| {
+        let offer = |federation: &mut Federation, rate, seconds| {
+            offer_on_a_busy_host(federation, SMALL.labs, stop, rate, seconds)
+        };
+        offer(federation, LIGHT_RATE / 4.0, 10);
+        set_links(federation, SMALL.labs, us(3000));
+        offer(federation, LIGHT_RATE, 8);
+        set_links(federation, SMALL.labs, Duration::ZERO);
+        while still_queued(federation) > stop {
+            offer(federation, LIGHT_RATE, 1);
+        }
+        offer(federation, LIGHT_RATE, 5);
+        let batches = offer(federation, LIGHT_RATE, 4);
+        federation.record(batches, LIGHT_RATE)
+    });
+}
+
 /// The labs are late at any load, but in time. So no cut can reach its aim, and none is needed.
 #[test]
 fn a_cut_ends_on_a_host_that_takes_its_cores_away_for_moments() {
     for (labs, stop) in [(SMALL.labs, ms(115)), (1, ms(220))] {
         assert_whole(|federation| {
             let busy_host = |federation: &mut Federation, seconds: u32| {
-                let (mut batches, turn) = (federation.offer(LIGHT_RATE, ms(0)), stop + ms(40));
-                for _ in 0..(seconds * ms(1000)).div_duration_f64(turn) as u32 {
-                    federation.stop(&federation.labs.clone()[..labs], stop);
-                    batches.end = federation.offer(LIGHT_RATE, turn).end;
-                }
-                batches
+                offer_on_a_busy_host(federation, labs, stop, LIGHT_RATE, seconds)
             };
             let before = busy_host(federation, 8);
             assert_eq!(federation.record(before, LIGHT_RATE).good(), 1.0, "it needs a cut");
