@@ -1,14 +1,25 @@
-# D16: overload was called `unreachable`, and batches were refused beside a refill (still open)
+# D16: overload was called `unreachable`, and batches were refused beside a refill
 
 ## How it showed
 
-[The promise check](../promise-check.md) saw labs called `unreachable` while every node was up and only slow. That is fixed.
-It also saw 64 batches refused under a light load, beside a refill. That part is open. A third has [a page of its own](D16-behind-during-a-withdrawal.md).
+[The promise check](../promise-check.md) saw labs called `unreachable` while every node was up and only slow.
+It also saw 64 batches refused under a light load, beside a refill. A third part has [a page of its own](D16-behind-during-a-withdrawal.md).
 
 ## Cause
 
 A gateway or a regional called the labs of any silent aggregator `unreachable`. And an aggregator offered a stalled lab at the same cost as one that had gone,
-so the reason could come from a leaf that the lab had left. The cause of the refusals is not known.
+so the reason could come from a leaf that the lab had left.
+
+The refill was most likely a bystander. The check names any lab's fault that is near a refusal, and an episode begins at the moment when the load falls to its share.
+So a cut that outlasts the previous episode, which is [D3](D3-refusals-outlast-the-fault.md) or [F205](F205-heavy-researcher-refused-after-a-fault.md), is reported beside the faults of the next.
+The first record was not kept, so that is an inference from these runs of the check. In each, three labs' nodes got an empty disk again and again for 14 s, at a quarter of the limit.
+
+| Code | Before the refills | Refusals reported beside them |
+|---|---|---|
+| 8bd944f | A light load | None, in 21 refills |
+| 8bd944f | 1.5 times the limit | 1 |
+| 8bd944f | 3 times the limit | 12. They were the tail of the cut, and faded while the refills went on |
+| With the fixes of D3 and F205 | The same rate | None. The last refusal came within 4 s of the load's fall |
 
 ## Fix
 
@@ -18,13 +29,12 @@ A lab that has gone costs more than a stalled one, and is `unreachable` only if 
 ## What was tried
 
 `probes/refill_gets_batches_refused.py` refills a node under a light load: at full speed, while the node is stopped again and again, and over a thin link.
-It ran once on 8bd944f and once on b6419d2. Every batch was complete, but the gateway's backlog reached 0.13 and 0.18, where a cut begins at 0.24.
-So a refill may get batches refused where all nodes share a few cores, as they did in the check. That is a guess, and the check's record was not kept.
+Every batch was complete on 8bd944f, on b6419d2 and with the fix of F205. The gateway's backlog reached 0.13, 0.18 and 0.01, where a cut begins at 0.24.
 
 ## Tests
 
 The tests of the reasons are in `crates/search/tests/reasons.rs`. `probes/slow_aggregators_pass_for_no_path.py` failed before the fix, and passes now.
-The probe of the refill is expected to fail, but has not done so yet.
+The refusals have the tests and the probes of D3 and F205. The probe of the refill has never failed, and stays as a guard.
 
 ## Cost
 

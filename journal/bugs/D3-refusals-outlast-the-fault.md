@@ -41,6 +41,9 @@ The longer calm for a delay that creeps back came after those runs, and was only
 The longer calm under more requests was then attacked in simulation. A light load that grew fourfold during a fault was whole after 5 s at labs that stop for 45 ms at a time, and not at those that stop for 60 or 80 ms.
 That is the cost above, and is part of F205.
 
+The simulations of recovery were run on seeds 4 to 6 too. One scene of seed 4 refused one batch just after the five seconds, with F205's fix and without it. All labs had had a hundredth of their CPU for 20 s.
+A simulated core stays slow for up to half a second more, the last late reply was heard of after 1.9 s, and the trial came 3.2 s after that. So a deep backlog uses up the whole margin.
+
 In the promise check's seed 5811, two thirds of the batches were refused 5 s after `given_up`, at 70% of the limit. That was not this bug, for the mesh was full.
 The limit had been measured five minutes and 14,000 deposits earlier, and a quarter of it had come to wait 145 ms in place of 76. Batches had been refused for 40 s, those admitted waited 240 to 420 ms, and the refusals ended within 2 s of the load's fall.
 Three more plays of that episode, on a fresh mesh, broke no promise. In them the labs' erasing of withdrawn deposits took up to a quarter of the cores. It pauses for 10 s after a restore, and the worst refusals began when it went on.

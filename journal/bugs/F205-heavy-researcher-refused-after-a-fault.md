@@ -33,11 +33,11 @@ From 40 ms, a heavy researcher's cut is not eased. If the idle labs' delay is ov
 ## Tests
 
 `a_heavy_researcher_who_had_just_begun_is_not_refused_after_a_fault`, in the simulation, failed before the fix. `a_heavy_flood_shows_itself_before_a_cut_that_overshot_is_lifted` bounds the queue that an easing can make.
-The probe is `probes/heavy_researcher_is_refused_after_a_fault.py`.
+`probes/heavy_researcher_is_refused_after_a_fault.py` now has no refusal from 4 s after the fault.
 
 These are expected to fail: `a_load_that_grew_during_a_fault_is_not_refused_on_a_busy_host`, and `probes/new_load_is_refused_on_a_busy_host.py`.
 
 ## Cost
 
-A heavy researcher's flood is let in in waves of a few seconds, until its cut has fallen to the limit. A crowd that follows such a flood takes longer to be held, and the simulated mesh gives several percent fewer good batches for ten seconds.
-Floods were not measured again on real processes.
+A heavy researcher's flood is let in in waves of a few seconds, until its cut has fallen to the limit. A crowd that follows such a flood takes longer to be held, and from 6 to 16 s after it came, the simulated mesh gave 5% fewer good batches, as the mean of seven seeds.
+The others kept 99.9% of their batches beside such a flood, on five more seeds. Floods were not measured again on real processes.

@@ -25,3 +25,6 @@ If the link of such a lab really fails in silence, its batches go to the other l
 
 The fix was read, and was not attacked on real processes. No fault was found. A lab can earn the excuse by holding back one reply, but only for its own link, and for 2 s of silence at a time.
 The excuse covers that link's ordinary batches with short deadlines too, which can then lack the lab.
+
+It was then attacked in simulation, on one seed: the leaf's link to such a lab stopped carrying work, behind 2 s of a patient flood at twice what the lab can take. Ordinary batches lacked the lab for just under 5 s,
+and then came through its other leaf. Without that queue they lacked nothing.

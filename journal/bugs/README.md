@@ -7,10 +7,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 
 | Id | What happened |
 |---|---|
-| D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F160 | [A newcomer lacks a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
-| F205 | [A heavy researcher who had just begun is refused for 10 s after a fault](F205-heavy-researcher-refused-after-a-fault.md) |
+| F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F207 | [`identify` loses a slow lab as soon as it has company](F207-identify-loses-a-slow-lab.md) |
 | F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
@@ -89,6 +88,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | D13 | [A gateway that was stopped just as it wrote answered late](D13-stopped-gateway-answers-late.md) |
 | D14 | [The audit dated an answer by the hang-up that followed it](D14-audit-dates-answer-by-hang-up.md) |
 | D15 | [A lab stayed missing after its router forgot its connections](D15-lab-missing-after-router-restart.md) |
+| D16 | [One replica's trouble during a withdrawal left a healthy lab `behind`](D16-behind-during-a-withdrawal.md); [Overload was called `unreachable`, and batches were refused beside a refill](D16-overload-called-unreachable.md) |
 | E1 | [One closed port at the leader stopped the directory](E1-closed-port-stops-directory.md) |
 | E2 | [Five replicas could not spare two](E2-five-replicas-cannot-spare-two.md) |
 | E3 | [A returning replica never caught up](E3-replica-never-catches-up.md) |
