@@ -126,6 +126,9 @@ fn a_cut_among_heavy_researchers_is_not_lifted_merely_for_being_calm() {
     steered.run(1.0, ms(3000));
     steered.run(0.08, ms(4000));
     assert!(steered.controller.cut().is_some());
+    // A calm so near the aim must last twice as long for any cut.
+    steered.run(0.08, ms(3000));
+    assert!(steered.controller.cut().is_some());
 }
 
 #[test]
