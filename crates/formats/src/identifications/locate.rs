@@ -3,6 +3,7 @@
 //! A merged file has one scan number several times, so no spectrum can be chosen before all are seen.
 
 use std::collections::{HashMap, HashSet};
+use std::slice;
 
 use super::numbered_names::NameSurvey;
 use super::reference::{Reference, run_in};
@@ -68,14 +69,23 @@ pub(super) fn locate<'a>(
     let mut best: Vec<Option<(SpectrumAgreement, Location)>> = vec![None; rows.len()];
     let mut scans_mislead = false;
     let mut doubted_scans = HashSet::new();
+    // For each row, whether its number as a doubtful scan and as a place would mean two spectra.
+    let mut is_torn = vec![false; rows.len()];
     for record in records {
         let name = record.numbered_name();
         let scan = record.stated_scan().or_else(|| match book.guess_scan {
             Some(guess) => guess(record.title.as_deref()?),
             None => survey.scan(name?),
         });
-        let doubted = name.filter(|_| scan.is_none()).map(|name| Reference::Scan(name.scan));
-        doubted_scans.extend(doubted.filter(|scan| places.contains_key(scan)));
+        if let Some(name) = name.filter(|_| scan.is_none() && book.guess_scan.is_none())
+            && let Some((&doubted, naming)) = places.get_key_value(&Reference::Scan(name.scan))
+        {
+            doubted_scans.insert(doubted);
+            for &place in naming.iter().filter(|_| name.scan != record.position_in_file() + 1) {
+                let fit = fit(&rows[place], &record, slice::from_ref(doubted), exact_precursors);
+                is_torn[place] |= fit.is_some_and(|fit| fit.precursor);
+            }
+        }
         let (names, here) = (names_of(&record, scan), Location::Entry(record.index));
         let run = record.title.as_deref().and_then(run_in);
         present_runs.extend(run.and_then(|run| named_runs.get(run)).copied());
@@ -92,12 +102,13 @@ pub(super) fn locate<'a>(
     }
 
     scans_mislead &= book.doubts_scan_column;
-    for (row, found) in rows.iter().zip(&mut best) {
+    for ((row, found), is_torn) in rows.iter().zip(&mut best).zip(is_torn) {
         // If the row's own run is in the file, another run's scan does not stand in for it.
         let run_is_present = titled_run(row).is_some_and(|run| present_runs.contains(run));
         found.take_if(|(fit, _)| !fit.plausible || (run_is_present && !fit.title && !fit.run));
         // A title has shown that the table's numbers are not this run's scans.
         found.take_if(|(fit, _)| scans_mislead && !fit.title && !fit.position);
+        found.take_if(|(fit, _)| is_torn && !fit.title && !fit.scan && !fit.position);
     }
     let is_doubted =
         |name| matches!(name, &Reference::PerhapsScan(_)) || doubted_scans.contains(name);

@@ -119,8 +119,12 @@ impl Identifications {
             let mut survey = NameSurvey::default();
             // These have native ids, so a pass over gigabytes is spared.
             if book.guess_scan.is_none() && !matches!(format, Format::MzMl | Format::MzXml) {
-                let names = records.filter_map(|it| Some((it.numbered_name()?, it.charge)));
-                names.for_each(|(name, charge)| survey.add(name, charge));
+                for record in records {
+                    record.title.iter().for_each(|title| survey.add_title(title));
+                    if let Some(name) = record.numbered_name() {
+                        survey.add(name, record.charge);
+                    }
+                }
             }
             survey
         })?;

@@ -34,9 +34,7 @@ pub(super) enum Form {
 
 impl NumberedName {
     pub(super) fn new(run: &str, scan: u64, form: Form) -> Self {
-        let mut hasher = DefaultHasher::new();
-        run.hash(&mut hasher);
-        Self { run: hasher.finish(), scan, form }
+        Self { run: hash_of(run), scan, form }
     }
 
     /// Only the title's first word counts.
@@ -55,14 +53,8 @@ impl NumberedName {
 
     /// The first scan and the last, which must be the same.
     fn with_dots(name: &str) -> Option<Self> {
-        let parts = Vec::from_iter(name.strip_suffix(".dta").unwrap_or(name).split('.'));
-        // The usual place comes first, since `run.2.2.2` has the pair twice.
-        let places = [parts.len().saturating_sub(2)].into_iter().chain((0..parts.len()).rev());
-        let (last, scan) = places.filter(|&last| last >= 2).find_map(|last| {
-            let scan = parts[last].parse::<u64>().ok()?;
-            let ends_name = parts.get(last + 1).is_none_or(|next| may_be_charge(next));
-            (parts[last - 1].parse() == Ok(scan) && ends_name).then_some((last, scan))
-        })?;
+        let parts = dotted_parts(name);
+        let (last, [scan, _]) = pairs_in(&parts).find(|(_, [first, second])| first == second)?;
         let run = parts[..last - 1].join(".");
         let may_follow_year = scan <= MONTHS && run.ends_with(|it: char| it.is_ascii_digit());
         let charge = match parts[last + 1..] {
@@ -89,6 +81,27 @@ impl NumberedName {
     }
 }
 
+fn hash_of(run: &str) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    run.hash(&mut hasher);
+    hasher.finish()
+}
+
+fn dotted_parts(name: &str) -> Vec<&str> {
+    Vec::from_iter(name.strip_suffix(".dta").unwrap_or(name).split('.'))
+}
+
+/// Each two numbers that could be a first and a last scan, with the place of the last.
+fn pairs_in(parts: &[&str]) -> impl Iterator<Item = (usize, [u64; 2])> {
+    // The usual place comes first, since `run.2.2.2` has the pair twice.
+    let usual = parts.len().saturating_sub(2);
+    let others = (0..parts.len()).rev().filter(move |&last| last != usual);
+    [usual].into_iter().chain(others).filter(|&last| last >= 2).filter_map(|last| {
+        let pair = [parts[last - 1].parse().ok()?, parts[last].parse().ok()?];
+        parts.get(last + 1).is_none_or(|next| may_be_charge(next)).then_some((last, pair))
+    })
+}
+
 /// Perhaps an unknown one, but not more of a run's name, as in `1.100.100.HeLa`.
 fn may_be_charge(part: &str) -> bool {
     let rest = part.trim_start_matches(|it: char| it.is_ascii_digit());
@@ -103,10 +116,24 @@ pub(super) struct NameSurvey {
 
 #[derive(Clone, Default)]
 struct Evidence {
-    is_proven: bool,
+    has_sure_title: bool,
     has_doubtful_title: bool,
-    /// The different ones, until it is proven.
+    /// The different ones, until there are more than a year's dates could give.
     scans: Vec<u64>,
+    /// Its titles with two equal numbers, less the later ones with two others in their place.
+    equal_less_unequal: i64,
+}
+
+impl Evidence {
+    fn has_many_scans(&self) -> bool {
+        self.scans.len() as u64 > MONTHS
+    }
+
+    /// Minutes and seconds are equal sixty times an hour, but differ far more often.
+    fn has_scans(&self) -> bool {
+        self.has_sure_title
+            || (self.equal_less_unequal >= 0 && (self.has_many_scans() || !self.has_doubtful_title))
+    }
 }
 
 impl NameSurvey {
@@ -115,16 +142,28 @@ impl NameSurvey {
             return;
         }
         let run = self.runs.entry(name.run).or_default();
-        if !run.is_proven && !run.scans.contains(&name.scan) {
+        if !run.has_many_scans() && !run.scans.contains(&name.scan) {
             run.scans.push(name.scan);
         }
-        run.is_proven |= name.form == Form::Sure || run.scans.len() as u64 > MONTHS;
+        run.has_sure_title |= name.form == Form::Sure;
         run.has_doubtful_title |= !name.is_clear(charge);
+        run.equal_less_unequal += 1;
+    }
+
+    /// Any title may speak against its run, as `HeLa_14.30.31` does.
+    pub fn add_title(&mut self, title: &str) {
+        let parts = dotted_parts(title.split(' ').next().unwrap_or_default());
+        // A few places are enough, and bound the work for a title of many numbers.
+        let unequal = pairs_in(&parts).take(3).filter(|(_, [first, second])| first != second);
+        for (last, _) in unequal {
+            if let Some(run) = self.runs.get_mut(&hash_of(&parts[..last - 1].join("."))) {
+                run.equal_less_unequal -= 1;
+            }
+        }
     }
 
     pub fn scan(&self, name: NumberedName) -> Option<u64> {
-        let has_scans = |run: &Evidence| run.is_proven || !run.has_doubtful_title;
-        (name.form == Form::Sure || self.runs.get(&name.run).is_some_and(has_scans))
+        (name.form == Form::Sure || self.runs.get(&name.run).is_some_and(Evidence::has_scans))
             .then_some(name.scan)
     }
 }

@@ -159,8 +159,10 @@ impl Table {
     pub fn add(&mut self, row: Match) -> Result<(), String> {
         self.summary.matches += 1;
         for reference in &row.references {
-            if let Reference::PerhapsScan(name) = reference {
-                self.names.add(*name, row.charge);
+            match reference {
+                Reference::PerhapsScan(name) => self.names.add(*name, row.charge),
+                Reference::Title(title) => self.names.add_title(title),
+                _ => {}
             }
         }
         if let Some(q_value) = row.q_value {
