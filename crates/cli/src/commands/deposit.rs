@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::ensure;
 use serde_json::json;
 
 use crate::depositor::{LabChoice, Selection, blames_the_file, describe};
@@ -19,6 +20,10 @@ pub struct Arguments {
     identifications: Option<PathBuf>,
     #[command(flatten)]
     selection: Selection,
+    /// Deposit this release's reading of FILEs that an earlier release read differently, although
+    /// that deposit was withdrawn or retired.
+    #[arg(long)]
+    replace_withdrawn: bool,
     /// End with one JSON object.
     #[arg(long)]
     json: bool,
@@ -33,7 +38,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     for file in files.by_ref() {
         let name = file.to_string_lossy();
         let readings = arguments.selection.prepare(file, arguments.identifications.as_deref());
-        match runtime.block_on(async { readings?.choose(&lab).await?.prepared.send(&lab).await }) {
+        let sending = async {
+            let choice = readings?.choose(&lab).await?;
+            // The lab would refuse the same bytes, but cannot know that these hold the same spectra.
+            ensure!(
+                arguments.replace_withdrawn || !choice.follows_withdrawal,
+                "{name} was deposited by an earlier release, and that deposit was withdrawn or \
+                 retired. This release reads it differently. To publish that, add --replace-withdrawn"
+            );
+            choice.prepared.send(&lab).await
+        };
+        match runtime.block_on(sending) {
             Ok(receipt) => {
                 println!("{}", describe(file, &receipt));
                 let mut described = json!(receipt);

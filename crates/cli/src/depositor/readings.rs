@@ -20,7 +20,7 @@ pub struct Readings {
 /// The reading that is to be sent.
 pub struct Choice {
     pub prepared: Prepared,
-    /// It would be a new deposit, of files whose earlier one was withdrawn.
+    /// It would be a new deposit, of files whose earlier one was withdrawn or retired.
     pub follows_withdrawal: bool,
 }
 
@@ -76,10 +76,10 @@ async fn choose_between(
     let is_gone = |record: &api::DepositRecord| record.retired || record.withdrawn;
 
     let Some(kept) = old.filter(|old| !is_gone(old)) else {
-        let withdrawn = old.filter(|old| old.withdrawn && new.is_none());
+        let withdrawn = old.filter(|_| new.is_none());
         let prepared = corrected?.warning_of(withdrawn.map(|old| {
             let number = old.deposit;
-            format!("an earlier release read these files differently, as deposit {number}, which was withdrawn")
+            format!("an earlier release read these files differently, as deposit {number}, which was withdrawn or retired")
         }));
         return Ok(Choice { prepared, follows_withdrawal: withdrawn.is_some() });
     };
@@ -91,7 +91,8 @@ async fn choose_between(
         }
         Ok(_) => format!(
             "an earlier release made this deposit, and read the files differently. To replace it \
-             with the corrected reading, withdraw deposit {} and deposit the files again",
+             with the corrected reading, withdraw deposit {} and repeat `spectramesh deposit` \
+             with --replace-withdrawn",
             kept.deposit
         ),
         Err(fault) => {

@@ -56,6 +56,10 @@ async fn the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn() {
         curator.client().withdraw(number, None).await.unwrap();
     }
     let said = run(&curator, folder.path(), LIBRARY).await;
+    assert!(said.contains("add --replace-withdrawn"), "{said}");
+    assert_eq!(curator.list().await.deposits.len(), 2, "the same command brought it back");
+
+    let said = run(&curator, folder.path(), &format!("{LIBRARY} --replace-withdrawn")).await;
     assert!(said.contains("as deposit 3,") && said.contains("was withdrawn"), "{said}");
     let said = run(&curator, folder.path(), IDENTIFIED).await;
     assert!(said.contains("without a line break"), "{said}");

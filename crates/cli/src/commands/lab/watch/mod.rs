@@ -139,8 +139,8 @@ impl Watcher {
                 self.sources.insert(run_of(spectra), candidate.clone());
             }
             Ok(Outcome::Withdrawn) => say(format_args!(
-                "{file} is left: a deposit of a run with this name or these bytes was withdrawn. \
-                 {TO_PUBLISH}"
+                "{file} is left: a deposit of a run with this name or these bytes was withdrawn \
+                 or retired. {TO_PUBLISH}"
             )),
             Ok(Outcome::Repeated(Earlier::Saved(number))) => say(format_args!(
                 "{file} is left: its run is deposit {number} already, which was made with other \
