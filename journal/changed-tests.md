@@ -41,9 +41,11 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 | `switch-off-rules`: a flood is not hedged on suspicion | It names a new test instead of a simulation | Stricter: the new test has each condition alone. The simulation is unchanged |
 | `a_ripple_does_not_put_off_the_trial` | One ripple in 3.5 s instead of two in 4 s | Half a second stricter for its rule. In a model of the rule, the old one still passes too, so it was not shown to be wrong. So the test now has both cases |
 | `a_change_of_route_is_not_taken_for_load` | It settles for 8 s and watches for 7, instead of 9 and 6 | Stricter: the same run, of which one more second is judged |
+| F105's four tests, now in `dated_titles.rs` (F210) | Two required a lone `a.5.5`, `a.5.5.`, `a.5.5.dta`, `a.11.11` or `a_2024.11.11.2` to be a scan | Those cases were wrong: each is as well a date, and the guess was the bug. Each form must still be a scan among other titles. Every other case is kept, and those that must not match now also require their error |
+| `returning_node.rs` (F231) | New cases | No old case changed. The fixes of F196, F230, F232 and F261 only added tests too |
 
 The planted bugs were compared by reading, and were not run. Of the switched-off rules, those of C6, D2 to D4, D8 and F100 were run.
-The last five rows were checked by reading, and not by running them.
+The five rows before the last two were checked by reading, and not by running them.
 
 These changes still await such a check:
 
@@ -51,3 +53,4 @@ These changes still await such a check:
 |---|---|---|
 | `probes/member_wire.py` | A request has a fourth flag, `excuses_nothing` | It only follows the protocol. C5's probe crashed without it, and passes with it |
 | `probes/one_wide_search_locks_researcher_out.py` (D12) | Its crowd sent a fixed 47 batches a second, which the mesh now carries, so nothing was refused and the scene was not staged. It now measures what the labs can take, and sends 1.9 times that | At 8bd944f that is the same load, 47 for 25, and the probe fails. At 043e7ad it is 87 for 46, and the probe passes. On both, 43 to 44% of the crowd's batches were refused. The researchers, the times and the verdict are unchanged |
+| `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | It required the plain command to publish a withdrawn file again | It now requires a refusal first. The old assertions are kept, for the command with `--replace-withdrawn` |

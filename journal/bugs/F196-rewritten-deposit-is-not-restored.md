@@ -22,7 +22,7 @@ The command rewrites the files by the original rules too. If that gives other by
 |---|---|
 | Not listed | The corrected reading. The original rules never make a new deposit |
 | A deposit, lost or not | Those bytes, with a warning that says how to replace the deposit. If the corrected reading is a deposit as well, both are sent |
-| Retired or withdrawn | The corrected reading, as a new deposit. `deposit` warns of a withdrawal, and `lab watch` leaves such a run |
+| Retired or withdrawn | Nothing, unless `deposit` is given `--replace-withdrawn` ([F310](F310-withdrawn-old-deposit-returns.md)) |
 
 `formats/src/rulebook.rs` still holds all that differs. It now also covers the pairing of rows with spectra (B8, F105 and F210), the isomers in tables and in `--fixed-modification`,
 zero bytes in XML, and a table without its last line break.
@@ -39,5 +39,15 @@ today's command sent the very same bytes for every one, though it reads 704 of t
 - Such files are read twice over, and need twice the room in the temporary folder. A table or library that comes through a pipe is copied there too.
 - Where the readings differ, the command needs the lab's list. So it waits while the lab cannot give one, even to refuse a faulty file.
 - Only the rules of 8bd944f are kept, and not those of the unreleased builds since.
-- An upload of the old command that got no receipt, and that the lab has not yet recorded, is on no list. Repeat it with the old command, or wait for it, before you upgrade.
 - `lab watch` names and leaves a table that today's rules refuse outright, before it asks the lab. `deposit` with the same flags restores that run.
+
+## Review
+
+The commands of 8bd944f and of today took turns at a lab of three nodes.
+
+- A withdrawn or retired deposit came back under a new number. That is [F310](F310-withdrawn-old-deposit-returns.md), and is fixed.
+- An old upload that the lab has not yet recorded is on no list, and can be duplicated. That breaks a promise, and is the open bug [F312](F312-unrecorded-old-upload-is-duplicated.md).
+- A table that `lab watch` leaves breaks none. It is named with its fault, its run is not deposited again, and the lab goes on asking for a lost deposit until `deposit` restores it.
+- Nor do the unreleased builds. What is promised is the upgrade from a release, and their deposits are still restored by their own commands.
+- Files with two readings were deposited at once with one node down, and after a wait with the directory down.
+- `lab watch` took over a folder and a state of 8bd944f, with kept and withdrawn runs, and with tables that are now refused. It added nothing.

@@ -22,7 +22,7 @@ The burden of proof is turned round, and the list of forms is gone (`identificat
 - there are more than twelve different ones, which is more than a year has days with the number of their month; or
 - every one is the whole convention, ends in its spectrum's charge, and could not be a month after a year.
 
-Otherwise they have none. A row that needs such a number is refused, and its error says what to do. The run and the table are each judged by themselves.
+The last two do not count if most titles of the run have two different numbers in that place. Otherwise they have none. A row that needs such a number is refused, and its error says what to do. The run and the table are each judged by themselves.
 
 A title is free text, so one can still be made up that obeys the convention and means something else, such as a lone `HeLa.5.5.2` for the second spectrum of the 5th of May.
 Nothing in such a file differs from one that a converter wrote.
@@ -39,3 +39,12 @@ Two tests of F105 required a guess: that a lone `a.5.5`, `a.5.5.`, `a.5.5.dta`, 
 - An MGF run is read three times, and not twice.
 - A file with at most twelve scans of a run, all below 100, is refused if its titles lack the charge and it has no `SCANS=`.
 - `identify` reads a run only once, so it judges each title alone. For a doubtful one, its PIN has the spectrum's place as `ScanNr`.
+
+## Review
+
+- A time of day still passed for a scan. Among the titles `HeLa_14.00.00` to `HeLa_14.59.59`, sixty have two equal numbers, which is more than twelve, so the row of scan 30 went to `HeLa_14.30.30`.
+  The other 3,540 titles now speak against that (`titles_whose_numbers_mostly_differ_are_no_scans`).
+- A title in doubt left its row to the spectrum at that place in the file. That is [F311](F311-place-beats-a-doubtful-scan.md), and is fixed.
+- The lone `HeLa.5.5.2` breaks no promise. It is exactly the convention that the reference describes, and refusing it would refuse converters' own output.
+- Seven converters' forms of a title were tried in runs of 3 to 1,999 spectra. Only runs with at most twelve scans, all below 100, were refused, with the error that says what to do:
+  where the titles lack the charge, or where the run's name ends in a digit and a scan is below 13, as in `HeLa_01.5.5.2`.

@@ -27,3 +27,7 @@ A peer's answer brings its withdrawals, and the file is then refused with 409. T
 ## Cost
 
 A deposit that no peer keeps is refused one comparison later: mostly a round trip, and 3 s at most.
+
+## Review
+
+By reading: the new stage ends in a refusal on every path, within 3 s, and the settler counts it as it did before. So it can give no receipt that lacks a second disk. The probe passes.

@@ -32,3 +32,7 @@ If a lab has really stopped, and the twin has not yet called it late when the fi
 Later batches already waited for that verdict, so the lab holds up no more batches than before.
 
 A lab is still given up if one leaf is deaf and the lab is also silent towards the other for over 130 ms, which is a second fault.
+
+## Review
+
+By reading: the verdict of the last child that is awaited still takes the ordinary path, so no batch waits for nobody. Waiting longer can only add a lab to an answer. The probe passes.

@@ -27,3 +27,8 @@ and it is dropped if the directory disagrees. A rebuild of under 500,000 spectra
 
 Where labs share a machine, a small rebuild takes its full share of up to eight cores from the others' searches, for about 3 s of processor time at most.
 A node may index a deposit that was withdrawn while it was down, and then erases it as it does from any other index.
+
+## Review
+
+A node of three lost its index four times, and each time missed a withdrawal while it was down. Twice it started before the directory.
+No answer that covered the lab had a withdrawn hit or lacked a kept one, and 14 s later no file of that node held a withdrawn peptide. The probe passes.

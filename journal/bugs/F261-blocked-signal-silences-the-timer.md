@@ -20,3 +20,7 @@ A thread unblocks the signal when it makes its timer, and asks for one at each w
 ## Cost
 
 One more system call for each thread, and three for each answer while there is no timer.
+
+## Review
+
+By reading: the signal is unblocked in each thread before its timer exists, and a thread without a timer falls back on a second look. No fault was found, and the probe of D13 passes.

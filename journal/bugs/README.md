@@ -15,6 +15,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
 | F233 | [Answers stay partial for over 5 s after a far-flung directory restarts](F233-restart-of-a-far-directory.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
+| F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 
 ## Shown to have no fix
 
@@ -151,3 +152,5 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F250 | [A healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |
 | F251 | [A node of three that was frozen with its leaf vouched for an old pin](F251-frozen-node-of-three.md) |
 | F261 | [A blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |
+| F310 | [After an upgrade, the same command published a withdrawn file again](F310-withdrawn-old-deposit-returns.md) |
+| F311 | [A place in the file stood in for a doubtful scan](F311-place-beats-a-doubtful-scan.md) |

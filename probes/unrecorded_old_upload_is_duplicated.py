@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""deposits.md: "It is always safe to send a file again", and "That also holds after an upgrade". An earlier release's upload got no receipt,
+and lies on a node that is down. Today's command reads the file differently, and the lab ends up with both readings."""
+import sys, time
+sys.dont_write_bytecode = True
+from client_kit import listed, need
+from lab_faults import at_node, start, stop, until_healthy, within
+from scene import staged
+
+ENTRY = "BEGIN IONS\nPEPMASS=270.655\nCHARGE=2+\nSEQ={}\n200.1 5.0\nEND IONS\n"
+
+with staged("--labs", 1, "--lab-replicas", 3) as mesh:
+    first, *others = mesh.nodes("lab")
+    until_healthy(first, *others)
+
+    def old_upload():
+        """The very bytes that the command of commit 8bd944f sends for the file and the flag below. The peers die halfway."""
+        body = ENTRY.format("PEPK[Crotonaldehyde]").encode()
+        yield body[:20]
+        time.sleep(1)
+        stop(mesh, *others)
+        yield body[20:]
+
+    status, _ = at_node(mesh, first, "/v1/deposits?name=library.mgf", old_upload())
+    need("the old upload gets no receipt", status == 503)
+    stop(mesh, first)
+    for node in others:
+        start(mesh, node)
+    until_healthy(*others)
+
+    (file := mesh.folder / "library.mgf").write_text(ENTRY.format("PEPK"))
+    done = mesh.run("deposit", file, "--fixed-modification", "+70.0419@K", "--lab", "lab-0000")
+    print(done.stdout, done.stderr)
+    start(mesh, first)
+    until_healthy(first)
+    copies = lambda: [row["deposit"] for row in listed(mesh) if row["name"] == file.name]
+    within(15, lambda: len(copies()) > 1)
+    need("the file is deposited", copies())
+    print("the file is now deposits", found := copies())
+sys.exit(len(found) > 1)
