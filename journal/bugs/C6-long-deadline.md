@@ -28,7 +28,7 @@ In simulation, with seed 1, over 30 s from the start of the flood, or for the me
 | | 15 s | 37% | 90% | |
 | | 60 s | 33% | 90% | |
 
-On the full mesh 42 to 43% of the flood's batches were complete, and 57% were refused at once. What is left of this bug is [F160](F160-newcomer-behind-long-deadlines.md).
+On the full mesh 42 to 43% of the flood's batches were complete, and 57% were refused at once. What that left was [F160](F160-newcomer-behind-long-deadlines.md).
 
 ## What was tried before
 
@@ -49,4 +49,5 @@ While others use a lab, a long deadline no longer buys a longer queue there. So 
 A lone researcher's queue is longer at the start of a flood than it later stands: on a link that carried half the flood, it reached 10 s before the cut took hold. A newcomer at that moment waits so long.
 One lost packet could double it, which was [F206](F206-long-queue-hedged-onto-its-own-link.md).
 
-The cost reaches `identify` with its usual settings, which is [F207](F207-identify-loses-a-slow-lab.md).
+The cost reached `identify` with its usual settings, which was [F207](F207-identify-loses-a-slow-lab.md). Since its fix, such work waits for a thin link at the leaf, and a newcomer passes it.
+The rule above now bounds only the queue at a lab's threads, and the flood that gateways let in.

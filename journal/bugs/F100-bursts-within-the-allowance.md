@@ -42,4 +42,5 @@ against 67% before and 74% without giving way. They still lose about 4 s of them
 By reading, a lab gains little by a false notice. A long queue claims no more than a late reply would. A short one hides its delay, so that batches wait for it until their deadline, but no longer.
 
 That second part was only read. A lab that claims to give way and never answers is sent nothing more of a researcher after three quarters of a deadline, so the list is bounded for each researcher.
-But if it withholds its pongs too, those entries stay until its link closes, and each request and reply scans them. What that costs with thousands of researchers was not measured.
+But if it withholds its pongs too, those entries stayed until its link closed, and each request and reply scanned them. Each new notice now drops those that are older than the longest deadline.
+The test is `a_lab_that_withholds_its_pongs_cannot_make_its_leaf_keep_old_requests`.

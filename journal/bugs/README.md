@@ -8,9 +8,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | Id | What happened |
 |---|---|
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
-| F160 | [A newcomer lacks a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
-| F207 | [`identify` loses a slow lab as soon as it has company](F207-identify-loses-a-slow-lab.md) |
 | F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
 | F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
 | F233 | [Answers stay partial for over 5 s after a far-flung directory restarts](F233-restart-of-a-far-directory.md) |
@@ -141,10 +139,12 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F120 | [A peer's deposits hold up a withdrawal at a far node](F120-peers-deposits-hold-up-withdrawal.md) |
 | F150 | [A file of records that could not be read stopped its replica](F150-unreadable-file-stopped-a-replica.md) |
 | F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
+| F160 | [A newcomer lacked a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
 | F190 | [A cut-off gateway lost far labs that deposit, and had the others search twice](F190-deposits-hide-a-far-lab.md) |
 | F195 | [The directory gave one number to two readings of a file](F195-number-given-to-a-second-reading.md) |
 | F196 | [An old deposit that the command rewrote was not always restored from its files](F196-rewritten-deposit-is-not-restored.md) |
 | F206 | [A moment's silence put a lab's long queue on its link twice](F206-long-queue-hedged-onto-its-own-link.md) |
+| F207 | [`identify` lost a slow lab as soon as it had company](F207-identify-loses-a-slow-lab.md) |
 | F210 | [Some ways of writing a date were still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
 | F230 | [A file that is sent again beside its withdrawal got a misleading 503](F230-repeat-beside-a-withdrawal.md) |
 | F231 | [A leaf that turned deaf got a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |

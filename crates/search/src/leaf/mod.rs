@@ -2,10 +2,12 @@
 //! does not trust what comes back.
 
 mod hit_checks;
+mod holding;
 pub(crate) mod inbound_limit;
 mod link_lags;
 pub(crate) mod outlines;
 mod ticks;
+mod window;
 
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
@@ -15,16 +17,17 @@ use smallvec::smallvec;
 use spectra::LabId;
 
 use self::hit_checks::HitChecks;
+use self::holding::Holding;
 use self::link_lags::Pings;
 use self::outlines::Outlines;
 use self::ticks::Ticks;
-use crate::overload::company::Company;
+use crate::overload::company::{Company, LONG_BUDGET};
 use crate::overload::shedding::{LabShedder, LeafShedder, Offer};
 use crate::relay::child::{Child, Health};
 use crate::relay::children::Children;
 use crate::relay::fanout::{Fanout, LabProgress};
 use crate::relay::tier::{Plan, SecondTry, Tier, Violation};
-use crate::tuning::ms;
+use crate::tuning::{earlier, ms};
 use crate::{
     Backlog, Down, Outcome, Reason, Reply, Route, ShedCounts, Tuning, Up, Work, relative_cost,
 };
@@ -46,6 +49,7 @@ pub(crate) struct Leaf {
 pub(crate) struct LabLink {
     lab: LabId,
     shedder: LabShedder,
+    holding: Holding,
     /// What has been shed for it since its last frame.
     shed: ShedCounts,
     pings: Pings,
@@ -66,8 +70,13 @@ impl Leaf {
 
 impl LabLink {
     pub fn new(lab: LabId) -> LabLink {
-        let (shedder, shed, pings) = Default::default();
-        LabLink { lab, shedder, shed, pings }
+        let (shedder, holding, shed, pings) = Default::default();
+        LabLink { lab, shedder, holding, shed, pings }
+    }
+
+    /// The lab has spoken of a request, and so has read it.
+    fn note_word(&mut self, id: u64, now: Instant) {
+        self.shedder.add_pending(self.holding.window.handle_word(id, now));
     }
 }
 
@@ -108,6 +117,7 @@ impl Tier for Leaf {
             Offer { id: fanout.id, researcher, priority: params.priority, budget: bearable }
         });
 
+        let is_long = budget >= LONG_BUDGET;
         let mut shed = Vec::new();
         for (place, id) in plan {
             let target = fanout.slots[place].target;
@@ -124,7 +134,10 @@ impl Tier for Leaf {
                 continue;
             };
             let (due, lab) = (tick + child.round_trip(), &mut child.link.shedder);
-            let is_sent = offer.is_none_or(|offer| self.shedder.admit(lab, offer, due, now));
+            let is_sent = offer.is_none_or(|offer| match is_long {
+                true => self.shedder.lets_through(lab, offer, now),
+                false => self.shedder.admit(lab, offer, due, now),
+            });
             fanout.slots[place].tries.push((id, is_sent));
             if !is_sent {
                 child.link.shed.add(entries.len());
@@ -137,6 +150,13 @@ impl Tier for Leaf {
                 && !params.names_labs
             {
                 fanout.wait_briefly_for(place, now + budget.mul_f64(patience));
+            }
+            if let Some(offer) = offer.filter(|_| is_long) {
+                let request = child.expect(fanout, smallvec![target], entries, tick);
+                child.link.holding.add(offer, request, tick);
+                child.send_at =
+                    earlier(child.send_at, child.link.holding.wants_frame(now).then_some(tick));
+                continue;
             }
             child.link.pings.note_request();
             child.ask(fanout, smallvec![target], entries, tick);
@@ -161,6 +181,7 @@ impl Tier for Leaf {
         reply: &Reply,
         now: Instant,
     ) -> Result<(), Violation> {
+        link.note_word(reply.id, now);
         link.shedder.handle_reply(reply.id, now);
         link.pings.handle_reply(now);
         let Some(Fanout { packed, params, .. }) = fanout else { return Ok(()) };
@@ -178,12 +199,14 @@ impl Tier for Leaf {
         Ok(())
     }
 
-    fn handle_pong(link: &mut LabLink, lag: Duration, now: Instant) {
+    fn handle_pong(link: &mut LabLink, trip: Duration, lag: Duration, now: Instant) {
+        link.shedder.add_pending(link.holding.window.handle_pong(now - trip, now));
         link.shedder.handle_pong(lag, now);
         link.pings.handle_pong(lag, now);
     }
 
     fn handle_gave_way(link: &mut LabLink, id: u64, queue: Duration, now: Instant) {
+        link.note_word(id, now);
         link.shedder.handle_gave_way(id, queue, now);
     }
 
@@ -200,9 +223,26 @@ impl Tier for Leaf {
         Ok(())
     }
 
+    fn after_message(&mut self, child: &mut Child<LabLink>, now: Instant) {
+        if child.link.holding.wants_frame(now) {
+            child.send_at = earlier(child.send_at, Some(self.ticks.next(false, now)));
+        }
+    }
+
+    fn take_refusals(child: &mut Child<LabLink>, now: Instant) -> Vec<Reply> {
+        let hopeless = child.link.holding.take_hopeless(now);
+        hopeless.iter().for_each(|request| child.link.shed.add(request.entries.len()));
+        hopeless.iter().map(|request| Reply::refusing(request, Reason::Overloaded)).collect()
+    }
+
     fn review_load(&mut self, children: &mut Children<LabLink>, now: Instant) -> Backlog {
-        for child in children.by_id.values_mut().filter(|child| child.health == Health::Stalled) {
-            child.link.shedder.note_stall(now);
+        for Child { link, health, .. } in children.by_id.values_mut() {
+            link.shedder.held_delay = link.holding.delay.at(now);
+            if *health == Health::Stalled {
+                link.shedder.note_stall(now);
+                // Nobody waits for those any more.
+                link.holding.clear();
+            }
         }
         let answering = children.by_id.values_mut().filter(|child| child.health != Health::Stalled);
         let backlog = self.shedder.steer(answering.map(|child| &mut child.link.shedder), now);
@@ -211,13 +251,26 @@ impl Tier for Leaf {
         let usual_wait = self.shedder.usual_wait();
         self.ticks.stretch(usual_wait);
         for child in children.by_id.values_mut() {
-            child.extra_patience = 2 * usual_wait;
-            child.excused_silence = child.link.shedder.excused_silence(child.last_heard);
+            child.extra_patience = 2 * usual_wait + child.link.holding.extra_patience();
+            let for_its_queue = child.link.holding.excused_silence(child.last_heard);
+            child.excused_silence =
+                for_its_queue.or(child.link.shedder.excused_silence(child.last_heard));
         }
         backlog
     }
 
     fn before_frame(child: &mut Child<LabLink>, now: Instant) {
+        let round_trip = child.round_trip();
+        while let Some(request) = child.link.holding.release(round_trip, now) {
+            child.link.pings.note_request();
+            child.post(Down::Request(request), now);
+        }
+        if child.link.holding.wants_ping(now) {
+            child.ping_with_next_frame(now);
+        }
+        if child.is_ping_due(now) {
+            child.link.holding.note_ping(now);
+        }
         child.link.pings.note_frame(child.is_ping_due(now), now);
         if child.link.shed.batches > 0 {
             let counts = std::mem::take(&mut child.link.shed);

@@ -9,7 +9,7 @@ use crate::tuning::ms;
 
 /// What the farthest leaves have left of a deadline of one second. A delay is a share of this, or of
 /// a request's own time if that is longer.
-pub(super) const USUAL_BUDGET: Duration = ms(600);
+pub(crate) const USUAL_BUDGET: Duration = ms(600);
 
 /// A delay counts once over one lab in this many share it. Fewer are left to their leaves.
 pub(crate) const FULL_AT: usize = 5;

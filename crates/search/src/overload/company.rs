@@ -1,6 +1,6 @@
 //! How long a queue a researcher may build, given who else uses the labs.
 //!
-//! A lab's link serves in order, so whoever comes next stands behind all that is queued. A request
+//! Whoever comes next shares a lab with all that is queued for it. A request
 //! with a long deadline therefore counts as having no more time than the other researchers have
 //! lately had. Its own deadline is unchanged, and once it is sent it may take all of it.
 
@@ -14,6 +14,9 @@ use crate::tuning::ms;
 /// Budgets are told apart by how often they double the usual one, up to so many times. A queue that
 /// was measured against more would answer a cut too slowly, and keep a newcomer out for long.
 const DOUBLINGS: usize = 4;
+pub(crate) const LONGEST_BUDGET: Duration = USUAL_BUDGET.saturating_mul(1 << DOUBLINGS);
+/// From here on a budget is long. No batch with the usual deadline has that much.
+pub(crate) const LONG_BUDGET: Duration = USUAL_BUDGET.saturating_mul(2);
 const REMEMBERED_FOR: Duration = ms(600_000);
 /// A batch that was let in before a newcomer came has sent its second wave by then.
 const NOTICE: Duration = ms(1000);
@@ -40,7 +43,7 @@ impl Company {
         let shortest = self.0[..own].iter().position(|askers| {
             askers.as_ref().is_some_and(|it| it.include_other_than(researcher, now))
         });
-        shortest.map_or(budget.min(length(DOUBLINGS)), length)
+        shortest.map_or(budget.min(LONGEST_BUDGET), length)
     }
 }
 

@@ -16,6 +16,7 @@
 //!
 //! A *delay* here is the share of a request's time that it has spent waiting at a lab, so a
 //! researcher who sets a long deadline may queue for longer, if that holds up nobody else ([`company`]).
+//! Only a window of such work is on its way to a lab, and the rest waits at the leaf (`leaf/holding`).
 //! Work is measured by one model of [`cost`].
 
 pub(crate) mod admission;
@@ -28,9 +29,10 @@ pub(crate) mod cost;
 mod easing;
 pub(crate) mod lab_links;
 pub(crate) mod lag;
+pub(crate) mod latest_delay;
 pub(crate) mod priority;
 pub(crate) mod route_change;
 pub(crate) mod shedding;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod trial;

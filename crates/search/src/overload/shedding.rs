@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use super::backlog::{Backlog, USUAL_BUDGET};
 use super::controller::{Controller, Gains};
+use super::latest_delay::LatestDelay;
 use super::priority::{Priority, RecentPriorities};
 use crate::tuning::ms;
 
@@ -46,21 +47,21 @@ const SPREAD: f64 = 6.0;
 const OUTLIER_MARGIN: f64 = 0.1;
 const OUTLIER_AFTER: Duration = ms(1000);
 /// Nothing is sent behind a request that has this delay, since it could not be answered in time.
-const HOPELESS_DELAY: f64 = 0.75;
+pub(crate) const HOPELESS_DELAY: f64 = 0.75;
 /// A slow lab is waited for during at least this share of a request's time.
 const LEAST_PATIENCE: f64 = 0.25;
 /// A slow lab keeps its leaf through so much silence, as one frame can take long on its link. Its
 /// other leaf does not know that it is slow, and would make every batch wait for it.
-const SLOW_LAB_SILENCE: Duration = ms(2000);
+pub(crate) const SLOW_LAB_SILENCE: Duration = ms(2000);
 /// The share of the usual wait that is kept from one look at the labs to the next.
 const USUAL_WAIT_KEPT: f64 = 0.97;
-/// The delay of a reply stands for this long, which spans the time between two frames.
-const HELD_FOR: Duration = ms(200);
 /// A lab counts among its leaf's for this long after it was last wanted.
 const ACTIVE_FOR: Duration = ms(1000);
 /// A request is taken for lost once a ping that left this long after it has come back. Its age alone
 /// proves nothing: it may still be waiting on a thin link, which must not be filled again.
 const LOST_AFTER: Duration = ms(5000);
+/// No request is answered later than this, so one that has given way is then forgotten without a pong.
+const LONGEST_DEADLINE: Duration = ms(60_000);
 
 /// A request that may be shed.
 #[derive(Clone, Copy)]
@@ -90,8 +91,9 @@ pub(crate) struct LabShedder {
     pending: VecDeque<(Offer, Instant)>,
     /// Those that hold up only their own researcher's.
     giving_way: VecDeque<(Offer, Instant)>,
-    /// The longest delay among the latest replies, and when that reply came.
-    latest: Option<(f64, Instant)>,
+    /// The delay of the requests that the leaf holds back from it.
+    pub held_delay: f64,
+    replies: LatestDelay,
     wanted: Option<Instant>,
     /// Until then its delay comes of a stall, and says nothing of the load.
     waking_until: Option<Instant>,
@@ -125,14 +127,19 @@ impl LeafShedder {
         due: Instant,
         now: Instant,
     ) -> bool {
-        lab.wanted = Some(now);
-        let is_sent = !lab.turns_away(offer, now)
-            && self.controller.lets_through(offer.priority, now)
-            && lab.controller.lets_through(offer.priority, now);
+        let is_sent = self.lets_through(lab, offer, now);
         if is_sent {
             lab.pending.push_back((offer, due));
         }
         is_sent
+    }
+
+    /// The same for a request that is held back, and [pending](LabShedder::add_pending) only later.
+    pub fn lets_through(&mut self, lab: &mut LabShedder, offer: Offer, now: Instant) -> bool {
+        lab.wanted = Some(now);
+        !lab.turns_away(offer, now)
+            && self.controller.lets_through(offer.priority, now)
+            && lab.controller.lets_through(offer.priority, now)
     }
 
     /// The share of a request's time for which to wait for `lab`, if it is slow. Among many slow labs
@@ -157,15 +164,11 @@ impl LeafShedder {
         let labs: Vec<&mut LabShedder> = labs.collect();
         self.slow_labs = labs.iter().filter(|lab| lab.is_slow()).count();
         // Only replies count, since silence may as well mean that a lab has stopped.
-        let mut replied: Vec<(f64, bool)> =
-            labs.iter().filter_map(|lab| Some((lab.replied(now)?, lab.is_outlier(now)))).collect();
-        replied.sort_unstable_by(|(one, _), (other, _)| other.total_cmp(one));
-        let count = replied.len();
-        let median = replied.get(count / 2).map_or(0.0, |(delay, _)| *delay);
-        let slowest = replied.iter().find(|(_, is_outlier)| !is_outlier);
-        let reported = slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median));
+        let (count, median, common) = common_delay(&labs, |lab| lab.replied(now), now);
+        // What is held sheds itself, so only gateways need to mind its wait.
+        let (_, whole_median, reported) = common_delay(&labs, |lab| lab.whole_delay(now), now);
         // A lab that is alone shares nothing here. Only a gateway can tell whether others are like it.
-        let shared = if count > 1 { reported } else { 0.0 };
+        let shared = if count > 1 { common } else { 0.0 };
 
         // A leaf that stands by is asked only for late labs. Their cut must not meet all the others
         // when it takes over.
@@ -180,7 +183,7 @@ impl LeafShedder {
         let lowest = self.recent.lowest();
         self.controller.steer(shared, LEAF_AIM, lowest, now);
         for lab in labs {
-            let is_far_behind = lab.replied(now) > Some(SPREAD * median + OUTLIER_MARGIN);
+            let is_far_behind = lab.whole_delay(now) > Some(SPREAD * whole_median + OUTLIER_MARGIN);
             lab.far_behind_since = is_far_behind.then(|| lab.far_behind_since.unwrap_or(now));
             let not_its_own = if lab.is_slow() { shared.min(median) } else { shared };
             let own = (lab.delay(now) - not_its_own).max(0.0);
@@ -190,13 +193,28 @@ impl LeafShedder {
     }
 }
 
+/// How many labs have a `delay`, its median, and the longest that is not a lab's own.
+fn common_delay(
+    labs: &[&mut LabShedder],
+    delay: impl Fn(&LabShedder) -> Option<f64>,
+    now: Instant,
+) -> (usize, f64, f64) {
+    let mut delays: Vec<(f64, bool)> =
+        labs.iter().filter_map(|lab| Some((delay(lab)?, lab.is_outlier(now)))).collect();
+    delays.sort_unstable_by(|(one, _), (other, _)| other.total_cmp(one));
+    let median = delays.get(delays.len() / 2).map_or(0.0, |(delay, _)| *delay);
+    let slowest = delays.iter().find(|(_, is_outlier)| !is_outlier);
+    (delays.len(), median, slowest.map_or(median, |(delay, _)| delay.min(SPREAD * median)))
+}
+
 impl Default for LabShedder {
     fn default() -> LabShedder {
         let controller = Controller::new(LAB_GAINS);
         LabShedder {
             pending: VecDeque::new(),
             giving_way: VecDeque::new(),
-            latest: None,
+            held_delay: 0.0,
+            replies: LatestDelay::default(),
             wanted: None,
             waking_until: None,
             far_behind_since: None,
@@ -220,7 +238,12 @@ impl LabShedder {
     fn replied(&self, now: Instant) -> Option<f64> {
         let has_say = self.wanted.is_some_and(|at| now - at < ACTIVE_FOR)
             && self.waking_until.is_none_or(|until| until < now);
-        has_say.then(|| self.faded(HELD_FOR, now))
+        has_say.then(|| self.replies.at(now))
+    }
+
+    /// The same, with the wait at the leaf.
+    fn whole_delay(&self, now: Instant) -> Option<f64> {
+        Some(self.replied(now)? + self.held_delay)
     }
 
     /// It will answer its old requests when it wakes, and their delay says nothing of the load.
@@ -237,6 +260,14 @@ impl LabShedder {
         (self.is_slow() || has_queue).then(|| (since, since + SLOW_LAB_SILENCE))
     }
 
+    /// Takes in requests that were held back, now that the lab has read them.
+    pub fn add_pending(&mut self, read: Vec<(Offer, Instant)>) {
+        for (offer, due) in read {
+            let place = self.pending.iter().rposition(|(_, earlier)| *earlier <= due);
+            self.pending.insert(place.map_or(0, |place| place + 1), (offer, due));
+        }
+    }
+
     /// Whether the request could not be answered in time, behind those that have been sent.
     fn turns_away(&mut self, offer: Offer, now: Instant) -> bool {
         let delay_behind = |(_, due): &(Offer, Instant)| offer.delay(*due, now);
@@ -244,7 +275,7 @@ impl LabShedder {
         let behind_own = own.map(delay_behind).filter(|&delay| delay > HOPELESS_DELAY);
         // The lab would have reported that queue, and gateways must not take the flood for over.
         if let Some(delay) = behind_own {
-            self.note_delay(delay, now);
+            self.replies.note(delay, now);
             return true;
         }
         self.pending.front().map(delay_behind) > Some(HOPELESS_DELAY)
@@ -252,7 +283,7 @@ impl LabShedder {
 
     pub fn handle_reply(&mut self, id: u64, now: Instant) {
         match take(&mut self.pending, id) {
-            Some((offer, due)) => self.note_delay(offer.delay(due, now), now),
+            Some((offer, due)) => self.replies.note(offer.delay(due, now), now),
             None => _ = take(&mut self.giving_way, id),
         }
     }
@@ -262,8 +293,10 @@ impl LabShedder {
     pub fn handle_gave_way(&mut self, id: u64, queue: Duration, now: Instant) {
         if let Some((offer, due)) = take(&mut self.pending, id) {
             let since = now.checked_sub(queue).map_or(due, |began| began.min(due));
-            self.note_delay(offer.delay(since, now), now);
+            self.replies.note(offer.delay(since, now), now);
             self.giving_way.push_back((offer, due));
+            while self.giving_way.pop_front_if(|(_, due)| *due + LONGEST_DEADLINE < now).is_some() {
+            }
         }
     }
 
@@ -274,24 +307,14 @@ impl LabShedder {
         }
     }
 
-    fn note_delay(&mut self, delay: f64, now: Instant) {
-        self.latest = Some((delay.max(self.faded(Duration::ZERO, now)), now));
-    }
-
     fn delay(&self, now: Instant) -> f64 {
         let oldest = self.pending.front().map_or(0.0, |(offer, due)| offer.delay(*due, now));
-        oldest.max(self.faded(HELD_FOR, now))
-    }
-
-    /// The delay of its latest replies. After `hold`, it fades as a queue that nothing joins would.
-    fn faded(&self, hold: Duration, now: Instant) -> f64 {
-        let Some((delay, came)) = self.latest else { return 0.0 };
-        (delay - (now - came).saturating_sub(hold).div_duration_f64(USUAL_BUDGET)).max(0.0)
+        oldest.max(self.replies.at(now))
     }
 }
 
 impl Offer {
-    fn delay(&self, due: Instant, now: Instant) -> f64 {
+    pub fn delay(&self, due: Instant, now: Instant) -> f64 {
         now.saturating_duration_since(due).div_duration_f64(self.budget.max(USUAL_BUDGET)).min(1.0)
     }
 }

@@ -158,7 +158,7 @@ impl<Link> Child<Link> {
         }
     }
 
-    fn time_since(&self, timestamp: u64, now: Instant) -> Duration {
+    pub fn time_since(&self, timestamp: u64, now: Instant) -> Duration {
         (now - self.connected).saturating_sub(Duration::from_micros(timestamp))
     }
 
@@ -170,6 +170,18 @@ impl<Link> Child<Link> {
         entries: QuerySubset,
         sent: Instant,
     ) {
+        let request = self.expect(fanout, targets, entries, sent);
+        self.post(Down::Request(request), sent);
+    }
+
+    /// Counts such a request as owed, and leaves it to the caller to post.
+    pub fn expect(
+        &mut self,
+        fanout: &Fanout,
+        targets: SmallVec<[Target; 1]>,
+        entries: QuerySubset,
+        sent: Instant,
+    ) -> Request {
         let (id, is_first_wave, params) = (fanout.id, fanout.is_first_wave, fanout.params.clone());
         // Costly work waits behind all other work at a lab, and so must not make it look full.
         let each = if params.is_costly() { 1 } else { fanout.packed.len() };
@@ -179,8 +191,7 @@ impl<Link> Child<Link> {
         // Less than the whole trip, which is only an estimate.
         let trip = self.round_trip.map_or(Duration::ZERO, |_| self.round_trip() * 3 / 4);
         let budget_ms = fanout.expires.saturating_duration_since(sent + trip).as_millis() as u32;
-        let request = Request { id, budget_ms, is_first_wave, params, targets, entries };
-        self.post(Down::Request(request), sent);
+        Request { id, budget_ms, is_first_wave, params, targets, entries }
     }
 
     /// Queues a message that must leave by `due`. Whatever else is waiting leaves with it.

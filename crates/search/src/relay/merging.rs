@@ -67,6 +67,16 @@ impl<T: Tier> Relay<T> {
         Ok(())
     }
 
+    pub(super) fn pass_on_refusals(&mut self, now: Instant) {
+        let refusals = self.children.by_id.iter_mut().flat_map(|(&id, child)| {
+            T::take_refusals(child, now).into_iter().map(move |reply| (id, reply))
+        });
+        for (id, reply) in refusals.collect::<Vec<_>>() {
+            let outcome = self.handle_reply(id, reply, now);
+            debug_assert!(outcome.is_ok(), "the child was asked for it");
+        }
+    }
+
     /// Sees to it that the fan-out's results go up.
     pub(super) fn note_unsent(&mut self, id: u64, now: Instant) {
         if let Some(fanout) = self.fanouts.get_mut(&id) {

@@ -102,6 +102,8 @@ impl<T: Tier> Relay<T> {
         if self.hear(id, message, now).is_err() {
             self.outputs.push(RelayOutput::Disconnect(id));
             self.forget_child(id, Reason::Invalid, now);
+        } else if let Some(child) = self.children.get_mut(id) {
+            self.tier.after_message(child, now);
         }
     }
 
@@ -119,7 +121,8 @@ impl<T: Tier> Relay<T> {
             Up::Heartbeat => {}
             Up::Pong(timestamp) => {
                 let lag = child.handle_pong(timestamp, now);
-                T::handle_pong(&mut child.link, lag, now);
+                let trip = child.time_since(timestamp, now);
+                T::handle_pong(&mut child.link, trip, lag, now);
             }
             Up::Waited { timestamp, micros } => {
                 child.handle_wait(timestamp, Duration::from_micros(micros), now)
@@ -153,6 +156,7 @@ impl<T: Tier> Relay<T> {
         if is_load_due {
             let gap = now - self.load_reviewed.replace(now).unwrap_or(now);
             self.review_load(now);
+            self.pass_on_refusals(now);
             // After a pause here, the children's replies are waiting in the sockets.
             if gap <= 2 * HEARTBEAT {
                 self.give_up_on_silent_slow_labs(now);

@@ -81,8 +81,8 @@ pub(crate) trait Tier {
         Ok(())
     }
 
-    /// Takes in a pong that took `lag` longer than the round trip.
-    fn handle_pong(_link: &mut Self::Link, _lag: Duration, _now: Instant) {}
+    /// Takes in a pong that took so long a `trip`, which is `lag` longer than the round trip.
+    fn handle_pong(_link: &mut Self::Link, _trip: Duration, _lag: Duration, _now: Instant) {}
 
     /// Takes in a lab's word that a request waits behind other researchers', in so long a `queue`.
     fn handle_gave_way(_link: &mut Self::Link, _id: u64, _queue: Duration, _now: Instant) {}
@@ -94,6 +94,14 @@ pub(crate) trait Tier {
         message: Up,
         now: Instant,
     ) -> Result<(), Violation>;
+
+    /// May act on what a child's message has changed.
+    fn after_message(&mut self, _child: &mut Child<Self::Link>, _now: Instant) {}
+
+    /// Replies in the child's name, for the requests that were held back from it and will not be sent.
+    fn take_refusals(_child: &mut Child<Self::Link>, _now: Instant) -> Vec<Reply> {
+        Vec::new()
+    }
 
     /// Looks at the children's load, and says how far behind their labs are.
     fn review_load(&mut self, children: &mut Children<Self::Link>, now: Instant) -> Backlog;

@@ -86,7 +86,7 @@ impl Tier for UpperTier {
         routes.len() <= MAX_LABS
     }
 
-    fn handle_pong(load: &mut AggregatorLoad, lag: Duration, now: Instant) {
+    fn handle_pong(load: &mut AggregatorLoad, _: Duration, lag: Duration, now: Instant) {
         load.handle_pong(lag, now);
     }
 

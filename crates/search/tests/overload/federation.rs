@@ -49,6 +49,8 @@ pub struct Federation {
     /// The labs that those batches ask for, and the time that they have.
     pub greedy_selection: Selection,
     pub greedy_cut_off: Duration,
+    /// With so many unanswered, that researcher sends no more, as in a run of `identify`.
+    pub greedy_in_flight: Option<usize>,
     /// Apart from the mesh's own, so that a change to the mesh leaves the load as it was.
     random: StdRng,
     gateways: Vec<NodeId>,
@@ -120,6 +122,7 @@ impl Federation {
             greedy_rate,
             greedy_selection: Selection::default(),
             greedy_cut_off: CUT_OFF,
+            greedy_in_flight: None,
             random,
             gateways,
             view,
@@ -140,7 +143,10 @@ impl Federation {
                 return first..self.samples.len();
             }
             let is_greedy = self.random.random_bool(self.greedy_rate / rate);
-            self.send(is_greedy);
+            let theirs = self.in_flight.values().filter(|&&place| self.samples[place].is_greedy);
+            if !is_greedy || self.greedy_in_flight.is_none_or(|most| theirs.count() < most) {
+                self.send(is_greedy);
+            }
         }
     }
 

@@ -13,6 +13,7 @@ mod record;
 mod recovery;
 mod slow_links;
 mod slow_nodes;
+mod thin_links;
 mod turns;
 
 use std::time::Duration;

@@ -10,6 +10,6 @@ mod shedding;
 use crate::overload::priority::Priority;
 
 /// Priorities as even as those of light researchers.
-fn priority(number: u32) -> Priority {
+pub(crate) fn priority(number: u32) -> Priority {
     Priority::of_rank((f64::from(number) * 0.618_034).fract())
 }

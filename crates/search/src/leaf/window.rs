@@ -1,0 +1,152 @@
+//! How much work with a long deadline may be on its way to a lab.
+//!
+//! What is on a link, or in the lab's socket, cannot be overtaken. So only as much is let out as
+//! the lab reads within a moment. A pong shows that it has read all up to the ping, and a word on a
+//! request shows the same. The size follows the speed that they show, as in FAST TCP.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use crate::overload::shedding::Offer;
+use crate::tuning::ms;
+
+/// The window holds what the link carries in this time and two round trips. That keeps it busy
+/// for most of the time from one pong to the next.
+const PROMPT: Duration = ms(80);
+/// In spectra. It is one full batch.
+const FIRST_SIZE: f64 = 200.0;
+/// A link may have slowed down unseen, so after such a pause it proves itself again, as in TCP.
+const IDLE: Duration = ms(2000);
+/// A queue that never drains would pass for a longer route, and the window would grow with it.
+/// So a link that is kept busy gets a ping with nothing before it this often, as in BBR.
+const DRAIN_EVERY: Duration = ms(4000);
+/// A frame's stamp is in whole microseconds.
+const STAMP_GRAIN: Duration = Duration::from_micros(1);
+
+pub(super) struct Window {
+    /// In spectra. A request may leave while fewer are on their way.
+    size: f64,
+    /// Oldest first.
+    on_the_way: VecDeque<Flight>,
+    /// How long the latest frame took to be read, unless that was prompt. Zero if it is not known.
+    slowness: Option<Duration>,
+    used: Option<Instant>,
+    pinged: Option<Instant>,
+    /// When the latest ping left that had none of this work before it, and what such a ping last took.
+    drained: Option<Instant>,
+    drained_trip: Duration,
+}
+
+struct Flight {
+    offer: Offer,
+    spectra: usize,
+    /// The spectra that were on their way once it had left.
+    load: usize,
+    left: Instant,
+    round_trip: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Window {
+        Window {
+            size: FIRST_SIZE,
+            on_the_way: VecDeque::new(),
+            slowness: Some(Duration::ZERO),
+            used: None,
+            pinged: None,
+            drained: None,
+            drained_trip: Duration::MAX,
+        }
+    }
+}
+
+impl Window {
+    pub fn restart_if_idle(&mut self, now: Instant) {
+        if self.used.take_if(|then| now > *then + IDLE).is_some() {
+            self.size = self.size.min(FIRST_SIZE);
+            self.slowness.get_or_insert_default();
+        }
+    }
+
+    pub fn has_room(&self, now: Instant) -> bool {
+        !self.is_draining(now) && (self.on_the_way.is_empty() || (self.load() as f64) < self.size)
+    }
+
+    pub fn add(&mut self, offer: Offer, spectra: usize, round_trip: Duration, now: Instant) {
+        let (load, round_trip) = (self.load() + spectra, round_trip.min(self.drained_trip));
+        self.used = Some(now);
+        self.on_the_way.push_back(Flight { offer, spectra, load, left: now, round_trip });
+    }
+
+    /// A ping costs both ends a frame. While the link is prompt and nothing waits, replies do as well.
+    pub fn wants_ping(&self, is_awaited: bool, now: Instant) -> bool {
+        match self.on_the_way.back() {
+            Some(last) => Some(last.left) > self.pinged && (is_awaited || self.slowness.is_some()),
+            None => is_awaited && self.is_draining(now),
+        }
+    }
+
+    pub fn note_ping(&mut self, now: Instant) {
+        self.pinged = Some(now);
+        if self.on_the_way.is_empty() {
+            self.drained = Some(now);
+        }
+    }
+
+    /// For how long the lab may hear nothing, and so say nothing, because of what is on its way.
+    pub fn expected_silence(&self) -> Duration {
+        self.slowness.filter(|_| !self.on_the_way.is_empty()).unwrap_or_default()
+    }
+
+    /// The requests that the ping which `left` then has followed to the lab. Each comes with the time
+    /// at which its reply would be back if the lab took no time.
+    pub fn handle_pong(&mut self, left: Instant, now: Instant) -> Vec<(Offer, Instant)> {
+        let is_its_frame = |sent: Instant| (left..left + STAMP_GRAIN).contains(&sent);
+        if self.drained.is_some_and(is_its_frame) {
+            self.drained_trip = now - left;
+        }
+        let count = self.on_the_way.partition_point(|it| it.left < left + STAMP_GRAIN);
+        if count > 0 && is_its_frame(self.on_the_way[count - 1].left) {
+            self.resize(count - 1, now);
+        }
+        self.on_the_way.drain(..count).map(|it| (it.offer, it.left + (now - left))).collect()
+    }
+
+    /// The same, for a word on the request `id`.
+    pub fn handle_word(&mut self, id: u64, now: Instant) -> Vec<(Offer, Instant)> {
+        let Some(place) = self.on_the_way.iter().position(|it| it.offer.id == id) else {
+            return Vec::new();
+        };
+        match self.on_the_way[place].pace(now) >= 1.0 {
+            true => self.resize(place, now),
+            // The search may be to blame. The next ping will tell.
+            false => _ = self.slowness.get_or_insert_default(),
+        }
+        self.on_the_way.drain(..=place).map(|it| (it.offer, it.left + it.round_trip)).collect()
+    }
+
+    fn resize(&mut self, place: usize, now: Instant) {
+        let flight = &self.on_the_way[place];
+        let pace = flight.pace(now);
+        let size = flight.load as f64 * pace.min(2.0);
+        self.slowness = (pace < 1.0).then(|| now - flight.left);
+        // A window that was not filled has not been shown to be too large.
+        self.size = if pace < 1.0 { size } else { size.max(self.size) };
+    }
+
+    fn is_draining(&self, now: Instant) -> bool {
+        self.slowness.is_some_and(|it| !it.is_zero())
+            && self.drained.is_none_or(|then| now > then + DRAIN_EVERY)
+    }
+
+    fn load(&self) -> usize {
+        self.on_the_way.iter().map(|flight| flight.spectra).sum()
+    }
+}
+
+impl Flight {
+    /// How many times sooner than need be it has arrived, if that is `now`.
+    fn pace(&self, now: Instant) -> f64 {
+        (PROMPT + 2 * self.round_trip).div_duration_f64((now - self.left).max(STAMP_GRAIN))
+    }
+}
