@@ -10,7 +10,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
-| F221 | [A flood of the widest ordinary searches costs another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
 | F233 | [Answers stay partial for over 5 s after a far-flung directory restarts](F233-restart-of-a-far-directory.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
@@ -146,6 +145,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F206 | [A moment's silence put a lab's long queue on its link twice](F206-long-queue-hedged-onto-its-own-link.md) |
 | F207 | [`identify` lost a slow lab as soon as it had company](F207-identify-loses-a-slow-lab.md) |
 | F210 | [Some ways of writing a date were still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
+| F221 | [A flood of the widest ordinary searches cost another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
 | F230 | [A file that is sent again beside its withdrawal got a misleading 503](F230-repeat-beside-a-withdrawal.md) |
 | F231 | [A leaf that turned deaf got a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |
 | F232 | [After a power cut everywhere, small labs were `behind` for over 5 s](F232-small-lab-behind-after-a-power-cut.md) |

@@ -71,6 +71,8 @@ pub(super) async fn search(
 ) -> Result<Searched, Problem> {
     let cut_off = deadline.cut_off(packed.len() * usize::from(options.k));
     refuse_after(deadline.last_start(0))?;
+    let pacing = &gateway.shares.pacing;
+    let _turn = pacing.wait_for_turn(&caller.researcher, &options, packed.len(), deadline).await?;
     selection::check(gateway, &selection, deadline.arrival, cut_off).await?;
     selection::catch_up(gateway, &selection, deadline.arrival, cut_off).await;
     let is_renewed = renew_view_if_unwitnessed(gateway, cut_off).await;

@@ -10,6 +10,7 @@ mod directory_reads;
 mod fair_share;
 mod identify_endpoints;
 mod lease_refresh;
+mod pacing;
 mod peaks_endpoint;
 mod renumbering;
 mod request_body;

@@ -1,4 +1,4 @@
-//! What one researcher may take of a gateway: memory, threads, and room for costly searches.
+//! What one researcher may take of a gateway: memory, threads, and room for large searches.
 //!
 //! The coordinator protects the mesh from too many ordinary batches, and learns how many that is. The
 //! limits here are fixed, because what they bound does its harm before anything could be learnt.
@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::fair_share::{Claim, FairShare, Shortage};
+use super::pacing::Pacing;
 
 /// For bodies, for the hits of batches under way, and for answers that have not been read.
 const MEMORY_BYTES: usize = 384 << 20;
@@ -29,6 +30,7 @@ const HUGE_BODY_BYTES: usize = 8 << 20;
 
 pub struct ResourceShares {
     pub memory: FairShare,
+    pub(super) pacing: Pacing,
     costly: FairShare,
     /// An entry for each researcher who has ever searched here.
     parsing: Mutex<HashMap<Arc<str>, Arc<Semaphore>>>,
@@ -41,6 +43,7 @@ impl ResourceShares {
         let parts = |batches| batches * PARTS_OF_A_BATCH;
         ResourceShares {
             memory: FairShare::new(MEMORY_BYTES, MEMORY_BYTES_FOR_ONE),
+            pacing: Pacing::default(),
             costly: FairShare::new(parts(COSTLY_BATCHES), parts(COSTLY_BATCHES_FOR_ONE)),
             parsing: Mutex::default(),
             parsing_threads_for_one: threads.div_ceil(2),

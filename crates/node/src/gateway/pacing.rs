@@ -1,0 +1,96 @@
+//! A researcher's batches with a long deadline enter the mesh only so many at a time.
+//!
+//! A burst is inside before any cut begins, and aggregators serve in order, so others would stand
+//! behind all of it. These batches have the time to wait here instead.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::Problem;
+use parking_lot::Mutex;
+use spectra::SearchOptions;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::deadline::Deadline;
+
+/// In default spectra: 8 full batches of the widest ordinary search, or 200 of the default one.
+const WORK_FOR_ONE: usize = 40_000;
+/// A batch with no more time than this has none to wait, and soon leaves the mesh anyway.
+const USUAL_DEADLINE: Duration = Duration::from_secs(1);
+
+/// An entry for each researcher who has ever set a long deadline here.
+#[derive(Default)]
+pub(super) struct Pacing(Mutex<HashMap<Arc<str>, Arc<Semaphore>>>);
+
+impl Pacing {
+    /// The batch's turn, which lasts until it is dropped. Costly searches have limits of their own.
+    pub async fn wait_for_turn(
+        &self,
+        researcher: &Arc<str>,
+        options: &SearchOptions,
+        spectra: usize,
+        deadline: Deadline,
+    ) -> Result<Option<OwnedSemaphorePermit>, Problem> {
+        if deadline.length <= USUAL_DEADLINE || search::is_costly(options) {
+            return Ok(None);
+        }
+        let new_room = || Arc::new(Semaphore::new(WORK_FOR_ONE));
+        let room = self.0.lock().entry(researcher.clone()).or_insert_with(new_room).clone();
+        let work = (search::relative_cost(options) * spectra as f64).ceil() as u32;
+        let give_up = deadline.arrival + deadline.length / 2;
+        match tokio::time::timeout_at(give_up.into(), room.acquire_many_owned(work)).await {
+            Ok(turn) => Ok(turn.ok()),
+            Err(_) => Err(Problem::too_many_requests(
+                "this batch waited for half of its deadline behind your others, since one researcher \
+                 may have the work of only 40,000 default spectra under way; send fewer at once \
+                 (--parallel)",
+            )),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::time::Instant;
+
+    use futures::FutureExt;
+    use net::http::Outlet;
+    use spectra::PrecursorTolerance;
+
+    use super::*;
+
+    /// For a full batch of nearly the widest ordinary search, which arrived so long `ago`.
+    async fn turn(
+        pacing: &Pacing,
+        researcher: &str,
+        seconds: u64,
+        ago: u64,
+    ) -> Result<Option<OwnedSemaphorePermit>, Problem> {
+        let options =
+            SearchOptions { precursor: PrecursorTolerance::Ppm(490.0), ..SearchOptions::default() };
+        let deadline = Deadline {
+            arrival: Instant::now() - Duration::from_secs(ago),
+            length: Duration::from_secs(seconds),
+            outlet: Outlet { room: 1 << 20, round_trip: Duration::ZERO },
+        };
+        pacing.wait_for_turn(&researcher.into(), &options, 200, deadline).await
+    }
+
+    #[tokio::test]
+    async fn a_burst_with_a_long_deadline_waits_behind_its_own_first_batches_and_nobody_else_does()
+    {
+        let pacing = Pacing::default();
+        let at_once = |researcher, seconds| turn(&pacing, researcher, seconds, 0).now_or_never();
+        let mut under_way = Vec::from_iter((0..100).map_while(|_| at_once("greedy", 60)));
+        assert_eq!(under_way.len(), 8);
+        assert!(at_once("other", 60).is_some() && at_once("greedy", 1).is_some());
+        assert_eq!(turn(&pacing, "greedy", 2, 1).await.unwrap_err().status, 429);
+
+        let mut next = pin!(turn(&pacing, "greedy", 60, 0));
+        assert!(next.as_mut().now_or_never().is_none());
+        under_way.pop();
+        assert!(next.await.is_ok());
+    }
+}
