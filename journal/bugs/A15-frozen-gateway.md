@@ -47,3 +47,5 @@ Labs had the same mistake, which is [F75](F75-frozen-lab-vouches.md). The direct
 
 A second review saw that test fail without its rule. It also found that a gateway which is frozen with the whole directory too still answers from its old view, which is [F114](F114-frozen-hub.md).
 Its fix has replaced that rule and its test: while no witness is elsewhere, each batch waits for a read of the directory, wherever that is.
+
+The witnesses have since given way to a read of the directory for each batch: see [F140](F140-two-frozen-machines.md).

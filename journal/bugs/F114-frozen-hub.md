@@ -20,7 +20,7 @@ A mesh that is frozen whole cannot tell a request that comes 14 s after a receip
 - A lab that vouches used to excuse a pin which was complete 8 s ago by its own clocks. It now excuses nothing at first, and says what it has. The batch is then asked again with those pins (`search/gateway/next_try.rs`),
   and only what came after them is excused. That holds in every mesh, so it also covers a lab that is frozen with its leaf, which [F75](F75-frozen-lab-vouches.md) had left.
 
-The directory no longer says which machine it is on. What is left is [F140](F140-two-frozen-machines.md).
+The directory no longer says which machine it is on. What was left is [F140](F140-two-frozen-machines.md), whose fix made that read the rule in every mesh, and removed the witnesses.
 
 ## Tests
 

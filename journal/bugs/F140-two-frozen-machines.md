@@ -1,7 +1,5 @@
 # F140: a gateway believes a witness whose machine was frozen at the same time as its own
 
-**It is open.**
-
 ## How it showed
 
 It is what the fix of [F114](F114-frozen-hub.md) leaves. A gateway's machine and its aggregators' machine are frozen together, clocks too, as two guests of one host might be.
@@ -16,38 +14,33 @@ Two narrower cases were found by reading. Both need a freeze, and a directory th
 
 A witness shows lost time only if its own clock ran on.
 
-## What was tried
+## Fix
 
-No rule that rests on clocks can do better: to nodes that were all frozen, the request looks like one that came right after the receipt. So each batch needs word from the directory or from every lab, in every mesh.
-That was written and measured, as one rule in place of the witnesses and of F114's special case. **It mends the first case, and is not in force.** It is in the history, as 1b225a6.
+No rule that rests on clocks can do better: to nodes that were all frozen, the request looks like one that came right after the receipt. So each batch now has word from the directory or from every lab, in every mesh.
+The witnesses of [A15](A15-frozen-gateway.md) are gone, with the machines' ids and the second for which a new count settled. The lab of three is [F251](F251-frozen-node-of-three.md).
 
-1. A batch starts at once on the present view, and asks for a read of the directory that begins after it came. Reads overlap, at most one every 20 ms, and each goes into the view without settling.
-2. When the read is in, the batch is routed again. Only the labs whose pins have changed are asked, beside the first search, and the two answers are merged.
-3. If a hit of the first answer must go, as after a withdrawal, nobody knows what it displaced, so the whole batch is asked again. So it is if the members or the era have changed.
-4. If the read takes half of the batch's time, all labs vouch and the answer has `stale_members`.
+- **Each batch waits for a read that began after it came** (`node/gateway/freshness.rs`). Reads are numbered, and overlap on four connections, so that a lost packet holds up few.
+- **That read takes one round trip** (`directory/glance.rs`). The gateway asks all replicas at once. The leader sends its page and its voters, and each replica says whom it follows. The page counts
+  if a majority of those voters follows that leader. This is Raft's read index, with the reader in the leader's place as the one who counts.
+- **The first wave goes out meanwhile,** if reads are slow. Its labs must vouch, so what they find holds whatever the read brings, and the second wave takes the new pins.
+  One that cannot vouch is asked again after the read. Only if the read shows a retirement that one of them lacked, or a new order of the labs, is the wave dropped.
+- **If the read is late, the labs vouch.** The gateway then asks a majority whether any lab has joined, by their logs and without a leader. So an election leaves answers `complete`.
 
-With 16 labs under `--wan global` and a deadline of one second, these answers were `complete`:
-
-| | Today | Reads from one replica | Reads from whichever replica answers first |
-|---|---|---|---|
-| No deposits | 169 of 169 | 110 of 129 | 145 of 145 |
-| Eight labs deposit steadily | 308 of 308 | 178 of 208 | 249 of 249 |
-| 95th percentile of their time | 480 ms | 939 ms | 623 ms |
-| In the 5 s after a replica stops | No loss was seen | 100 of 216 | 168 of 249, and all labs were still covered |
-
-In the last form, the probe passed. So did those of D10 and F190, `chaos --seed 1`, and the federation's tests but one, which is about witnesses. `bench mesh` with 48 labs at 30 batches a second was all good,
-and its 99th percentile went from 644 to 725 ms.
-
-What stood in the way:
-
-- **Searches come to depend on the directory's leader.** Each election makes answers `partial`, and has them searched twice, where today it delays only deposits.
-- **It is unproven under load.** A late read doubles a batch's work just when the mesh is busy. With 96 labs, 120 batches a second and `--kill-at`, it was 57% and 97% good, against 100% and 61% today.
-  The machine was short of CPU by turns, so those four runs decide nothing. Nothing was run at 2,000 labs, where nearly every batch would meet a changed lab.
-- **It is unfinished.** The merge and the overlapping reads have no tests of their own, the witnesses' code is still there, a dropped first search is not cancelled, and a request's list of labs is kept beyond its share of memory.
-- **It leaves the lab of three.** Such a node would have to ask a peer for each frame in which it must vouch. That has not been written.
-
-Another way was only thought through: a receipt could wait until every gateway has the deposit. That adds a second or two to each deposit, and 8 s while any gateway is cut off, and each batch would still need the directory's word that its gateway was waited for.
+A first attempt (1b225a6) searched all labs beside an ordinary read, and then asked those that had changed. A late read doubled a batch's work, a late lab whose old hits had displaced others left no exact answer,
+and each election made answers `partial`. Another way was only thought through: a receipt could wait until every gateway has the deposit. Each batch would still need the directory's word that its gateway was waited for.
 
 ## Tests
 
-`probes/two_frozen_machines_rule_lab_out.py` shows the first case, and is expected to fail.
+`probes/two_frozen_machines_rule_lab_out.py` shows the first case. It failed before, and passes now. `crates/search/tests/changing_pins.rs` has the rules for the first wave, and
+`simulation/changing_pins.rs` holds them to the oracle under faults. `crates/directory/src/tests/glances.rs` and the test in `glance.rs` have the read, with a leader that is cut off and replaced.
+`witnesses.rs` went with the rule that it tested. `a_gateway_that_hears_no_other_clock_rules_no_lab_out` forbade ruling a lab out on the directory's fresh word, which is sound.
+It is now `a_gateway_that_hears_from_nobody_rules_no_lab_out`, and stops the directory too.
+
+## Cost
+
+- Every search depends on a round trip to the directory, beside its first wave. With 96 labs under `--wan global`, one run each, the median went from 503 to 548 ms and the 99th percentile from 673 to 747 ms. All batches were good in both.
+- A deadline of less than two and a half such round trips leaves no time for the read. All labs are then asked, and must vouch.
+- In the first wave, a lab of three waits for a peer.
+- While the directory elects a leader, no lab is ruled out. The batches of the first moment lose two fifths of their time, and can lack far labs.
+- A busy gateway sends each replica up to 50 requests a second, where it sent one of them two.
+- The wire version is 8, and the search protocol 19.

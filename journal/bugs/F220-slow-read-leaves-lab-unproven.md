@@ -1,6 +1,6 @@
 # F220: a healthy lab that has just deposited is `unproven`
 
-This bug is open. The fix of [F114](F114-frozen-hub.md) caused it, and is kept, since F114 was a stale answer, and this answer says what it lacks.
+The fix of [F114](F114-frozen-hub.md) caused it.
 
 ## How it showed
 
@@ -13,16 +13,23 @@ On an idle mesh, a lab took a deposit, and then one replica of three and another
 
 ## Cause
 
-This is from reading the code. With no witness on another machine, a batch waits a third of its time for a read of the directory. If none comes, the labs must vouch,
-and each that has a new deposit must be asked again. That try begins only when the first has ended (`ask_labs` in `node/gateway/batch_search.rs`).
-So one slow lab, which keeps the first try waiting until the deadline, costs the batch all of those. [F190](F190-deposits-hide-a-far-lab.md#cost) names that cost for a gateway that is cut off, where it breaks the promises too.
+If no read of the directory comes in time, the labs must vouch, and each that has a new deposit must be asked again. That try began only when the first had ended.
+So one slow lab, which kept the first try waiting until the deadline, cost the batch all of those. And an ordinary read waited for whichever replica the gateway preferred, even one that had stopped.
 
-A lab also cannot vouch while it has published a deposit and not yet indexed it (`leased_through`). Its older pin used to be excused. Now the first try excuses nothing, and a lab that is plainly `unproven` gets no second.
+A lab also could not vouch while it had published a deposit and not yet indexed it. That is [F250](F250-slow-index-leaves-lab-missing.md).
 
 ## Fix
 
-None has been tried yet. A lab could be asked again as soon as it has said that it is ahead, and could say so before it has indexed the deposit.
+- A lab is asked again as soon as it has said that it is ahead, within the same batch (`search/gateway/next_try.rs`). Aggregators pass that word up at once.
+- Another of the lab's nodes may still cover the older pin. Such a reply is dropped whole, since its hits may have displaced others, and its other labs are asked again.
+- Since [F140](F140-two-frozen-machines.md), a read needs only the leader and a majority.
 
 ## Tests
 
-`probes/slow_read_leaves_lab_unproven.py` shows the first cause, and is expected to fail. The second has no probe yet.
+The first two tests of `crates/search/tests/changing_pins.rs`, and `a_lab_that_is_ahead_is_covered_although_the_others_are_paused` in the simulation. `probes/slow_read_leaves_lab_unproven.py` failed before, and passes now.
+
+The tests of `cut_off_gateway.rs` that made the second try by hand now let the gateway make it. `a_lab_that_is_behind_is_asked_again_only_for_a_new_pin` went with its rule: since F250 a lab that is about to reach its pin holds the request.
+
+## Cost
+
+Once a lab is ahead, its aggregators stop holding that batch's results back, so their parents get more and smaller replies.

@@ -1,6 +1,6 @@
 # F233: answers stay partial for over 5 s after a far-flung directory restarts
 
-This bug is open. The fixes of [F30](F30-restored-directory-obeys-revoked-keys.md) and [F116](F116-behind-as-the-directory-returns.md) caused it together. They are kept, since F30 let revoked keys act, and these answers say what they lack.
+The fixes of [F30](F30-restored-directory-obeys-revoked-keys.md) and [F116](F116-behind-as-the-directory-returns.md) caused it together.
 
 ## How it showed
 
@@ -14,8 +14,13 @@ And a gateway that has read the new era goes on as in an outage for 1.5 s (`SETT
 
 ## Fix
 
-None has been tried yet. The waits could overlap.
+The waits stay, and answers no longer depend on them. Since [F140](F140-two-frozen-machines.md), an answer for which the labs vouch is `complete` if a majority of the replicas says that no lab has joined.
+A replica now says so as soon as it serves, in a new era too, if it has all that the gateway had read. A gateway asks twice a second. For 6 s after the first yes it also asks for each batch, although its view has expired.
 
 ## Tests
 
-`probes/far_directory_is_felt_after_its_restart.py` is expected to fail.
+`a_majority_says_whether_a_lab_has_joined_even_after_a_restart` in `crates/directory/src/tests/glances.rs` has the rule, and `probes/far_directory_is_felt_after_its_restart.py` the time.
+
+## Cost
+
+For the 2 s after a restore, a gateway whose key was revoked can learn whether a lab has joined. A restore that has lost anything that the gateway had read still takes all three waits.

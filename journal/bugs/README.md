@@ -7,10 +7,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 
 | Id | What happened |
 |---|---|
-| F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
-| F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
-| F233 | [Answers stay partial for over 5 s after a far-flung directory restarts](F233-restart-of-a-far-directory.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 
@@ -136,6 +133,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F117 | [A mere restart of the directory made clients search everything again](F117-restart-made-clients-search-everything.md) |
 | F118 | [One lost packet doubled the queue at the labs](F118-lost-packet-doubles-a-queue.md) |
 | F120 | [A peer's deposits hold up a withdrawal at a far node](F120-peers-deposits-hold-up-withdrawal.md) |
+| F140 | [A gateway believes a witness whose machine was frozen at the same time as its own](F140-two-frozen-machines.md) |
 | F150 | [A file of records that could not be read stopped its replica](F150-unreadable-file-stopped-a-replica.md) |
 | F151 | [A lost file of records kept suspicions from being settled](F151-lost-file-kept-suspicions-alive.md) |
 | F160 | [A newcomer lacked a lab for some seconds, behind a queue of long deadlines](F160-newcomer-behind-long-deadlines.md) |
@@ -145,10 +143,12 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F206 | [A moment's silence put a lab's long queue on its link twice](F206-long-queue-hedged-onto-its-own-link.md) |
 | F207 | [`identify` lost a slow lab as soon as it had company](F207-identify-loses-a-slow-lab.md) |
 | F210 | [Some ways of writing a date were still taken for a scan](F210-other-dates-taken-for-a-scan.md) |
+| F220 | [A healthy lab that has just deposited is `unproven`](F220-slow-read-leaves-lab-unproven.md) |
 | F221 | [A flood of the widest ordinary searches cost another researcher some batches](F221-flood-of-wide-searches-costs-others.md) |
 | F230 | [A file that is sent again beside its withdrawal got a misleading 503](F230-repeat-beside-a-withdrawal.md) |
 | F231 | [A leaf that turned deaf got a healthy lab called `stalled`](F231-deaf-leaf-calls-a-lab-stalled.md) |
 | F232 | [After a power cut everywhere, small labs were `behind` for over 5 s](F232-small-lab-behind-after-a-power-cut.md) |
+| F233 | [Answers stay partial for over 5 s after a far-flung directory restarts](F233-restart-of-a-far-directory.md) |
 | F250 | [A healthy lab was missing while it indexed a deposit](F250-slow-index-leaves-lab-missing.md) |
 | F251 | [A node of three that was frozen with its leaf vouched for an old pin](F251-frozen-node-of-three.md) |
 | F261 | [A blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |

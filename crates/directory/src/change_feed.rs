@@ -14,7 +14,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Cursor, Delta, DirectoryClient, DirectoryError, HeldRevocations, Revocation, SealedRevocation,
+    Census, Cursor, Delta, DirectoryClient, DirectoryError, HeldRevocations, Revocation,
+    SealedRevocation,
 };
 
 /// Retirements hold up the first page of an era for no longer than this.
@@ -26,7 +27,8 @@ pub struct ChangeFeed {
     directory: DirectoryClient,
     held: Arc<HeldRevocations>,
     cursor: Cursor,
-    /// The retirements in the pages up to the cursor.
+    /// The labs and the retirements in the pages up to the cursor.
+    labs: BTreeSet<LabId>,
     listed: BTreeSet<Revocation>,
     unplaced: Vec<SealedRevocation>,
     /// Ends once the directory has taken all the unplaced.
@@ -35,8 +37,8 @@ pub struct ChangeFeed {
 
 impl ChangeFeed {
     pub fn new(directory: DirectoryClient, held: Arc<HeldRevocations>) -> ChangeFeed {
-        let (cursor, listed, unplaced, giving_back) = Default::default();
-        ChangeFeed { directory, held, cursor, listed, unplaced, giving_back }
+        let (cursor, labs, listed, unplaced, giving_back) = Default::default();
+        ChangeFeed { directory, held, cursor, labs, listed, unplaced, giving_back }
     }
 
     /// After [`DirectoryError::Rewound`], the pages start from the beginning.
@@ -47,7 +49,7 @@ impl ChangeFeed {
             let is_all_taken = self.giving_back.is_empty();
             let page = self.directory.changes_since(self.cursor).await;
             if page == Err(DirectoryError::Rewound) {
-                (self.cursor, self.listed) = Default::default();
+                (self.cursor, self.labs, self.listed) = Default::default();
             }
             let page = page?;
             let is_new_era = std::mem::replace(&mut era, page.cursor.era) != page.cursor.era;
@@ -55,15 +57,47 @@ impl ChangeFeed {
                 let _ = timeout(PATIENCE, self.giving_back.join_next()).await;
                 continue;
             }
-            self.cursor = page.cursor;
-            let retirements = page.revocations.iter().filter(|one| retired_at(one).is_some());
-            self.listed.extend(retirements.map(|one| one.revocation.clone()));
+            self.pass(&page);
             // An earlier page may have the retirement, and not yet the change of its lab.
             if page.complete {
                 self.unplaced.retain(|one| !is_all_taken && !self.listed.contains(&one.revocation));
             }
             return Ok(page);
         }
+    }
+
+    /// A read that may overlap others, once the last page has come. Its page must be
+    /// [taken](Self::take). Only [`next_page`](Self::next_page) ends the wait for a retirement.
+    pub fn glance(
+        &self,
+        through: DirectoryClient,
+    ) -> Option<impl Future<Output = Option<Delta>> + use<>> {
+        let cursor = self.cursor;
+        self.unplaced.is_empty().then_some(async move { through.glance(cursor).await })
+    }
+
+    /// The news in such a page, unless it is of another era.
+    pub fn take(&mut self, page: Delta) -> Option<Delta> {
+        if page.cursor.era != self.cursor.era {
+            return None;
+        }
+        if page.cursor <= self.cursor {
+            return Some(Delta { cursor: self.cursor, complete: true, ..Delta::default() });
+        }
+        self.pass(&page);
+        Some(page)
+    }
+
+    /// As of the last page.
+    pub fn census(&self) -> Census {
+        Census { cursor: self.cursor, labs: self.labs.len() }
+    }
+
+    fn pass(&mut self, page: &Delta) {
+        self.cursor = page.cursor;
+        self.labs.extend(page.labs.iter().map(|lab| lab.id));
+        let retirements = page.revocations.iter().filter(|one| retired_at(one).is_some());
+        self.listed.extend(retirements.map(|one| one.revocation.clone()));
     }
 
     /// The labs that must not be searched, as of the last page.

@@ -1,6 +1,7 @@
 //! How every other node, and an administrator, talks to the directory.
 
 mod administering;
+mod glancing;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};

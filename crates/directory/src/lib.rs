@@ -11,6 +11,7 @@ mod era_ends;
 mod error;
 #[doc(hidden)]
 pub mod fuzzing;
+mod glance;
 mod hearing;
 mod held;
 mod paging;
@@ -30,6 +31,7 @@ pub use client::DirectoryClient;
 pub use era::{Cursor, Era, WENT_BACK, loss_warning};
 pub use era_ends::EraEnds;
 pub use error::DirectoryError;
+pub use glance::Census;
 pub use hearing::Hearing;
 pub use held::HeldRevocations;
 pub use records::*;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use net::Revoked;
 use serde::{Deserialize, Serialize};
 
+use crate::glance::{Agreement, Census, Glance};
 use crate::state::{Command, LabChange};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, News, NodeStatus,
@@ -41,6 +42,8 @@ pub enum Request {
     LostVolumes,
     GiveVolume { index: u32, records: Vec<([u8; 32], Reading)> },
     EraEnds,
+    Glance(Cursor),
+    HasNoLabsBeyond(Census),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,6 +60,8 @@ pub enum Reply {
     Cursor(Cursor),
     LostVolumes(Vec<u32>),
     EraEnds(Era, Arc<EraEnds>),
+    Glance(Box<Glance>),
+    Agreement(Option<Agreement>),
 }
 
 pub type Response = Result<Reply, DirectoryError>;

@@ -13,6 +13,7 @@ openraft::declare_raft_types!(
 
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
+pub type LeaderId = alias::LeaderIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, bytes::Bytes>;

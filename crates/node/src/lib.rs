@@ -6,7 +6,6 @@ mod data_dir;
 mod driver;
 pub mod enrolment;
 mod gateway;
-mod machine_id;
 mod replica;
 
 use std::time::{Duration, Instant};

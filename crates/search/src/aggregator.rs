@@ -15,8 +15,8 @@ use crate::relay::upper_tier::UpperTier;
 use crate::relay::{Relay, RelayOutput};
 use crate::tuning::{earlier, ms};
 use crate::{
-    Backlog, ChildId, ChildKind, ClockReading, Command, Down, HEARTBEAT, MachineId, PairCounts,
-    ParentId, ParentNode, PeaksFetch, QueueDelay, Reason, Reply, Request, Route, Tuning, Up, wire,
+    Backlog, ChildId, ChildKind, Command, Down, HEARTBEAT, PairCounts, ParentId, ParentNode,
+    PeaksFetch, QueueDelay, Reason, Reply, Request, Route, Tuning, Up, wire,
 };
 
 const MAX_FANOUTS: usize = 50_000;
@@ -29,7 +29,6 @@ struct Parent {
     outbox: Vec<Up>,
     fanouts: usize,
     queue_delay: QueueDelay,
-    linked: Instant,
     last_sent: Instant,
     /// Latest first. Frames overtake each other, so a request may follow its cancellation.
     cancelled: VecDeque<u64>,
@@ -38,7 +37,6 @@ struct Parent {
 /// A node between the gateways and the labs. It keeps nothing that its children could not tell it
 /// again.
 pub struct Aggregator {
-    machine: MachineId,
     parents: FxHashMap<ParentId, Parent>,
     labs: Relay<Leaf>,
     aggregators: Relay<UpperTier>,
@@ -52,24 +50,10 @@ pub struct Aggregator {
 
 impl Aggregator {
     pub fn new(tuning: Tuning) -> Aggregator {
-        let (machine, parents, origins, fetches) = Default::default();
+        let (parents, origins, fetches) = Default::default();
         let labs = Relay::new(Leaf::new(&tuning), tuning.clone());
         let aggregators = Relay::new(UpperTier::Regional, tuning);
-        Aggregator {
-            machine,
-            parents,
-            labs,
-            aggregators,
-            origins,
-            fetches,
-            next_id: 0,
-            announce_at: None,
-        }
-    }
-
-    /// Says whose clock it reads to gateways.
-    pub fn on_machine(self, machine: MachineId) -> Aggregator {
-        Aggregator { machine, ..self }
+        Aggregator { parents, labs, aggregators, origins, fetches, next_id: 0, announce_at: None }
     }
 
     /// What became of the (spectrum, lab) pairs that came here.
@@ -90,8 +74,7 @@ impl Aggregator {
     pub fn add_parent(&mut self, now: Instant) -> ParentId {
         let (id, outbox) = (ParentId(self.fresh_id()), vec![self.routes_message()]);
         let (queue_delay, cancelled) = Default::default();
-        let parent =
-            Parent { outbox, fanouts: 0, queue_delay, linked: now, last_sent: now, cancelled };
+        let parent = Parent { outbox, fanouts: 0, queue_delay, last_sent: now, cancelled };
         self.parents.insert(id, parent);
         id
     }
@@ -119,14 +102,6 @@ impl Aggregator {
                 parent.outbox.push(self.labs.ping_labs(&labs, at_once, now));
             }
             Down::ClockSlipped => parent.queue_delay = QueueDelay::default(),
-            Down::ClockQuery(query) => {
-                let micros = (now - parent.linked).as_micros() as u64;
-                parent.outbox.push(Up::Clock(ClockReading {
-                    query,
-                    micros,
-                    machine: self.machine,
-                }));
-            }
             Down::PeaksFetch(number, fetch) => self.fetch_peaks(id, number, fetch, now),
             Down::CatchUpHint(hint) => {
                 self.labs.children.hint_catch_up(&hint, now);

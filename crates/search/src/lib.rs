@@ -7,7 +7,8 @@
 //! # Invariants
 //!
 //! - Every request pins each lab to the deposits in the gateway's [`View`]. All replies about a lab
-//!   therefore agree, and it does not matter how many of them arrive, or in which order.
+//!   therefore agree, and it does not matter how many of them arrive, or in which order. If the lab
+//!   is ahead and its pin moves, replies about the older pin are dropped whole.
 //! - A reply's hits and the labs that it covers are one value: it is merged whole or not at all,
 //!   and a covered lab stays covered. So the k-th score of a list never falls, and it is safe to
 //!   withhold whatever lies strictly below it.
@@ -28,7 +29,6 @@ pub use gateway::coordinator::{BatchId, Coordinator};
 pub use gateway::pending_batch::Answer;
 pub use gateway::selection::Selection;
 pub use gateway::view::{Batch, Member, Roster, View};
-pub use gateway::witnesses::{ClockMarks, ClockQuery, Testimony};
 pub use lab::access::{
     Access, Budgets, Decisions, Permission, Policy, PolicyEdit, PolicyVersion, Usage,
     UsageOfFormat1,
@@ -48,8 +48,8 @@ pub use protocol::era::EraId;
 pub use protocol::fetch_peaks::{PeaksFetch, PeaksReply};
 pub use protocol::hits::Hits;
 pub use protocol::message::{
-    BatchParams, ClockReading, Decline, Down, GuardedSearches, MAX_LABS, MachineId, Outcome, Pin,
-    Reason, Reply, Request, Route, ShedCounts, Target, Up, Work,
+    BatchParams, Decline, Down, GuardedSearches, MAX_LABS, Outcome, Pin, Reason, Reply, Request,
+    Route, ShedCounts, Target, Up, Work,
 };
 pub use protocol::packed_batch::{MAX_QUERY_ENTRIES, PackedBatch, QueryEntry, QuerySubset};
 pub use protocol::queue_delay::QueueDelay;

@@ -32,7 +32,7 @@ async fn the_first_search_without_a_directory_covers_a_deposit_that_the_view_lac
 
 /// For all that it can tell by itself, its machine was frozen, and the lab has the spectrum by now.
 #[tokio::test]
-async fn a_gateway_that_hears_no_other_clock_rules_no_lab_out() {
+async fn a_gateway_that_hears_from_nobody_rules_no_lab_out() {
     let federation = Federation::of_labs(1).await;
     federation.deposit(0, library("HEAVYK", spectrum(900.0, &[210.1, 320.2])).to_mgf()).await;
     let light = request(spectrum(500.0, &[210.1, 320.2]));
@@ -40,7 +40,7 @@ async fn a_gateway_that_hears_no_other_clock_rules_no_lab_out() {
 
     let nodes = federation.mesh.file.nodes.iter();
     nodes
-        .filter(|node| node.role == NodeRole::Aggregator)
+        .filter(|node| matches!(node.role, NodeRole::Aggregator | NodeRole::Directory))
         .for_each(|node| federation.mesh.pause(&node.name));
     let light = SearchRequest { deadline_ms: Some(3000), ..light };
     let answer = eventually("an answer", async || federation.search(&light).await).await;

@@ -5,6 +5,7 @@ mod callers;
 mod check_ins;
 mod compaction;
 mod erasing;
+mod glances;
 mod history;
 mod installing;
 mod lag;

@@ -47,7 +47,11 @@ pub fn applies_to(caller: &Identity, request: &Request) -> bool {
             | Request::LastCheckIns
             | Request::ForceRecovery { .. }
     );
-    matches!(caller.role, Role::Lab | Role::Gateway | Role::Admin) && !helps_to_recover
+    // A gateway whose key was revoked would learn one bit from it.
+    let is_harmless = matches!(request, Request::HasNoLabsBeyond(_));
+    matches!(caller.role, Role::Lab | Role::Gateway | Role::Admin)
+        && !helps_to_recover
+        && !is_harmless
 }
 
 impl Core {

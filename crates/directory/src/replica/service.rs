@@ -42,6 +42,15 @@ impl Core {
                 self.require_ready()?;
                 self.changes(cursor, page_bytes.min(MAX_PAGE)).await.map(Reply::Delta)
             }
+            Request::Glance(cursor) => {
+                require_reader(caller)?;
+                Ok(Reply::Glance(Box::new(self.glance(cursor).await)))
+            }
+            Request::HasNoLabsBeyond(known) => {
+                require_reader(caller)?;
+                self.require_ready()?;
+                Ok(Reply::Agreement(self.agree_with(known)))
+            }
             Request::EraEnds => {
                 require_reader(caller)?;
                 self.catch_up().await?;

@@ -52,6 +52,11 @@ impl State {
         delta
     }
 
+    /// Those that have left or were revoked too.
+    pub fn lab_count(&self) -> usize {
+        self.labs.len()
+    }
+
     /// Whether a node at `cursor` has seen changes that this state lacks.
     pub fn lacks(&self, cursor: Cursor) -> bool {
         self.eras.have_lost(cursor) || cursor.revision > self.revision

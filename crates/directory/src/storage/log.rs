@@ -18,7 +18,7 @@ use spectra::LabId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::file;
-use crate::raft::{Entry, LogId, Types, Vote, weight};
+use crate::raft::{Entry, LeaderId, LogId, Types, Vote, weight};
 use crate::state::Command;
 
 /// The most that one replication message carries.
@@ -163,12 +163,22 @@ impl Log {
     }
 
     pub fn term(&self) -> u64 {
-        self.contents().vote.map_or(0, |vote| vote.leader_id.term)
+        self.leader().map_or(0, |leader| leader.term)
+    }
+
+    /// The latest that this replica has voted for or followed.
+    pub fn leader(&self) -> Option<LeaderId> {
+        self.contents().vote.map(|vote| vote.leader_id)
     }
 
     /// Oldest first, committed or not.
     pub fn commands(&self) -> impl Iterator<Item = Command> + use<> {
-        let entries: Vec<_> = self.contents().entries.values().cloned().collect();
+        self.commands_from(0)
+    }
+
+    pub fn commands_from(&self, index: u64) -> impl Iterator<Item = Command> + use<> {
+        let entries: Vec<_> =
+            self.contents().entries.range(index..).map(|(_, it)| it.clone()).collect();
         entries.into_iter().filter_map(|entry| match &entry.payload {
             EntryPayload::Normal(command) => Some(command.clone()),
             _ => None,

@@ -7,6 +7,7 @@ mod cluster;
 mod eras;
 mod erasing;
 mod false_revocations;
+mod glances;
 mod limits;
 mod lost_files;
 mod members;

@@ -24,9 +24,7 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let revocations = HeldRevocations::open(&node.data_dir, &endpoint, &node.directory)?;
     let mut listener = endpoint.listen(&config.listen).await?;
-    let driver = Driver::start(
-        Aggregator::new(node.tuning.clone()).on_machine(crate::machine_id::of(&endpoint)),
-    );
+    let driver = Driver::start(Aggregator::new(node.tuning.clone()));
     let own = Arc::new(AggregatorStatus {
         driver: driver.clone(),
         is_top_tier: config.parents.is_empty(),

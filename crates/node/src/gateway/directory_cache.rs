@@ -1,32 +1,26 @@
-//! Following the directory, and knowing how old that knowledge is without comparing two machines'
-//! times of day.
+//! Following the directory.
 //!
-//! The time is noted *before* a linearizable read, so the read holds every deposit acknowledged
-//! before that time, however long the reply took and however long this node was paused. In case the
-//! stopwatch itself stands still, the aggregators' are noted too, as [`ClockMarks`].
-//!
-//! While none of those is on another machine, nothing can tell how old the view is. Each batch then
-//! waits for a read of its own, which goes into the view at once.
+//! No clock can tell how old a view is, since any machines may have been frozen with their clocks.
+//! So each batch waits for a read that began after it came, which goes into the view at once.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use compact_str::CompactString;
-use directory::{ChangeFeed, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations};
+use directory::{
+    Census, ChangeFeed, Delta, DirectoryClient, DirectoryError, Exclusion, HeldRevocations,
+};
 use net::{DualClockInstant, Endpoint};
-use search::{ClockMarks, EraId, Member, Retirements, View};
+use search::{EraId, Member, Retirements, View};
 use spectra::LabId;
 use tokio::sync::mpsc;
 
 use super::Gateway;
-use super::directory_reads::{POLL, ReadNumber};
+use super::directory_reads::{POLL, Read, Reader};
 
 /// The promise is ten seconds; the rest is slack for clocks that run at different rates.
 const FRESH_FOR: Duration = Duration::from_secs(8);
-/// New counts wait this long before batches are pinned to them, so that each lab has heard its
-/// deposit's number, and its leaves the new outline.
-const SETTLE: Duration = Duration::from_secs(1);
 /// A lab that missed the directory's last words can be covered only in the era that it knows. So a new
 /// one waits this long, in which each lab tries the directory again. Batches go on as in an outage.
 const SETTLE_NEW_ERA: Duration = Duration::from_millis(1500);
@@ -37,8 +31,10 @@ pub struct DirectoryCache {
     /// How often the directory was found to have gone back.
     pub rewinds: u64,
     as_of: Option<DualClockInstant>,
-    /// Of the same moment.
-    pub clock_marks: Arc<ClockMarks>,
+    /// The labs that the directory has named, up to the view's last page.
+    pub census: Census,
+    /// Since when a majority of the replicas has agreed with that each time that it was asked.
+    pub agreed_since: Option<Instant>,
     names_by_token: HashMap<[u8; 32], Arc<str>>,
     tokens_by_name: HashMap<Arc<str>, [u8; 32]>,
     groups_by_name: HashMap<Arc<str>, Vec<CompactString>>,
@@ -46,8 +42,6 @@ pub struct DirectoryCache {
     unlisted: HashSet<Arc<str>>,
     /// The labs that have been read, and are not yet in the view.
     arriving: HashSet<String>,
-    /// When the directory last told of a change of each lab.
-    changed_at: HashMap<LabId, Instant>,
     /// When a lab was last found ahead of its pin.
     pub last_ahead: Option<Instant>,
 }
@@ -65,11 +59,6 @@ impl DirectoryCache {
     /// The view is halfway to expiring, or beyond.
     pub fn is_ageing(&self) -> bool {
         self.as_of.is_some_and(|timestamp| timestamp.age() >= FRESH_FOR / 2)
-    }
-
-    /// The lab's pin is so new that the lab may not have caught up with it yet.
-    pub fn is_settling(&self, lab: LabId) -> bool {
-        self.changed_at.get(&lab).is_some_and(|changed| changed.elapsed() < SETTLE)
     }
 
     /// Labs go on changing, and only they tell of it: this gateway alone is cut off.
@@ -130,7 +119,6 @@ impl DirectoryCache {
             if !self.view.knows(&lab.name) {
                 self.arriving.insert(lab.name.clone());
             }
-            self.changed_at.insert(lab.id, Instant::now());
             self.view.add_bins(lab.id, &lab.new_bins);
             let is_suspended = lab.suspended || held.excludes(&Exclusion::Suspension(lab.id));
             self.view.set_suspended(lab.id, is_suspended);
@@ -144,24 +132,16 @@ impl DirectoryCache {
     }
 }
 
-impl Gateway {
-    /// Whether a batch may start on the view. It must still have a witness confirm it.
-    pub(super) fn can_rely_on(&self, directory_cache: &DirectoryCache) -> bool {
-        directory_cache.is_fresh()
-            && self.driver.handle(|waiters, _| waiters.can_confirm(&directory_cache.clock_marks))
-    }
-}
-
 /// One page of changes, on its way into the view.
 struct Settling {
     due: Instant,
-    era: EraId,
+    census: Census,
     /// Each with whether it has been revoked.
     members: Vec<(Member, bool)>,
     /// The labs that must not be searched from this page on.
     unplaced: BTreeSet<LabId>,
     /// Set on the last page of a read.
-    as_of: Option<(ReadNumber, DualClockInstant, Arc<ClockMarks>)>,
+    read: Option<Read>,
     /// Set on the first page after the directory went back.
     starts_over: bool,
 }
@@ -174,15 +154,13 @@ pub(super) async fn follow(
 ) {
     let (queue, settling) = mpsc::channel(64);
     tokio::spawn(settle(gateway.clone(), settling));
-    let directory = DirectoryClient::new(endpoint, replicas);
-    let mut feed = ChangeFeed::new(directory.clone(), held.clone());
+    let connect = || DirectoryClient::new(endpoint.clone(), replicas.clone());
+    let directory = connect();
+    let mut reader = Reader::new(ChangeFeed::new(directory.clone(), held.clone()), connect);
     let (mut starts_over, mut has_warned) = (false, false);
     loop {
-        let asked_at = DualClockInstant::now();
-        let read = gateway.directory_reads.begin(asked_at.monotonic);
-        let clock_marks = gateway.driver.handle(|waiters, now| waiters.mark_clocks(now));
-        let delta = match feed.next_page().await {
-            Ok(delta) => delta,
+        let (read, delta) = match reader.next_page(&gateway.directory_reads).await {
+            Ok(page) => page,
             Err(DirectoryError::Rewound) => {
                 tracing::error!("{}", directory::WENT_BACK);
                 let reporter = directory.clone();
@@ -209,27 +187,18 @@ pub(super) async fn follow(
             && delta.labs.iter().any(|lab| !lab.is_confirmed && !lab.revoked);
 
         held.merge(&delta.revocations);
-        let is_awaited = !clock_marks.has_witness_elsewhere;
-        let (era, is_complete) = (EraId(delta.cursor.era.number()), delta.complete);
-        let as_of = is_complete.then_some((read, asked_at, Arc::new(clock_marks)));
+        let (era, read) = (EraId(delta.cursor.era.number()), delta.complete.then_some(read));
         // Sorting a long list under the lock would hold up every search.
         let retired = delta.labs.iter().map(|lab| lab.retired[..].into()).collect();
         let members = gateway.directory_cache.write().learn(delta, retired, &held);
-        let is_in_use = gateway.can_rely_on(&gateway.directory_cache.read());
-        let settling = match (awaits_labs, is_in_use && !is_awaited) {
-            (true, _) => SETTLE_NEW_ERA,
-            (false, true) => SETTLE,
-            (false, false) => Duration::ZERO,
-        };
-        let due = Instant::now() + settling;
+        read.inspect(|&read| gateway.directory_reads.note_whole(read));
+        let due = Instant::now() + if awaits_labs { SETTLE_NEW_ERA } else { Duration::ZERO };
         let starts_over = std::mem::take(&mut starts_over);
         hint_ahead(&gateway, era, &members);
-        let unplaced = feed.unplaced_labs();
-        if queue.send(Settling { due, era, members, unplaced, as_of, starts_over }).await.is_err() {
+        let (census, unplaced) = (reader.feed.census(), reader.feed.unplaced_labs());
+        if queue.send(Settling { due, census, members, unplaced, read, starts_over }).await.is_err()
+        {
             return;
-        }
-        if is_complete {
-            gateway.directory_reads.pause_after(asked_at.monotonic).await;
         }
     }
 }
@@ -244,12 +213,15 @@ fn hint_ahead(gateway: &Gateway, era: EraId, members: &[(Member, bool)]) {
 }
 
 async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
-    while let Some(Settling { due, era, members, unplaced, as_of, starts_over }) =
+    while let Some(Settling { due, census, members, unplaced, read, starts_over }) =
         queue.recv().await
     {
-        tokio::time::sleep_until(due.into()).await;
+        if Instant::now() < due {
+            tokio::time::sleep_until(due.into()).await;
+        }
         let mut directory_cache = gateway.directory_cache.write();
-        directory_cache.view.set_era(era);
+        directory_cache.census = census;
+        directory_cache.view.set_era(EraId(census.cursor.era.number()));
         directory_cache.view.set_unplaced(unplaced);
         if starts_over {
             directory_cache.view.doubt_all();
@@ -262,10 +234,9 @@ async fn settle(gateway: Arc<Gateway>, mut queue: mpsc::Receiver<Settling>) {
                 directory_cache.view.set_member(member);
             }
         }
-        if let Some((read, as_of, clock_marks)) = as_of {
-            (directory_cache.as_of, directory_cache.clock_marks) = (Some(as_of), clock_marks);
+        if let Some(read) = read.filter(|&read| gateway.directory_reads.note_in_view(read)) {
+            directory_cache.as_of = Some(read.asked_at);
             directory_cache.view.forget_leased();
-            gateway.directory_reads.note_in_view(read);
         }
     }
 }

@@ -2,17 +2,33 @@
 
 use std::time::{Duration, Instant};
 
+use directory::{ChangeFeed, Delta, DirectoryClient, DirectoryError};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use net::DualClockInstant;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep_until, timeout, timeout_at};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 pub(super) const POLL: Duration = Duration::from_millis(500);
 /// However many requests wait, the directory is not read more often than this.
 const SHORTEST_POLL: Duration = Duration::from_millis(20);
+/// So many reads overlap, so that a batch waits for little more than its own.
+const OVERLAP: u32 = 8;
+/// Glances take turns on so many connections, so that a lost packet holds up few of them.
+const LANES: usize = 4;
 
 /// Reads are numbered from 1, so that their order rests on no clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ReadNumber(u64);
+struct ReadNumber(u64);
+
+#[derive(Clone, Copy)]
+pub(super) struct Read {
+    number: ReadNumber,
+    pub asked_at: DualClockInstant,
+}
 
 #[derive(Default)]
 pub(super) struct DirectoryReads {
@@ -21,25 +37,21 @@ pub(super) struct DirectoryReads {
     last_begun: watch::Sender<Option<Instant>>,
     /// The last read that is wholly in the view.
     in_view: watch::Sender<ReadNumber>,
+    /// Until the view is renewed, reads go the long way round, and no batch waits for them.
+    is_detoured: watch::Sender<bool>,
     is_awaited: Notify,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Progress {
     latest: ReadNumber,
-    /// Since when the gateway has been trying to reach the directory's end.
+    /// Since when the gateway has been trying to renew its view.
     trying_since: Option<Instant>,
+    /// How long a read takes. One slow read raises it only a little.
+    usual: Duration,
 }
 
 impl DirectoryReads {
-    /// To be called before each page is asked for.
-    pub fn begin(&self, now: Instant) -> ReadNumber {
-        let mut progress = self.progress.lock();
-        progress.trying_since.get_or_insert(now);
-        progress.latest.0 += 1;
-        progress.latest
-    }
-
     /// Returns once the gateway has heard of all that the directory held at `moment`.
     pub async fn begun_after(&self, moment: Instant) {
         let mut last_begun = self.last_begun.subscribe();
@@ -47,27 +59,175 @@ impl DirectoryReads {
         let _ = last_begun.wait_for(|begun| *begun >= Some(moment)).await;
     }
 
-    /// Waits until the view has all that the directory holds now, and says whether it has. It does
-    /// not wait for a directory that has been silent for longer than its `patience` already.
-    pub async fn renew_view(&self, patience: Duration) -> bool {
-        let Progress { latest, trying_since } = *self.progress.lock();
-        if trying_since.is_some_and(|since| since.elapsed() > patience) {
-            return false;
-        }
-        let mut in_view = self.in_view.subscribe();
+    /// Waits until the view has all that the directory holds now, and says whether that was within
+    /// `patience`. There is nothing to wait for if the directory is known to take longer.
+    pub fn renewal(&self, patience: Duration) -> Option<impl Future<Output = bool> + use<>> {
+        let Progress { latest, trying_since, usual } = *self.progress.lock();
         self.is_awaited.notify_one();
-        timeout(patience, in_view.wait_for(|read| *read > latest)).await.is_ok()
+        let is_late =
+            usual > patience || trying_since.is_some_and(|since| since.elapsed() > patience);
+        if is_late || *self.is_detoured.borrow() {
+            return None;
+        }
+        let (mut in_view, give_up) = (self.in_view.subscribe(), Instant::now() + patience);
+        let mut is_detoured = self.is_detoured.subscribe();
+        Some(async move {
+            tokio::select! {
+                biased;
+                _ = in_view.wait_for(|read| *read > latest) => true,
+                _ = is_detoured.wait_for(|&is_detoured| is_detoured) => false,
+                () = sleep_until(give_up.into()) => false,
+            }
+        })
     }
 
-    pub fn note_in_view(&self, read: ReadNumber) {
-        self.in_view.send_replace(read);
+    /// Whether a batch had better begin while it waits for its read.
+    pub fn are_slow(&self) -> bool {
+        self.usual_time() > SHORTEST_POLL
     }
 
-    /// Notes a whole read, and returns when the next is due.
-    pub async fn pause_after(&self, begun: Instant) {
+    pub fn usual_time(&self) -> Duration {
+        self.progress.lock().usual
+    }
+
+    /// Says whether no later read is in the view already.
+    pub fn note_in_view(&self, read: Read) -> bool {
         self.progress.lock().trying_since = None;
-        self.last_begun.send_replace(Some(begun));
-        sleep_until((begun + SHORTEST_POLL).into()).await;
+        self.is_detoured.send_if_modified(std::mem::take);
+        let Read { number, .. } = read;
+        self.in_view.send_if_modified(|last| std::mem::replace(last, number.max(*last)) < number)
+    }
+
+    /// To be called before each page is asked for.
+    fn begin(&self) -> Read {
+        let (mut progress, asked_at) = (self.progress.lock(), DualClockInstant::now());
+        progress.trying_since.get_or_insert(asked_at.monotonic);
+        progress.latest.0 += 1;
+        Read { number: progress.latest, asked_at }
+    }
+
+    fn is_overtaken(&self, read: Read) -> bool {
+        *self.last_begun.borrow() > Some(read.asked_at.monotonic)
+    }
+
+    /// Where reads are slow, an ordinary one takes more time than a batch has.
+    fn note_failed_glance(&self) {
+        self.is_detoured.send_replace(self.are_slow());
+    }
+
+    /// To be called once the gateway has taken in a read's last page.
+    pub fn note_whole(&self, read: Read) {
+        let (begun, mut progress) = (read.asked_at.monotonic, self.progress.lock());
+        progress.usual = begun.elapsed().min(progress.usual * 5 / 4 + SHORTEST_POLL);
+        self.last_begun.send_modify(|last| *last = Some(begun).max(*last));
+    }
+
+    /// Returns when the next read is due.
+    async fn pause_after(&self, begun: Instant) {
+        let shortest = (self.usual_time() / OVERLAP).clamp(SHORTEST_POLL, POLL);
+        sleep_until((begun + shortest).into()).await;
         let _ = timeout_at((begun + POLL).into(), self.is_awaited.notified()).await;
+    }
+}
+
+/// Reads page after page up to the directory's end. From there on it glances, until that fails.
+pub(super) struct Reader {
+    pub feed: ChangeFeed,
+    lanes: [DirectoryClient; LANES],
+    is_at_end: bool,
+    glances: FuturesUnordered<BoxFuture<'static, (Read, Option<Delta>)>>,
+    /// Glances that have failed in a row.
+    failures: u32,
+    /// A glance whose page is not needed, and whether it has brought one.
+    trial: JoinSet<bool>,
+    last_begun: Instant,
+}
+
+impl Reader {
+    pub fn new(feed: ChangeFeed, connect: impl Fn() -> DirectoryClient) -> Reader {
+        let lanes = std::array::from_fn(|_| connect());
+        Reader {
+            feed,
+            lanes,
+            is_at_end: false,
+            failures: 0,
+            trial: JoinSet::new(),
+            glances: Default::default(),
+            last_begun: Instant::now(),
+        }
+    }
+
+    pub async fn next_page(
+        &mut self,
+        reads: &DirectoryReads,
+    ) -> Result<(Read, Delta), DirectoryError> {
+        let (read, page) = match self.next_glance(reads).await {
+            Some(glimpsed) => glimpsed,
+            None => {
+                self.glances.clear();
+                (self.begin(reads), self.feed.next_page().await?)
+            }
+        };
+        self.is_at_end = page.complete;
+        Ok((read, page))
+    }
+
+    async fn next_glance(&mut self, reads: &DirectoryReads) -> Option<(Read, Delta)> {
+        std::mem::take(&mut self.is_at_end).then_some(())?;
+        if self.failures > 1 && !self.has_passed_trial() {
+            reads.pause_after(self.last_begun).await;
+            return None;
+        }
+        loop {
+            let has_room = self.glances.len() < 2 * OVERLAP as usize;
+            tokio::select! {
+                () = reads.pause_after(self.last_begun), if has_room => {
+                    self.lanes.rotate_left(1);
+                    let glance = self.feed.glance(self.lanes[0].clone())?;
+                    let read = self.begin(reads);
+                    self.glances.push(Box::pin(async move { (read, glance.await) }));
+                }
+                Some((read, page)) = self.glances.next() => {
+                    match page {
+                        Some(page) => {
+                            self.failures = 0;
+                            return Some((read, self.feed.take(page)?));
+                        }
+                        None if reads.is_overtaken(read) => {}
+                        None => {
+                            self.failures = self.failures.saturating_add(1);
+                            reads.note_failed_glance();
+                            return None;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// A gateway that reaches only a follower can read, but not glance. No batch must wait for that.
+    fn has_passed_trial(&mut self) -> bool {
+        if matches!(self.trial.try_join_next(), Some(Ok(true))) {
+            self.failures = 0;
+            return true;
+        }
+        if self.trial.is_empty()
+            && let Some(glance) = self.feed.glance(self.lanes[0].clone())
+        {
+            self.trial.spawn(async {
+                let has_passed = glance.await.is_some();
+                if !has_passed {
+                    sleep(POLL).await;
+                }
+                has_passed
+            });
+        }
+        false
+    }
+
+    fn begin(&mut self, reads: &DirectoryReads) -> Read {
+        let read = reads.begin();
+        self.last_begun = read.asked_at.monotonic;
+        read
     }
 }

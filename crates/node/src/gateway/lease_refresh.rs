@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use search::{Answer, BatchParams, PackedBatch, Reason, Selection, Work};
+use search::{Answer, BatchParams, Member, PackedBatch, Reason, Selection, Work};
 
 use super::Gateway;
 
@@ -32,7 +32,7 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
             &Selection::default(),
         );
         let (_, answer) =
-            gateway.driver.handle(|waiters, now| waiters.submit(batch, now + BUDGET, now));
+            gateway.driver.handle(|waiters, now| waiters.submit(batch, None, now + BUDGET, now));
         if let Ok(answer) = answer.await {
             follow_up(&gateway, &answer);
             gateway.lease_refreshes.fetch_add(1, Relaxed);
@@ -42,14 +42,15 @@ pub(super) async fn call_when_in_doubt(gateway: Arc<Gateway>) {
 
 /// Sees to it that later batches can cover the labs whose counts differed from their pins.
 pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
+    for (&rank, first) in &answer.first_pinned {
+        let last = &answer.roster[usize::from(rank)];
+        note_ahead(gateway, first, last.deposits, &last.retired[first.retired.len()..]);
+    }
     for (&rank, &reason) in &answer.missing {
         let member = &answer.roster[usize::from(rank)];
         match reason {
             Reason::Ahead(deposits) => {
-                let next = answer.also_retired_by(rank);
-                let mut directory_cache = gateway.directory_cache.write();
-                directory_cache.view.note_ahead(member, deposits, next);
-                directory_cache.last_ahead = Some(Instant::now());
+                note_ahead(gateway, member, deposits, answer.also_retired_by(rank))
             }
             // It may be unable to ask the directory why it is short.
             Reason::Behind | Reason::Damaged => {
@@ -60,5 +61,14 @@ pub(super) fn follow_up(gateway: &Gateway, answer: &Answer) {
             }
             _ => {}
         }
+    }
+}
+
+fn note_ahead(gateway: &Gateway, pinned: &Member, deposits: u32, next: &[u32]) {
+    let mut directory_cache = gateway.directory_cache.write();
+    directory_cache.view.note_ahead(pinned, deposits, next);
+    // Any lab may be ahead of a view that is only a moment old.
+    if directory_cache.is_ageing() {
+        directory_cache.last_ahead = Some(Instant::now());
     }
 }

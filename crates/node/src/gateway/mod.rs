@@ -8,6 +8,7 @@ mod deadline;
 mod directory_cache;
 mod directory_reads;
 mod fair_share;
+mod freshness;
 mod identify_endpoints;
 mod lease_refresh;
 mod pacing;
@@ -51,6 +52,8 @@ use crate::driver::Driver;
 const STRIPES: usize = 8;
 
 struct Gateway {
+    /// For batches, so that they hold up no read.
+    directory: DirectoryClient,
     directory_cache: RwLock<DirectoryCache>,
     directory_reads: DirectoryReads,
     /// That of the latest page that was read, which the view may not have yet.
@@ -76,11 +79,12 @@ pub async fn run(
         listener = listener.with_tls(files.clone())?;
     }
     let gateway = Arc::new(Gateway {
+        directory: DirectoryClient::new(endpoint.clone(), node.directory.clone()),
         directory_cache: RwLock::default(),
         directory_reads: DirectoryReads::default(),
         latest_era: watch::Sender::default(),
         history: RwLock::default(),
-        driver: Driver::start(Waiters::new(&node.tuning, crate::machine_id::of(&endpoint))),
+        driver: Driver::start(Waiters::new(&node.tuning)),
         shares: ResourceShares::new(tokio::runtime::Handle::current().metrics().num_workers()),
         top_hit_counts: TopHitCounts::default(),
         answered: AtomicU64::new(0),
@@ -98,6 +102,7 @@ pub async fn run(
         node.directory.clone(),
         revocations.clone(),
     ));
+    tokio::spawn(freshness::look_for_a_majority(gateway.clone()));
     tokio::spawn(lease_refresh::call_when_in_doubt(gateway.clone()));
     let (directory, own) =
         (DirectoryClient::new(endpoint.clone(), node.directory.clone()), gateway.clone());
@@ -159,13 +164,9 @@ impl Monitored for Gateway {
             return Some("the directory is not answering".to_owned());
         }
         let has_members = !directory_cache.view.roster().is_empty();
-        let has_witness = self.can_rely_on(&directory_cache);
         drop(directory_cache);
-        if has_members && self.driver.labs_up().is_empty() {
-            return Some("no lab can be reached".to_owned());
-        }
-        (has_members && !has_witness)
-            .then(|| "no aggregator has yet confirmed that the view is fresh".to_owned())
+        (has_members && self.driver.labs_up().is_empty())
+            .then(|| "no lab can be reached".to_owned())
     }
 
     fn measure(&self, metrics: &mut Metrics) {

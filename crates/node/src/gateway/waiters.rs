@@ -1,14 +1,13 @@
 //! The coordinator, and the HTTP handlers that wait for its answers.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Instant;
 
 use api::Problem;
 use net::Metrics;
 use search::{
-    AdmissionError, Answer, Batch, BatchId, CatchUpHint, ClockMarks, ClockQuery, Coordinator,
-    MachineId, ParentNode, PeaksFetch, PeaksReply, Priority, Testimony, Tuning,
+    AdmissionError, Answer, Batch, BatchId, CatchUpHint, Coordinator, ParentNode, PeaksFetch,
+    PeaksReply, Priority, Tuning,
 };
 use tokio::sync::oneshot;
 
@@ -18,17 +17,14 @@ pub struct Waiters {
     coordinator: Coordinator,
     batches: HashMap<BatchId, oneshot::Sender<Answer>>,
     fetches: HashMap<u64, oneshot::Sender<PeaksReply>>,
-    /// Each sender is dropped unused if its view is not confirmed.
-    confirmations: Vec<(Arc<ClockMarks>, ClockQuery, oneshot::Sender<()>)>,
 }
 
 impl Waiters {
-    pub fn new(tuning: &Tuning, machine: MachineId) -> Waiters {
+    pub fn new(tuning: &Tuning) -> Waiters {
         Waiters {
-            coordinator: Coordinator::new(tuning.clone()).on_machine(machine),
+            coordinator: Coordinator::new(tuning.clone()),
             batches: HashMap::new(),
             fetches: HashMap::new(),
-            confirmations: Vec::new(),
         }
     }
 
@@ -45,33 +41,25 @@ impl Waiters {
         metrics.gauge("admitted_share", help, self.coordinator.admitted_share());
     }
 
+    pub fn begin(&mut self, batch: Batch, cut_off: Instant, now: Instant) -> Option<BatchId> {
+        self.coordinator.begin(batch, cut_off, now)
+    }
+
+    /// The batch may have been `begun` on an older view.
     pub fn submit(
         &mut self,
         batch: Batch,
+        begun: Option<BatchId>,
         cut_off: Instant,
         now: Instant,
     ) -> (BatchId, oneshot::Receiver<Answer>) {
-        let id = self.coordinator.submit(batch, cut_off, now);
+        let id = match begun {
+            Some(begun) => self.coordinator.resume(begun, batch, cut_off, now),
+            None => self.coordinator.submit(batch, cut_off, now),
+        };
         let (client, receiver) = oneshot::channel();
         self.batches.insert(id, client);
         (id, receiver)
-    }
-
-    pub fn mark_clocks(&mut self, now: Instant) -> ClockMarks {
-        self.coordinator.mark_clocks(now)
-    }
-
-    /// Whether the view with these marks has a witness left, and none against it.
-    pub fn can_confirm(&self, marks: &ClockMarks) -> bool {
-        self.coordinator.testimony(marks, ClockQuery::default()) != Testimony::Lacking
-    }
-
-    /// The receiver hears once a witness has confirmed that the view is fresh now.
-    pub fn confirm(&mut self, marks: Arc<ClockMarks>, now: Instant) -> oneshot::Receiver<()> {
-        let (sender, receiver) = oneshot::channel();
-        let query = self.coordinator.call_witnesses(&marks, now);
-        self.confirmations.push((marks, query, sender));
-        receiver
     }
 
     pub fn cancel(&mut self, id: BatchId, now: Instant) {
@@ -116,18 +104,9 @@ impl Machine for Waiters {
     }
 
     fn deliver(&mut self) {
-        for (marks, query, sender) in std::mem::take(&mut self.confirmations) {
-            match self.coordinator.testimony(&marks, query) {
-                Testimony::Confirmed => _ = sender.send(()),
-                Testimony::Awaited if !sender.is_closed() => {
-                    self.confirmations.push((marks, query, sender))
-                }
-                Testimony::Awaited | Testimony::Lacking => {}
-            }
-        }
         for (id, answer) in self.coordinator.take_answers() {
             // The client may have gone.
-            self.batches.remove(&id).map(|client| client.send(answer));
+            self.batches.remove(&id).map(|client| client.send(answer).ok());
         }
         for (id, peaks_reply) in self.coordinator.take_peaks_replies() {
             self.fetches.remove(&id).map(|sender| sender.send(peaks_reply));

@@ -8,24 +8,21 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use spectra::LabId;
 
+use super::next_try::Heard;
 use super::pending_batch::PendingBatch;
 use super::wave::{FirstWave, NEAR};
-use super::witnesses::Witnesses;
 use crate::overload::admission::Admission;
 use crate::relay::upper_tier::UpperTier;
 use crate::relay::{Relay, RelayOutput};
 use crate::tuning::earlier;
 use crate::{
-    AdmissionError, Answer, Backlog, Batch, CatchUpHint, ChildId, ChildKind, ClockMarks,
-    ClockQuery, Command, Down, MachineId, ParentNode, PeaksFetch, PeaksReply, Priority, Request,
-    Route, Testimony, Tuning, Up, relative_cost,
+    AdmissionError, Answer, Backlog, Batch, CatchUpHint, ChildId, ChildKind, Command, ParentNode,
+    PeaksFetch, PeaksReply, Priority, Request, Route, Tuning, Up, relative_cost,
 };
 
 const HINT_EVERY: Duration = Duration::from_secs(1);
 /// First waves go to the same labs for this long. Those that meet in a tick then share a frame.
 const TURN_LENGTH: Duration = Duration::from_millis(250);
-/// One more than a region has, so that a fault of its aggregators delays no batch.
-const WITNESSES_OF_A_BATCH: usize = 3;
 /// Bounds memory, however quick the labs.
 const MAX_BATCHES: usize = 20_000;
 
@@ -37,7 +34,6 @@ pub struct BatchId(u64);
 pub struct Coordinator {
     admission: Admission,
     relay: Relay<UpperTier>,
-    witnesses: Witnesses,
     tuning: Tuning,
     pending_batches: FxHashMap<BatchId, PendingBatch>,
     /// An alarm may outlive its pending batch.
@@ -60,7 +56,6 @@ impl Coordinator {
             admission: Admission::default(),
             // The pending batch merges last, so its relay has no reason to hold anything back.
             relay: Relay::new(UpperTier::Gateway, tuning.clone()),
-            witnesses: Witnesses::default(),
             tuning,
             pending_batches,
             alarms,
@@ -74,32 +69,6 @@ impl Coordinator {
         }
     }
 
-    /// Says which aggregators share its clocks.
-    pub fn on_machine(mut self, machine: MachineId) -> Coordinator {
-        self.witnesses.own_machine = machine;
-        self
-    }
-
-    /// To be called before each read of the directory, whose view keeps the marks.
-    pub fn mark_clocks(&mut self, now: Instant) -> ClockMarks {
-        let links: Vec<ChildId> = self.relay.children.by_id.keys().copied().collect();
-        self.query_clocks(&links, now);
-        self.witnesses.marks(now)
-    }
-
-    /// To be called for each batch that relies on a view. It asks the nearest witnesses.
-    pub fn call_witnesses(&mut self, marks: &ClockMarks, now: Instant) -> ClockQuery {
-        let mut witnesses = self.witnesses.of(marks, now);
-        witnesses.sort_by_key(|&(is_silent, link)| (is_silent, self.round_trip(link)));
-        let nearest = witnesses.iter().take(WITNESSES_OF_A_BATCH).map(|&(_, link)| link);
-        self.query_clocks(&Vec::from_iter(nearest), now)
-    }
-
-    /// Whether the view with these marks was as young at `query` as this machine's clocks say.
-    pub fn testimony(&self, marks: &ClockMarks, query: ClockQuery) -> Testimony {
-        self.witnesses.testimony(marks, query)
-    }
-
     /// The priority of a researcher's next batch, unless the mesh is too full for it.
     pub fn admit(&mut self, researcher: &str, now: Instant) -> Result<Priority, AdmissionError> {
         if self.pending_batches.len() >= MAX_BATCHES {
@@ -110,27 +79,45 @@ impl Coordinator {
 
     /// Its answer is ready by the first `poll` at or after `cut_off`.
     pub fn submit(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> BatchId {
-        let lab_share = batch.targets.len() as f64 / batch.roster.len().max(1) as f64;
-        let params = Arc::make_mut(&mut batch.params);
-        params.priority = params.priority.for_lab_share(lab_share);
-        let work = batch.packed.len() as f64 * relative_cost(&params.options);
-        self.admission.note_work(&params.researcher, work);
+        self.prepare(&mut batch);
+        self.charge(&batch);
+        let wave = self.choose_wave(&batch, cut_off, now);
+        self.start(batch, wave, false, cut_off, now)
+    }
 
-        let (params, children) = (batch.params.clone(), &self.relay.children);
-        batch.also_ask(|lab| children.might_decline(lab, &params));
-        let budget = cut_off.saturating_duration_since(now);
-        let is_near = |lab| children.is_within(lab, NEAR);
-        let mut next_turn = self.turn;
-        let wave = FirstWave::choose(&batch, budget, is_near, &self.tuning, &mut next_turn);
-        if self.turn_began.is_none_or(|began| began + TURN_LENGTH <= now) {
-            (self.turn, self.turn_began) = (next_turn, Some(now));
+    /// Asks a batch's first wave, if it has one, while its view is still being renewed. So those
+    /// labs must vouch for their pins. The batch must then be [resumed](Self::resume) or cancelled.
+    pub fn begin(&mut self, mut batch: Batch, cut_off: Instant, now: Instant) -> Option<BatchId> {
+        self.prepare(&mut batch);
+        let wave = self.choose_wave(&batch, cut_off, now);
+        if wave.is_empty() {
+            return None;
         }
-        let id = BatchId(self.fresh_id());
-        let (pending_batch, request) = PendingBatch::start(id.0, batch, wave, cut_off, now);
-        self.ask(request, now);
-        self.pending_batches.insert(id, pending_batch);
-        self.advance(id, now);
-        id
+        batch.require_lease_of(&wave);
+        self.charge(&batch);
+        Some(self.start(batch, wave, true, cut_off, now))
+    }
+
+    /// Like `submit`, for a batch that was `begun` on an older view.
+    pub fn resume(
+        &mut self,
+        begun: BatchId,
+        mut batch: Batch,
+        cut_off: Instant,
+        now: Instant,
+    ) -> BatchId {
+        self.prepare(&mut batch);
+        if let Some(held) = self.pending_batches.get_mut(&begun) {
+            let heard = Heard { fanout: self.next_id, latest_fanout: self.next_id };
+            let Err(differing) = held.renew(batch, heard) else {
+                self.advance(begun, now);
+                return begun;
+            };
+            batch = *differing;
+        }
+        self.cancel(begun, now);
+        let wave = self.choose_wave(&batch, cut_off, now);
+        self.start(batch, wave, false, cut_off, now)
     }
 
     /// Gives up a batch, which will have no answer. If it is costly, its labs stop their work.
@@ -183,12 +170,45 @@ impl Coordinator {
         self.admission.admitted_share()
     }
 
-    fn query_clocks(&mut self, links: &[ChildId], now: Instant) -> ClockQuery {
-        let query = self.witnesses.ask(links, now);
-        for &link in links {
-            self.relay.children.post(link, Down::ClockQuery(query.0), now);
+    fn prepare(&self, batch: &mut Batch) {
+        let lab_share = batch.targets.len() as f64 / batch.roster.len().max(1) as f64;
+        let params = Arc::make_mut(&mut batch.params);
+        params.priority = params.priority.for_lab_share(lab_share);
+        let params = batch.params.clone();
+        batch.also_ask(|lab| self.relay.children.might_decline(lab, &params));
+    }
+
+    fn charge(&mut self, batch: &Batch) {
+        let work = batch.packed.len() as f64 * relative_cost(&batch.params.options);
+        self.admission.note_work(&batch.params.researcher, work);
+    }
+
+    fn choose_wave(&mut self, batch: &Batch, cut_off: Instant, now: Instant) -> Vec<u16> {
+        let budget = cut_off.saturating_duration_since(now);
+        let is_near = |lab| self.relay.children.is_within(lab, NEAR);
+        let mut next_turn = self.turn;
+        let wave = FirstWave::choose(batch, budget, is_near, &self.tuning, &mut next_turn);
+        if self.turn_began.is_none_or(|began| began + TURN_LENGTH <= now) {
+            (self.turn, self.turn_began) = (next_turn, Some(now));
         }
-        query
+        wave
+    }
+
+    fn start(
+        &mut self,
+        batch: Batch,
+        wave: Vec<u16>,
+        is_held: bool,
+        cut_off: Instant,
+        now: Instant,
+    ) -> BatchId {
+        let id = BatchId(self.fresh_id());
+        let (mut pending_batch, request) = PendingBatch::start(id.0, batch, wave, cut_off, now);
+        pending_batch.is_held = is_held;
+        self.ask(request, now);
+        self.pending_batches.insert(id, pending_batch);
+        self.advance(id, now);
+        id
     }
 
     fn ask(&mut self, request: Request, now: Instant) {
@@ -203,9 +223,10 @@ impl Coordinator {
             }
             RelayOutput::Disconnect(child) => self.commands.push(Command::Disconnect(child)),
             RelayOutput::Peaks(id, reply) => self.peaks_replies.push((id, reply)),
-            RelayOutput::Results(_, reply) => {
+            RelayOutput::Results(fanout, reply) => {
                 let id = BatchId(reply.id);
-                self.pending_batches.entry(id).and_modify(|batch| batch.merge(reply));
+                let heard = Heard { fanout, latest_fanout: self.next_id };
+                self.pending_batches.entry(id).and_modify(|batch| batch.merge(reply, heard));
                 self.advance(id, now);
             }
             RelayOutput::Ended(_) | RelayOutput::RoutesChanged => {}
@@ -219,9 +240,9 @@ impl Coordinator {
             self.alarms.remove(&(pending_batch.alarm(now), id));
             return self.answers.push((id, entry.remove().into_answer()));
         }
-        let second_wave = pending_batch.second_wave(id.0, now);
+        let requests = pending_batch.next_requests(now);
         self.alarms.insert((pending_batch.alarm(now), id));
-        if let Some(request) = second_wave {
+        for request in requests {
             self.ask(request, now);
         }
     }
@@ -244,15 +265,11 @@ impl ParentNode for Coordinator {
     }
 
     fn remove_child(&mut self, id: ChildId, now: Instant) {
-        self.witnesses.forget(id);
         self.relay.remove_child(id, now);
     }
 
     fn handle_child_message(&mut self, id: ChildId, message: Up, now: Instant) {
-        match message {
-            Up::Clock(reading) if self.relay.has_child(id) => self.witnesses.hear(id, reading, now),
-            _ => self.relay.handle_child_message(id, message, now),
-        }
+        self.relay.handle_child_message(id, message, now);
     }
 
     fn routes(&self) -> Vec<Route> {

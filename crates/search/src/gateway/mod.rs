@@ -6,4 +6,3 @@ pub(crate) mod pending_batch;
 pub(crate) mod selection;
 pub(crate) mod view;
 mod wave;
-pub(crate) mod witnesses;

@@ -1,67 +1,159 @@
-//! Asking again the labs that were missing only because their pins had just changed.
+//! Asking again the labs that were ahead of their pins, or need not have vouched for them.
+//!
+//! Each is asked as soon as it has said so, so that no slower lab uses up its time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use spectra::{LabId, SearchOptions};
+use crate::{Batch, Member, Reply, Target, Work};
 
-use crate::protocol::hits::TopKMerger;
-use crate::{Answer, Batch, Member, Reason, Reply, Target};
+/// A lab's pin moves at most so often in one batch.
+const MOST_MOVES: usize = 3;
+
+/// Where a reply stands among a gateway's fan-outs, which are numbered in order.
+#[derive(Clone, Copy)]
+pub(crate) struct Heard {
+    pub fanout: u64,
+    pub latest_fanout: u64,
+}
+
+#[derive(Default)]
+struct Tries {
+    moves: usize,
+    is_due: bool,
+    /// The lab has named all that it had at a moment after the batch came. So what it has gained
+    /// since may be excused.
+    has_fresh_pin: bool,
+    /// Fan-outs up to this one asked for an older pin.
+    outdated_through: u64,
+    /// For a lab of an early first wave: its pin in the renewed view, which needs no vouching.
+    fallback: Option<(Target, Member)>,
+}
+
+#[derive(Default)]
+pub(super) struct NextTries {
+    by_ordinal: BTreeMap<u16, Tries>,
+    /// Each lab whose pin has moved, as it was pinned first.
+    pub first_pinned: BTreeMap<u16, Member>,
+}
+
+impl NextTries {
+    /// Whether what `fanout` says of the lab is about a pin that it no longer has.
+    pub fn is_outdated(&self, ordinal: u16, fanout: u64) -> bool {
+        self.by_ordinal.get(&ordinal).is_some_and(|tries| fanout <= tries.outdated_through)
+    }
+
+    /// Pins a lab to the state that it has named: these `deposits`, and those `next` retired too.
+    /// Says whether it will be asked again.
+    pub fn follow(
+        &mut self,
+        batch: &mut Batch,
+        ordinal: u16,
+        deposits: u32,
+        next: &[u32],
+        heard: Heard,
+    ) -> bool {
+        let tries = self.by_ordinal.entry(ordinal).or_default();
+        let had_to_vouch = batch.target(ordinal).is_some_and(|it| it.requires_lease(&batch.params));
+        if tries.moves == MOST_MOVES || !had_to_vouch || batch.params.work == Work::LeaseRefresh {
+            return false;
+        }
+        let Some(before) = batch.move_pin(ordinal, deposits, next) else { return false };
+        self.first_pinned.entry(ordinal).or_insert(before);
+        *tries = Tries {
+            moves: tries.moves + 1,
+            is_due: true,
+            has_fresh_pin: next.len() < Reply::MAX_ALSO_RETIRED,
+            outdated_through: heard.latest_fanout,
+            fallback: tries.fallback.take(),
+        };
+        true
+    }
+
+    /// Gives a lab the pin in `newer` that it has been asked to vouch for in `older`.
+    pub fn keep_pin(&mut self, older: &Batch, newer: &mut Batch, ordinal: u16) {
+        let Some(target) = older.target(ordinal) else { return };
+        let renewed = newer.replace_pin(target, older.roster[usize::from(ordinal)].clone());
+        self.by_ordinal.entry(ordinal).or_default().fallback =
+            renewed.filter(|(target, _)| !target.requires_lease(&newer.params));
+    }
+
+    /// For a lab that has not vouched, and which its outline may yet rule out. Says whether it will be asked again.
+    pub fn fall_back(&mut self, batch: &mut Batch, ordinal: u16, heard: Heard) -> bool {
+        let Some(tries) = self.by_ordinal.get_mut(&ordinal) else { return false };
+        let Some((target, member)) = tries.fallback.take() else { return false };
+        batch.replace_pin(target, member);
+        self.first_pinned.remove(&ordinal);
+        *tries = Tries { is_due: true, outdated_through: heard.latest_fanout, ..Tries::default() };
+        true
+    }
+
+    /// For a lab whose reply had to be dropped.
+    pub fn repeat(&mut self, ordinal: u16) {
+        self.by_ordinal.entry(ordinal).or_default().is_due = true;
+    }
+
+    /// The labs that are due, in order: those with fresh pins, or else the others.
+    pub fn take_due(&mut self, has_fresh_pin: bool) -> Vec<u16> {
+        let is_due = |tries: &mut Tries| {
+            tries.has_fresh_pin == has_fresh_pin && std::mem::take(&mut tries.is_due)
+        };
+        let all = self.by_ordinal.iter_mut();
+        all.filter_map(|(&ordinal, tries)| is_due(tries).then_some(ordinal)).collect()
+    }
+}
 
 impl Batch {
-    /// The batch for those labs that `answer` lacks and may yet get, if there are any. Its own answer
-    /// means nothing until it has been [added](Answer::add_next_try) to that one.
-    ///
-    /// A lab that was ahead is pinned to the state that it named. It named it after the batch came,
-    /// so what it has gained since then may be excused, whatever its clocks do. A lab that was behind
-    /// keeps its pin, and is worth another try if that `is_new`.
-    pub fn next_try(mut self, answer: &Answer, is_new: impl Fn(LabId) -> bool) -> Option<Batch> {
-        let mut has_heard_all = true;
-        self.targets.retain_mut(|target| match answer.missing.get(&target.ordinal) {
-            Some(&Reason::Ahead(deposits)) if !self.params.has_fresh_pins => {
-                let member = &mut Arc::make_mut(&mut self.roster)[usize::from(target.ordinal)];
-                let deposits = if self.params.as_of { member.deposits } else { deposits };
-                let next = answer.also_retired_by(target.ordinal);
-                let has_moved = move_pin(target, member, deposits, next);
-                has_heard_all &= !has_moved || next.len() < Reply::MAX_ALSO_RETIRED;
-                has_moved
-            }
-            Some(Reason::Behind) if is_new(target.lab) => {
-                has_heard_all = false;
-                true
-            }
-            _ => false,
-        });
-        let is_asked =
-            |ordinal| self.targets.binary_search_by_key(ordinal, |it| it.ordinal).is_ok();
-        let left_out = answer.missing.iter().filter(|(ordinal, _)| !is_asked(ordinal));
-        self.left_out = left_out.map(|(&ordinal, &reason)| (ordinal, reason)).collect();
-        self.ruled_out.clear();
-        Arc::make_mut(&mut self.params).has_fresh_pins |= has_heard_all;
-        (!self.targets.is_empty()).then_some(self)
+    pub(super) fn target(&self, ordinal: u16) -> Option<Target> {
+        self.place_of(ordinal).map(|place| self.targets[place])
     }
-}
 
-impl Answer {
-    /// No lab was searched for both, so the best of their hits are the top k over all their labs.
-    pub fn add_next_try(&mut self, next: Answer, options: &SearchOptions) {
-        let earlier = std::mem::replace(self, next);
-        let mut hits = TopKMerger::default();
-        hits.add(earlier.hits, options);
-        hits.add(std::mem::take(&mut self.hits), options);
-        self.hits = hits.take(options);
-        self.counts.extend(earlier.counts);
+    fn place_of(&self, ordinal: u16) -> Option<usize> {
+        self.targets.binary_search_by_key(&ordinal, |target| target.ordinal).ok()
     }
-}
 
-/// Says whether the lab's word was news, and made sense.
-fn move_pin(target: &mut Target, member: &mut Member, deposits: u32, next: &[u32]) -> bool {
-    if !next.is_empty() {
-        let Some(longer) = member.retired.followed_by(next) else { return false };
-        member.retired = longer;
+    /// Whether the lab's pin here will do for `newer`, once the lab has vouched for it. A lab
+    /// cannot vouch for a retirement that the administrator has made.
+    pub(super) fn may_stand_for(&self, newer: &Batch, ordinal: u16) -> bool {
+        let place = usize::from(ordinal);
+        newer.target(ordinal).is_some()
+            && self.roster[place].id == newer.roster[place].id
+            && self.roster[place].retired.starts_with(&newer.roster[place].retired)
     }
-    let before = target.pin;
-    member.deposits = member.deposits.max(deposits);
-    (target.pin.deposits, target.pin.retired) = (member.deposits, member.retired.len() as u32);
-    target.retired_checksum = member.retired.checksum();
-    target.pin != before
+
+    pub(super) fn require_lease_of(&mut self, ordinals: &[u16]) {
+        for target in &mut self.targets {
+            target.is_in_doubt |= ordinals.binary_search(&target.ordinal).is_ok();
+        }
+    }
+
+    /// Returns what was there.
+    fn replace_pin(&mut self, target: Target, member: Member) -> Option<(Target, Member)> {
+        let (place, ordinal) = (self.place_of(target.ordinal)?, usize::from(target.ordinal));
+        let before = (self.targets[place], self.roster[ordinal].clone());
+        self.targets[place] = target;
+        // The roster is shared with the view, and too long to be copied for nothing.
+        if before.1.deposits != member.deposits || !before.1.retired.is_same_as(&member.retired) {
+            Arc::make_mut(&mut self.roster)[ordinal] = member;
+        }
+        Some(before)
+    }
+
+    /// Returns the member as it was, if the lab's word was news and made sense.
+    fn move_pin(&mut self, ordinal: u16, deposits: u32, next: &[u32]) -> Option<Member> {
+        let before = &self.roster[usize::from(ordinal)];
+        let (mut target, mut member) = (self.target(ordinal)?, before.clone());
+        if !next.is_empty() {
+            member.retired = member.retired.followed_by(next)?;
+        }
+        if !self.params.as_of {
+            member.deposits = member.deposits.max(deposits);
+        }
+        if member.deposits == before.deposits && next.is_empty() {
+            return None;
+        }
+        (target.pin.deposits, target.pin.retired) = (member.deposits, member.retired.len() as u32);
+        target.retired_checksum = member.retired.checksum();
+        self.replace_pin(target, member).map(|(_, before)| before)
+    }
 }

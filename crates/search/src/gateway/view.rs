@@ -52,13 +52,6 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// The same batch, once its view is in doubt: every lab is asked, and must vouch for its pin.
-    pub fn requiring_lease(mut self) -> Batch {
-        Arc::make_mut(&mut self.params).require_lease = true;
-        self.also_ask(|_| true);
-        self
-    }
-
     /// Asks those of the labs that were ruled out for which `must_ask` holds.
     pub(crate) fn also_ask(&mut self, must_ask: impl Fn(LabId) -> bool) {
         let before = self.targets.len();
@@ -142,6 +135,7 @@ impl View {
     }
 
     pub fn set_member(&mut self, member: Member) {
+        self.forget_leased();
         self.add_bins(member.id, &Bins::default());
         self.recorded_retirements.insert(member.id, member.retired.len());
         let roster = Arc::make_mut(&mut self.roster);
@@ -166,6 +160,7 @@ impl View {
     }
 
     pub fn remove_member(&mut self, former: Member) {
+        self.forget_leased();
         Arc::make_mut(&mut self.roster).retain(|member| member.id != former.id);
         self.former_members.insert(former.name);
     }

@@ -56,10 +56,13 @@ impl FirstWave {
         FirstWave { ordinals, started: now }
     }
 
-    /// Takes its own labs out of a batch's targets.
-    pub fn take_from(&self, targets: &mut Vec<Target>) -> Vec<Target> {
+    pub fn ordinals(&self) -> &[u16] {
+        &self.ordinals
+    }
+
+    pub fn others_among(&self, targets: &[Target]) -> Vec<Target> {
         let mut own = self.ordinals.iter().peekable();
-        targets.extract_if(.., |target| own.next_if_eq(&&target.ordinal).is_some()).collect()
+        targets.iter().filter(|it| own.next_if_eq(&&it.ordinal).is_none()).copied().collect()
     }
 
     pub fn is_over(&self, is_awaited: impl Fn(u16) -> bool, now: Instant) -> bool {

@@ -33,8 +33,6 @@ pub enum Down {
     Shed(ShedCounts),
     /// A frame did not wait for as long as [`Up::Waited`] said, so earlier timestamps mean nothing.
     ClockSlipped,
-    /// From a gateway: asks for an [`Up::Clock`], with a number that it repeats.
-    ClockQuery(u64),
     /// To a leaf: ping these labs, and answer with [`Up::LinkLags`].
     PingLabs {
         labs: Vec<LabId>,
@@ -85,7 +83,6 @@ pub enum Up {
         timestamp: u64,
         micros: u64,
     },
-    Clock(ClockReading),
     /// From a lab: the request with this id [gives way](crate::Turns) to other researchers', and joins
     /// a queue whose oldest job has waited for so long.
     GaveWay {
@@ -96,18 +93,6 @@ pub enum Up {
     LateLinks(Vec<LabId>),
     /// By how many milliseconds these labs' latest pongs were late.
     LinkLags(Vec<(LabId, u32)>),
-}
-
-/// Processes of one machine share their clocks, and are frozen together.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MachineId(pub u64);
-
-/// An aggregator's stopwatch, which began with the link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClockReading {
-    pub query: u64,
-    pub micros: u64,
-    pub machine: MachineId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,7 +169,8 @@ pub struct Target {
     /// A checksum of the deposits that the answer will list as retired. A lab that has
     /// gone back to a backup with the directory may have retired as many, but others.
     pub retired_checksum: u32,
-    /// It has not confirmed its records since the directory restarted, so it must vouch for its pin.
+    /// It must vouch for its pin: it has not confirmed its records since the directory restarted,
+    /// or it is asked before the gateway has renewed its view.
     pub is_in_doubt: bool,
 }
 

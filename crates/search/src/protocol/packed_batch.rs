@@ -34,7 +34,7 @@ impl<'a> QueryEntry<'a> {
 }
 
 /// Well-formed query entries, end to end.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct PackedBatch {
     bytes: Bytes,
     /// Where each query entry starts, and where the last one ends. The fullest batch takes 45 KB.

@@ -13,7 +13,7 @@ use crate::{
     Target, Up, Work,
 };
 
-const VERSION: u8 = 18;
+const VERSION: u8 = 19;
 /// The fullest outline takes 27 MB.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// A relay fills a frame no further, which leaves room for all that [`rough_size`] overlooks.
@@ -64,7 +64,6 @@ enum WireDown<BatchParams, Targets, PeaksFetch> {
     Cancel(u64),
     Shed(ShedCounts),
     ClockSlipped,
-    ClockQuery(u64),
     PingLabs(Vec<LabId>, bool),
 }
 
@@ -101,7 +100,6 @@ pub fn encode_down(messages: &[Down]) -> Vec<Bytes> {
             Down::Cancel(id) => WireDown::Cancel(*id),
             Down::Shed(counts) => WireDown::Shed(*counts),
             Down::ClockSlipped => WireDown::ClockSlipped,
-            Down::ClockQuery(query) => WireDown::ClockQuery(*query),
             Down::PingLabs { labs, at_once } => WireDown::PingLabs(labs.clone(), *at_once),
         };
         heads = append(heads, &head);
@@ -143,7 +141,6 @@ pub fn decode_down(frame: &Bytes) -> Result<Vec<Down>, WireError> {
             WireDown::Cancel(id) => Down::Cancel(id),
             WireDown::Shed(counts) => Down::Shed(counts),
             WireDown::ClockSlipped => Down::ClockSlipped,
-            WireDown::ClockQuery(query) => Down::ClockQuery(query),
             WireDown::PingLabs(labs, at_once) => Down::PingLabs { labs, at_once },
         });
     }

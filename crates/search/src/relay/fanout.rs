@@ -7,8 +7,11 @@ use smallvec::{SmallVec, smallvec};
 use spectra::{Entry, score};
 
 use crate::protocol::hits::TopKMerger;
+use crate::tuning::earlier;
 use crate::wire::FULL_FRAME_BYTES;
-use crate::{BatchParams, ChildId, Hits, Outcome, PackedBatch, Reason, Reply, Request, Target};
+use crate::{
+    BatchParams, ChildId, Hits, Outcome, PackedBatch, Reason, Reply, Request, Target, Work,
+};
 
 /// The second wave waits for the first, so its results are held no longer than this.
 const FIRST_WAVE_HOLD: Duration = Duration::from_millis(65);
@@ -37,6 +40,8 @@ pub(crate) struct Slot {
     /// This node has looked for the lab's ceilings.
     pub was_weighed: bool,
     has_ceilings: bool,
+    /// The reason with which it is missing, if it is ahead.
+    ahead: Option<Outcome>,
 }
 
 impl Slot {
@@ -113,6 +118,7 @@ impl Fanout {
             late_at: SmallVec::new(),
             was_weighed: false,
             has_ceilings: false,
+            ahead: None,
         };
         Fanout {
             id,
@@ -164,9 +170,33 @@ impl Fanout {
         self.awaited -= usize::from(slot.progress == LabProgress::Awaited);
         self.open -= usize::from(slot.is_open() && progress != LabProgress::Late);
         slot.progress = progress;
+        slot.ahead = Some(outcome).filter(|it| matches!(it, Outcome::Missing(Reason::Ahead(_))));
         // Its ceilings would tell the researcher something that the lab has declined to.
         slot.was_weighed |= matches!(outcome, Outcome::Missing(Reason::Declined(_)));
         self.unsent.outcomes.push((slot.target.ordinal, outcome));
+    }
+
+    /// The gateway drops a reply that covers a lab at a pin which it was ahead of. So one that covers
+    /// only such labs is emptied here, before it takes other labs' hits with it.
+    pub fn drop_if_outdated(&self, reply: &mut Reply, places: &[usize]) {
+        let is_outdated = |(&(_, outcome), &place): (&(u16, Outcome), &usize)| {
+            outcome != Outcome::Covered || self.slots[place].ahead.is_some()
+        };
+        if reply.outcomes.iter().zip(places).all(is_outdated) {
+            (reply.hits, reply.counts) = Default::default();
+            for ((_, outcome), &place) in reply.outcomes.iter_mut().zip(places) {
+                *outcome = self.slots[place].ahead.unwrap_or(*outcome);
+            }
+        }
+    }
+
+    /// The gateway will ask a lab that is ahead again, so it must hear of that soon.
+    pub fn hurry_if_ahead(&mut self, reply: &Reply, now: Instant) {
+        let is_ahead =
+            |&(_, outcome): &(u16, _)| matches!(outcome, Outcome::Missing(Reason::Ahead(_)));
+        if self.params.work != Work::LeaseRefresh && reply.outcomes.iter().any(is_ahead) {
+            self.flush_at = earlier(self.flush_at, Some(now + self.straggler_hold));
+        }
     }
 
     pub fn give_up(&mut self, place: usize, reason: Reason) {

@@ -44,11 +44,13 @@ impl<T: Tier> Relay<T> {
         };
         let places = fanout.places_in(child_id, &reply).ok_or(Violation)?;
         self.tier.vet(&mut child.link, Some(fanout), &reply, now)?;
+        fanout.drop_if_outdated(&mut reply, &places);
         if !fanout.has_room_for(&reply.hits) {
             self.outputs
                 .extend(fanout.take_unsent().map(|unsent| RelayOutput::Results(reply.id, unsent)));
         }
         fanout.merge(&mut reply, &places);
+        fanout.hurry_if_ahead(&reply, now);
         let mut failures = Vec::new();
         for (&(_, outcome), &place) in reply.outcomes.iter().zip(&places) {
             if outcome == Outcome::Late {

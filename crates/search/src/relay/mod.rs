@@ -141,11 +141,9 @@ impl<T: Tier> Relay<T> {
                 self.children.set_routes(id, routes);
                 self.outputs.push(RelayOutput::RoutesChanged);
             }
-            Up::Outline { .. }
-            | Up::Backlog(_)
-            | Up::Clock(_)
-            | Up::LateLinks(_)
-            | Up::LinkLags(_) => self.tier.handle_other(&mut child.link, message, now)?,
+            Up::Outline { .. } | Up::Backlog(_) | Up::LateLinks(_) | Up::LinkLags(_) => {
+                self.tier.handle_other(&mut child.link, message, now)?
+            }
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! A failure names its seed; `SIMULATION_SEED=N` replays that schedule alone.
 
 mod access;
+mod changing_pins;
 mod lab;
 mod lookups;
 mod mesh;

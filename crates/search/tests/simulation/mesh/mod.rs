@@ -205,13 +205,19 @@ impl Mesh {
     }
 
     pub fn submit(&mut self, mut batch: Batch, cut_off: Instant) -> BatchId {
+        self.at_gateway(|coordinator, now| {
+            let params = std::sync::Arc::make_mut(&mut batch.params);
+            // What a gateway refuses is the subject of the simulation of overload.
+            params.priority = coordinator.admit(&params.researcher, now).unwrap_or_default();
+            coordinator.submit(batch, cut_off, now)
+        })
+    }
+
+    pub fn at_gateway<T>(&mut self, act: impl FnOnce(&mut Coordinator, Instant) -> T) -> T {
         let Role::Gateway(coordinator) = &mut self.nodes[GATEWAY].role else { unreachable!() };
-        let params = std::sync::Arc::make_mut(&mut batch.params);
-        // What a gateway refuses is the subject of the simulation of overload.
-        params.priority = coordinator.admit(&params.researcher, self.now).unwrap_or_default();
-        let id = coordinator.submit(batch, cut_off, self.now);
+        let outcome = act(coordinator, self.now);
         self.poll(GATEWAY);
-        id
+        outcome
     }
 
     pub fn kill(&mut self, node: NodeId) {

@@ -1,0 +1,89 @@
+//! Reads that take one round trip, since the reader itself hears from a majority.
+//!
+//! An ordinary read goes to one replica, from there to the leader, and on to its followers. A
+//! gateway reads for every batch, and cannot spare that time. No clock has a part in either.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{Incarnation, LeaderId};
+use crate::{Cursor, Delta};
+
+/// What one replica says when all are asked for the latest changes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Glance {
+    pub replica: Incarnation,
+    /// It has voted for no later leader than this.
+    pub follows: Option<LeaderId>,
+    /// Only from one that takes itself for that leader.
+    pub lead: Option<Lead>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Lead {
+    /// It leads only while a majority of each of these follows it.
+    pub voters: Vec<BTreeSet<Incarnation>>,
+    /// With all that it has committed.
+    pub page: Delta,
+}
+
+/// How many labs had ever joined, as of a cursor. That only grows, unless a restore loses some.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    pub cursor: Cursor,
+    pub labs: usize,
+}
+
+/// One replica's word that it knows of no lab beyond a census.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Agreement {
+    pub slot: usize,
+    /// The reader may have the addresses of only some.
+    pub slots: usize,
+}
+
+/// The page of a leader that a majority followed after the read began. No later leader can have
+/// committed anything before that, so the page holds all that was acknowledged by then.
+pub fn take_confirmed_page(glances: &mut [Glance]) -> Option<Delta> {
+    let is_confirmed = |leader: &Glance| {
+        let follows = |voter: &&Incarnation| {
+            glances.iter().any(|one| one.replica == **voter && one.follows == leader.follows)
+        };
+        let has_majority = |all: &BTreeSet<_>| 2 * all.iter().filter(follows).count() > all.len();
+        leader.lead.as_ref().is_some_and(|lead| lead.voters.iter().all(has_majority))
+    };
+    let place = glances.iter().position(is_confirmed)?;
+    glances[place].lead.take().map(|lead| lead.page)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of a replica that follows the leader of a term. A leader names its `voters`.
+    fn glance(replica: u64, (term, leader): (u64, u64), voters: &[&[u64]]) -> Glance {
+        let voters =
+            Vec::from_iter(voters.iter().map(|all| all.iter().map(|&one| one.into()).collect()));
+        Glance {
+            replica: replica.into(),
+            follows: Some(LeaderId { term, node_id: leader.into() }),
+            lead: (!voters.is_empty()).then(|| Lead { voters, page: Delta::default() }),
+        }
+    }
+
+    #[test]
+    fn a_leaders_page_counts_only_if_a_majority_of_its_voters_still_follows_it() {
+        let is_taken = |voters: &[&[u64]], replica, follows| {
+            let mut glances = [glance(0, (5, 0), voters), glance(replica, follows, &[])];
+            take_confirmed_page(&mut glances).is_some()
+        };
+        assert!(is_taken(&[&[0, 1, 2]], 1, (5, 0)));
+        assert!(!is_taken(&[&[0, 1, 2]], 1, (6, 2)), "there is a later leader");
+        assert!(!is_taken(&[&[0, 1, 2]], 1, (5, 2)), "or another of the same term");
+        assert!(!is_taken(&[&[0, 1, 2]], 257, (5, 0)), "the replica is in another life");
+        assert!(!is_taken(&[&[0, 1, 2], &[0, 257, 2]], 1, (5, 0)), "it is being replaced");
+        assert!(!is_taken(&[&[0, 1, 2]], 0, (5, 0)), "the leader answers at two addresses");
+        assert!(!is_taken(&[&[0, 1, 2, 3, 4]], 1, (5, 0)));
+    }
+}

@@ -1,0 +1,51 @@
+//! A replica's part in the reads of [`crate::glance`]. It asks no other replica.
+
+use openraft::ReadPolicy;
+
+use super::Core;
+use crate::glance::{Agreement, Census, Glance, Lead};
+use crate::state::Command;
+use crate::{Cursor, Delta};
+
+/// Glances overlap, and each repeats what the others carry. More than this is for an ordinary read.
+const MOST_BYTES: usize = 256 << 10;
+
+impl Core {
+    pub fn agree_with(&self, known: Census) -> Option<Agreement> {
+        let is_admitted = self.is_admitted();
+        // An entry that is not applied here may have been committed, and acknowledged.
+        let applied = *self.machine.progress().borrow();
+        let adds_lab = |command| matches!(command, Command::AddLabs(_) | Command::AddNewLab(_));
+        let may_have_more = self.log.commands_from(applied).any(adds_lab);
+        let state = &self.machine.read().state;
+        let is_same_history = state.cursor().era == known.cursor.era || !state.lacks(known.cursor);
+        (is_admitted && is_same_history && !may_have_more && state.lab_count() <= known.labs)
+            .then(|| Agreement { slot: self.slot, slots: self.peers.slots() })
+    }
+
+    pub async fn glance(&self, cursor: Cursor) -> Glance {
+        // In this order, since a vote must not pass for that of an earlier life.
+        let follows = self.log.leader();
+        let replica = self.instance().id;
+        let leads = follows.is_some_and(|leader| leader.node_id == replica);
+        Glance { replica, follows, lead: if leads { self.lead(cursor).await } else { None } }
+    }
+
+    async fn lead(&self, cursor: Cursor) -> Option<Lead> {
+        // Nothing rests on the lease, for the reader finds out whether this replica still leads.
+        let (committed, _) =
+            self.instance().raft.get_read_log_id(ReadPolicy::LeaseRead).await.ok()?;
+        self.await_applied(*committed.log_id()).await.ok()?;
+        let mut voters =
+            self.metrics(|metrics| metrics.membership_config.get_joint_config().clone());
+        let applied = self.machine.read();
+        voters.extend(applied.meta.last_membership.get_joint_config().iter().cloned());
+        let page = (!applied.state.lacks(cursor))
+            .then(|| applied.state.changes_since(cursor.revision, MOST_BYTES))?;
+        (page.complete && lab_bytes(&page) <= MOST_BYTES).then_some(Lead { voters, page })
+    }
+}
+
+fn lab_bytes(page: &Delta) -> usize {
+    page.labs.iter().map(|lab| lab.new_bins.serialized_size() + 4 * lab.retired.len()).sum()
+}

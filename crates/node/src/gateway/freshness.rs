@@ -1,0 +1,134 @@
+//! Pinning a batch to all that was acknowledged before it came.
+//!
+//! That takes word from the directory, or else from every lab. A clock would not do: to machines
+//! that were frozen with their clocks, a request seems to come right after the last receipt.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use directory::Census;
+use search::{Batch, BatchId, BatchParams, PackedBatch, Selection};
+use tokio::time::{sleep, timeout_at};
+
+use super::Gateway;
+
+/// A batch waits for the directory no longer than this, nor for more than two fifths of its time.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a directory that is back may take until it can be read. An expired view is not called
+/// fresh for longer, since it may lack suspensions and revocations too.
+const TIME_TO_RETURN: Duration = Duration::from_secs(6);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// A batch, and what is known of the view that it is pinned to.
+pub(super) struct Pinned<'a> {
+    pub batch: Batch,
+    pub head_start: HeadStart<'a>,
+    pub members: Members,
+}
+
+/// Whether a view lists every lab that had joined when a batch came.
+#[derive(Clone, Copy)]
+pub(super) enum Members {
+    Fresh,
+    /// It does if the directory has no labs but these, and says so by then, or before the labs answer.
+    InDoubt(Census, Instant),
+    Stale,
+}
+
+/// A first wave that was asked before the view was renewed. Dropping this cancels it.
+pub(super) struct HeadStart<'a> {
+    gateway: &'a Gateway,
+    pub id: Option<BatchId>,
+}
+
+/// Waits for a read of the directory. If none comes in time, every lab must vouch for its pin.
+pub(super) async fn pin_batch<'a>(
+    gateway: &'a Gateway,
+    params: BatchParams,
+    packed: PackedBatch,
+    selection: &Selection,
+    cut_off: Instant,
+) -> Pinned<'a> {
+    let patience = (cut_off.saturating_duration_since(Instant::now()) * 2 / 5).min(READ_TIMEOUT);
+    let (mut head_start, mut is_renewed) = (HeadStart { gateway, id: None }, false);
+    if let Some(renewal) = gateway.directory_reads.renewal(patience) {
+        if gateway.directory_reads.are_slow() && !params.is_costly() {
+            let (batch, _) = route(gateway, params.clone(), packed.clone(), selection);
+            head_start.id =
+                gateway.driver.handle(|waiters, now| waiters.begin(batch, cut_off, now));
+        }
+        is_renewed = renewal.await;
+    }
+    let params = BatchParams { require_lease: !is_renewed, ..params };
+    let (batch, census) = route(gateway, params, packed, selection);
+    let members = match census {
+        _ if is_renewed => Members::Fresh,
+        Some(census) => {
+            // The directory may be far, and not silent.
+            let patience = patience.max(2 * gateway.directory_reads.usual_time()).min(READ_TIMEOUT);
+            Members::InDoubt(census, cut_off.min(Instant::now() + patience))
+        }
+        None => Members::Stale,
+    };
+    Pinned { batch, head_start, members }
+}
+
+/// Returns the view's census too, unless asking about it would only hold the batch up.
+fn route(
+    gateway: &Gateway,
+    params: BatchParams,
+    packed: PackedBatch,
+    selection: &Selection,
+) -> (Batch, Option<Census>) {
+    let directory_cache = gateway.directory_cache.read();
+    let groups = directory_cache.groups_of(&params.researcher);
+    let params = BatchParams { groups, ..params };
+    let batch = Batch {
+        expects_next_try: params.require_lease && directory_cache.is_outpaced(),
+        ..directory_cache.view.route(params, packed, selection)
+    };
+    let is_back = directory_cache.agreed_since.is_some_and(|then| then.elapsed() < TIME_TO_RETURN);
+    (batch, (is_back || directory_cache.is_fresh()).then_some(directory_cache.census))
+}
+
+/// A directory that has restarted can say that no lab has joined some seconds before it can be read.
+/// This also keeps the connections ready for the batches that will ask.
+pub(super) async fn look_for_a_majority(gateway: Arc<Gateway>) {
+    loop {
+        let census = gateway.directory_cache.read().census;
+        let has_agreed = gateway.directory.has_no_labs_beyond(census).await;
+        let since = gateway.directory_cache.read().agreed_since;
+        if has_agreed != since.is_some() {
+            gateway.directory_cache.write().agreed_since = has_agreed.then(Instant::now);
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Members {
+    /// Waits for `search`, and says too whether the members are fresh.
+    pub async fn check_beside<T>(
+        self,
+        gateway: &Gateway,
+        search: impl Future<Output = T>,
+    ) -> (T, bool) {
+        let Members::InDoubt(census, give_up) = self else {
+            return (search.await, matches!(self, Members::Fresh));
+        };
+        let (mut search, mut agreed) =
+            (pin!(search), pin!(gateway.directory.has_no_labs_beyond(census)));
+        tokio::select! {
+            has_agreed = &mut agreed => (search.await, has_agreed),
+            found = &mut search => (found, timeout_at(give_up.into(), agreed).await == Ok(true)),
+        }
+    }
+}
+
+impl Drop for HeadStart<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.gateway.driver.handle(|waiters, now| waiters.cancel(id, now));
+        }
+    }
+}
