@@ -204,12 +204,15 @@ Seed 5811 was run by one who had written fixes, and traced by one who had not.
 | FRE-3 | 1 | | | | A healthy lab was `stalled`, 0.44 s after its leaf had turned deaf | [F231](bugs/F231-deaf-leaf-calls-a-lab-stalled.md), which is new |
 | LIV-2 | | | 1 | | A healthy lab was `stalled` after 0.23 s, and `overloaded` in the batches beside that one | Probably akin to F231. A throttled leaf was 0.66 s behind with its sockets, so that its labs would have seemed silent. The logs do not show which path gave the reason |
 | LIV-1 | | | 29 | | Two labs were `behind` for 6.8 s after a power cut everywhere | [F232](bugs/F232-small-lab-behind-after-a-power-cut.md), which is new. The runs above put it down to starvation |
-| LIV-1 | 1 | | | | Only 362 of 991 batches were complete from 5 s after `given_up`, at 70% of the limit | Not traced here. Seed 6801 played that episode at 25% |
+| LIV-1 | 1 | | | | Only 362 of 991 batches were complete from 5 s after `given_up`, at 70% of the limit | The mesh was full, since its limit had fallen as deposits came. [D3's page](bugs/D3-refusals-outlast-the-fault.md) has the evidence |
 
 ### Other runs on that build
 
 | Run | Result |
 |---|---|
 | `audit.removals` | All 62 cases passed |
-| `audit/all` | Failed. Seeds 1 and 4 passed. Seeds 2, 3 and 5, which have `--wan global`, broke L3 11 times and nothing else: [F233](bugs/F233-restart-of-a-far-directory.md), which is new. The removals shared its 8 cores, which were a third idle |
+| `audit/all` | Failed. Seeds 1 and 4 passed. Seeds 2, 3 and 5, which have `--wan global`, broke L3 11 times and nothing else: [F233](bugs/F233-restart-of-a-far-directory.md), which is new. Every planted breach was caught. The removals shared its 8 cores, which were a third idle |
+| `audit/chosen` | Failed. Its five meshes with `--wan global` broke L3 seven times and nothing else (F233). The other four passed |
+| `audit/directed` | Failed. Seeds 12, 14 and 18, with `--wan global`, broke L3 eight times and nothing else (F233). Six others passed. Seed 16 passed too |
+| `audit.floods` | 14 of 15 scenes passed. In `nearly_costly`, 7 of 413 batches were partial (F221) |
 | The 14 older probes, and 11 of E3, E5, E7, F93, F95 and F113 | All passed. `old_lab_restarts_slowly` took 116 s in all, so it is still close to not being staged |

@@ -7,10 +7,15 @@ The fixes of [F30](F30-restored-directory-obeys-revoked-keys.md) and [F116](F116
 `audit/all` failed on its three meshes with `--wan global`. After a majority of the replicas had been down for 13 s and restarted, answers had `stale_members` for another 5.0 to 6.6 s, where the audit's L3 allows 5.
 On its two local meshes that took at most 3.5 s. The probe measures 6.2 to 6.4 s, and 1.9 s at 8bd944f.
 
+`audit/chosen` and `audit/directed` failed in the same way. After a crash of every node it took up to 7.5 s there, and far labs were `behind` and then `unproven`.
+
 ## Cause
 
 Three waits follow each other. The replicas need about 2.4 s to find each other and elect a leader. They then turn gateways away for 2 s (`HEAD_START`).
 And a gateway that has read the new era goes on as in an outage for 1.5 s (`SETTLE_NEW_ERA`). Its read takes the rest.
+
+After a crash of every node, the labs must also check their ledgers once the head start is over. Each replica counts that from its own admission, so in the run that was traced it ended after 4 to 5 s.
+The farthest labs were ready after 7.2 s, and confirmed to the gateways after 8 s. A shorter settling would not help there.
 
 ## Fix
 
