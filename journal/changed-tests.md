@@ -47,10 +47,19 @@ Others are judged under "Review" on [their bugs' pages](bugs).
 The planted bugs were compared by reading, and were not run. Of the switched-off rules, those of C6, D2 to D4, D8 and F100 were run.
 The five rows before the last two were checked by reading, and not by running them.
 
-These changes still await such a check:
+These were checked later, by reading unless the verdict says otherwise:
 
-| Test | Why it changed | What its author saw |
+| Test | Why it changed | Verdict |
 |---|---|---|
-| `probes/member_wire.py` | A request has a fourth flag, `excuses_nothing` | It only follows the protocol. C5's probe crashed without it, and passes with it |
-| `probes/one_wide_search_locks_researcher_out.py` (D12) | Its crowd sent a fixed 47 batches a second, which the mesh now carries, so nothing was refused and the scene was not staged. It now measures what the labs can take, and sends 1.9 times that | At 8bd944f that is the same load, 47 for 25, and the probe fails. At 043e7ad it is 87 for 46, and the probe passes. On both, 43 to 44% of the crowd's batches were refused. The researchers, the times and the verdict are unchanged |
-| `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | It required the plain command to publish a withdrawn file again | It now requires a refusal first. The old assertions are kept, for the command with `--replace-withdrawn` |
+| `witnesses.rs` (F140) | Its rule is gone | Obsolete. It let a clock confirm a view, which is the bug. Now no view counts without a later read, and the probes of A15 and F114 are unchanged and pass |
+| `a_gateway_that_hears_no_other_clock_rules_no_lab_out` (F140) | It stops the directory too, and was renamed | The old one would forbid a sound answer, since the directory's word is now fresh. The assertion is the same, and a gateway that trusts its clock still fails it |
+| `cut_off_gateway.rs`: the second tries (F220) | The gateway makes them itself | As strict. The same pins are asserted, and the test of many retirements now also requires all 600 in the answer. Two tests moved to `changing_pins.rs`. One had lost its check of a look-up's counts, which `a_look_up_keeps_the_counts_of_both_tries` now has |
+| `a_lab_that_is_behind_is_asked_again_only_for_a_new_pin` (F250) | Its rule is gone | Obsolete. `held_requests.rs` requires the same outcome of the lab, which now waits for its pin |
+| `an_as_of_search_has_as_long_as_any_other_to_hear_of_a_retirement` (F251) | It let a clock excuse a retirement | The old one was wrong. The new one is stricter, and requires the retirement in the answer |
+| `lease.rs`, `clock_witness.rs` (F251) | The 4 s, the 8 s and the stopwatch are gone | Obsolete. The tests of how many peers count are kept, with rounds for times. A word from before the request now never counts, which `held_requests.rs` and `frozen_node.rs` require |
+| `renumbering.rs` (F251) | Fresh pins excuse what the lab's clock did | As strict. It reaches the same check with the same cases and assertions |
+| `new_link.rs`, `clock_slips.rs`, the simulations' labs (F251) | A new name, and the new fields | No assertion or seed changed. The lab simulation now holds requests, so its seeds give other schedules |
+| `plant-bugs`: a stale view, and seven entries that moved | The view's age no longer decides who vouches | The new entry makes the same mistake where that is now decided, and the same checker must find it. It was not run |
+| `probes/member_wire.py` | A request has a fourth flag | It only follows the protocol. That flag is now `has_fresh_pins` |
+| `probes/one_wide_search_locks_researcher_out.py` (D12) | Its crowd sends 1.9 times what the labs can take, instead of 47 batches a second | The old one no longer overloaded the mesh, and so gave no verdict. The new one is as strict: at 8bd944f it sends 46 a second, and was run again and fails. The times and the verdict are unchanged |
+| `the_corrected_reading_is_deposited_once_the_old_one_is_withdrawn` (F310) | It required the plain command to publish a withdrawn file again | Stricter. It requires a refusal first, and keeps every old assertion for the command with `--replace-withdrawn` |

@@ -44,3 +44,29 @@ It is now `a_gateway_that_hears_from_nobody_rules_no_lab_out`, and stops the dir
 - While the directory elects a leader, no lab is ruled out. The batches of the first moment lose two fifths of their time, and can lack far labs.
 - A busy gateway sends each replica up to 50 requests a second, where it sent one of them two.
 - The wire version is 8, and the search protocol 19.
+
+## Review
+
+The read of one round trip was followed through elections, changes of incarnation, restores and a forced recovery, and no flaw was found. The first version of the rest had these, which were mended before it was merged:
+
+| Flaw | How it showed | Test |
+|---|---|---|
+| Labs vouched by an older list of members than the one that the replicas had agreed to, so a `complete` answer could lack a new lab | By reading | `labs_that_vouch_include_one_that_the_latest_page_has_brought` |
+| A replica took all additions that it had not applied for one lab, to the same effect | By reading | None |
+| The majority was counted among the gateway's own addresses | By reading | `one_replicas_word_is_not_enough_and_a_lab_may_not_glance` |
+| The replicas' word could keep a view without the latest suspensions fresh for any time | By reading | None |
+| A request that named a new lab could get a 400, if it woke before the page was taken in | By reading | None |
+| A gateway that reached only one replica had `stale_members` for good | In 90 of 90 answers, and now in none | None |
+| Two healthy gateways of eight gave up on the replicas' word too soon at a deadline of 500 ms | In all 30 of their answers, and now in none | None |
+
+On real processes, six labs of one, two or three nodes deposited and withdrew all the time. The leader was stopped, parted from its followers and killed, the gateways were cut off, and all replicas restarted.
+Each of nearly 8,000 answers had, for its covered labs, every receipt and withdrawal from before it was asked for, and exactly the hits of its coverage.
+Twelve times a lab joined unseen by the gateways, and the leader or all replicas died at once. None of 1,200 answers lacked that lab without `stale_members`. The probes of A15, F114 and F140 pass. All of this ran on debug builds.
+
+It also showed these costs, with four labs under `--wan global`, against a release build of 043e7ad:
+
+- At a deadline of 300 ms, five gateways of eight were always `complete`. Now two are, and the other three lacked a far lab in 21 of 45 answers. At 500 ms nearly all answers are still `complete`.
+- A gateway that cannot reach the leader, or reaches only that, answered in 440 to 570 ms, where it took 250.
+- At 1 Mbit/s, with 48 KB of new bins every 1.5 s, a gateway's 90th percentile went from 240 to 510 ms. No answer had `stale_members`.
+
+A connection to one replica that dies silently is not replaced while the other two answer, since no call to it lasts until its time-out. By reading, that makes a second fault felt for about a second.

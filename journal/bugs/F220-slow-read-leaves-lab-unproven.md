@@ -33,3 +33,13 @@ The tests of `cut_off_gateway.rs` that made the second try by hand now let the g
 ## Cost
 
 Once a lab is ahead, its aggregators stop holding that batch's results back, so their parents get more and smaller replies.
+
+## Review
+
+No way was found for a retired deposit's hit or a missing lab's to stay, for a count to go wrong, or for a reply to cause a panic. Each try has the batch's number, so a lab charges once.
+
+By reading, the first version let one lab cost all others of its region a second search in every batch of a healthy mesh. It had only to say that it was ahead, and then cover its old pin.
+Now a pin moves only for a lab that had to vouch, and a relay empties such a reply before it merges it (`a_lab_that_is_ahead_and_then_covers_its_old_pin_costs_the_others_nothing`).
+A lab that must vouch can still do it through two leaves. A lab of the first wave that is stalled or behind is now asked again too, since its outline may rule it out.
+
+The probes of F220, F190 and D10 pass, and [F140's review](F140-two-frozen-machines.md#review) has the runs under steady deposits and withdrawals.

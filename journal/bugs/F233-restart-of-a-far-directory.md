@@ -29,3 +29,8 @@ A replica now says so as soon as it serves, in a new era too, if it has all that
 ## Cost
 
 For the 2 s after a restore, a gateway whose key was revoked can learn whether a lab has joined. A restore that has lost anything that the gateway had read still takes all three waits.
+
+## Review
+
+[F140's review](F140-two-frozen-machines.md#review) has the flaws in the replicas' word, and the runs in which a lab joined just before all replicas died. No answer was `complete` while a majority was down.
+In four runs under steady deposits, all replicas were down for 3 s, and every answer from 5 s after their restart was `complete`. The probes of F233, F116 and F94 pass.

@@ -28,3 +28,8 @@ And a node that was asked for a pin just beyond its own said `behind` at once, h
 - A deposit is published after it is indexed, and no longer beside that, so its receipt comes a little later. A deposit also waits for the indexing of an earlier one that is not published yet.
 - A node that falls behind keeps batches waiting for up to half of their time, for a second after each deposit that it gains. A request that is held for over 100 ms may be searched twice, and is charged once.
 - A lab of several nodes is still `behind` if one node has published a deposit, and all that the leaves can reach need longer than the hold to get it. That is what the word means.
+
+## Review
+
+The holds were read for lost wake-ups, busy loops and states that outlive their fault, and none was found. In [the runs of F140's review](F140-two-frozen-machines.md#review), each receipt and each withdrawal was followed by a search at once,
+and no lab of one, two or three nodes was ever `behind` or `unproven`. The probe passes, and so does `stalled_replica_leaves_lab_behind.py`.

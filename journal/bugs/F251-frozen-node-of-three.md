@@ -39,3 +39,8 @@ All of it is paid only while labs must vouch. Labs of one or two nodes ask nobod
 - A node of three that has lost both peers is `unproven` at once, where it went on for 4 s. So it is if one is down, and the other takes longer than half of a request's time.
 - A lab that deposits just after the directory has restarted may be asked twice.
 - The search protocol is 18.
+
+## Review
+
+By reading, a round's number is published before its questions leave, so no answer to an earlier question can pass for it. In [the runs of F140's review](F140-two-frozen-machines.md#review), labs of three vouched for over 600 answers
+at gateways that were cut off, while they deposited and withdrew. None was `unproven`, and none lacked anything that it had acknowledged. The load was light. The probes of F251, F75 and F113 pass.
