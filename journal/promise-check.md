@@ -212,7 +212,7 @@ Seed 5811 was run by one who had written fixes, and traced by one who had not.
 |---|---|
 | `audit.removals` | All 62 cases passed |
 | `audit/all` | Failed. Seeds 1 and 4 passed. Seeds 2, 3 and 5, which have `--wan global`, broke L3 11 times and nothing else: [F233](bugs/F233-restart-of-a-far-directory.md), which is new. Every planted breach was caught. The removals shared its 8 cores, which were a third idle |
-| `audit/chosen` | Failed. Its five meshes with `--wan global` broke L3 seven times and nothing else (F233). The other four passed |
-| `audit/directed` | Failed. Seeds 12, 14 and 18, with `--wan global`, broke L3 eight times and nothing else (F233). Six others passed. Seed 16 passed too |
+| `audit/chosen` | Failed. Its five meshes with `--wan global` broke L3 seven times and nothing else (F233 and [F340](bugs/F340-far-labs-late-after-a-blackout.md)). The other four passed |
+| `audit/directed` | Failed. Seeds 12, 14 and 18, with `--wan global`, broke L3 eight times and nothing else (F233 and F340). Six others passed. Seed 16 passed too |
 | `audit.floods` | 14 of 15 scenes passed. In `nearly_costly`, 7 of 413 batches were partial (F221) |
 | The 14 older probes, and 11 of E3, E5, E7, F93, F95 and F113 | All passed. `old_lab_restarts_slowly` took 116 s in all, so it is still close to not being staged |

@@ -7,24 +7,21 @@ The fixes of [F30](F30-restored-directory-obeys-revoked-keys.md) and [F116](F116
 `audit/all` failed on its three meshes with `--wan global`. After a majority of the replicas had been down for 13 s and restarted, answers had `stale_members` for another 5.0 to 6.6 s, where the audit's L3 allows 5.
 On its two local meshes that took at most 3.5 s. The probe measures 6.2 to 6.4 s, and 1.9 s at 8bd944f.
 
-`audit/chosen` and `audit/directed` failed in the same way. After a crash of every node it took up to 7.5 s there, and far labs were `behind` and then `unproven`.
+`audit/chosen` and `audit/directed` failed in the same way. Most of their failures came after a crash of every node, which has another cause: [F340](F340-far-labs-late-after-a-blackout.md).
 
 ## Cause
 
 Three waits follow each other. The replicas need about 2.4 s to find each other and elect a leader. They then turn gateways away for 2 s (`HEAD_START`).
 And a gateway that has read the new era goes on as in an outage for 1.5 s (`SETTLE_NEW_ERA`). Its read takes the rest.
 
-After a crash of every node, the labs must also check their ledgers once the head start is over. Each replica counts that from its own admission, so in the run that was traced it ended after 4 to 5 s.
-The farthest labs were ready after 7.2 s, and confirmed to the gateways after 8 s. A shorter settling would not help there.
-
 ## Fix
 
-The waits stay, and answers no longer depend on them. Since [F140](F140-two-frozen-machines.md), an answer for which the labs vouch is `complete` if a majority of the replicas says that no lab has joined.
+The waits stay, and if only the directory has restarted, answers no longer depend on them. Since [F140](F140-two-frozen-machines.md), an answer for which the labs vouch is `complete` if a majority of the replicas says that no lab has joined.
 A replica now says so as soon as it serves, in a new era too, if it has all that the gateway had read. A gateway asks twice a second. For 6 s after the first yes it also asks for each batch, although its view has expired.
 
 ## Tests
 
-`a_majority_says_whether_a_lab_has_joined_even_after_a_restart` in `crates/directory/src/tests/glances.rs` has the rule, and `probes/far_directory_is_felt_after_its_restart.py` the time.
+`a_majority_says_whether_a_lab_has_joined_even_after_a_restart` in `crates/directory/src/tests/glances.rs` has the rule, and `probes/far_directory_is_felt_after_its_restart.py` the time, which is now 2.7 to 2.9 s.
 
 ## Cost
 
