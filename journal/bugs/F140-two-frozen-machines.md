@@ -52,12 +52,12 @@ The read of one round trip was followed through elections, changes of incarnatio
 | Flaw | How it showed | Test |
 |---|---|---|
 | Labs vouched by an older list of members than the one that the replicas had agreed to, so a `complete` answer could lack a new lab | By reading | `labs_that_vouch_include_one_that_the_latest_page_has_brought` |
-| A replica took all additions that it had not applied for one lab, to the same effect | By reading | None |
+| A replica took all additions that it had not applied for one lab, to the same effect | By reading | `a_replica_that_has_yet_to_apply_some_labs_may_have_more_than_a_census` |
 | The majority was counted among the gateway's own addresses | By reading | `one_replicas_word_is_not_enough_and_a_lab_may_not_glance` |
 | The replicas' word could keep a view without the latest suspensions fresh for any time | By reading | None |
 | A request that named a new lab could get a 400, if it woke before the page was taken in | By reading | None |
-| A gateway that reached only one replica had `stale_members` for good | In 90 of 90 answers, and now in none | None |
-| Two healthy gateways of eight gave up on the replicas' word too soon at a deadline of 500 ms | In all 30 of their answers, and now in none | None |
+| A gateway that reached only one replica had `stale_members` for good | In 90 of 90 answers, and now in none | `probes/far_gateway_doubts_its_members.py` |
+| Two healthy gateways of eight gave up on the replicas' word too soon at a deadline of 500 ms | In all 30 of their answers, and now in none | The same |
 
 On real processes, six labs of one, two or three nodes deposited and withdrew all the time. The leader was stopped, parted from its followers and killed, the gateways were cut off, and all replicas restarted.
 Each of nearly 8,000 answers had, for its covered labs, every receipt and withdrawal from before it was asked for, and exactly the hits of its coverage.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::raft::{Incarnation, LeaderId};
-use crate::{Cursor, Delta};
+use crate::{Command, Cursor, Delta, State};
 
 /// What one replica says when all are asked for the latest changes.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,6 +35,20 @@ pub struct Census {
     pub labs: usize,
 }
 
+impl Census {
+    /// Whether a replica knows of no other lab. What it has not applied may have been acknowledged.
+    pub(crate) fn is_whole(
+        self,
+        state: &State,
+        mut unapplied: impl Iterator<Item = Command>,
+    ) -> bool {
+        let is_same_history = state.cursor().era == self.cursor.era || !state.lacks(self.cursor);
+        is_same_history
+            && state.lab_count() <= self.labs
+            && !unapplied.any(|it| matches!(it, Command::AddLabs(_) | Command::AddNewLab(_)))
+    }
+}
+
 /// One replica's word that it knows of no lab beyond a census.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Agreement {
@@ -59,7 +73,10 @@ pub fn take_confirmed_page(glances: &mut [Glance]) -> Option<Delta> {
 
 #[cfg(test)]
 mod tests {
+    use spectra::LabId;
+
     use super::*;
+    use crate::NewLab;
 
     /// Of a replica that follows the leader of a term. A leader names its `voters`.
     fn glance(replica: u64, (term, leader): (u64, u64), voters: &[&[u64]]) -> Glance {
@@ -70,6 +87,14 @@ mod tests {
             follows: Some(LeaderId { term, node_id: leader.into() }),
             lead: (!voters.is_empty()).then(|| Lead { voters, page: Delta::default() }),
         }
+    }
+
+    #[test]
+    fn a_replica_that_has_yet_to_apply_some_labs_may_have_more_than_a_census() {
+        let (state, census) = (State::default(), Census { labs: 1, ..Census::default() });
+        let lab = |id| NewLab { id: LabId(id), name: format!("lab-{id}"), contact: String::new() };
+        assert!(census.is_whole(&state, std::iter::empty()));
+        assert!(!census.is_whole(&state, [Command::AddLabs(vec![lab(0), lab(1)])].into_iter()));
     }
 
     #[test]

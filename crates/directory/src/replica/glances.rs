@@ -4,7 +4,6 @@ use openraft::ReadPolicy;
 
 use super::Core;
 use crate::glance::{Agreement, Census, Glance, Lead};
-use crate::state::Command;
 use crate::{Cursor, Delta};
 
 /// Glances overlap, and each repeats what the others carry. More than this is for an ordinary read.
@@ -13,13 +12,10 @@ const MOST_BYTES: usize = 256 << 10;
 impl Core {
     pub fn agree_with(&self, known: Census) -> Option<Agreement> {
         let is_admitted = self.is_admitted();
-        // An entry that is not applied here may have been committed, and acknowledged.
+        // In this order, so that an entry which is applied meanwhile is not overlooked.
         let applied = *self.machine.progress().borrow();
-        let adds_lab = |command| matches!(command, Command::AddLabs(_) | Command::AddNewLab(_));
-        let may_have_more = self.log.commands_from(applied).any(adds_lab);
-        let state = &self.machine.read().state;
-        let is_same_history = state.cursor().era == known.cursor.era || !state.lacks(known.cursor);
-        (is_admitted && is_same_history && !may_have_more && state.lab_count() <= known.labs)
+        let unapplied = self.log.commands_from(applied);
+        (is_admitted && known.is_whole(&self.machine.read().state, unapplied))
             .then(|| Agreement { slot: self.slot, slots: self.peers.slots() })
     }
 
