@@ -10,6 +10,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
+| F320 | [One node that has missed the directory's restart makes its whole lab `unproven`](F320-node-of-an-old-era.md) |
 | F340 | [Far labs are missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 
 ## Shown to have no fix
