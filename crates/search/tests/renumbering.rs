@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use spectra::{LabId, Query};
+use spectra::{Bins, LabId, Query};
 use spectramesh_search::*;
 
 /// Whether a lab that has retired `at_lab` searches for a gateway that lists `at_gateway`.
@@ -16,9 +16,14 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
         retired: at_gateway.into(),
         is_confirmed: false,
     });
-    let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
     // So that the lab excuses what it has retired later.
     let params = BatchParams { has_fresh_pins: true, ..BatchParams::default() };
+    !ask(&view, params, at_lab).searches.is_empty()
+}
+
+/// What a node of the first era does, which has ten deposits and has retired `at_lab`.
+fn ask(view: &View, params: BatchParams, at_lab: &[u32]) -> FrameActions {
+    let query = Query { key: 50_000_000, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
     let batch = view.route(params, PackedBatch::new(&[query]), &Selection::default());
     let request = Request {
         id: 1,
@@ -40,8 +45,29 @@ fn is_searched(at_gateway: &[u32], at_lab: &[u32]) -> bool {
     };
     let mut access = Access { policy: Policy::default(), budgets: Budgets::new(u64::MAX, 0, 0) };
     let frame = vec![Down::Request(request)];
-    let actions = LeafLink::new(LabId(0)).handle_frame(frame, &state, &mut access, Instant::now());
-    !actions.searches.is_empty()
+    LeafLink::new(LabId(0)).handle_frame(frame, &state, &mut access, Instant::now())
+}
+
+/// After `Ahead`, no other node of the lab is tried, and only a lab that had to vouch is asked again.
+#[test]
+fn a_node_of_an_earlier_era_leaves_a_pin_that_it_is_ahead_of_to_the_labs_other_nodes() {
+    let mut view = View::default();
+    view.set_era(EraId(1));
+    view.add_bins(LabId(0), &Bins::all());
+    let (name, contact, retired) = ("lab".into(), "".into(), Retirements::default());
+    view.set_member(Member {
+        id: LabId(0),
+        name,
+        contact,
+        deposits: 9,
+        retired,
+        is_confirmed: true,
+    });
+    for (require_lease, reason) in [(false, Reason::Unproven), (true, Reason::Ahead(10))] {
+        let actions = ask(&view, BatchParams { require_lease, ..BatchParams::default() }, &[]);
+        let [Up::Reply(reply)] = &actions.replies[..] else { panic!("it must refuse") };
+        assert_eq!(reply.outcomes[..], [(0, Outcome::Missing(reason))]);
+    }
 }
 
 #[test]

@@ -118,7 +118,10 @@ impl SearchableState<'_> {
         // With `as_of` the researcher chose the count, so only the retirements must be current.
         let lacks_deposits = !request.params.as_of && deposits > pin.deposits;
         if !is_excused && (lacks_deposits || !self.retired_beyond(pin).is_empty()) {
-            return Err(Obstacle::Lasting(Reason::Ahead(deposits)));
+            // If only this node has to vouch, another of the lab can answer for the pin as it is.
+            let must_all_vouch = target.requires_lease(&request.params);
+            let reason = if must_all_vouch { Reason::Ahead(deposits) } else { Reason::Unproven };
+            return Err(Obstacle::Lasting(reason));
         }
         Ok(())
     }
