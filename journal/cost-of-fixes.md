@@ -20,3 +20,19 @@ The command was `scripts/overload hundreds 2P --seconds 30 --peak 427`, on build
 
 The figures in bold miss the goal. In the first run of 65cb000, one second had only 10% refused and 84% partial, which is what a failed trial looks like. Its two misses also had the most CPU taken by the host, about 1%.
 The rule that is in force differs from the draft in that it judges an idle mesh by its mean delay, so that one ripple does not count.
+In a third sitting, c1c3ac4 with that rule gave 392, 444 and 434, against 361, 458 and 446 for 8bd944f.
+
+## A read of the directory for each batch
+
+These runs compare 043e7ad with the fix of [F140](bugs/F140-two-frozen-machines.md), and the others that came with it. Each ran once, and figures compare only within a sitting. No checked answer was wrong.
+The first two cases are `bench mesh --labs 2000 --spectra-per-lab 20000 --researchers 3000 --wan global --network-faults --batches-per-s 400 --mean-batch 10 --seconds 40`, with seeds 90417 and 90418. The third is the run at twice the peak.
+
+| Sitting | Code | Good, steady | Median | Good, with `--kill-at 15` | Good at twice the peak |
+|---|---|---|---|---|---|
+| 1 | 043e7ad | 99.99% | 686 ms | 99.97% | 0.91 of the peak |
+| 1 | A draft | 99.63% | 737 ms | 97.13% | **0.83** |
+| 2 | 043e7ad | 99.98% | 700 ms | 99.90% | 1.03 |
+| 2 | b9b7bcf | 99.97% | 728 ms | 99.09% | 1.04 |
+
+The draft read on one connection, and dropped a first wave whenever one of its labs had deposited. In the first sitting a region lost its only gateway, and its batches are left out. The second had two in each region.
+The directory takes 0.2 cores more, and so do the gateways. What the kill still costs is [F234](bugs/F234-election-costs-far-labs.md).
