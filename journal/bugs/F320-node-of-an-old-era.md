@@ -1,19 +1,23 @@
-# F320: one node that has missed the directory's restart makes its whole lab `unproven`
-
-This bug is open. The fixes of [F220](F220-slow-read-leaves-lab-unproven.md) and [F251](F251-frozen-node-of-three.md) caused it.
+# F320: one node of an earlier era lost a lab whose other nodes were current
 
 ## How it showed
 
-In [the promise check](../promise-check.md), seed 6811, a node of a lab of three was cut off while the directory began a new era. It reached its leaves and peers again 1.2 s before it reached the directory.
-Meanwhile 12 answers called the lab `unproven`, each just as a deposit was published, although its other two nodes were well. Those batches had half of their time left, or more.
-
-`probes/node_of_an_old_era_hides_its_lab.py` keeps such a node from the directory while its peers take deposits. 140 of 592 answers lacked the lab. At 043e7ad none of 528 did.
+In [the promise check](../promise-check.md), seed 6811. A node of a lab of three was cut off while the directory began a new era, and then reached its leaves 1.2 s before the directory.
+In that time, 12 answers called the lab `unproven`. `probes/node_of_an_old_era_hides_its_lab.py` had 140 such answers of 592, and none at 043e7ad.
 
 ## Cause
 
-A node of another era must vouch for its pin, even if the gateway has just read the directory (`search/lab/searchable.rs`). If a deposit was published since that read, the node says that it is ahead.
-That word is final, so the leaf asks no other node. And the gateway asks again only those labs that it had itself told to vouch (`search/gateway/next_try.rs`).
+Such a node vouches for any pin, and since [F251](F251-frozen-node-of-three.md) it excuses nothing. If a deposit was published between the gateway's read and the request, it said that it was ahead. After that word no other node is tried,
+and since [F220](F220-slow-read-leaves-lab-unproven.md) a gateway asks again only a lab that it has told to vouch.
 
 ## Fix
 
-None yet. A node that was not told to vouch could say `unproven` in place of "ahead", so that the leaf asks the lab's other nodes.
+A node that vouches only because of its own era says `unproven` there, so the lab's other nodes are asked (`search/lab/searchable.rs`).
+
+## Tests
+
+`a_node_of_an_earlier_era_leaves_a_pin_that_it_is_ahead_of_to_the_labs_other_nodes` in `crates/search/tests/renumbering.rs`, and that probe.
+
+## Cost
+
+None.

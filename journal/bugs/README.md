@@ -8,9 +8,9 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | Id | What happened |
 |---|---|
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
+| F234 | [An election in the directory can cost a few answers a far lab](F234-election-costs-far-labs.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
-| F320 | [One node that has missed the directory's restart makes its whole lab `unproven`](F320-node-of-an-old-era.md) |
 | F340 | [Far labs are missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
 
 ## Shown to have no fix
@@ -156,3 +156,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F261 | [A blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |
 | F310 | [After an upgrade, the same command published a withdrawn file again](F310-withdrawn-old-deposit-returns.md) |
 | F311 | [A place in the file stood in for a doubtful scan](F311-place-beats-a-doubtful-scan.md) |
+| F320 | [One node of an earlier era lost a lab whose other nodes were current](F320-node-of-an-old-era.md) |
