@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use crate::overload::company::LONGEST_BUDGET;
 use crate::overload::shedding::Offer;
 use crate::tuning::ms;
 
@@ -69,10 +70,16 @@ impl Window {
     }
 
     pub fn has_room(&self, now: Instant) -> bool {
-        !self.is_draining(now) && (self.on_the_way.is_empty() || (self.load() as f64) < self.size)
+        // A lab can widen its window at will, and then withhold its pongs.
+        let has_room_behind = |oldest: &Flight| {
+            now < oldest.left + LONGEST_BUDGET && (self.load() as f64) < self.size
+        };
+        !self.is_draining(now) && self.on_the_way.front().is_none_or(has_room_behind)
     }
 
     pub fn add(&mut self, offer: Offer, spectra: usize, round_trip: Duration, now: Instant) {
+        // The size follows the load, so requests that weighed nothing would keep it at zero.
+        let spectra = spectra.max(1);
         let (load, round_trip) = (self.load() + spectra, round_trip.min(self.drained_trip));
         self.used = Some(now);
         self.on_the_way.push_back(Flight { offer, spectra, load, left: now, round_trip });

@@ -14,6 +14,8 @@ use crate::{PackedBatch, QuerySubset, Request};
 struct Link {
     holding: Holding,
     per_batch: Duration,
+    /// How many of a batch's spectra concern the lab.
+    spectra: usize,
     round_trip: Duration,
     /// What the leaf takes for the round trip.
     estimate: Duration,
@@ -31,6 +33,7 @@ impl Link {
         Link {
             holding,
             per_batch,
+            spectra: 200,
             round_trip,
             estimate: round_trip,
             free_at: now,
@@ -42,7 +45,7 @@ impl Link {
 
     fn hold(&mut self, researcher: u64, ids: impl IntoIterator<Item = u32>) {
         let query = Query { key: 1, charge: 2, peaks: [(200_000, 255)].into_iter().collect() };
-        let packed = Arc::new(PackedBatch::new(&vec![query; 200]));
+        let packed = Arc::new(PackedBatch::new(&vec![query; self.spectra]));
         for id in ids {
             let offer =
                 Offer { id: id.into(), researcher, priority: priority(id), budget: ms(600) };
@@ -166,4 +169,30 @@ fn a_few_batches_may_wait_without_a_delay_that_gateways_would_refuse_for() {
         link.holding.delay.at(link.now)
     });
     assert!(few < 0.2 && flood > 0.5, "{few}, {flood}");
+}
+
+/// A lab that may decline, or must vouch, is asked even if no spectrum concerns it.
+#[test]
+fn the_window_opens_again_for_requests_without_spectra() {
+    let mut link = Link { spectra: 0, ..Link::new(ms(300)) };
+    link.hold(0, 0..1);
+    link.run(ms(1000));
+    link.per_batch = Duration::ZERO;
+    link.hold(0, 1..200);
+    link.run(ms(500));
+    assert_eq!(link.sent.len(), 200);
+}
+
+#[test]
+fn a_lab_that_withholds_its_pongs_is_sent_no_more_however_wide_its_window() {
+    let mut link = Link { spectra: 1, round_trip: ms(3_600_000), ..Link::new(Duration::ZERO) };
+    for id in 0..100 {
+        link.hold(0, [id]);
+        link.run(ms(1000));
+    }
+    assert_eq!(link.sent.len(), 10);
+    link.pings.iter_mut().for_each(|(_, comes)| *comes = link.now);
+    link.round_trip = ms(20);
+    link.run(ms(1000));
+    assert_eq!(link.sent.len(), 100, "its pongs have come after all");
 }
