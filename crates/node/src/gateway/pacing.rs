@@ -10,7 +10,7 @@ use std::time::Duration;
 use api::Problem;
 use parking_lot::Mutex;
 use spectra::SearchOptions;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::deadline::Deadline;
 
@@ -19,28 +19,53 @@ const WORK_FOR_ONE: usize = 40_000;
 /// A batch with no more time than this has none to wait, and soon leaves the mesh anyway.
 const USUAL_DEADLINE: Duration = Duration::from_secs(1);
 
-/// An entry for each researcher who has ever set a long deadline here.
-#[derive(Default)]
-pub(super) struct Pacing(Mutex<HashMap<Arc<str>, Arc<Semaphore>>>);
+/// It ends when it is dropped, or once its batch has had the usual deadline. By then the batch mostly
+/// waits for a few slow labs, for which nobody may be refused.
+pub(super) struct Turn {
+    _end: oneshot::Sender<()>,
+}
+
+impl Turn {
+    fn holding(room: OwnedSemaphorePermit, longest: Duration) -> Turn {
+        let (_end, ended) = oneshot::channel();
+        tokio::spawn(async move {
+            _ = tokio::time::timeout(longest, ended).await;
+            drop(room);
+        });
+        Turn { _end }
+    }
+}
+
+pub(super) struct Pacing {
+    /// One for each researcher who has ever set a long deadline here.
+    rooms: Mutex<HashMap<Arc<str>, Arc<Semaphore>>>,
+    longest_turn: Duration,
+}
+
+impl Default for Pacing {
+    fn default() -> Pacing {
+        Pacing { rooms: Mutex::default(), longest_turn: USUAL_DEADLINE }
+    }
+}
 
 impl Pacing {
-    /// The batch's turn, which lasts until it is dropped. Costly searches have limits of their own.
+    /// The batch's turn, if it needs one. Costly searches have limits of their own.
     pub async fn wait_for_turn(
         &self,
         researcher: &Arc<str>,
         options: &SearchOptions,
         spectra: usize,
         deadline: Deadline,
-    ) -> Result<Option<OwnedSemaphorePermit>, Problem> {
+    ) -> Result<Option<Turn>, Problem> {
         if deadline.length <= USUAL_DEADLINE || search::is_costly(options) {
             return Ok(None);
         }
         let new_room = || Arc::new(Semaphore::new(WORK_FOR_ONE));
-        let room = self.0.lock().entry(researcher.clone()).or_insert_with(new_room).clone();
+        let room = self.rooms.lock().entry(researcher.clone()).or_insert_with(new_room).clone();
         let work = (search::relative_cost(options) * spectra as f64).ceil() as u32;
         let give_up = deadline.arrival + deadline.length / 2;
         match tokio::time::timeout_at(give_up.into(), room.acquire_many_owned(work)).await {
-            Ok(turn) => Ok(turn.ok()),
+            Ok(room) => Ok(room.ok().map(|room| Turn::holding(room, self.longest_turn))),
             Err(_) => Err(Problem::too_many_requests(
                 "this batch waited for half of its deadline behind your others, since one researcher \
                  may have the work of only 40,000 default spectra under way; send fewer at once \
@@ -67,7 +92,7 @@ mod tests {
         researcher: &str,
         seconds: u64,
         ago: u64,
-    ) -> Result<Option<OwnedSemaphorePermit>, Problem> {
+    ) -> Result<Option<Turn>, Problem> {
         let options =
             SearchOptions { precursor: PrecursorTolerance::Ppm(490.0), ..SearchOptions::default() };
         let deadline = Deadline {
@@ -81,16 +106,24 @@ mod tests {
     #[tokio::test]
     async fn a_burst_with_a_long_deadline_waits_behind_its_own_first_batches_and_nobody_else_does()
     {
-        let pacing = Pacing::default();
+        let pacing = Pacing { longest_turn: Duration::from_secs(3600), ..Pacing::default() };
         let at_once = |researcher, seconds| turn(&pacing, researcher, seconds, 0).now_or_never();
         let mut under_way = Vec::from_iter((0..100).map_while(|_| at_once("greedy", 60)));
         assert_eq!(under_way.len(), 8);
         assert!(at_once("other", 60).is_some() && at_once("greedy", 1).is_some());
-        assert_eq!(turn(&pacing, "greedy", 2, 1).await.unwrap_err().status, 429);
+        assert_eq!(turn(&pacing, "greedy", 2, 1).await.err().unwrap().status, 429);
 
         let mut next = pin!(turn(&pacing, "greedy", 60, 0));
         assert!(next.as_mut().now_or_never().is_none());
         under_way.pop();
         assert!(next.await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn batches_that_wait_for_a_slow_lab_get_none_of_the_next_ones_refused() {
+        let (pacing, mut under_way) = (Pacing::default(), Vec::new());
+        for _ in 0..9 {
+            under_way.push(turn(&pacing, "ada", 60, 0).await.unwrap());
+        }
     }
 }
