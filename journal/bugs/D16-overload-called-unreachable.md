@@ -39,3 +39,8 @@ The refusals have the tests and the probes of D3 and F205. The probe of the refi
 ## Cost
 
 The search protocol is version 17. A lab behind a network that drops packets in silence is `stalled` for the few seconds until its aggregator's link is given up.
+
+## Review
+
+The inference was judged from its record, and not run again. It holds: refills alone refused nothing on the old code, a crowd before them gave the same report, and that has gone with the fix of D3.
+It explains 12 refusals where the check saw 64, so another cause is not ruled out. On a busy host such refusals can still come of F205, which is open.

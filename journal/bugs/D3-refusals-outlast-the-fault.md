@@ -48,3 +48,5 @@ In the promise check's seed 5811, two thirds of the batches were refused 5 s aft
 The limit had been measured five minutes and 14,000 deposits earlier, and a quarter of it had come to wait 145 ms in place of 76. Batches had been refused for 40 s, those admitted waited 240 to 420 ms, and the refusals ended within 2 s of the load's fall.
 Three more plays of that episode, on a fresh mesh, broke no promise. In them the labs' erasing of withdrawn deposits took up to a quarter of the cores. It pauses for 10 s after a restore, and the worst refusals began when it went on.
 Making it give way to searches, as a merge does, did not help in two pairs of runs, so that is not in force.
+
+Seed 4's refusal does not show a broken promise. The simulated cores are still at a hundredth for 0.3 to 0.5 s after the moment from which the test counts, and the trial came 5.1 s after that moment.

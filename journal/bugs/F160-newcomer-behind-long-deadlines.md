@@ -20,3 +20,7 @@ A lower bound on the queue had been tried before. Half the bound cut the longest
 
 `a_newcomer_has_the_lab_at_once_however_long_a_lone_floods_queue_is`, in `search/tests/overload/thin_links.rs`. The newcomer comes 3, 8 or 15 s into the flood.
 Without the fix none of their batches of the first 5 s is good, and with it all are.
+
+## Review
+
+Its probe passes. What else was tried is on [F207's page](F207-identify-loses-a-slow-lab.md#review).

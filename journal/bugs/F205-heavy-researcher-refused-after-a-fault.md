@@ -41,3 +41,8 @@ These are expected to fail: `a_load_that_grew_during_a_fault_is_not_refused_on_a
 
 A heavy researcher's flood is let in in waves of a few seconds, until its cut has fallen to the limit. A crowd that follows such a flood takes longer to be held, and from 6 to 16 s after it came, the simulated mesh gave 5% fewer good batches, as the mean of seven seeds.
 The others kept 99.9% of their batches beside such a flood, on five more seeds. Floods were not measured again on real processes.
+
+## Review
+
+The easing was read for a state that outlives its cut, and for values out of range. A failed trial and an open spell both reset it, and it can only lower a cut, never below what is on offer while it is in force.
+Its probe passes, as do those of D3 and D12, and the open one fails as expected. No flood was played against it on real processes.

@@ -43,3 +43,10 @@ That file also has floods on several thin links, and `leaf/holding/tests.rs` has
 - A batch that is shed in the end has waited for up to 7.2 s, where a cut shed it at once.
 - When every link of a mesh is thin, a flood of twice what they carry had 21 to 24% of its batches complete in simulation, against 32% before. The rest is refused.
 - A batch is never split, so others still wait for one whole batch on the link. That takes 0.3 s at 1 Mbit/s. A link that slows down in the midst of a run still gets one window of its old size.
+
+## Review
+
+On real processes, `identify` kept the lab beside ten small batches a second, and so did the other researcher. A lab that was killed with work held for it was `unreachable` at once, and whole as soon as it was back.
+By reading, forged pongs cannot cause a panic, no held request is left without a reply, and look-ups are never held. The probes of C6, F100, F160 and F207 pass.
+
+Three faults were found. [F330](F330-window-stays-shut.md) and [F331](F331-withheld-pongs-fill-a-window.md) are fixed, and [F333](F333-thin-lab-stays-shed-after-a-stop.md) is open.

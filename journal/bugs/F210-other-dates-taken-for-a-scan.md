@@ -48,3 +48,5 @@ Two tests of F105 required a guess: that a lone `a.5.5`, `a.5.5.`, `a.5.5.dta`, 
 - The lone `HeLa.5.5.2` breaks no promise. It is exactly the convention that the reference describes, and refusing it would refuse converters' own output.
 - Seven converters' forms of a title were tried in runs of 3 to 1,999 spectra. Only runs with at most twelve scans, all below 100, were refused, with the error that says what to do:
   where the titles lack the charge, or where the run's name ends in a digit and a scan is below 13, as in `HeLa_01.5.5.2`.
+
+The count of unequal numbers was read against times with a date before them, and with milliseconds after them. Both are still refused. Only the last three pairs of a title are counted.

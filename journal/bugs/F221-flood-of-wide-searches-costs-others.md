@@ -25,6 +25,13 @@ In three runs the other researcher lost nothing, and waited at most 0.2 s. Of th
 ## Cost
 
 A high `--parallel` no longer speeds up wide searches with a long deadline beyond that limit. Our clients send a batch again if it gets 429.
-A turn ends when its client hangs up, although the labs still search that batch. Only the gateway's cut restrains a client that does so on purpose.
+A turn also ends when its client hangs up, although the labs still search that batch. Only the gateway's cut restrains a client that does so on purpose.
 
 Batches with the usual deadline do not wait. In one run of the same flood with that deadline, 2 of the other researcher's 409 batches lacked a lab before the gateways' cut had begun.
+
+## Review
+
+`identify` and a wide `search` with `--parallel 64` were complete. No ordinary batch has more than an eighth of the room, so none waits for room that cannot come.
+But one slow lab got half of a researcher's batches refused, which is [F332](F332-slow-lab-gets-batches-refused.md). A turn now lasts for a second at most.
+
+The 2 batches of 409 break no promise. They said what they lacked, and LIV-8 has always allowed partial answers in the first seconds of a surge.

@@ -24,3 +24,7 @@ It now requires a refusal first, and keeps all its assertions for the command wi
 ## Cost
 
 One more flag. Without it, a corrected reading could never replace the old one, since compressing a file does not change what the command makes of it.
+
+## Review
+
+By reading, both `deposit` and `lab watch` stop before they send, and a corrected reading that was itself removed is still refused by the lab. The test has only the withdrawn case, and not the retired one.

@@ -22,3 +22,7 @@ If the row's number fits one spectrum as a doubtful scan, and another as a place
 ## Cost
 
 In a run whose titles begin with `2024.5.5`, the row of the fifth spectrum is refused if it gives no title and another spectrum has its precursor.
+
+## Review
+
+By reading, the rule can only turn a match into a refusal, and only where neither a title nor a stated scan settles it. Nothing was found.
