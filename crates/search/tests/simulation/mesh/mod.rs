@@ -2,6 +2,7 @@
 //! link as bytes, with random delays.
 
 mod links;
+mod records;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -172,36 +173,6 @@ impl Mesh {
         self.send(self.links.len() - 1, true, wire::encode_up(&greeting));
         self.poll(parent);
         self.poll(child);
-    }
-
-    pub fn deposit(&mut self, lab: usize) {
-        self.labs[lab].deposit(&mut self.random);
-        self.schedule_syncs(lab);
-    }
-
-    pub fn retire(&mut self, lab: usize) {
-        self.labs[lab].retire(&mut self.random);
-        self.schedule_syncs(lab);
-    }
-
-    /// Each node of the lab learns of a record in its own time, so a gateway may know of it first.
-    fn schedule_syncs(&mut self, lab: usize) {
-        for node in 0..self.nodes.len() {
-            if matches!(self.nodes[node].role, Role::Lab(own) if own == lab) {
-                let delay = ms(*[0, 0, 100, 1000].choose(&mut self.random).unwrap());
-                self.schedule(self.now + delay, node, Event::Sync);
-            }
-        }
-    }
-
-    fn sync(&mut self, node: NodeId) {
-        let Role::Lab(lab) = self.nodes[node].role else { unreachable!() };
-        let recorded = self.labs[lab].recorded();
-        let after = std::mem::replace(&mut self.nodes[node].held, recorded).deposits;
-        if after < recorded.deposits {
-            let frame = wire::encode_up(&[self.labs[lab].publish(after, recorded)]);
-            self.links_of(node).into_iter().for_each(|link| self.send(link, true, frame.clone()));
-        }
     }
 
     pub fn submit(&mut self, mut batch: Batch, cut_off: Instant) -> BatchId {
