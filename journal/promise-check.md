@@ -216,3 +216,29 @@ Seed 5811 was run by one who had written fixes, and traced by one who had not.
 | `audit/directed` | Failed. Seeds 12, 14 and 18, with `--wan global`, broke L3 eight times and nothing else (F233 and F340). Six others passed. Seed 16 passed too |
 | `audit.floods` | 14 of 15 scenes passed. In `nearly_costly`, 7 of 413 batches were partial (F221) |
 | The 14 older probes, and 11 of E3, E5, E7, F93, F95 and F113 | All passed. `old_lab_restarts_slowly` took 116 s in all, so it is still close to not being staged |
+
+## b9b7bcf
+
+This build reads the directory for every batch (F140). **One of the three parts passed.** No hit was wrong, no answer was stale, no deposit was lost or came back, and no revoked key worked.
+The runs came one after the other, with 8 cores for their nodes and their folders in memory, while builds and tests ran on the machine's other cores. The audit below shared two of those 8 cores, and the clients' four, with most of 6813.
+
+| Seed | Part | Stolen from the nodes' cores | Idle | Limit | Faults | Answers | Spectra | Deposits | Planted breaches caught | Exit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 6811 | 1 | 23% | 19% | 466 | 118 | 69,369 | 1,793,736 | 13,879 | 42 of 42 | 1 |
+| 6812 | 2, five replicas | 15% | 16% | 466 | 67 | 101,833 | 2,763,113 | 13,802 | 42 of 42 | 0 |
+| 6813 | 3, TLS | 10% | 18% | 466 | 100 | 107,458 | 2,842,595 | 12,870 | 42 of 42 | 1 |
+
+| Promise | 6811 | 6812 | 6813 | What happened | Cause |
+|---|---|---|---|---|---|
+| TIM-1 | 48 | | 65 | A gateway that had been frozen with its clocks answered late | F31 |
+| LIV-3 | 12 | | | A lab was `unproven`, while one of its three nodes had missed the start of a new era | [F320](bugs/F320-node-of-an-old-era.md), which is new, and came with the fixes of F220 and F251 |
+| TIM-2 | | | 1 | A request got a reset, 9 ms after its gateway's clock had leapt 30 s ahead | [F321](bugs/F321-clock-leap-drops-a-request.md), which is newly found, and old |
+| LIV-1 | | | 1 | Only 434 of 972 batches were complete from 5 s after `mass_pause`, at 70% of the limit | The mesh was full. Its cores were 6% idle, and 7% before the pause, when it already refused many batches at that load. Labs were still shedding then, so no cut outlived its cause. The audit was being judged beside it |
+
+F220's other causes and F230 to F232 did not show. **The limit was 466 each time, where the last three runs of 043e7ad had 787 to 1,024.** One earlier run of that build had 466 too.
+The two builds were not run side by side, and the stolen share explains the gap poorly, so it may be a cost of the fixes. The fixes of F320 and of F330 to F332 came later, and have not been through the check.
+
+| Other run | Result |
+|---|---|
+| `chaos --seed 6815 --seconds 60` | Passed: 102 faults, 1,956 answers, and 99.1% good batches |
+| Seed 3 of `audit/all`, with `--wan global` | Failed, in 98 faults and 4,965 answers. It broke L3 twice and nothing else, both by [F340](bugs/F340-far-labs-late-after-a-blackout.md): labs were `behind` for 6.6 s after the last crash of everything, and one that had restarted during an outage of the directory for 5.7 s. After that outage, F233's `stale_members` ended in 3.5 s. The other four meshes were not run |

@@ -11,6 +11,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F234 | [An election in the directory can cost a few answers a far lab](F234-election-costs-far-labs.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
+| F321 | [A gateway whose clock leaps ahead drops a request](F321-clock-leap-drops-a-request.md) |
 | F332 | [One slow lab gets a researcher's wide batches refused](F332-slow-lab-gets-batches-refused.md) |
 | F333 | [After a stop, a lab on a thin link stays shed from a run](F333-thin-lab-stays-shed-after-a-stop.md) |
 | F334 | [An overloaded lab is called `stalled` when one leaf stops hearing it](F334-overloaded-lab-is-called-stalled.md) |
