@@ -18,6 +18,11 @@ impl Core {
             return Ok(self.list_revoked());
         }
         self.endpoint.released().await;
+        let is_on_probation = probation::applies_to(caller, &request);
+        // A batch waits for each glance.
+        if is_on_probation && !matches!(request, Request::Glance(_)) {
+            self.sit_out_probation().await?;
+        }
         match request {
             // They only add, and are too many for another round trip each.
             Request::ForLab(
@@ -29,7 +34,6 @@ impl Core {
             Request::ForLab(..) | Request::Administer(_) => self.catch_up().await?,
             _ => {}
         }
-        let is_on_probation = probation::applies_to(caller, &request);
         self.check_probation(is_on_probation)?;
         self.check_caller(caller)?;
         let response = self.carry_out(caller, request).await;

@@ -20,6 +20,9 @@ impl Core {
                 Ok(PeerReply::Volume(self.own_volume(id).await.map(|volume| volume.to_vec())))
             }
             PeerRequest::ReadIndex => self.read_index().await.map(PeerReply::ReadIndex),
+            PeerRequest::EndOfProbation(era) => {
+                self.end_of_probation(era).await.map(PeerReply::ReadIndex)
+            }
             PeerRequest::Propose(command) => self.propose(command).await.map(PeerReply::Number),
         }
     }

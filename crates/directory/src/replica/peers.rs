@@ -38,6 +38,8 @@ pub enum PeerRequest {
     Propose(Command),
     /// To any replica.
     Volume(VolumeId),
+    /// To the leader, which answers when its probation in this era is over.
+    EndOfProbation(Era),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

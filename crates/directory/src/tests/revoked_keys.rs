@@ -192,3 +192,18 @@ async fn a_restored_leader_records_nothing_for_a_lab_before_it_has_applied_its_n
     let is_in_time = last_down.elapsed() < Duration::from_millis(1900);
     assert!(!is_in_time || revision == before);
 }
+
+/// A lab that was turned away would try the other replicas, pause, and lose seconds.
+#[tokio::test]
+async fn a_call_during_the_probation_is_answered_when_that_ends() {
+    let mut cluster = Cluster::start(3, 1000).await;
+    cluster.restart(&[(0, None), (1, None), (2, None)]).await;
+    let follower = (cluster.healed().await + 1) % 3;
+    let lab = cluster.endpoint(&lab_identity(0));
+    let link: rpc::Client<Request, Response> =
+        rpc::Client::new(lab, &cluster.addresses[follower], Service::Directory, MAX_REPLY);
+    let began = Instant::now();
+    let page = link.call(&Request::DepositPage { after: 0 }, Duration::from_secs(60)).await;
+    assert!(matches!(page, Ok(Ok(Reply::DepositPage(_)))), "{page:?}");
+    assert!(began.elapsed() >= Duration::from_secs(2), "the time runs from the first call");
+}
