@@ -20,6 +20,9 @@ pub struct LabConfig {
     pub peers: Vec<String>,
     /// Answers every researcher with any options, until `spectramesh policy` first changes the
     /// policy. By default the lab is guarded: it answers standard searches, within the budget.
+    // It allows wide searches without a budget, and the guard costs about 1.2% of a mesh's CPU. It
+    // is off because one token then rebuilt 98.5% of a lab's entries, at 1.85 queries each. Turn it
+    // on if the lab's data is public anyway. See journal/access.md.
     #[serde(default)]
     pub trust_everyone: bool,
     /// The spectra that a researcher who is not trusted may send the lab in a day, 1,000,000 by
@@ -29,10 +32,17 @@ pub struct LabConfig {
     /// does not belong in `data_dir`: a lost or restored disk must not let anybody back in.
     pub policy_file: Option<PathBuf>,
     /// Keeps the summary at the lab, which then is asked whenever its bins match.
+    // It stops a leaf from confirming a guessed peptide by the summary; that gain was not measured.
+    // It is off because summaries spared labs 61.8% of the queries with `min_score` 0.7, though
+    // none of the standard ones. Turn it on if the lab does not trust its leaves. See
+    // journal/routing-and-ceilings.md.
     #[serde(default)]
     pub withhold_summary: bool,
     /// Lets researchers see the scored peaks of so many hits an hour, for mirror plots. With the
     /// default of 0, no peak list ever leaves the lab.
+    // It lets researchers judge a match by eye; that gain was not measured. It is off because it
+    // hands out peaks that otherwise cost an attacker 69 queries or more for each entry. Turn it on
+    // if the lab's spectra may be seen. journal/access.md has that figure.
     #[serde(default)]
     pub peaks_shown_per_hour: u32,
     /// The most threads that search at once; by default one for each core, up to 16. They start
@@ -41,6 +51,9 @@ pub struct LabConfig {
     /// Seconds from one check of the whole index to the next; by default an hour.
     pub scrub_every_s: Option<u64>,
     /// Keeps no copy of the index on the disk. It is then built from the log at every start.
+    // It saves the index's room on the disk, about 174 bytes a spectrum (journal/sheets.md); no
+    // gain in speed was measured. It is off because every start then waits for a rebuild, 28 s for
+    // 50 million spectra on 8 cores. Turn it on if the disk is short. See journal/index-damage.md.
     #[serde(default)]
     pub index_in_memory: bool,
 }

@@ -13,6 +13,9 @@ pub struct NetConfig {
     pub authority: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
+    // Simulates a wide network, so that one machine can test a mesh that spans the world. It makes
+    // nothing quicker, and is off because it only adds delay and loss. Set it in tests alone. See
+    // journal/transport.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wan: Option<WanConfig>,
 }

@@ -79,6 +79,9 @@ pub struct GatewayConfig {
     /// An MGF file that the web page offers as its example, in place of the built-in one.
     pub example: Option<PathBuf>,
     /// Makes the web page say that the labs were filled with generated spectra.
+    // It keeps visitors from taking made-up matches for real ones, which is nothing to measure. It
+    // is off because real labs hold real spectra. `up` turns it on when it fills the labs from the
+    // generator of journal/generator.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub generated_data: bool,
 }

@@ -72,6 +72,8 @@ class Client:
         exclude_labs: str | Iterable[str] | None = None,
         as_of: Answer | Mapping[str, int] | None = None,
         after: Answer | Mapping[str, int] | None = None,
+        # It gets a few faulty spectra past; that gain was not measured. It is off so that none is
+        # left out unnoticed. Turn it on once you have read the faults. See journal/file-formats.md.
         skip_invalid: bool = False,
     ) -> Answer:
         """Searches a path (MGF or mzML), or spectra from pyteomics, matchms or this package.
@@ -116,7 +118,7 @@ class Client:
         exclude_labs: str | Iterable[str] | None = None,
         as_of: Answer | Mapping[str, int] | None = None,
         after: Answer | Mapping[str, int] | None = None,
-        skip_invalid: bool = False,
+        skip_invalid: bool = False,  # As in `search`.
     ) -> Identifications:
         """Searches each spectrum with a decoy, and gives its best match a verdict and a q-value.
 

@@ -30,6 +30,9 @@ pub struct Arguments {
     #[arg(long, default_value_t = 16)]
     first_wave: u32,
     /// Log every generated peak, and not only those that preparation keeps.
+    // This and the other switches here choose what is timed, and speed nothing up. They are off
+    // because the goals are set for the standard lab and job. Turn one on to time that case, as
+    // journal/results-0.1.md does.
     #[arg(long)]
     raw_peaks: bool,
     /// Spectra in each deposit that fills the lab.

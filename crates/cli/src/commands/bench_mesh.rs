@@ -28,6 +28,9 @@ pub struct Arguments {
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     step_seconds: u64,
     /// Stop as soon as 99% good is out of reach.
+    // It saves the rest of a run that has failed; how much was not measured. It is off because the
+    // figures then cover only a part of the run. Turn it on if only the verdict counts, as in the
+    // search for the highest rate in journal/baseline.md.
     #[arg(long, conflicts_with = "share")]
     give_up_early: bool,
     /// Keep the mesh in this folder, or resume the one that is there. [default: a temporary one]

@@ -68,6 +68,9 @@ pub struct ReportArguments {
     #[arg(required = true)]
     results: Vec<PathBuf>,
     /// Leave out the check against brute force, which takes core-hours at 40 billion spectra.
+    // It saves the check, which took 5.5 core-hours for 2,039 spectra at full size. It is off
+    // because unchecked figures prove little. Turn it on for a first look. See
+    // journal/full-size-run.md.
     #[arg(long)]
     no_check: bool,
     /// Print how busy each machine was in each step, and how much it sent.

@@ -22,6 +22,9 @@ pub struct Arguments {
     selection: Selection,
     /// Deposit this release's reading of FILEs that an earlier release read differently, although
     /// that deposit was withdrawn or retired.
+    // It lets a curator correct an old reading, which is nothing to measure. It is off because a
+    // repeated command would publish withdrawn data again. Turn it on if the deposit was withdrawn
+    // in order to replace it. See journal/bugs/F310-withdrawn-old-deposit-returns.md.
     #[arg(long)]
     replace_withdrawn: bool,
     /// End with one JSON object.

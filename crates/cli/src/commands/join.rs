@@ -28,6 +28,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ADDRESS", requires = "peer_listen")]
     peer: Vec<String>,
     /// Do not send aggregators the summary of the lab's peaks. The lab is then asked more often.
+    // Sets `LabConfig::withhold_summary`, which says what it gains and why it is off.
     #[arg(long)]
     withhold_summary: bool,
     /// Only set the node up, for a service manager to start.

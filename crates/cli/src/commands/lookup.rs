@@ -22,6 +22,9 @@ pub struct Arguments {
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<i64>,
     /// Exit with 3 if a lab is not covered.
+    // It lets a script tell "nobody has it" from "a lab was missing", which is nothing to measure.
+    // It is off because some lab is often stalled. Turn it on when absence matters. See
+    // journal/whole-runs.md.
     #[arg(long)]
     require_complete: bool,
     #[command(flatten)]

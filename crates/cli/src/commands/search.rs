@@ -36,11 +36,17 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     /// Leave faulty spectra out, and list them, instead of stopping.
+    // It gets a file with a few faulty spectra through; that gain was not measured. It is off so
+    // that nothing is left out unnoticed. Turn it on once you have read the faults. See
+    // journal/file-formats.md.
     #[arg(long)]
     skip_invalid: bool,
     /// Ask again until every lab is covered, and exit with 3 if --time-limit passes first.
     ///
     /// Labs that you excluded do not count. A lab that declines or is suspended fails it at once.
+    // With two labs of the mesh stalled, it mended the top 10 of 1,847 spectra in 20,000. It is off
+    // because it waits for the stalls: that run took 40 s. Turn it on when a missing lab could
+    // change a conclusion. See journal/whole-runs.md.
     #[arg(long)]
     require_complete: bool,
     /// For how long --require-complete waits for a missing lab.

@@ -58,6 +58,9 @@ impl FixedModifications {
 #[derive(clap::Args)]
 pub struct Selection {
     /// Leave faulty entries out, and list them, instead of refusing the whole file.
+    // It gets a file with a few faulty entries through; that gain was not measured. It is off so
+    // that nothing is left out unnoticed. Turn it on once you have read the faults. See
+    // journal/file-formats.md.
     #[arg(long)]
     skip_invalid: bool,
     /// Of a run with identifications, deposit only those with a q-value of at most this. Where the
@@ -65,6 +68,9 @@ pub struct Selection {
     #[arg(long, value_name = "Q", default_value_t = 0.01)]
     max_q: f64,
     /// Make no q-value cut, because the identifications have been filtered already.
+    // It takes a table without q-values whole: 86 matches of one real search, against 48 at a cut
+    // of 0.03. It is off because about 15% of those 86 were wrong. Turn it on only if the table
+    // holds nothing but accepted matches. See journal/file-formats.md.
     #[arg(long, conflicts_with = "max_q")]
     prefiltered: bool,
     #[command(flatten)]

@@ -27,6 +27,7 @@ const WAIT_FOR_NAMES: Duration = Duration::from_secs(5);
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     name: Option<String>,
+    // What `deposit --skip-invalid` sends. That flag says what it gains and why it is off.
     #[serde(default)]
     skip_invalid: bool,
 }

@@ -38,6 +38,9 @@ pub struct Workload {
     #[arg(long, default_value_t = 1000)]
     pub check: usize,
     /// Stall no lab. Otherwise 1% of them, and at least one, are stopped for 30 s at a time.
+    // This switch, --no-deposits and --hot-bins choose another workload, and speed nothing up. They
+    // are off because the goals are set for the standard one. Turn one on to see what its part
+    // costs: stalls raised the median wait by 0.2% (journal/results-0.1.md).
     #[arg(long)]
     pub no_stalls: bool,
     /// Deposit nothing. Otherwise each lab deposits 1,000 spectra a minute.

@@ -25,6 +25,8 @@ pub struct MeshOptions {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Nodes watch `faults.toml` in the mesh's folder for simulated partitions.
+    // It lets a test cut links; its cost was not measured. It is off because nodes must then watch
+    // a file. Turn it on to stage partitions, as in journal/faults.md.
     #[arg(long)]
     pub network_faults: bool,
 
@@ -51,10 +53,14 @@ pub struct MeshOptions {
     pub specialists: f64,
     /// Labs answer only standard searches, within a daily budget, as a lab that joins does. Without
     /// it they trust every researcher. `bench mesh` always guards its labs.
+    // It makes a test mesh decline what a real one would, for about 1.2% more CPU. It is off so
+    // that every option can be tried. Turn it on to test access or privacy. See journal/access.md.
     #[arg(long, help_heading = "Labs")]
     #[serde(default)]
     pub guarded: bool,
     /// Labs publish no summary, so that no score ceiling can rule them out.
+    // It gains no speed, and is off because real labs send summaries by default. Turn it on to see
+    // what ceilings save: 61.8% of the pairs at a floor of 0.7 (journal/routing-and-ceilings.md).
     #[arg(long, help_heading = "Labs")]
     pub withhold_summaries: bool,
     /// Nodes for each lab.
@@ -101,15 +107,25 @@ pub struct MeshOptions {
     #[arg(long, help_heading = "Several machines")]
     pub base_port: Option<u16>,
     /// Put labs wherever that evens out the machines' memory and CPU, and not in the regions by turns.
+    // At full size it kept every machine under 159.5 million spectra, against a mean of 156.25; by
+    // turns, regions differ by about 4%. It is off because one machine has nothing to even out.
+    // Turn it on when labs nearly fill several, as `bench scale` does. See
+    // journal/full-size-run.md.
     #[arg(long, help_heading = "Several machines")]
     #[serde(default)]
     pub pack_labs: bool,
     /// Put each lab's leaves, and each gateway's researchers, on other machines of their region.
     /// Gateways then serve HTTPS.
+    // It puts every hop on a real link, which gains realism and no speed. It is off because it
+    // needs several machines in each region. Turn it on with --real-network. See
+    // journal/real-network.md.
     #[arg(long, help_heading = "Several machines")]
     #[serde(default)]
     pub apart: bool,
     /// Simulate nothing, because the machines' own network is like --wan. It still gives the regions.
+    // It shows what the simulator hides: at first 53% of the batches were good, against 100%. It is
+    // off because nearby machines have no such delays. Turn it on if their links have them. See
+    // journal/real-network.md.
     #[arg(long, conflicts_with = "network_faults", help_heading = "Several machines")]
     #[serde(default)]
     pub real_network: bool,

@@ -50,14 +50,21 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     /// Leave faulty spectra out, and list them, instead of stopping.
+    // As for `search --skip-invalid`, which says what it gains and why it is off.
     #[arg(long)]
     skip_invalid: bool,
     /// Search everything again, even if an unfinished run could be resumed.
+    // It lets the whole run see the newest deposits; that gain was not measured. It is off because
+    // searching again spends the budget at guarded labs. Turn it on if the unfinished run is old.
+    // See journal/identification.md.
     #[arg(long)]
     restart: bool,
     /// Ask again until every lab is covered, and exit with 3 if --time-limit passes first.
     ///
     /// The same command then searches only the batches that still lack a lab.
+    // It gains what `search --require-complete` does (journal/whole-runs.md), and was not measured
+    // apart. It is off because in a large mesh some lab is always stalled. Turn it on for results
+    // that are to be published. See journal/identification.md.
     #[arg(long)]
     require_complete: bool,
     /// For how long --require-complete waits for a missing lab.
