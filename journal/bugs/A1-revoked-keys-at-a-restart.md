@@ -1,5 +1,7 @@
 # A1: revoked keys worked while a replica restarted
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 In a rolling restart, a revoked lab key withdrew a deposit, and a revoked administrator made tokens and revoked a lab. A replica that

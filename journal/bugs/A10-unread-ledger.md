@@ -1,5 +1,7 @@
 # A10: a ledger that could not be read was overwritten, and a withdrawn deposit came back
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 After a restore of the directory, a lab's ledger was the only record of a withdrawal. The node failed to read it at one start,

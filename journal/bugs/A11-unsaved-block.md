@@ -1,5 +1,7 @@
 # A11: a node that could not save a block ignored it
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A node whose `policy.toml` could not be written heard of a block from its peer. It went on answering the blocked researcher,

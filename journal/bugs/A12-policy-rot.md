@@ -1,5 +1,7 @@
 # A12: one flipped bit in `policy.toml` deleted a block at both nodes
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A bit flipped in a blocked name at one node. That node answered the researcher, and its next change of the policy deleted the

@@ -1,5 +1,7 @@
 # A13: a delayed `add-to-group` or `reinstate-lab` undid a later removal
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A short cut held up a follower's copy of `add-to-group`. The command succeeded through another replica, `remove-from-group` was confirmed,

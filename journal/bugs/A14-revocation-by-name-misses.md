@@ -1,5 +1,7 @@
 # A14: revoking by name succeeded, and missed the live key
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 The administrator's folder was restored from a backup that was older than a node's present certificate. `revoke-certificate NAME` exited

@@ -1,5 +1,7 @@
 # A15: a frozen gateway answered from its old view
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A gateway's machine was frozen for 14 s, and both its clocks with it. For about a second after it woke, its answers were `complete`, and lacked a deposit

@@ -1,5 +1,7 @@
 # A16: withdrawn data stayed on the disk of a healthy node
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 After one failed unlink in `index/`, the node logged `erased a withdrawn deposit`, stayed healthy, and kept the peptides and peaks until it

@@ -1,5 +1,7 @@
 # A17: a log file that could not be opened never counted as lost
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 With a file of `log/` that could not be opened, a lone lab stayed healthy with no copy of the deposit. A replica never fetched its peer's copy, and

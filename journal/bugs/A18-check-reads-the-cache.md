@@ -1,5 +1,7 @@
 # A18: the daily check of the log read the page cache
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A bit of a deposit's file was flipped on the disk, under the file system. Three daily checks passed, and the node stayed healthy.

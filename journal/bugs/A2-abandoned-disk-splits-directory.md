@@ -1,5 +1,7 @@
 # A2: one disk from before a restore split the directory for good
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 After a restore, one replica was started on its disk from before it, and was kept out as promised. Then a second replica restarted.

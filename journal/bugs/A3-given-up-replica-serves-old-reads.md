@@ -1,5 +1,7 @@
 # A3: a replica that was given up woke, stayed healthy and served old reads
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Two replicas were restored from a backup while the third was paused, and the operator ran `admin recover --without 2`. The third woke and was

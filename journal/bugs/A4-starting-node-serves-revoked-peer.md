@@ -1,5 +1,7 @@
 # A4: a starting node served a revoked peer
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab's node was down while its peer's key was revoked. As it started, that key fetched a whole deposit, and had it withdrawn

@@ -1,5 +1,7 @@
 # A5: a withdrawal got 200, and the lab's other node went on giving the hits
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab had two nodes, and a firewall that rejects connections cut one off together with a gateway. A withdrawal at the other

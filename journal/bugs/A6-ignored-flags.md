@@ -1,5 +1,7 @@
 # A6: `withdraw 1 --lab lab-0001` erased another lab's deposit
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 With one lab's address and token in the environment, `--lab` named another lab, and the first lab's deposit was erased.

@@ -1,5 +1,7 @@
 # A7: `withdraw DIGEST` withdrew nothing, and `lab watch` deposited a withdrawn run again
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 One node of three was cut off, and came first among the lab's addresses. `withdraw DIGEST` did not find the deposit in that

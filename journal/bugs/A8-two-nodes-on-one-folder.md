@@ -1,5 +1,7 @@
 # A8: two nodes ran on one `data_dir`
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 With a copied `node.toml`, two nodes of a lab ran on one folder. Both were healthy, and receipts that promise two disks rested

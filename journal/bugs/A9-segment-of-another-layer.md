@@ -1,5 +1,7 @@
 # A9: an old or swapped segment file passed every check
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A segment's file from a backup was put back under its old name, which a later deposit now used. The withdrawn spectrum in it became a

@@ -1,5 +1,7 @@
 # B1: MS2PIP 4's libraries got modifications on the wrong residue
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 `VDGS[Phospho]SPEELLR` was saved as `VDGSS[Phospho]PEELLR`, without a word (`probes/msp_modification_lands_on_wrong_residue.py`).

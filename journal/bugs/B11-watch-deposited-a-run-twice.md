@@ -1,5 +1,7 @@
 # B11: `lab watch` deposited a run twice
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A run's table was moved away, and the run was deposited again with a spare one (`probes/watch_deposits_run_twice_when_table_is_moved.py`).

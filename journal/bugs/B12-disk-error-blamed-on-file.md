@@ -1,5 +1,7 @@
 # B12: a disk's passing error was blamed on the file
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 While the folder for temporary files was unusable, `lab watch` left a sound run "until it changes" (`probes/watch_drops_run_after_passing_fault.py`).

@@ -1,5 +1,7 @@
 # B13: commands ended where they should have waited
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 - `lab watch` exited if its lab was down at the start (`probes/watch_exits_while_lab_is_down.py`).

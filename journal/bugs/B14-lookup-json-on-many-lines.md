@@ -1,5 +1,7 @@
 # B14: `lookup --json` did not end with one JSON object
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Its last line was `}` (`probes/lookup_json_is_not_one_line.py`).

@@ -1,5 +1,7 @@
 # B15: `join` could end without ever showing the curators' token
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 `join` was killed at random and run again. In 3 tries of 59, neither run showed the token.

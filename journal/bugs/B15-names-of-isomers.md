@@ -1,5 +1,7 @@
 # B15: Butyryl and Lactylation were named Crotonaldehyde and Carboxyethyl
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A pepXML file gives masses. On lysine, +70.0419 was saved as `Crotonaldehyde` and +72.0211 as `Carboxyethyl`, so a look-up of `K[Butyryl]` did not find it.

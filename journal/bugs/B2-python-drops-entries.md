@@ -1,5 +1,7 @@
 # B2: Python and the web page dropped entries that the commands read
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Python's MGF reader dropped an entry after a byte order mark, a lost `BEGIN IONS` or markers in lower case, and took the wrong `PEPMASS` and charge

@@ -1,5 +1,7 @@
 # B3: Python called a run complete, with a coverage that its hits contradicted
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab withdrew one deposit and made another while `client.identify` ran. The result said `complete`, and had confident matches from a deposit

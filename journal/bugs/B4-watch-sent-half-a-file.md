@@ -1,5 +1,7 @@
 # B4: `lab watch` deposited a half-written file
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 While one upload waited for the lab, another file was exported anew. 2 of its 60 spectra were deposited (`probes/watch_deposits_half_written_file.py`).

@@ -1,5 +1,7 @@
 # B5: zeroed blocks dropped spectra without a word
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A file with a block of zero bytes, as a crash leaves it, passed `inspect` and lost the entries under the block. In MGF and MSP, one entry's peptide got a later

@@ -1,5 +1,7 @@
 # B6: `follow` lost matches
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 - A suspended lab's false hit went on hiding another lab's true match (`probes/follow_misses_match_behind_suspended_lab.py`).

@@ -1,5 +1,7 @@
 # B7: a resumed `identify` kept a withdrawn deposit's matches, and said `complete`
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab withdrew a deposit, and then blocked the researcher or went down. The resumed run reported the withdrawn spectra without a word

@@ -1,5 +1,7 @@
 # B8: a row counter in a PIN beat the exact title
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 psm_utils writes the title into `SpecId` and a row counter into `ScanNr`. With `--skip-invalid`, peptides were saved on the spectra that the counter happened to name

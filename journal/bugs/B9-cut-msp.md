@@ -1,5 +1,7 @@
 # B9: an MSP file that was cut between two peak lines was deposited
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Its last spectrum was saved with some of its peaks (`probes/cut_msp_is_deposited.py`). With `--fixed-modification` there was not even a warning

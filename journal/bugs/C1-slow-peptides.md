@@ -1,5 +1,7 @@
 # C1: one peptide of 1 KB stopped a gateway
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Four requests a second to `/web/peptide.json`, with no token, left a gateway unable to answer searches. With a token, look-ups did

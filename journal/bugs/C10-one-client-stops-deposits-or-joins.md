@@ -1,5 +1,7 @@
 # C10: one curator stopped all deposits, and one invitation all joins
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 One curator's 32 trickling uploads got every other deposit refused (`probes/one_curator_shuts_out_all_deposits.py`). The holder of any invitation could keep all labs from joining,

@@ -1,5 +1,7 @@
 # C11: every user of a lab's machine could read its index
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 After `spectramesh join` with the usual umask, the files in `index/` were readable by all, with every peptide, USI and scored

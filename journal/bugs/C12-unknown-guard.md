@@ -1,5 +1,7 @@
 # C12: a blocked researcher learnt the bins of a lab that was down
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 After the tiers had restarted, the lab was covered for a precursor that it lacked and `unreachable` for one that it held.

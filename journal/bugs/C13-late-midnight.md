@@ -1,5 +1,7 @@
 # C13: a day's budget was granted twice by a node whose midnight came late
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 One node's clock reached midnight before its peer's, and it granted a researcher the new day's budget. It then stopped, and the

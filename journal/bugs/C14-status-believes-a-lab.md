@@ -1,5 +1,7 @@
 # C14: `status` took a lab's word for a fact
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 One `ReportLoss` from any lab made `spectramesh status` state that the directory had gone back, and tell the administrator to repeat

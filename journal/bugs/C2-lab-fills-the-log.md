@@ -1,5 +1,7 @@
 # C2: one lab filled every replica's memory and disk
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 120 calls of 16 KB, refused or accepted, took 700 MB at each replica. After 2,000 calls with long lists of retirements, a replica that had

@@ -1,5 +1,7 @@
 # C3: a lab's unread replies filled a replica
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab that asked for its records and did not read them held 115 MB on each connection, and could open 256. The probes are

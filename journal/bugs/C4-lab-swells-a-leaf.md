@@ -1,5 +1,7 @@
 # C4: eight frames from one lab took a leaf to 2 GB
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab's node dialled a leaf eight times, and sent a frame of 32 MB on each link. The probe is `probes/one_lab_swells_a_leaf.py`.

@@ -1,5 +1,7 @@
 # C5: one lab's retirements stalled the directory
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab that had retired a million deposits held up every replica for 0.15 s with each call of 6 KB, and other labs' deposits took over 10 s.

@@ -1,5 +1,7 @@
 # C6: a long deadline escaped the control of overload
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 One researcher sent standard searches with a `deadline_ms` of 60,000 to a busy lab. The others lost that lab in 66 to 100% of their batches.

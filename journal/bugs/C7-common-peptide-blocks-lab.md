@@ -1,5 +1,7 @@
 # C7: standard searches for a very common peptide kept a lab from everybody else
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 One batch every 3 s, with peaks at the edge of the tolerance of a peptide with 60,000 replicates, held a guarded lab's ordinary threads.

@@ -1,5 +1,7 @@
 # C8: costly searches shut others out of a lab
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 - Replies to k = 100 filled a link of 100 Mbit/s, and the ordinary batches were shed for it (`probes/costly_replies_shut_others_out_of_a_lab.py`).

@@ -1,5 +1,7 @@
 # C9: revocations took over 10 s
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A request whose body was held back was searched 30 s after its token was revoked (`probes/revoked_token_still_searches.py`). With one replica

@@ -1,5 +1,7 @@
 # D1: a clock that slipped by 2 s removed a node for 18 minutes
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A gateway's or a leaf's machine was frozen for 2 s, clocks too, or a lab's clock jumped 2 s ahead. From then on the labs behind that link were

@@ -1,5 +1,7 @@
 # D10: withdrawals hid a healthy lab from a gateway that was cut off
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A gateway could not reach the directory. A lab that withdrew 60 deposits was `unproven` there for most of a minute, and one that withdrew a single

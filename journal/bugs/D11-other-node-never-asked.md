@@ -1,5 +1,7 @@
 # D11: a lab was missing although another of its nodes was healthy
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab's nodes dialled two regions, and the one that was behind was asked every time (`probes/replica_in_another_region_is_never_asked.py`).

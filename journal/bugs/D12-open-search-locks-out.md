@@ -1,5 +1,7 @@
 # D12: one open search locked its researcher out
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 This is the first of two faults of D12. While a gateway refused some batches, a researcher made one open search and then sent one spectrum a second. Nearly all were refused, for as long as the researcher kept asking.

@@ -1,5 +1,7 @@
 # D12: one failed start of a thread left a lab `overloaded`
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 This is the second of two faults of D12. A lab could not start a thread for a moment, and then refused all large batches until it was restarted.

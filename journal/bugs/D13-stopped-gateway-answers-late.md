@@ -1,5 +1,7 @@
 # D13: a gateway that was stopped just as it wrote answered late
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Of 156,585 answers that ran to their cut-off while gateways were stopped 3,949 times, 5 were late (`probes/stopped_gateway_answers_late.py`).

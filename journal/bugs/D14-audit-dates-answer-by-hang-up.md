@@ -1,5 +1,7 @@
 # D14: the audit dated an answer by the hang-up that followed it
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Seed 19 of the audit found two answers 5 and 7 ms late (finding 21). Against a capture of the packets, 34 of 37 such answers had come in time.

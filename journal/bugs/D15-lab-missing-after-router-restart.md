@@ -1,5 +1,7 @@
 # D15: a lab stayed missing after its router forgot its connections
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A firewall dropped a lab's open connections and let new ones through. The lab was missing for 6 to 14 s, where 5 are promised (`probes/lab_stays_missing_after_its_router_restarts.py`).

@@ -1,5 +1,7 @@
 # D16: one replica's trouble during a withdrawal left a healthy lab `behind`
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 `check` saw it once, for 4 s. `probes/stalled_replica_leaves_lab_behind.py` stops each replica in turn amid withdrawals, on the `global` WAN. Labs were `behind` in 13 answers at 8bd944f,

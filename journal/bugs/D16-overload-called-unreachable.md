@@ -1,5 +1,7 @@
 # D16: overload was called `unreachable`, and batches were refused beside a refill
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 [The promise check](../promise-check.md) saw labs called `unreachable` while every node was up and only slow.

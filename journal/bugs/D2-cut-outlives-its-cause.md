@@ -1,5 +1,7 @@
 # D2: an idle mesh refused most batches after a hiccup
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 After a hiccup of 4 s, an idle mesh refused 72 to 80% of the batches for good, or left a lab out of them. After a change of route it did so for a minute or more.

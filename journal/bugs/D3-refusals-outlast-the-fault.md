@@ -1,5 +1,7 @@
 # D3: refusals lasted 8 to 14 s after a fault
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Gateways went on refusing an idle mesh for about 10 s, where 5 are promised. The simulation's test of that had been eased to 10 s.

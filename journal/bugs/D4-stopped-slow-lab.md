@@ -1,5 +1,7 @@
 # D4: a slow lab that stopped held every look-up and costly search for 20 s
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A lab that was being shed was stopped. For 20 s it was called `overloaded` and not `stalled`, and each look-up waited out its whole deadline. The promise had been given an exception for this.

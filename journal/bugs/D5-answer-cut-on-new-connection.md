@@ -1,5 +1,7 @@
 # D5: an answer on a new connection got 200 and half a body
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 From 40 ms away, while a lab stalled, every full batch on a new connection got `200 OK` and a body that was cut short (`probes/answer_is_cut_on_a_new_connection.py`).

@@ -1,5 +1,7 @@
 # D6: a paused gateway answered late over TLS
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A client that dialled during a pause of 4 s got 200 after 3.8 s, with a deadline of 1 s (`probes/paused_gateway_answers_late_over_tls.py`).

@@ -1,5 +1,7 @@
 # D7: a leaf with slow links to its labs was never avoided
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 The way between one leaf and its labs was congested. Gateways refused 84 to 89% of a light load, while every lab's second leaf was idle.

@@ -1,5 +1,7 @@
 # D8: asking one slow lab by name got others refused
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A researcher who asked only one slow lab, as `--require-complete` does, got a fifth of the others' batches refused.

@@ -1,5 +1,7 @@
 # E1: one closed port at the leader stopped the directory
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 The leader's port stopped taking connections. Every deposit was refused for as long as that lasted, and the leader's `/healthz` gave 200

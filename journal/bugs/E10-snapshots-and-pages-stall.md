@@ -1,5 +1,7 @@
 # E10: a snapshot stalled the directory, and a far gateway never read it
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 With one replica down, every deposit waited for as long as the leader took to write a snapshot (`probes/snapshot_stalls_directory_with_one_down.py`).

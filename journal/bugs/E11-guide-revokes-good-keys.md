@@ -1,5 +1,7 @@
 # E11: following the guide after a restore revoked good keys, and renewals dropped host names
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 The guide said to repeat every command after a restore of the directory. Repeating `revoke-certificate NAME` revoked the node's new key

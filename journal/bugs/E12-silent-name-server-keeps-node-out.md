@@ -1,5 +1,7 @@
 # E12: a silent name server or address kept a node out
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 With the first of two name servers silent, or the first of a name's two addresses, a lab never reached its leaf, though other programs did (`probes/dead_name_server_keeps_lab_out.py`).

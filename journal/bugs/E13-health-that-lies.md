@@ -1,5 +1,7 @@
 # E13: `status`, `/healthz` and a benchmark said what was not so
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 These are the other faults of E13, beside [the lost index folder](E13-lost-index-folder.md).

@@ -1,5 +1,7 @@
 # E13: a removed `index/` stopped all deposits, while `/healthz` gave 200
 
+Found by the testers of 8bd944f.
+
 This is one of several faults of E13.
 
 ## How it showed

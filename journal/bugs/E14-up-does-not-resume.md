@@ -1,5 +1,7 @@
 # E14: `up` never resumed after a year, or once its first researcher was revoked
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 `probes/up_mesh_dies_after_a_year.py` and `probes/up_cannot_resume_after_revocation.py` show it.

@@ -1,5 +1,7 @@
 # E15: an old policy took no block, and a full log of searches dropped new ones
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Once a policy had ever named 30,000 researchers it took no new name, although it was empty (`probes/old_names_forbid_a_new_block.py`).

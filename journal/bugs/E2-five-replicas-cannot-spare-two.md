@@ -1,5 +1,7 @@
 # E2: five replicas could not spare two
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 One of five replicas was down, and the leader was cut off from two more. The three that could reach each other never elected a leader, and

@@ -1,5 +1,7 @@
 # E3: a returning replica never caught up
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A replica that needed the leader's snapshot stayed out for good, in three ways:

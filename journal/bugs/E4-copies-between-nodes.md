@@ -1,5 +1,7 @@
 # E4: one refused file, a slow link or a peer's hung disk stopped a lab's node
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 1. A peer had no room for one large file. After its next restart, the node that held the file refused all deposits

@@ -1,5 +1,7 @@
 # E5: the directory outgrew any machine
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 Every record stayed in each replica's memory and in every snapshot. At the target's 2.9 million deposits a day, 16 GB would have been full within two

@@ -1,5 +1,7 @@
 # E6: every answer repeated every withdrawal ever made
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 After 500,000 withdrawals the answer to one spectrum had 3 MB, and a batch that waited for a silent lab was refused where it had been partial. After

@@ -1,5 +1,7 @@
 # E7: an old lab restarted slowly, and listing its deposits stalled it
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A far lab with two weeks of deposits was covered 11 s after its restart, where 5 are promised. With a year of them, each `GET /v1/deposits` made it

@@ -1,5 +1,7 @@
 # E8: a rebuild starved beside one busy process
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 A rebuild of the index that takes 0.9 s took 210 s beside one ordinary busy process, and the lab was missing meanwhile.

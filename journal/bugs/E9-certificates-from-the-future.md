@@ -1,5 +1,7 @@
 # E9: a clock that was ahead once shut out the administrator, or the whole mesh
 
+Found by the testers of 8bd944f.
+
 ## How it showed
 
 One `spectramesh status` with the clock a year ahead replaced the administrator's certificate with one that started next year

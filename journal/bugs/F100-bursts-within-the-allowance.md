@@ -1,5 +1,7 @@
 # F100: bursts of searches just within their allowance kept a lab from others
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 One query in eight was for a peptide with 20,000 replicates, with the widest standard options. Four such batches every 1.5 s cost another researcher

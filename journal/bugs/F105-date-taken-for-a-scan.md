@@ -1,5 +1,7 @@
 # F105: a date in a run's name was taken for the scan
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 ## How it showed
 
 Comet and Percolator call scan 17 of the run `2024.05.05.HeLa` `2024.05.05.HeLa_17_2_1`. Every such row was looked for at scan 5, and its peptide was put on that spectrum

@@ -1,5 +1,7 @@
 # F113: a lab of three was `unproven` on a new link
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 The fix below has since given way to that of [F251](F251-frozen-node-of-three.md), by which a node asks its peers for each request, on any link. Its probe remains.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F114: a gateway that is frozen with all its aggregators and the whole directory answers from its old view
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 The review of [A15](A15-frozen-gateway.md) put the gateway, the aggregators and all the directory's replicas on one machine, and a lab on another. That machine was frozen for 14 s, clocks too,

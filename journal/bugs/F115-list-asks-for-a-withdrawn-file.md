@@ -1,5 +1,7 @@
 # F115: a lab's list asks for a file that is being withdrawn
 
+Found by the promise check.
+
 ## How it showed
 
 In [the promise check](../promise-check.md), seed 4703, a lab of one node had lost deposits, and its curator withdrew one of them. A list that was read 0.1 s into that withdrawal gave the deposit

@@ -1,5 +1,7 @@
 # F116: a healthy lab was `behind` as the directory came back
 
+Found by the promise check.
+
 ## How it showed
 
 This came with the fix of [F30](F30-restored-directory-obeys-revoked-keys.md), and was never in a release. In `check` (seed 4704, `lost_reply`), a lab was `behind` for 2.7 s just after

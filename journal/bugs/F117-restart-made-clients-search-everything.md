@@ -1,5 +1,7 @@
 # F117: a mere restart of the directory made clients search everything again
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 ## How it showed
 
 This came with the fix of [F25](F25-follow-missed-an-unseen-restore.md), and was never in a release. After any restart of most replicas, `--after`, Python's `after`, `follow` and a resumed `identify`

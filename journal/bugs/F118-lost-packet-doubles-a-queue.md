@@ -1,5 +1,7 @@
 # F118: one lost packet doubled the queue at the labs
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 Two simulations failed when other fixes had changed their random draws. Beside a greedy researcher, the others lost labs in a quarter of one second's batches.

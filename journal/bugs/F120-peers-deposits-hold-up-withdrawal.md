@@ -1,5 +1,7 @@
 # F120: a peer's deposits hold up a withdrawal at a far node
 
+Found by the promise check.
+
 ## How it showed
 
 In [the promise check](../promise-check.md), nodes looked for the files of deposits that a peer was still taking, as if the directory had lost them.

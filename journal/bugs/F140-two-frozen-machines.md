@@ -1,5 +1,7 @@
 # F140: a gateway believes a witness whose machine was frozen at the same time as its own
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 ## How it showed
 
 It is what the fix of [F114](F114-frozen-hub.md) leaves. A gateway's machine and its aggregators' machine are frozen together, clocks too, as two guests of one host might be.

@@ -1,5 +1,7 @@
 # F145: two nodes of a lab could hold different peptides under one number
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by reading, during the fix of [F69](F69-restore-changes-old-peptides.md). A deposit that got no receipt leaves its log file on one node. After an upgrade, the curator sends

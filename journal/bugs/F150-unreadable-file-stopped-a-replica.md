@@ -1,5 +1,7 @@
 # F150: a file of records that could not be read stopped its replica
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 ## How it showed
 
 It was found by reading. A withdrawal erases a name from a file of sealed records. If that file could not be read, as with a bad sector, the replica exited, and did so again after each start.

@@ -1,5 +1,7 @@
 # F151: a lost file of records kept suspicions from being settled
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 ## How it showed
 
 It was found by reading. While most replicas lacked a file of sealed records, as after restoring an incomplete backup, no node could settle [who is revoked](F55-false-revocations-at-a-start.md).

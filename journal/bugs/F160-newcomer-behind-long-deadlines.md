@@ -1,5 +1,7 @@
 # F160: a newcomer lacked a lab for some seconds, behind a queue of long deadlines
 
+Found by a developer, while fixing another bug.
+
 This is what the fix of [C6](C6-long-deadline.md) left.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F17: `admin` and `join` took a file that they could not read for one that is absent
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by going through the errors that are dropped, and then staged in tests. `admin certify` replaced a key that it could not look at, and a

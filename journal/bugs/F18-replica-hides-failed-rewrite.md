@@ -1,5 +1,7 @@
 # F18: a replica that could not rewrite its log stayed healthy, and kept withdrawn names
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by going through the errors that are dropped, and then staged in a test. With a fault in the way of the log's draft, a replica

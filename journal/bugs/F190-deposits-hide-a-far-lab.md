@@ -1,5 +1,7 @@
 # F190: a cut-off gateway lost far labs that deposit, and had the others search twice
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 In the review of [F114](F114-frozen-hub.md), whose fix caused it. Gateways were cut off from the directory under `--wan global`, while four of eight labs took three small deposits a second.

@@ -1,5 +1,7 @@
 # F195: the directory gave one number to two readings of a file
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 It was found in the review of [F145](F145-two-readings-of-one-file.md). Two nodes of a lab each held the same file without a record, one as it was read before an upgrade, and one as after.

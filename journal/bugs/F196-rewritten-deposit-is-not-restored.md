@@ -1,5 +1,7 @@
 # F196: an old deposit that the command rewrote was not always restored from its files
 
+Found by the reviewer of an earlier fix.
+
 It is what the fix of [F69](F69-restore-changes-old-peptides.md) left.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F205: a load that began around a fault is refused for long after it
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 This bug is what the fix of [D3](D3-refusals-outlast-the-fault.md) left. It is fixed for heavy researchers, and open where labs are late even when they are idle.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F206: a moment's silence put a lab's long queue on its link twice
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 ## How it showed
 
 In simulation, a researcher with a long deadline had queued 4 s of work on a lab's thin link. A second later the queue was 10 s long.

@@ -1,5 +1,7 @@
 # F207: `identify` lost a slow lab as soon as it had company
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 The fix of [C6](C6-long-deadline.md) caused this bug.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F21: zeroed blocks in a FASTA file gave peptides to the wrong protein
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by looking for the mistake of [B5](B5-zeroed-blocks.md) elsewhere. The proteins under a block of zero bytes vanished, and the residues after it joined the protein before it.

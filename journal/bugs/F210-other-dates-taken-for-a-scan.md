@@ -1,5 +1,7 @@
 # F210: some ways of writing a date were still taken for a scan
 
+Found by the reviewer of an earlier fix.
+
 It is what the fix of [F105](F105-date-taken-for-a-scan.md) left.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F220: a healthy lab that has just deposited is `unproven`
 
+Found by the promise check.
+
 The fix of [F114](F114-frozen-hub.md) caused it.
 
 ## How it showed

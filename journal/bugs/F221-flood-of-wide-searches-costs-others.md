@@ -1,5 +1,7 @@
 # F221: a flood of the widest ordinary searches cost another researcher some batches
 
+Found by the audit.
+
 ## How it showed
 
 `python3 -m audit.floods --scene nearly_costly` failed. One researcher sends 1,100 batches with a deadline of 60 s, and with the widest options that count as ordinary. Another sends 20 batches a second.

@@ -1,5 +1,7 @@
 # F230: a file that is sent again beside its withdrawal got a misleading 503
 
+Found by the promise check.
+
 It is in 8bd944f too.
 
 ## How it showed

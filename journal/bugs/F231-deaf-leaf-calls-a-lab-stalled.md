@@ -1,5 +1,7 @@
 # F231: a leaf that turned deaf got a healthy lab called `stalled`
 
+Found by the promise check.
+
 It is in 8bd944f too.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F232: after a power cut everywhere, small labs were `behind` for over 5 s
 
+Found by the promise check.
+
 It is in 8bd944f too.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F233: answers stay partial for over 5 s after a far-flung directory restarts
 
+Found by the audit.
+
 The fixes of [F30](F30-restored-directory-obeys-revoked-keys.md) and [F116](F116-behind-as-the-directory-returns.md) caused it together.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F25: `follow` lost matches after a restore that it had not seen
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by reading, beside B6. If a lab and the directory go back to a backup, and the lab's count has grown back by the next round, `follow` never

@@ -1,5 +1,7 @@
 # F250: a healthy lab was missing while it indexed a deposit
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was the second cause of [F220](F220-slow-read-leaves-lab-unproven.md). A gateway was cut off from the directory, and a node's disk took 1.5 s over each new layer of its index. While the lab took three deposits,

@@ -1,5 +1,7 @@
 # F251: a node of three that was frozen with its leaf vouched for an old pin
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was one case of [F140](F140-two-frozen-machines.md), found by reading. A gateway was cut off from the directory. One node of a lab of three was frozen for 14 s with that gateway and the aggregators, clocks too,

@@ -1,5 +1,7 @@
 # F26: an error of the disk could leave part of a run out of its deposit
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by reading, beside B12. If a read failed once while a run was joined to its table, the rows after that point were called

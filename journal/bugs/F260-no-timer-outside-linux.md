@@ -1,5 +1,7 @@
 # F260: without a timer for its thread, a stopped gateway can answer late
 
+Found by a developer, while fixing another bug.
+
 This bug is open. It is what the fix of [D13](D13-stopped-gateway-answers-late.md) leaves.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F261: a blocked signal silenced the timer before a gateway's write
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 By reading the fix of [D13](D13-stopped-gateway-answers-late.md), and then in the test below: a thread that was held up after its look at the clock wrote its bytes late.

@@ -1,5 +1,7 @@
 # F29: `as_of` with another gateway's counts found healthy labs `behind`
 
+Found by the promise check.
+
 ## How it showed
 
 [The promise check](../promise-check.md) took the counts of one gateway's answer, and at once sent them to the other in `as_of`. Up to five healthy labs were missing as `behind`, after only 40 ms.

@@ -1,5 +1,7 @@
 # F30: a directory that had just been restored obeyed revoked keys
 
+Found by the promise check.
+
 ## How it showed
 
 [The promise check](../promise-check.md) revoked a lab's key and an administrator's, and restored the directory from an earlier backup. A second later the lab's key read its records at

@@ -1,5 +1,7 @@
 # F31: a gateway that was frozen with its clocks answers late
 
+Found by the promise check.
+
 **It is open, and no gateway can fix it.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F310: after an upgrade, the same command published a withdrawn file again
 
+Found by the reviewer of an earlier fix.
+
 The fix of [F196](F196-rewritten-deposit-is-not-restored.md) saw the case and only warned.
 
 ## How it showed

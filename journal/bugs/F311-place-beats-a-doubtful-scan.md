@@ -1,5 +1,7 @@
 # F311: a place in the file stood in for a doubtful scan
 
+Found by the reviewer of an earlier fix.
+
 The fix of [F210](F210-other-dates-taken-for-a-scan.md) caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F32: a gateway on TLS fell behind for seconds at 70% of the limit
 
+Found by the promise check.
+
 ## How it showed
 
 In [the promise check](../promise-check.md), seed 3702, the gateway on TLS fell behind for a second or two, again and again. Its refusals came 2 s after the request. Its plain twin kept up.

@@ -1,5 +1,7 @@
 # F320: one node of an earlier era lost a lab whose other nodes were current
 
+Found by the promise check.
+
 ## How it showed
 
 In [the promise check](../promise-check.md), seed 6811. A node of a lab of three was cut off while the directory began a new era, and then reached its leaves 1.2 s before the directory.

@@ -1,5 +1,7 @@
 # F330: a leaf's window stayed shut for requests without spectra
 
+Found by the reviewer of an earlier fix.
+
 The fix of [F207](F207-identify-loses-a-slow-lab.md) caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F331: a lab that withheld its pongs could make its leaf remember requests without end
 
+Found by the reviewer of an earlier fix.
+
 The fix of [F207](F207-identify-loses-a-slow-lab.md) caused it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F49: two nodes could overwrite each other's policy
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 It was found in the review of A8. With a copied `policy_file` setting, or with their certificates in one folder, two nodes used one `policy.toml`,

@@ -1,5 +1,7 @@
 # F50: a removed `log/` stopped all deposits, while the lab passed for healthy
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 ## How it showed
 
 With `log/` removed under a running node, every deposit got 503. The lab stayed covered and healthy until its daily check, although it had lost

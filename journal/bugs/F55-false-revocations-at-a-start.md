@@ -1,5 +1,7 @@
 # F55: one replica's word shut good keys out for good
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 This came with the fixes of [A1](A1-revoked-keys-at-a-restart.md) and [A4](A4-starting-node-serves-revoked-peer.md), and was never in a release. Tests showed it in two ways.

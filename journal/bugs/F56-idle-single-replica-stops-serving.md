@@ -1,5 +1,7 @@
 # F56: a directory of one replica stopped serving when it was idle
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 A test left a directory of one replica alone. After 1.5 s the replica called itself leaderless, and 7 s later it recovered as if it had crashed.

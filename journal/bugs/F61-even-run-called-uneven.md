@@ -1,5 +1,7 @@
 # F61: an even run was called uneven
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by reading. Once a lab had retired deposit 3 and then deposit 1, every run of two or more batches was marked `uneven_coverage`, though nothing had changed.

@@ -1,5 +1,7 @@
 # F69: restoring an old deposit from its file could change its peptides
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 A library was deposited before the fixes of [B1](B1-modification-on-the-wrong-residue.md) and B15. Its lab lost its only disk, and the curator sent the file again.

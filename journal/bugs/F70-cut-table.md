@@ -1,5 +1,7 @@
 # F70: a table that was cut in its last cell got a rejected match deposited
 
+Found by a developer, while fixing another bug.
+
 ## How it showed
 
 It was found by looking for the mistake of [B9](B9-cut-msp.md) elsewhere. The last row's q-value of `0.85` was cut to `0`, and `deposit --identifications` saved that match

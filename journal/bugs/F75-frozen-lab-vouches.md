@@ -1,5 +1,7 @@
 # F75: a lab that was frozen with its clocks vouched for an old pin
 
+Found by the reviewer of an earlier fix.
+
 The fix below has since given way to that of [F251](F251-frozen-node-of-three.md), which needs no clock. Its probe remains.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # F85: `withdraw DIGEST` succeeded, and the deposit appeared afterwards
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 It was found in the review of [A7](A7-old-list.md). A deposit that got no receipt may lie on a node's disk, be in no list, and get its number later.

@@ -1,5 +1,7 @@
 # F86: a policy on a disk that was not mounted let everybody in
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 It was found in the review of [A10](A10-unread-ledger.md). With `policy_file` under an empty mount point, a node started as if its lab had never blocked anyone.

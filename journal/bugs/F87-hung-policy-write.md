@@ -1,5 +1,7 @@
 # F87: a node whose write of the policy hung passed for healthy
 
+Found by a developer or a reviewer of the fixes; we did not note which.
+
 ## How it showed
 
 It was found by reading. A node that has not saved a change must fail `/healthz`, since a restart would forget the change. If the write neither ended nor failed, it gave 200 for good.

@@ -1,5 +1,7 @@
 # F90: one lost file of records kept revocations from coming back
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 In the review of [E5](E5-directory-outgrows-memory.md). The directory was restored from a backup that lacked a file of one lab's records, and a gateway gave back

@@ -1,5 +1,7 @@
 # F91: a lost file and one replica that was down kept another out
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 In the review of [E5](E5-directory-outgrows-memory.md). Five replicas were restored from a backup that lacked a file, and one was stopped. Another, started on an empty disk,

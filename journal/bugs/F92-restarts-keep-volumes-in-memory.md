@@ -1,5 +1,7 @@
 # F92: a replica that was often restarted kept every record in memory
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 In the review of [E5](E5-directory-outgrows-memory.md), by reading. At 10,000 deposits a day, a replica that is restarted every week never left a volume to its file,

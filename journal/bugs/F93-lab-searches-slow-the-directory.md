@@ -1,5 +1,7 @@
 # F93: one lab's searches of its own history slowed every other lab
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 In the review of [E5](E5-directory-outgrows-memory.md). A lab with 250,000 records kept sending names for deposits that it did not have. Another lab's record then took 1.04 s,

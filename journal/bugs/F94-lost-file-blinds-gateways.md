@@ -1,5 +1,7 @@
 # F94: a gateway waits for a file that only a lab which is down can give back
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 In the review of [E5](E5-directory-outgrows-memory.md). It takes three things at once: the directory is restored from a backup that lacks a file of a lab's records,

@@ -1,5 +1,7 @@
 # F95: a lab with many retirements cost the gateway its whole list by refusing
 
+Found by the reviewer of an earlier fix.
+
 ## How it showed
 
 It was found in the review of [D10](D10-withdrawals-hid-a-healthy-lab.md) and [E6](E6-answers-repeated-every-withdrawal.md). A lab had retired 150,000 deposits, and refused every request.
