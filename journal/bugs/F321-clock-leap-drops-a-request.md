@@ -1,6 +1,6 @@
 # F321: a gateway whose clock leaps ahead drops a request
 
-This bug is open, and as old as 8bd944f. Nothing is lost or wrong, and the batch can be sent again.
+Found by the promise check. It is as old as 8bd944f. Nothing was lost or wrong, and the batch could be sent again.
 
 ## How it showed
 
@@ -14,4 +14,15 @@ Without a leap, the same can happen to a client that reuses a connection after 3
 
 ## Fix
 
-None has been tried. The idle time could be counted in ticks of a second, so that a leap counts as one. Or the gateway could send a refusal before it closes an idle connection, and go on reading for a moment.
+Every wait for a client is counted in steps of a second, and a step counts for at most two, whatever the clock says (`net/src/http/countdown.rs`).
+That holds for the TLS handshake, an idle connection, a request's head, its body, and the draining of a refused body, which all had the same mistake.
+
+A connection that has really been idle for 30 s is still closed.
+
+## Tests
+
+`a_leap_of_the_clock_ends_no_handshake_head_or_body` in `net/src/http/tests.rs` fails without the fix. `a_silent_client_is_still_cut_off` shows that the limits still hold.
+
+## Cost
+
+An idle connection wakes its task once a second.

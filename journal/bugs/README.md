@@ -11,7 +11,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F234 | [An election in the directory can cost a few answers a far lab](F234-election-costs-far-labs.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
 | F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
-| F321 | [A gateway whose clock leaps ahead drops a request](F321-clock-leap-drops-a-request.md) |
 | F332 | [One slow lab gets a researcher's wide batches refused](F332-slow-lab-gets-batches-refused.md) |
 | F333 | [After a stop, a lab on a thin link stays shed from a run](F333-thin-lab-stays-shed-after-a-stop.md) |
 | F334 | [An overloaded lab is called `stalled` when one leaf stops hearing it](F334-overloaded-lab-is-called-stalled.md) |
@@ -161,5 +160,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F310 | [After an upgrade, the same command published a withdrawn file again](F310-withdrawn-old-deposit-returns.md) |
 | F311 | [A place in the file stood in for a doubtful scan](F311-place-beats-a-doubtful-scan.md) |
 | F320 | [One node of an earlier era lost a lab whose other nodes were current](F320-node-of-an-old-era.md) |
+| F321 | [A gateway whose clock leaps ahead drops a request](F321-clock-leap-drops-a-request.md) |
 | F330 | [A leaf's window stayed shut for requests without spectra](F330-window-stays-shut.md) |
 | F331 | [A lab that withheld its pongs could make its leaf remember requests without end](F331-withheld-pongs-fill-a-window.md) |

@@ -1,6 +1,7 @@
 //! Serves an axum router: plain on loopback, TLS anywhere else, and proof against slow clients.
 
 mod arrival;
+mod countdown;
 mod expiry;
 mod lapses;
 mod outlet;
@@ -24,7 +25,7 @@ use axum::http::header::CONNECTION;
 use axum::http::{HeaderMap, HeaderValue};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -36,6 +37,7 @@ use tower_service::Service;
 
 pub use self::arrival::{Arrival, receive_timestamped};
 use self::arrival::{Handshake, TimestampedStream, enable_timestamps};
+use self::countdown::{Countdown, CountdownTimer};
 pub use self::expiry::Expiry;
 use self::lapses::Lapses;
 pub use self::outlet::Outlet;
@@ -225,7 +227,7 @@ async fn serve_tls(
     acceptor: TlsAcceptor,
     served: Served,
 ) -> Option<Vec<u8>> {
-    let mut stream = timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await.ok()?.ok()?;
+    let mut stream = Countdown::new(HEAD_TIMEOUT).limit(acceptor.accept(socket)).await?.ok()?;
     let (socket, tls) = stream.get_ref();
     // Since version 1.3 the client speaks last, and asks without waiting for another word.
     let is_client_waiting = tls.protocol_version() == Some(rustls::ProtocolVersion::TLSv1_2);
@@ -276,7 +278,7 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         }
     });
     let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
+    builder.timer(CountdownTimer::new()).header_read_timeout(HEAD_TIMEOUT);
     builder.max_buf_size(READ_BUFFER_BYTES).writev(true);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     if stopping.run_until_cancelled(&mut connection).await.is_none() {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
-use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use super::countdown::Countdown;
 
 /// A body may keep the server waiting this long, and earns the time back at [`SLOWEST_BODY`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -22,7 +23,7 @@ pub(crate) struct PacedBody {
     /// `None` once it has ended or failed.
     body: Option<Incoming>,
     time_limit: Duration,
-    waiting: Option<Pin<Box<Sleep>>>,
+    waiting: Option<Countdown>,
 }
 
 impl PacedBody {
@@ -42,7 +43,7 @@ impl Drop for PacedBody {
             }
         };
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(async { timeout(LINGER, drain).await });
+            runtime.spawn(async { Countdown::new(LINGER).limit(drain).await });
         }
     }
 }
@@ -58,19 +59,15 @@ impl Body for PacedBody {
         let Some(body) = &mut self.body else { return Poll::Ready(None) };
         let Poll::Ready(frame) = Pin::new(body).poll_frame(context) else {
             let time_limit = self.time_limit;
-            ready!(
-                self.waiting
-                    .get_or_insert_with(|| Box::pin(sleep(time_limit)))
-                    .as_mut()
-                    .poll(context)
-            );
+            let waiting = self.waiting.get_or_insert_with(|| Countdown::new(time_limit));
+            ready!(Pin::new(waiting).poll(context));
             self.body = None;
             let error =
                 io::Error::new(io::ErrorKind::TimedOut, "the request's body came too slowly");
             return Poll::Ready(Some(Err(error)));
         };
         if let Some(waiting) = self.waiting.take() {
-            self.time_limit = waiting.deadline().saturating_duration_since(Instant::now());
+            self.time_limit = waiting.left();
         }
         if let Some(data) = frame.iter().flatten().find_map(Frame::data_ref) {
             let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BODY);

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use axum::Extension;
 use axum::extract::Path;
-use axum::routing::get;
+use axum::routing::{get, post};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::pki_types::CertificateDer;
@@ -54,6 +54,7 @@ fn router() -> Router {
         .route("/one-write/{length}", respond(later, now))
         .route("/room", get(async |Extension(Outlet { room, .. })| room.to_string()))
         .route("/age", get(age))
+        .route("/echo", post(async |body: String| body))
 }
 
 impl Server {
@@ -231,4 +232,40 @@ async fn a_request_that_comes_in_pieces_during_a_pause_is_as_old_as_its_first() 
     sleep(PAUSE);
     link.write_all(b" HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
     assert!(age_of(link, "").await >= PAUSE * 9 / 10);
+}
+
+/// Lets the server take what has been sent, and then moves its clock on by each of these.
+async fn move_clock(steps: impl IntoIterator<Item = Duration>) {
+    let rest = || tokio::task::spawn_blocking(|| sleep(Duration::from_millis(20)));
+    tokio::time::pause();
+    rest().await.unwrap();
+    for step in steps {
+        tokio::time::advance(step).await;
+        rest().await.unwrap();
+    }
+    tokio::time::resume();
+}
+
+const ECHO: &str = "POST /echo HTTP/1.1\r\nconnection: close\r\ncontent-length: 4\r\n\r\nword";
+
+#[tokio::test]
+async fn a_leap_of_the_clock_ends_no_handshake_head_or_body() {
+    for (version, sent) in [(Some(&TLS13), 0), (None, 0), (None, 9), (None, ECHO.len() - 2)] {
+        let mut link = Server::start(version).await.dial();
+        link.write_all(&ECHO.as_bytes()[..sent]).unwrap();
+        move_clock([2 * HEAD_TIMEOUT]).await;
+        assert_eq!(finish(link, &ECHO[sent..]).await.1, "word");
+    }
+}
+
+#[tokio::test]
+async fn a_silent_client_is_still_cut_off() {
+    for (version, sent) in [(Some(&TLS13), 0), (None, 0), (None, ECHO.len() - 2)] {
+        let mut socket = TcpStream::connect(Server::start(version).await.address).unwrap();
+        socket.write_all(&ECHO.as_bytes()[..sent]).unwrap();
+        move_clock([Duration::from_secs(1); 35]).await;
+        socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        let end = tokio::task::spawn_blocking(move || socket.read_to_end(&mut Vec::new()));
+        end.await.unwrap().expect("the server has closed the connection");
+    }
 }
