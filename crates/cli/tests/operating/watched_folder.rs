@@ -156,3 +156,27 @@ async fn a_run_that_an_earlier_release_read_otherwise_is_neither_repeated_nor_re
     operator.await_text("watch.out", "b.mgf is left").await;
     assert_eq!(deposits_through(&operator, "c.mgf").await, "a.mgf:1 :1 c.mgf:1");
 }
+
+#[tokio::test]
+async fn a_state_that_comes_with_its_share_is_read_before_the_first_run_is_judged() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "run7.mgf", run(1..5));
+    put(&operator, "run7.comet.txt", table(1..3));
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "run7.mgf: saved").await;
+    drop(watcher);
+    put(&operator, "run7.tsv", table(1..4));
+    put(&operator, "z.mgf", library(6..7));
+
+    fs::rename(operator.path("new"), operator.path("share")).unwrap();
+    fs::create_dir(operator.path("mount point")).unwrap();
+    let mount = |folder: &str| {
+        std::os::unix::fs::symlink(folder, operator.path("link")).unwrap();
+        fs::rename(operator.path("link"), operator.path("new")).unwrap();
+    };
+    mount("mount point");
+    let _watcher = operator.start("watch", &watch());
+    operator.await_text("watch.out", "Watching").await;
+    mount("share");
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "run7.mgf:2 z.mgf:1");
+}

@@ -48,6 +48,7 @@ pub async fn deposit(
     let (run, readings) = read?;
     let Choice { prepared, follows_withdrawal } = readings.choose(lab).await?;
     let digest = prepared.digest()?;
+    state.reload().map_err(Failure::Passing)?;
     let mut earlier = None;
     // The very same bytes need no check, because the lab would know them.
     if state.was_sent_otherwise(&run, &digest) {

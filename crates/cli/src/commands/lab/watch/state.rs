@@ -59,6 +59,12 @@ impl State {
         Ok(state)
     }
 
+    /// Comes before any question about a run, since the file may lie on a share that was mounted
+    /// only just now.
+    pub fn reload(&mut self) -> anyhow::Result<()> {
+        self.save()
+    }
+
     /// Whether the run was ever sent as another deposit than this one.
     pub fn was_sent_otherwise(&self, run: &Source, deposit: &Digest) -> bool {
         self.deposits_of(run).any(|sent| sent != deposit)
