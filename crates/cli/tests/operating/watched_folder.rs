@@ -180,3 +180,35 @@ async fn a_state_that_comes_with_its_share_is_read_before_the_first_run_is_judge
     mount("share");
     assert_eq!(deposits_through(&operator, "z.mgf").await, "run7.mgf:2 z.mgf:1");
 }
+
+#[tokio::test]
+async fn a_copy_in_another_format_is_known_under_a_new_name() {
+    let operator = Operator::of_labs(1).await;
+    // 200.0 at an intensity of 5 in `kept`, and of 6 in `withdrawn`.
+    for (name, scan, peak) in [("kept", 1, "Q0gAAECgAAA="), ("withdrawn", 2, "Q0gAAEDAAAA=")] {
+        let mzxml = format!(
+            r#"<mzXML><scan num="{scan}" msLevel="2"><precursorMz precursorCharge="2">235.634
+            </precursorMz><peaks precision="32">{peak}</peaks></scan></mzXML>"#
+        );
+        put(&operator, &format!("{name}.mzXML"), mzxml);
+        put(&operator, &format!("{name}.mgf"), run(scan..scan + 1));
+        put(&operator, &format!("{name}.tsv"), table(scan..scan + 1));
+    }
+    let watcher = operator.start("first", &watch());
+    operator.await_text("first.out", "withdrawn.mzXML: saved").await;
+    drop(watcher);
+    operator.run(&format!("withdraw 3 --yes {LAB}"));
+
+    let path = |name: &str| operator.path("new").join(name);
+    for name in ["kept.mgf", "kept.tsv", "withdrawn.mgf", "withdrawn.tsv"] {
+        fs::rename(path(name), path(&format!("2027_{name}"))).unwrap();
+    }
+    for name in ["kept.mzXML", "withdrawn.mzXML"] {
+        fs::remove_file(path(name)).unwrap();
+    }
+    put(&operator, "z.mgf", library(6..7));
+    let _watcher = operator.start("watch", &watch());
+    assert_eq!(deposits_through(&operator, "z.mgf").await, "kept.mzXML:1 :1 z.mgf:1");
+    operator.await_text("watch.out", "kept.mgf is left: its run is deposit 2 already").await;
+    operator.await_text("watch.out", "withdrawn.mgf is left: a deposit of a run").await;
+}

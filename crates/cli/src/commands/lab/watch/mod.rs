@@ -10,8 +10,8 @@ mod sending;
 mod source;
 mod state;
 
-use std::collections::HashMap;
-use std::path::PathBuf;
+use std::collections::{HashMap, HashSet};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -22,10 +22,10 @@ use client::report::printable;
 use tokio::runtime::Runtime;
 
 use self::agenda::Agenda;
-use self::folder::Folder;
+use self::folder::{Content, Folder};
 use self::pairing::{Candidate, Step};
 use self::sending::{Failure, Outcome};
-use self::source::run_of;
+use self::source::{Source, run_of};
 use self::state::{Earlier, FILE_PREFIX, State};
 use crate::depositor::{LabChoice, Selection, describe};
 use crate::output::{say, warn};
@@ -110,16 +110,25 @@ impl Watcher {
     fn follow_plan(&mut self, folder: &Folder) -> bool {
         let plan = pairing::plan(&folder.files, &self.sources);
         let planned_at = Instant::now();
+        let planned_runs = HashSet::from_iter(plan.iter().filter_map(|step| match step {
+            Step::Deposit(candidate) => Some(run_of(&candidate.spectra)),
+            Step::Leave { .. } => None,
+        }));
         for step in self.agenda.due(plan, planned_at) {
-            match &step {
+            let is_dealt_with = match &step {
                 Step::Leave { file, reason, .. } => {
+                    let noted = match folder.files[file].content {
+                        Content::Spectra(_) => self.note_if_copy(file, &planned_runs),
+                        _ => Ok(()),
+                    };
                     say(printable(&format!("{} is left: {reason}", file.display())));
+                    noted.inspect_err(|error| warn(format_args!("error: {error:#}"))).is_ok()
                 }
-                Step::Deposit(candidate) if self.deposit(candidate) => {}
-                Step::Deposit(_) => {
-                    self.agenda.postpone(step, Instant::now());
-                    return true;
-                }
+                Step::Deposit(candidate) => self.deposit(candidate),
+            };
+            if !is_dealt_with {
+                self.agenda.postpone(step, Instant::now());
+                return true;
             }
             self.agenda.finish(step);
             if planned_at.elapsed() > POLL {
@@ -127,6 +136,16 @@ impl Watcher {
             }
         }
         true
+    }
+
+    /// A run that only waits for its table is not read, since there may be terabytes of those.
+    fn note_if_copy(&mut self, file: &Path, planned_runs: &HashSet<String>) -> anyhow::Result<()> {
+        let run = run_of(file);
+        self.state.reload()?;
+        if planned_runs.contains(&run) || self.state.knows_name(&run) {
+            self.state.note_copy(Source::of(file, None)?)?;
+        }
+        Ok(())
     }
 
     /// Says how it went, and returns whether the candidate is dealt with.

@@ -154,10 +154,11 @@ impl Plan<'_> {
             }
             return Vec::new();
         };
-        self.deposit(spectra, Some(table));
         let reason =
             format!("its run is taken from {} with {}", spectra.display(), table.display());
+        // The copies come first, so that they are remembered by the time the run is saved.
         copies.iter().for_each(|&(copy, _)| self.leave(copy, reason.clone()));
+        self.deposit(spectra, Some(table));
         spare.iter().map(|&(path, _)| (path, reason.clone())).collect()
     }
 

@@ -58,10 +58,17 @@ impl Source {
     /// one of the files that were used before makes something new.
     pub fn repeats(&self, earlier: &Source) -> bool {
         if self.spectra.content != earlier.spectra.content {
-            return self.run == earlier.run && self.spectra.name != earlier.spectra.name;
+            return self.is_other_format_of(earlier);
         }
         let tables = self.table.as_ref().zip(earlier.table.as_ref());
         !tables.is_some_and(|(now, then)| now.name == then.name && now.content != then.content)
+    }
+
+    /// As `x.mgf` is of `x.mzML`.
+    pub fn is_other_format_of(&self, other: &Source) -> bool {
+        self.run == other.run
+            && self.spectra.name != other.spectra.name
+            && self.spectra.content != other.spectra.content
     }
 }
 
@@ -79,7 +86,7 @@ impl FileDigests {
     }
 }
 
-fn digest_of_name(name: &str) -> Digest {
+pub fn digest_of_name(name: &str) -> Digest {
     blake3::hash(name.as_bytes()).to_string()
 }
 

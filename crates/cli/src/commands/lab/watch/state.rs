@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use api::DepositList;
 use serde::{Deserialize, Serialize};
 
-use super::source::{Digest, Source};
+use super::source::{Digest, Source, digest_of_name};
 
 /// Version 1 had no `sources`.
 const VERSION: u32 = 2;
@@ -27,7 +27,7 @@ struct RunDigests {
     version: u32,
     /// The deposits that were made ready to send, under each digest of their run's identity.
     sent: BTreeMap<Digest, BTreeSet<Digest>>,
-    /// What each of those deposits was made of.
+    /// What each of those deposits was made of. A copy that was left is here under its own digest.
     #[serde(default)]
     sources: BTreeMap<Digest, BTreeSet<Source>>,
     /// Whether the last upload of each deposit has had neither a receipt nor a refusal.
@@ -65,6 +65,11 @@ impl State {
         self.save()
     }
 
+    /// Whether a run of this name was ever made ready to send.
+    pub fn knows_name(&self, run: &str) -> bool {
+        self.contents.sent.contains_key(&digest_of_name(run))
+    }
+
     /// Whether the run was ever sent as another deposit than this one.
     pub fn was_sent_otherwise(&self, run: &Source, deposit: &Digest) -> bool {
         self.deposits_of(run).any(|sent| sent != deposit)
@@ -88,8 +93,12 @@ impl State {
         let has_same_bytes = |earlier: &Digest| {
             self.contents.sent.get(&run.spectra.bytes).is_some_and(|all| all.contains(earlier))
         };
+        let sightings = Vec::from_iter(self.sightings_of(run));
+        let repeats = |source: &Source| {
+            run.repeats(source) || sightings.iter().any(|seen| seen.is_other_format_of(source))
+        };
         let is_repeated = |earlier: &Digest| match self.contents.sources.get(earlier) {
-            Some(sources) => sources.iter().any(|source| run.repeats(source)),
+            Some(sources) => sources.iter().any(repeats),
             None => has_same_bytes(earlier),
         };
         let mut held = list.deposits.iter().filter(|record| !record.retired);
@@ -116,6 +125,12 @@ impl State {
         self.save()
     }
 
+    /// Only its name shows whose copy a file is, and that may change.
+    pub fn note_copy(&mut self, copy: Source) -> anyhow::Result<()> {
+        self.contents.sources.entry(copy.spectra.bytes.clone()).or_default().insert(copy);
+        self.save()
+    }
+
     pub fn note_unanswered(&mut self, deposit: &Digest, is_unanswered: bool) -> anyhow::Result<()> {
         self.contents.unanswered.insert(deposit.clone(), is_unanswered);
         self.save()
@@ -127,8 +142,17 @@ impl State {
         self.save()
     }
 
-    fn deposits_of(&self, run: &Source) -> impl Iterator<Item = &Digest> {
-        run.identity().into_iter().filter_map(|digest| self.contents.sent.get(digest)).flatten()
+    /// A file stays a part of each run whose name it has had.
+    fn deposits_of<'a>(&'a self, run: &'a Source) -> impl Iterator<Item = &'a Digest> {
+        let former_names = self.sightings_of(run).map(|seen| &seen.run);
+        let digests = run.identity().into_iter().chain(former_names);
+        digests.filter_map(|digest| self.contents.sent.get(digest)).flatten()
+    }
+
+    /// The run's file under each name that it was seen with.
+    fn sightings_of<'a>(&'a self, run: &'a Source) -> impl Iterator<Item = &'a Source> {
+        let all = self.contents.sources.values().flatten();
+        all.filter(|seen| seen.spectra.content == run.spectra.content)
     }
 
     /// Merges with the file, which may have been deleted or restored from a backup meanwhile.
