@@ -212,3 +212,20 @@ async fn a_copy_in_another_format_is_known_under_a_new_name() {
     operator.await_text("watch.out", "kept.mgf is left: its run is deposit 2 already").await;
     operator.await_text("watch.out", "withdrawn.mgf is left: a deposit of a run").await;
 }
+
+#[tokio::test]
+async fn a_new_file_is_deposited_under_the_name_of_a_run_whose_table_is_gone() {
+    let operator = Operator::of_labs(1).await;
+    put(&operator, "qc.mgf", run(1..5));
+    put(&operator, "qc.tsv", table(1..3));
+    let _watcher = operator.start("watch", &watch());
+    operator.await_text("watch.out", "qc.mgf: saved").await;
+    fs::remove_file(operator.path("new/qc.tsv")).unwrap();
+    put(&operator, "qc.mgf", library(5..8));
+    put(&operator, "y.mgf", library(8..9));
+    // A look that saw y.mgf may have begun before qc.mgf came, but the next one cannot have.
+    deposits_through(&operator, "y.mgf").await;
+    put(&operator, "z.mgf", library(9..10));
+    let all = deposits_through(&operator, "z.mgf").await;
+    assert!(all.contains("qc.mgf:3"), "{all}");
+}

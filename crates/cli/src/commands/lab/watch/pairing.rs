@@ -145,7 +145,11 @@ impl Plan<'_> {
         let Some((&(spectra, _), copies)) = run.spectra.split_first() else { return Vec::new() };
         let Some((&(table, _), spare)) = run.tables.split_first() else {
             // Sage writes each search's table over the last one.
-            let is_done = |path| used_table.is_some() && Some(path) == used_spectra;
+            let files = self.files;
+            let used_stamp = source.and_then(|source| source.stamps.first());
+            let is_new = |path: &Path| used_stamp.is_some_and(|used| *used != files[path].stamp);
+            let is_done =
+                |path| used_table.is_some() && Some(path) == used_spectra && !is_new(path);
             for &(path, format) in run.spectra.iter().filter(|&&(path, _)| !is_done(path)) {
                 match format {
                     Format::Mgf => self.deposit(path, None),
