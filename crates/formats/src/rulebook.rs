@@ -22,6 +22,8 @@ pub(crate) struct Rulebook {
     pub reads_descriptions: bool,
     /// Whether a row's id, or another row's title, can show that its number is not its scan.
     pub doubts_scan_column: bool,
+    /// Whether a table is refused whole if most of its matches contradict their spectra.
+    pub refuses_table_of_other_run: bool,
     /// Takes a scan from one title alone. Without it, all the titles of a file are judged together.
     pub guess_scan: Option<fn(&str) -> Option<u64>>,
     /// The most modifications that a peptide's notation may have.
@@ -37,6 +39,7 @@ const ORIGINAL: Rulebook = Rulebook {
     likelier_isomers: &[],
     reads_descriptions: false,
     doubts_scan_column: false,
+    refuses_table_of_other_run: false,
     guess_scan: Some(any_two_equal_numbers),
     max_tags: 4 * Entry::MAX_PEPTIDE_BYTES,
     max_spread_bytes: usize::MAX,
@@ -49,6 +52,7 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     likelier_isomers: &["Butyryl", "Lactylation", "Hexanoyl", "Itaconatyl", "MG-H1"],
     reads_descriptions: true,
     doubts_scan_column: true,
+    refuses_table_of_other_run: true,
     guess_scan: None,
     // No more fit in a canonical peptide, where each takes a letter and two brackets.
     max_tags: Entry::MAX_PEPTIDE_BYTES / 3,

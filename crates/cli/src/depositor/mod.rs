@@ -153,6 +153,7 @@ impl Selection {
         out.warn_of(items.warnings());
         let (identified, others) = (out.receipt.spectra, items.unidentified());
         ensure!(identified > 0, nothing_passes(name, &summary, max_q));
+        items.check_table_is_of_run()?;
         out.account
             .push(format!("{name}: {identified} spectra are identified and {others} are not"));
         out.account.extend(max_q.map(|max_q| {

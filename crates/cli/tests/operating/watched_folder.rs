@@ -229,3 +229,22 @@ async fn a_new_file_is_deposited_under_the_name_of_a_run_whose_table_is_gone() {
     let all = deposits_through(&operator, "z.mgf").await;
     assert!(all.contains("qc.mgf:3"), "{all}");
 }
+
+#[tokio::test]
+async fn another_runs_table_is_refused_whole_even_if_faulty_entries_may_be_skipped() {
+    let operator = Operator::of_labs(1).await;
+    // In a and b only the first match fits. Most of c is absent, and one of its three is faulty.
+    let other = |scans| run(scans).replace("235.634", "500");
+    put(&operator, "a.mgf", run(1..2) + &other(2..4));
+    put(&operator, "a.tsv", table(1..4));
+    put(&operator, "b.mgf", run(4..5) + &other(5..7));
+    let with_precursors = table(4..7).replace("value\n", "value\tprecursor_mz\n");
+    put(&operator, "b.tsv", with_precursors.replace("0\n", "0\t235.634\n"));
+    put(&operator, "c.mgf", run(7..9) + &other(9..10));
+    put(&operator, "c.tsv", table(1..20));
+
+    let _watcher = operator.start("watch", &format!("{} --skip-invalid", watch()));
+    assert_eq!(deposits_through(&operator, "c.mgf").await, "c.mgf:2");
+    let said = operator.await_text("watch.log", "b.mgf is left").await;
+    assert_eq!(said.matches("2 of its matches contradict").count(), 2, "{said}");
+}

@@ -24,6 +24,8 @@ pub(super) enum Location {
     /// The entry of this index.
     Entry(u32),
     Absent,
+    /// An entry has its name or number, but another precursor or charge.
+    Contradicted,
     /// Several entries fit equally well.
     Ambiguous,
     /// It is absent, unless a number in a title is a scan after all.
@@ -71,6 +73,7 @@ pub(super) fn locate<'a>(
     let mut doubted_scans = HashSet::new();
     // For each row, whether its number as a doubtful scan and as a place would mean two spectra.
     let mut is_torn = vec![false; rows.len()];
+    let mut is_contradicted = vec![false; rows.len()];
     for record in records {
         let name = record.numbered_name();
         let scan = record.stated_scan().or_else(|| match book.guess_scan {
@@ -90,7 +93,9 @@ pub(super) fn locate<'a>(
         let run = record.title.as_deref().and_then(run_in);
         present_runs.extend(run.and_then(|run| named_runs.get(run)).copied());
         for &place in names.iter().filter_map(|name| places.get(name)).flatten() {
-            let Some(fit) = fit(&rows[place], &record, &names, exact_precursors) else { continue };
+            let fit = fit(&rows[place], &record, &names, exact_precursors);
+            is_contradicted[place] |= fit.is_none_or(|fit| !fit.plausible);
+            let Some(fit) = fit else { continue };
             scans_mislead |=
                 fit.title && fit.plausible && has_other_scan(&rows[place], &record, scan);
             match &mut best[place] {
@@ -112,11 +117,13 @@ pub(super) fn locate<'a>(
     }
     let is_doubted =
         |name| matches!(name, &Reference::PerhapsScan(_)) || doubted_scans.contains(name);
-    let explain = |(row, location): (&'a Match, Location)| match location {
+    let explain = |((row, location), is_contradicted): ((&'a Match, Location), bool)| match location
+    {
         Location::Absent if row.references.iter().any(is_doubted) => Location::InDoubt,
+        Location::Absent if is_contradicted => Location::Contradicted,
         location => location,
     };
-    rows.iter().zip(keep_surest(&best)).map(explain).collect()
+    rows.iter().zip(keep_surest(&best)).zip(is_contradicted).map(explain).collect()
 }
 
 /// A title that is a bare number shows nothing, since it may have been meant as the scan.

@@ -140,8 +140,18 @@ impl Identifications {
             }
         }
         unlocated.reverse();
+        let contradicted = unlocated.iter().filter(|(_, at)| *at == Location::Contradicted).count();
         let records = Records::open_in(None, run, run_name, book)?;
-        Ok(AnnotatedRun { records, table_file: self.file, located, unlocated, unidentified: 0 })
+        Ok(AnnotatedRun {
+            records,
+            book,
+            table_file: self.file,
+            located,
+            unlocated,
+            unidentified: 0,
+            fitting: 0,
+            contradicted,
+        })
     }
 }
 
@@ -195,12 +205,17 @@ fn read_table(mut lines: Lines<'_>, name: &str, max_q: Option<f64>) -> Result<Ta
 /// The identified spectra in the run's order, and then a problem for each row that found no spectrum.
 pub struct AnnotatedRun<'a> {
     records: Records<'a>,
+    book: &'static Rulebook,
     table_file: String,
     /// By the index of their spectrum.
     located: HashMap<u32, Vec<Match>>,
     /// The last comes first.
     unlocated: Vec<(Match, Location)>,
     unidentified: u64,
+    /// How many matches agree with their spectra in precursor, charge and the peptide's mass.
+    fitting: usize,
+    /// How many do not. One whose spectrum is absent shows nothing: the run may be an excerpt.
+    contradicted: usize,
 }
 
 impl AnnotatedRun<'_> {
@@ -217,6 +232,21 @@ impl AnnotatedRun<'_> {
     /// The first hundred oddities in entries that were read all the same.
     pub fn warnings(&self) -> &[Problem] {
         &self.records.warnings
+    }
+
+    /// For after the last item. A few matches of any other run fit by chance, and look sound.
+    pub fn check_table_is_of_run(&self) -> Result<(), FileError> {
+        let Self { fitting, contradicted, .. } = *self;
+        if contradicted <= fitting || !self.book.refuses_table_of_other_run {
+            return Ok(());
+        }
+        let reason = format!(
+            "{contradicted} of its matches contradict their spectra in {} by precursor, charge or \
+             mass, and the {fitting} that fit may do so by chance; give this run's own table, and \
+             name with --fixed-modification any modification that it leaves out",
+            self.records.file
+        );
+        Err(FileError::Identifications { file: self.table_file.clone(), reason })
     }
 
     fn next_orphan(&mut self) -> Option<Problem> {
@@ -254,6 +284,11 @@ impl Iterator for AnnotatedRun<'_> {
                 }
             }
         };
+        match &item {
+            Ok(LibraryItem::Entry(_)) => self.fitting += 1,
+            Err(Finding { fault: Fault::Mass { .. }, .. }) => self.contradicted += 1,
+            _ => {}
+        }
         Some(item.map_err(|finding| finding.in_file(&self.records.file)))
     }
 }
