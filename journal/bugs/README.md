@@ -165,5 +165,6 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F331 | [A lab that withheld its pongs could make its leaf remember requests without end](F331-withheld-pongs-fill-a-window.md) |
 | F360 | [`lab watch` deposited a withdrawn run again from its renamed copy](F360-renamed-copy-revives-a-run.md) |
 | F362 | [`lab watch` that started before its share deposited a run again](F362-watch-starts-before-its-share.md) |
+| F363 | [A run whose name is not ASCII did not find its identifications](F363-run-names-beyond-ascii.md) |
 | F364 | [`lab watch` passed over a new file under an old run's name in silence](F364-new-file-under-an-old-name.md) |
 | F366 | [With `--skip-invalid`, another run's table gave a deposit of only wrong peptides](F366-table-of-another-run.md) |

@@ -41,6 +41,7 @@ mod reader;
 mod record;
 mod rulebook;
 mod text;
+mod transcoding;
 mod xml;
 
 pub use acquisition::Acquisition;

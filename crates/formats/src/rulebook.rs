@@ -24,6 +24,8 @@ pub(crate) struct Rulebook {
     pub doubts_scan_column: bool,
     /// Whether a table is refused whole if most of its matches contradict their spectra.
     pub refuses_table_of_other_run: bool,
+    /// Whether XML and a run's URI may have letters such as `µ`. If not, XML gets a `?` for each of their bytes.
+    pub reads_beyond_ascii: bool,
     /// Takes a scan from one title alone. Without it, all the titles of a file are judged together.
     pub guess_scan: Option<fn(&str) -> Option<u64>>,
     /// The most modifications that a peptide's notation may have.
@@ -40,6 +42,7 @@ const ORIGINAL: Rulebook = Rulebook {
     reads_descriptions: false,
     doubts_scan_column: false,
     refuses_table_of_other_run: false,
+    reads_beyond_ascii: false,
     guess_scan: Some(any_two_equal_numbers),
     max_tags: 4 * Entry::MAX_PEPTIDE_BYTES,
     max_spread_bytes: usize::MAX,
@@ -53,6 +56,7 @@ pub(crate) const CORRECTED: Rulebook = Rulebook {
     reads_descriptions: true,
     doubts_scan_column: true,
     refuses_table_of_other_run: true,
+    reads_beyond_ascii: true,
     guess_scan: None,
     // No more fit in a canonical peptide, where each takes a letter and two brackets.
     max_tags: Entry::MAX_PEPTIDE_BYTES / 3,

@@ -10,7 +10,9 @@ use quick_xml::{Error, Reader, XmlVersion};
 use crate::input::Input;
 use crate::lines::Lines;
 use crate::problem::Fault;
+use crate::rulebook::Rulebook;
 use crate::text::excerpt;
+use crate::transcoding::Transcoded;
 
 /// One tag or run of text. The longest in a real file is a profile scan's or a chromatogram's array.
 const MAX_EVENT_BYTES: usize = 64 << 20;
@@ -19,7 +21,7 @@ const MAX_DEPTH: usize = 64;
 const MAX_NAME_BYTES: usize = 256;
 
 pub(crate) struct Elements<'a> {
-    reader: Reader<BufReader<Rationed<'a>>>,
+    reader: Reader<BufReader<Transcoded<Rationed<'a>>>>,
     buffer: Vec<u8>,
     depth: usize,
     has_root: bool,
@@ -39,10 +41,11 @@ pub(crate) struct Closing<'a>(BytesEnd<'a>);
 
 impl<'a> Elements<'a> {
     pub fn new(lines: Lines<'a>) -> Self {
-        let (refuses_zero_bytes, input) = (lines.book.refuses_zero_bytes, lines.into_input());
-        let rationed =
-            Rationed { input, allowance: MAX_EVENT_BYTES, ended: false, refuses_zero_bytes };
-        let mut reader = Reader::from_reader(BufReader::with_capacity(128 << 10, rationed));
+        let (book, input) = (lines.book, lines.into_input());
+        let rationed = Rationed { input, allowance: MAX_EVENT_BYTES, ended: false, book };
+        // The parser insists on UTF-8, but many files are Latin-1.
+        let text = Transcoded::new(rationed);
+        let mut reader = Reader::from_reader(BufReader::with_capacity(128 << 10, text));
         reader.config_mut().expand_empty_elements = true;
         // Some converters leave the `&` of a file's path unescaped.
         reader.config_mut().allow_dangling_amp = true;
@@ -51,7 +54,7 @@ impl<'a> Elements<'a> {
 
     pub fn next(&mut self) -> Result<Step<'_>, Fault> {
         self.buffer.clear();
-        self.reader.get_mut().get_mut().allowance = MAX_EVENT_BYTES;
+        self.reader.get_mut().get_mut().input.allowance = MAX_EVENT_BYTES;
         match self.reader.read_event_into(&mut self.buffer) {
             Ok(Event::Start(start)) => {
                 self.depth += 1;
@@ -73,7 +76,9 @@ impl<'a> Elements<'a> {
             Ok(Event::Eof) => Err(Fault::CutOff),
             Ok(_) => Ok(Step::Other),
             Err(Error::Io(error)) => Err(Fault::from_io(&error)),
-            Err(Error::Syntax(_)) if self.reader.get_ref().get_ref().ended => Err(Fault::CutOff),
+            Err(Error::Syntax(_)) if self.reader.get_ref().get_ref().input.ended => {
+                Err(Fault::CutOff)
+            }
             Err(error) => {
                 let offset = self.reader.error_position();
                 Err(Fault::Xml(format!("{} (near byte {offset})", excerpt(error.to_string()))))
@@ -130,12 +135,12 @@ impl Closing<'_> {
     }
 }
 
-/// Gives the parser only so many bytes for each event, and only ASCII text.
+/// Gives the parser only so many bytes for each event.
 struct Rationed<'a> {
     input: Input<'a>,
     allowance: usize,
     ended: bool,
-    refuses_zero_bytes: bool,
+    book: &'static Rulebook,
 }
 
 impl Read for Rationed<'_> {
@@ -146,11 +151,10 @@ impl Read for Rationed<'_> {
             let excess = format!("there is an XML element of over {} MiB", MAX_EVENT_BYTES >> 20);
             io::Error::other(Fault::Excess(excess))
         })?;
-        if self.refuses_zero_bytes && buffer[..count].contains(&0) {
+        if self.book.refuses_zero_bytes && buffer[..count].contains(&0) {
             return Err(io::Error::other(Fault::ZeroBytes));
         }
-        // The parser insists on UTF-8, but many files are Latin-1. Nothing that we read needs either.
-        if !buffer[..count].is_ascii() {
+        if !self.book.reads_beyond_ascii && !buffer[..count].is_ascii() {
             buffer[..count]
                 .iter_mut()
                 .filter(|byte| !byte.is_ascii())

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::Stop;
 use super::reference::{Numbers, Reference, references};
-use super::runs::run_path;
+use super::runs::run_at_uri;
 use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::Charge;
 use crate::peptide::{self, Peptide, PeptideError, SiteList};
@@ -70,7 +70,7 @@ impl File {
             ("PeptideEvidenceRef", Some(item)) => item
                 .add_evidence(self.decoy_evidence.contains(&*element.text("peptideEvidence_ref")?)),
             ("SpectraData", _) => {
-                let run = run_path(&element.text("location")?.replace("%20", " "));
+                let run = run_at_uri(&element.text("location")?, table.book);
                 let id = element.text("id")?;
                 table.declare_run(&run)?;
                 table.reserve(size_of::<(String, String)>() + id.len() + run.len())?;

@@ -3,6 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use percent_encoding::percent_decode_str;
+
+use crate::rulebook::Rulebook;
 use crate::text::excerpt;
 
 /// `C:\data\Run7.mzML.gz` and `Run7.raw` are the run `run7`.
@@ -24,6 +27,17 @@ pub(super) fn run_path(path: &str) -> String {
     parts.pop();
     parts.push(run_stem(path));
     parts.join("/")
+}
+
+/// Many tools write a plain path for a URI, so `50%25min` may be just that. Only escapes of
+/// blanks, and of letters beyond ASCII, are too unlikely for a name.
+pub(super) fn run_at_uri(uri: &str, book: &Rulebook) -> String {
+    let path = uri.replace("%20", " ");
+    let decoded = percent_decode_str(&path).decode_utf8().ok();
+    let has_letters = |it: &str| path.is_ascii() && !it.is_ascii();
+    run_path(
+        decoded.as_deref().filter(|it| book.reads_beyond_ascii && has_letters(it)).unwrap_or(&path),
+    )
 }
 
 /// The last part of a [`run_path`].

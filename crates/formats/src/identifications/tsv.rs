@@ -7,7 +7,7 @@ use super::columns::{Columns, Sites, fold, is_match_q_value};
 use super::confidence::Score;
 use super::pin_id::PinId;
 use super::reference::{Numbers, PercolatorId, Reference, id_references, references};
-use super::runs::run_path;
+use super::runs::{run_at_uri, run_path};
 use super::table::{Match, Table, is_decoy_protein};
 use crate::fields::{self, Charge};
 use crate::lines::{Line, Lines};
@@ -75,7 +75,7 @@ impl TableReader<'_> {
         let ["MTD", key, value, ..] = cells else { return Ok(()) };
         if let Some(run) = key.strip_suffix("-location") {
             self.table.reserve(size_of::<(String, String)>() + key.len() + value.len())?;
-            let path = run_path(&value.replace("%20", " "));
+            let path = run_at_uri(value, self.table.book);
             self.table.declare_run(&path)?;
             self.run_locations.insert(run.to_owned(), path);
         } else if key.starts_with("psm_search_engine_score") && is_match_q_value(&fold(value)) {

@@ -21,6 +21,7 @@ mod original_rules;
 mod peptides;
 mod precursors;
 mod real_files;
+mod run_names;
 mod samples;
 
 use spectra::{Entry, Spectrum};

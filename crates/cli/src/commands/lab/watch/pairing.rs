@@ -108,7 +108,14 @@ fn run_in_name(table: &Path, runs: &BTreeMap<String, Run<'_>>) -> Option<String>
     let name = name.strip_prefix("interact-").unwrap_or(&name);
     let splits = name.rmatch_indices(['.', '_']).map(|(at, _)| name.split_at(at));
     let mut splits = splits.filter(|(_, rest)| AFTER_THE_RUN.iter().any(|it| rest.starts_with(it)));
-    splits.find(|(run, _)| runs.contains_key(*run)).map(|(run, _)| run.to_owned())
+    splits.find_map(|(run, _)| match run.is_ascii() {
+        true => runs.contains_key(run).then(|| run.to_owned()),
+        // A run's name keeps its capitals beyond ASCII. If two differ only in those, neither is sure.
+        false => {
+            let mut alike = runs.keys().filter(|name| name.to_lowercase() == run);
+            alike.next().filter(|_| alike.next().is_none()).cloned()
+        }
+    })
 }
 
 fn missing_runs(summary: &Summary) -> String {
@@ -248,6 +255,12 @@ mod tests {
             "y.mzXML + results.sage.tsv",
         ];
         assert_eq!(plan_of(&files, &HashMap::new()), expected);
+    }
+
+    #[test]
+    fn a_name_may_have_a_capital_beyond_ascii() {
+        let files = [("Ölprobe.mzML", MZML), ("Ölprobe.tsv", PLAIN)];
+        assert_eq!(plan_of(&files, &HashMap::new()), ["Ölprobe.mzML + Ölprobe.tsv"]);
     }
 
     #[test]

@@ -1,0 +1,48 @@
+//! Telling the runs of one table apart.
+
+use std::io::Cursor;
+
+use spectra::ReadingRules::{self, Corrected, Original};
+use spectramesh_formats::Identifications;
+
+use crate::{any_mass, as_entry};
+
+/// The peptides that the table gives a run whose only spectrum is scan 5, or why it is refused.
+fn peptides(table: impl AsRef<[u8]>, run_name: &str, rules: ReadingRules) -> String {
+    let run = Cursor::new("BEGIN IONS\nSCANS=5\nPEPMASS=500\nCHARGE=2+\n200 5\nEND IONS\n");
+    let table = Identifications::read_by(table.as_ref(), "table", None, rules);
+    match table.and_then(|table| table.annotate(run, run_name)) {
+        Ok(items) => {
+            let sound = items.with_rules(any_mass()).filter(Result::is_ok);
+            sound.map(|item| as_entry(item).peptide).collect()
+        }
+        Err(error) => error.to_string(),
+    }
+}
+
+#[test]
+fn xml_may_name_its_runs_beyond_ascii() {
+    let run = |name, peptide| {
+        format!(
+            r#"<msms_run_summary base_name="{name}"><spectrum_query start_scan="5">
+            <search_hit peptide="{peptide}"/></spectrum_query></msms_run_summary>"#
+        )
+    };
+    let runs = [run("Öl", "AAK"), run("Äl", "DDK"), run("1µg", "EEK")].concat();
+    let utf_8 = format!("<msms_pipeline_analysis>{runs}</msms_pipeline_analysis>");
+    let latin_1 = Vec::from_iter(utf_8.chars().map(|letter| letter as u8));
+    for table in [utf_8.as_bytes(), &latin_1] {
+        let found = ["Öl.mgf", "Äl.mgf", "1µg.mgf"].map(|run| peptides(table, run, Corrected));
+        assert_eq!(found, ["AAK", "DDK", "EEK"]);
+        assert!(peptides(table, "1µg.mgf", Original).contains("none of its runs"));
+    }
+}
+
+#[test]
+fn a_uri_may_escape_such_a_name() {
+    let mztab = "MTD,ms_run[1]-location,file:///1%C2%B5g.mgf\nMTD,ms_run[2]-location,5%25min.mgf
+PSH,sequence,spectra_ref\nPSM,AAK,ms_run[1]:scan=5\nPSM,EEK,ms_run[2]:scan=5\n"
+        .replace(',', "\t");
+    let found = ["1µg.mgf", "5%25min.mgf"].map(|run| peptides(&mztab, run, Corrected));
+    assert_eq!(found, ["AAK", "EEK"]);
+}
