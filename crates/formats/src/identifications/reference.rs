@@ -95,6 +95,8 @@ pub(super) fn run_in(title: &str) -> Option<&str> {
 /// What engines put into Percolator's ids: `run_17_2_1`, or MSFragger's `run.17.17.2_1`.
 pub(super) struct PercolatorId<'a> {
     pub run: Option<&'a str>,
+    /// Crux gives the run's place among those that it searched, and not its name.
+    pub crux_file: Option<u32>,
     pub scan: u64,
     pub charge: u8,
     pub rank: u64,
@@ -108,9 +110,11 @@ impl<'a> PercolatorId<'a> {
         let is_dotted = rest[run.len()..].starts_with('.');
         let run = if is_dotted { run.rsplit_once('.')?.0 } else { run.split("_SII_").next()? };
         // Crux has `target_0` or `decoy_0` in place of the run.
-        let is_crux = matches!(run.split_once('_'), Some(("target" | "decoy", file)) if file.parse::<u32>().is_ok());
+        let crux_file = run.strip_prefix("target_").or(run.strip_prefix("decoy_"));
+        let crux_file = crux_file.and_then(|file| file.parse().ok());
         Some(Self {
-            run: (!is_crux).then_some(run),
+            run: crux_file.is_none().then_some(run),
+            crux_file,
             scan: scan.parse().ok()?,
             charge: charge.parse().ok().filter(|charge| (1..=20).contains(charge))?,
             rank: rank.parse().ok()?,

@@ -19,6 +19,7 @@ use crate::text::leading_integer;
 pub(super) fn read(mut lines: Lines<'_>, table: &mut Table) -> Result<(), Stop> {
     let mut reader = TableReader {
         table,
+        crux_file: None,
         columns: None,
         is_mztab: false,
         only_run: String::new(),
@@ -39,6 +40,8 @@ struct TableReader<'a> {
     table: &'a mut Table,
     /// Comet names it above the header.
     only_run: String,
+    /// Crux's number for the run of the rows that name none.
+    crux_file: Option<u32>,
     columns: Option<Columns>,
     is_mztab: bool,
     /// mzTab's `ms_run[1]`, and the file that it stands for.
@@ -115,6 +118,16 @@ impl TableReader<'_> {
                 (run, spectrum.to_owned(), references)
             }
         };
+        if run.is_empty()
+            && self.table.book.tells_crux_files_apart
+            && let Some(file) = row.percolator_id().and_then(|id| id.crux_file)
+            && let Some(other) = self.crux_file.replace(file).filter(|other| *other != file)
+        {
+            return Err(format!(
+                "the table has several runs, which Crux calls only target_{other} and \
+                 target_{file}; split it by that number, or name the runs in a column called file"
+            ));
+        }
         self.table.add_run(&run)?;
         let q_value = row.q_value().map_err(|fault| fault.to_string())?;
         let Some(notation) = row.cell(Some(columns.peptide)) else { return Ok(()) };

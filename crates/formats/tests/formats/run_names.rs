@@ -46,3 +46,14 @@ PSH,sequence,spectra_ref\nPSM,AAK,ms_run[1]:scan=5\nPSM,EEK,ms_run[2]:scan=5\n"
     let found = ["1µg.mgf", "5%25min.mgf"].map(|run| peptides(&mztab, run, Corrected));
     assert_eq!(found, ["AAK", "EEK"]);
 }
+
+#[test]
+fn runs_that_crux_only_numbers_are_not_taken_for_one() {
+    let table = "PSMId\tpeptide\ntarget_0_4_2_1\tAAK\ntarget_1_5_2_1\tEEK\n";
+    assert!(peptides(table, "first.mgf", Corrected).contains("only target_0 and target_1"));
+    assert_eq!(peptides(table, "first.mgf", Original), "EEK");
+    assert_eq!(peptides(table.replace("t_0", "t_1"), "second.mgf", Corrected), "EEK");
+
+    let named = "file\tPSMId\tpeptide\na\ttarget_0_5_2_1\tAAK\nb\ttarget_1_5_2_1\tEEK\n";
+    assert_eq!(peptides(named, "b.mgf", Corrected), "EEK");
+}
