@@ -169,3 +169,4 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F364 | [`lab watch` passed over a new file under an old run's name in silence](F364-new-file-under-an-old-name.md) |
 | F366 | [With `--skip-invalid`, another run's table gave a deposit of only wrong peptides](F366-table-of-another-run.md) |
 | F410 | [The runs of a Crux search were taken for one](F410-crux-runs-taken-for-one.md) |
+| F411 | [One gateway's bad certificate ended a search](F411-bad-certificate-ends-a-search.md) |

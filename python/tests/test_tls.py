@@ -51,3 +51,14 @@ def test_a_gateway_is_trusted_only_through_its_authority(mesh, secure, queries):
     assert answer[0].hits[0].peptide == "LVNELTEFAK"
     with pytest.raises(spectramesh.MeshError, match="ca="):
         spectramesh.Client(url, mesh.token).search(queries)
+
+
+def test_the_command_passes_over_a_gateway_that_it_cannot_trust(mesh, secure, queries):
+    urls = ["--url", secure[0], "--url", mesh.manifest["gateways"][0]]
+    search = [BINARY, "search", queries, *urls, "--token", mesh.token, "--require-complete"]
+    assert "LVNELTEFAK" in subprocess.check_output(search, text=True)
+
+
+def test_the_package_passes_over_a_gateway_that_it_cannot_trust(mesh, secure, queries):
+    client = spectramesh.Client([secure[0], mesh.manifest["gateways"][0]], mesh.token)
+    assert client.search(queries, deadline_ms=PATIENT)[0].hits[0].peptide == "LVNELTEFAK"

@@ -3,6 +3,7 @@
 //! Every request that goes through here is safe to repeat: searches change nothing, and a
 //! deposit of the same bytes gets the same number.
 
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub(crate) struct Attempt {
 pub(crate) enum AttemptError {
     Refused(Problem),
     Unreachable(String),
+    /// Its certificate is not valid, so nothing was sent.
+    Untrusted(String),
     TimedOut,
     /// An answer came, but after the deadline.
     Late,
@@ -77,7 +80,7 @@ impl Failover {
     {
         let nodes = self.credentials.urls.len();
         let mut node = self.last_success().node;
-        let mut first_failure = None;
+        let (mut first_failure, mut untrusted) = (None, BTreeSet::new());
         let (mut failures, mut timeouts, mut late_answers) = (0, 0, 0);
         let mut retry_after = Duration::ZERO;
         loop {
@@ -97,6 +100,14 @@ impl Failover {
                 AttemptError::Final(error) => return Err(error),
                 AttemptError::Unreachable(reason) => {
                     format!("{url} could not be reached: {reason}")
+                }
+                AttemptError::Untrusted(reason) => {
+                    let error = Error::Untrusted { url: url.to_owned(), reason };
+                    untrusted.insert(node);
+                    if untrusted.len() == nodes {
+                        return Err(error);
+                    }
+                    error.to_string()
                 }
                 AttemptError::TimedOut => {
                     timeouts += 1;
@@ -155,7 +166,7 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
 ) -> Result<T, AttemptError> {
     let unintelligible =
         |reason: String| AttemptError::Final(Error::Unintelligible { url: url.to_owned(), reason });
-    let mut response = request.send().await.map_err(|error| lost(url, &error))?;
+    let mut response = request.send().await.map_err(|error| lost(&error))?;
     let mut body = Vec::new();
     let broken = |error: reqwest::Error| match error.is_timeout() {
         true => AttemptError::TimedOut,
@@ -184,7 +195,7 @@ pub(crate) async fn exchange<T: DeserializeOwned>(
     })
 }
 
-fn lost(url: &str, error: &reqwest::Error) -> AttemptError {
+fn lost(error: &reqwest::Error) -> AttemptError {
     if error.is_timeout() {
         return AttemptError::TimedOut;
     }
@@ -195,7 +206,7 @@ fn lost(url: &str, error: &reqwest::Error) -> AttemptError {
     // The TLS error arrives inside an `io::Error`, which hides its type.
     let reason = cause.to_string();
     if reason.starts_with("invalid peer certificate") {
-        return AttemptError::Final(Error::Untrusted { url: url.to_owned(), reason });
+        return AttemptError::Untrusted(reason);
     }
     AttemptError::Unreachable(reason)
 }

@@ -46,12 +46,16 @@ class Gateways:
         message, late_answers = encode(request), 0
         deadline, travel_time = (timeout_ms or request.get("deadline_ms", 1000)) / 1000, TRAVEL_TIME
         gateway, failures, started = self._preferred, 0, time.monotonic()
+        untrusted: set[int] = set()
         while True:
             url, status, retry_after = self._urls[gateway], None, 0.0
             try:
                 status, retry_after, reply, taken = self._send(url, message, max(0, deadline) + travel_time)
             except ssl.SSLCertVerificationError as error:
-                raise MeshError(f"cannot trust {url.geturl()}; pass the mesh's authority as ca=") from error
+                reason = f"cannot trust {url.geturl()}; pass the mesh's authority as ca="
+                untrusted.add(gateway)
+                if len(untrusted) == len(self._urls):
+                    raise MeshError(reason) from error
             except (OSError, http.client.HTTPException) as error:
                 reason = str(error)
                 if isinstance(error, TimeoutError):
