@@ -246,3 +246,27 @@ fn copy_folder(from: &Path, to: &Path) {
         std::process::Command::new("cp").arg("-Rp").args([from, to]).status().unwrap().success()
     );
 }
+
+#[tokio::test]
+async fn a_budget_that_lasts_for_one_batch_goes_to_each_in_turn() {
+    keep_clear_of_midnight().await;
+    let federation = start(MeshOptions { labs: 1, guarded: true, ..Default::default() }).await;
+    let mut file = Vec::new();
+    for peptide in &WANTED[..2] {
+        for _ in 0..api::MAX_IDENTIFY_SPECTRA {
+            formats::mgf::write_query(&mut file, peptide, &ions_of(peptide)).unwrap();
+        }
+    }
+    std::fs::write(federation.mesh.folder.path().join("wanted.mgf"), file).unwrap();
+
+    // Each day brings a deposit for both batches. A higher budget stands in for midnight.
+    for day in 1..=2 {
+        let usi = format!("day{day}");
+        federation.deposit(0, [library(WANTED[0], &usi), library(WANTED[1], &usi)].concat()).await;
+        await_counts(&federation, &[day]).await;
+        let budget = format!("policy budget {} --lab lab-0000", day * 200 + 100);
+        assert!(command(&federation, &budget).output().await.unwrap().status.success());
+        let found = format!("{} lab-0000", WANTED[day as usize - 1]);
+        assert_eq!(round(&federation).await, (3, vec![found]));
+    }
+}

@@ -158,7 +158,11 @@ impl Follower {
         batches: &[(String, Vec<QuerySpectrum>)],
     ) -> anyhow::Result<Coverage> {
         let (mut lacked, mut is_unsaved) = (Coverage::default(), false);
-        for (key, spectra) in batches {
+        // A lab's budget may not last for all batches. In the file's order the same ones would
+        // spend it every day.
+        let mut furthest_behind_first = Vec::from_iter(batches);
+        furthest_behind_first.sort_by_cached_key(|(key, _)| self.state.deposits_searched(key));
+        for (key, spectra) in furthest_behind_first {
             let mut request = SearchRequest {
                 spectra: identify::with_decoys(spectra.clone()),
                 ..self.request.clone()

@@ -41,6 +41,12 @@ impl State {
         })
     }
 
+    /// At all labs together.
+    pub fn deposits_searched(&self, batch: &str) -> u64 {
+        let counts = self.batches.get(batch).into_iter().flat_map(|it| it.searched.values());
+        counts.copied().map(u64::from).sum()
+    }
+
     /// A crash leaves the old file or the new one.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let replace = || -> io::Result<()> {
