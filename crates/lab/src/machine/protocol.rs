@@ -25,6 +25,8 @@ pub enum Request {
     Deposit(NewDeposit),
     /// Is answered when the ledger has every deposit and removal that was confirmed before.
     CatchUp,
+    /// Is answered when this file is on the list, or never will be.
+    Supersede(Digest),
     Withdraw(DepositName),
     Leave,
     ChangePolicy(PolicyEdit),

@@ -16,12 +16,14 @@ mod gateway;
 mod node;
 mod recovery;
 mod search_links;
+mod superseding;
 mod world;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use rand::Rng;
 
@@ -32,6 +34,10 @@ const USUAL_SEEDS: Range<u64> = 0..3000;
 type Tally = BTreeMap<&'static str, u64>;
 
 fn run(seed: u64) -> Tally {
+    run_with(seed, |_, _| {}).tally
+}
+
+fn run_with(seed: u64, plan_more: fn(&mut World, Duration)) -> World {
     let mut world = World::new(seed);
     let length = ms(world.random.random_range(10_000..50_000));
     world.start_directory();
@@ -40,11 +46,12 @@ fn run(seed: u64) -> Tally {
     world.plan_curators(length);
     world.plan_searches(length);
     world.plan_faults(length);
+    plan_more(&mut world, length);
     world.run_for(length);
     world.heal();
     world.await_recovery();
     world.check_answers_again();
-    world.tally
+    world
 }
 
 fn seeds() -> Range<u64> {
@@ -54,8 +61,8 @@ fn seeds() -> Range<u64> {
     text.split_once("..").map_or_else(one, |(first, end)| number(first)..number(end))
 }
 
-#[test]
-fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
+/// Fails with the first seed that does.
+fn run_all(run: fn(u64) -> Tally) -> Tally {
     let threads = std::env::var("THREADS").map_or(2, |text| text.parse().expect("a number"));
     let (left, outcome) = (Mutex::new(seeds()), Mutex::new((Tally::new(), Vec::new())));
     let work = || {
@@ -79,6 +86,12 @@ fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
     let (total, failed) = outcome.into_inner().unwrap();
     println!("{total:#?}");
     assert!(failed.is_empty(), "\n{}", failed.join("\n"));
+    total
+}
+
+#[test]
+fn labs_keep_their_promises_under_faults_and_recover_afterwards() {
+    let total = run_all(run);
     if seeds() == USUAL_SEEDS {
         // Schedules in which nothing succeeds would keep every promise too.
         for what in [

@@ -8,6 +8,7 @@ pub mod comparison;
 mod confirmation;
 pub mod policy_change;
 mod removal;
+mod superseding;
 
 use self::admission::Admission;
 use self::catch_up::CatchUp;
@@ -15,6 +16,7 @@ use self::commit::Commit;
 use self::comparison::Comparison;
 use self::policy_change::PolicyChange;
 use self::removal::Removal;
+use self::superseding::Superseding;
 use super::protocol::{Action, Request, RequestId, Response};
 use super::services::Services;
 use super::turn::Turn;
@@ -24,6 +26,7 @@ enum Progress {
     Commit(Commit),
     CatchUp(CatchUp),
     Removal(Removal),
+    Superseding(Superseding),
     PolicyChange(PolicyChange),
     Comparison(Comparison),
 }
@@ -47,6 +50,9 @@ impl Requests {
                 Progress::Removal(Removal::begin(Some(deposit), services, turn))
             }
             Request::Leave => Progress::Removal(Removal::begin(None, services, turn)),
+            Request::Supersede(digest) => {
+                Progress::Superseding(Superseding::begin(digest, services, turn))
+            }
             Request::ChangePolicy(edit) => {
                 Progress::PolicyChange(PolicyChange::begin(edit, services, turn))
             }
@@ -75,6 +81,7 @@ impl Requests {
                 }
                 Progress::CatchUp(catch_up) => catch_up.step(services, turn),
                 Progress::Removal(removal) => removal.step(services, turn).map(done),
+                Progress::Superseding(superseding) => superseding.step(services, turn).map(done),
                 Progress::PolicyChange(change) => {
                     change.step(services, turn).map(|lacking| lacking.map(Response::PolicyChanged))
                 }
