@@ -7,7 +7,7 @@ from client_kit import listed, need
 from lab_faults import at_node, start, stop, until_healthy, within
 from scene import staged
 
-ENTRY = "BEGIN IONS\nPEPMASS=270.655\nCHARGE=2+\nSEQ={}\n200.1 5.0\nEND IONS\n"
+ENTRY = "BEGIN IONS\nSEQ={}\nPEPMASS=270.655\nCHARGE=2+\n200.1 5.0\nEND IONS\n"
 
 with staged("--labs", 1, "--lab-replicas", 3) as mesh:
     first, *others = mesh.nodes("lab")
