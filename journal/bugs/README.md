@@ -10,11 +10,11 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F205 | [A load that began around a fault is refused for long after it](F205-heavy-researcher-refused-after-a-fault.md) |
 | F234 | [An election in the directory can cost a few answers a far lab](F234-election-costs-far-labs.md) |
 | F260 | [Without a timer for its thread, a stopped gateway can answer late](F260-no-timer-outside-linux.md) |
-| F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F332 | [One slow lab gets a researcher's wide batches refused](F332-slow-lab-gets-batches-refused.md) |
 | F333 | [After a stop, a lab on a thin link stays shed from a run](F333-thin-lab-stays-shed-after-a-stop.md) |
 | F334 | [An overloaded lab is called `stalled` when one leaf stops hearing it](F334-overloaded-lab-is-called-stalled.md) |
 | F340 | [Far labs are missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
+| F405 | [After a lost disk, an old upload can still be deposited a second time](F405-emptied-node-forgets-a-superseded-upload.md) |
 
 ## Shown to have no fix
 
@@ -159,6 +159,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F261 | [A blocked signal silenced the timer before a gateway's write](F261-blocked-signal-silences-the-timer.md) |
 | F310 | [After an upgrade, the same command published a withdrawn file again](F310-withdrawn-old-deposit-returns.md) |
 | F311 | [A place in the file stood in for a doubtful scan](F311-place-beats-a-doubtful-scan.md) |
+| F312 | [An old upload without a receipt can be deposited a second time](F312-unrecorded-old-upload-is-duplicated.md) |
 | F320 | [One node of an earlier era lost a lab whose other nodes were current](F320-node-of-an-old-era.md) |
 | F321 | [A gateway whose clock leaps ahead drops a request](F321-clock-leap-drops-a-request.md) |
 | F330 | [A leaf's window stayed shut for requests without spectra](F330-window-stays-shut.md) |
