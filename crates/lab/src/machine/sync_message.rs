@@ -49,7 +49,7 @@ pub struct SyncMessage {
     /// All of them, or nothing if the receiver seems to have the same.
     pub withdrawn: Option<Vec<Digest>>,
     /// Likewise.
-    pub superseded: Option<Vec<Digest>>,
+    pub superseded: Option<Box<[Digest]>>,
     /// Likewise.
     pub decisions: Option<Box<Decisions>>,
 }

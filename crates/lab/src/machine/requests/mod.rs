@@ -28,7 +28,7 @@ enum Progress {
     Removal(Removal),
     Superseding(Superseding),
     PolicyChange(PolicyChange),
-    Comparison(Comparison),
+    Comparison(Box<Comparison>),
 }
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ impl Requests {
                 Progress::PolicyChange(PolicyChange::begin(edit, services, turn))
             }
             Request::Compare(theirs) => {
-                Progress::Comparison(Comparison::begin(theirs, services, turn))
+                Progress::Comparison(Box::new(Comparison::begin(theirs, services, turn)))
             }
         };
         self.0.push((id, progress));
