@@ -9,9 +9,9 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::{
     Departure, DepositList, DepositReceipt, HitPeaks, IdentifyAnswer, LabPolicy, LookupAnswer,
-    LookupRequest, PeaksRequest, PolicyChange, Problem, QValuesAnswer, QValuesRequest, Renumbered,
-    RenumberedRequest, RetiredList, RetiredRequest, SearchAnswer, SearchLog, SearchRequest,
-    Superseded, Withdrawal,
+    LookupRequest, PeaksRequest, PolicyChange, PolicyVersion, Problem, QValuesAnswer,
+    QValuesRequest, Renumbered, RenumberedRequest, RetiredList, RetiredRequest, SearchAnswer,
+    SearchLog, SearchRequest, Superseded, Withdrawal,
 };
 
 #[derive(OpenApi)]
@@ -20,7 +20,7 @@ use crate::{
         title = "SpectraMesh",
         description = "Search MS/MS spectra across many labs. Every answer says which labs it covers."
     ),
-    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, supersede, withdraw, leave, list_searches, policy, change_policy),
+    paths(search, identify, q_values, lookup, peaks, retired, renumbered, deposit, list_deposits, supersede, withdraw, leave, list_searches, policy, policy_version, change_policy),
     security(("token" = [])),
     tags(
         (name = "gateway", description = "Served by gateways, for a researcher's token."),
@@ -198,6 +198,13 @@ fn list_searches() {}
 ))]
 fn policy() {}
 
+/// Get what a change of the policy gives as `based_on`.
+#[utoipa::path(get, path = "/v1/policy/version", tag = "lab", responses(
+    (status = 200, description = "The changes that this node and its reachable peers have.", body = PolicyVersion),
+    (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+))]
+fn policy_version() {}
+
 /// Change who may search the lab.
 ///
 /// It is safe to send the same change again.
@@ -206,6 +213,7 @@ fn policy() {}
     (status = 202, description = "Saved, and in force at all but `unreached_nodes`.", body = LabPolicy),
     (status = 400, description = "The change is wrong.", body = Problem, content_type = "application/problem+json"),
     (status = 401, description = "The token is absent or unknown.", body = Problem, content_type = "application/problem+json"),
+    (status = 412, description = "A stricter change has come since `based_on`. Nothing was changed.", body = Problem, content_type = "application/problem+json"),
     (status = 503, description = "Not confirmed; send it again.", body = Problem, content_type = "application/problem+json"),
 ))]
 fn change_policy() {}

@@ -43,4 +43,21 @@ pub struct PolicyChange {
     pub researchers: BTreeMap<String, Option<Permission>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub daily_budget: Option<u64>,
+    /// With it, the change loosens nothing that was decided since, however late it arrives.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub based_on: Option<PolicyVersion>,
 }
+
+impl PolicyChange {
+    /// False if it only blocks.
+    pub fn may_loosen(&self) -> bool {
+        let mut entries = self.groups.values().chain(self.researchers.values());
+        self.daily_budget.is_some()
+            || self.everyone.is_some_and(|given| given != Permission::Blocked)
+            || entries.any(|given| *given != Some(Permission::Blocked))
+    }
+}
+
+/// Stands for all the changes of a lab's policy up to some moment. Pass it on as it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PolicyVersion(pub BTreeMap<String, u64>);

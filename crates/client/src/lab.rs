@@ -82,8 +82,14 @@ impl Lab {
     }
 
     /// Returns the new policy. It is in force at all the lab's nodes but its `unreached_nodes`.
+    ///
+    /// A copy of the request that is held up on its way loosens nothing that is decided after this call.
     pub async fn change_policy(&self, change: &PolicyChange) -> Result<LabPolicy, Error> {
-        let body = &serde_json::to_string(change).expect("a change is valid JSON");
+        let mut change = change.clone();
+        if change.based_on.is_none() && change.may_loosen() {
+            change.based_on = Some(self.get("/v1/policy/version").await?);
+        }
+        let body = &serde_json::to_string(&change).expect("a change is valid JSON");
         let attempt = self.failover.call(|Attempt { url, .. }| async move {
             let patch = (self.failover.http.patch(format!("{url}/v1/policy")))
                 .header(CONTENT_TYPE, "application/json")

@@ -124,3 +124,42 @@ fn a_removal_is_forgotten_only_when_it_has_nothing_left_to_outweigh() {
         }
     }
 }
+
+#[test]
+fn a_change_that_was_held_up_loosens_nothing_that_came_meanwhile() {
+    let give = |given| edit(["ada".into()], given);
+    let everyone = |given| PolicyEdit { everyone: Some(given), ..PolicyEdit::default() };
+    let budget = |spectra| PolicyEdit { daily_budget: Some(spectra), ..PolicyEdit::default() };
+    for (strict, loose) in [
+        (give(Some(Permission::Blocked)), give(Some(Permission::Trusted))),
+        (give(Some(Permission::Blocked)), give(None)),
+        (give(None), give(Some(Permission::Standard))),
+        (everyone(Permission::Blocked), everyone(Permission::Standard)),
+        (budget(5), budget(6)),
+    ] {
+        for (late, meanwhile) in [(&loose, &strict), (&strict, &loose)] {
+            let mut node = Node::start(0, Decisions::default());
+            let send = |node: &mut Node, edit: &PolicyEdit, sent_at| {
+                let based_on = Some(node.machine.policy_version_at(sent_at));
+                let change = Request::ChangePolicy(PolicyEdit { based_on, ..edit.clone() });
+                node.handle(Event::Request(RequestId(0), change)).unwrap().err()
+            };
+            let mut theirs = Decisions::default();
+            node.wait(1);
+            let sent_at = node.now.monotonic;
+            // More changes follow than the node remembers the times of.
+            for each in std::iter::once(meanwhile).chain([&edit(["bo".into()], None); 100]) {
+                node.wait(1);
+                theirs = theirs.edited(each, "peer");
+                node.compare(&theirs);
+            }
+            let refusal = (*late == loose).then_some(Refusal::PolicyOvertaken);
+            assert_eq!(send(&mut node, late, sent_at), refusal);
+            assert!(strict.holds_in(&node.in_force.policy(Permission::Trusted)));
+
+            node.wait(1);
+            let now = node.now.monotonic;
+            assert_eq!(send(&mut node, &loose, now), None, "a later change counts");
+        }
+    }
+}

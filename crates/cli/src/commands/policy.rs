@@ -66,7 +66,7 @@ impl Who {
             everyone: permission.filter(|_| self.everyone),
             groups: entries(self.group),
             researchers: entries(self.researchers),
-            daily_budget: None,
+            ..PolicyChange::default()
         }
     }
 }

@@ -67,7 +67,7 @@ impl From<Refusal> for Problem {
             Refusal::PolicyTooLarge => StatusCode::BAD_REQUEST,
             Refusal::Retired(_) | Refusal::Withdrawn | Refusal::Superseded => StatusCode::CONFLICT,
             Refusal::NoSuchDeposit(_) => StatusCode::NOT_FOUND,
-            Refusal::OtherDeposit(_) => StatusCode::PRECONDITION_FAILED,
+            Refusal::OtherDeposit(_) | Refusal::PolicyOvertaken => StatusCode::PRECONDITION_FAILED,
             Refusal::Left => StatusCode::FORBIDDEN,
             Refusal::Directory(error)
             | Refusal::NotRecorded(error)

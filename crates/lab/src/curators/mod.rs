@@ -27,6 +27,7 @@ pub fn router(api: Arc<CuratorApi>, status: Router) -> Router {
         .route("/v1/membership", delete(deposits::leave))
         .route("/v1/searches", get(searches::list))
         .route("/v1/policy", get(policy::show).patch(policy::change))
+        .route("/v1/policy/version", get(policy::version))
         .with_state(api)
         .merge(status)
         .method_not_allowed_fallback(async || {

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use api::{LabPolicy, PolicyChange, Problem};
-use axum::Json;
+use api::{LabPolicy, PolicyChange, PolicyVersion, Problem};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use compact_str::CompactString;
+use net::http::Arrival;
 use search::{Permission, PolicyEdit};
 
 use super::context::CuratorApi;
-use crate::machine::{Request, Response};
+use crate::machine::{Refusal, Request, Response};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,14 +29,33 @@ pub async fn show(
     Ok(Json(describe(&api, Vec::new())))
 }
 
+pub async fn version(
+    State(api): State<Arc<CuratorApi>>,
+    headers: HeaderMap,
+) -> Result<Json<PolicyVersion>, Problem> {
+    api.authorize(&headers)?;
+    api.driver.request(Request::HearPolicies).await?;
+    let version = api.driver.query(|machine| machine.policy_version_at(Instant::now()));
+    Ok(Json(PolicyVersion(version.0.into_iter().map(|(author, n)| (author.into(), n)).collect())))
+}
+
 pub async fn change(
     State(api): State<Arc<CuratorApi>>,
+    Extension(Arrival(arrival)): Extension<Arrival>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<LabPolicy>), Problem> {
     api.authorize(&headers)?;
-    let request = Request::ChangePolicy(to_edit(read(body).await?)?);
-    let Response::PolicyChanged(unreached) = api.driver.request(request).await? else {
+    let mut edit = to_edit(read(body).await?)?;
+    let names_its_version = edit.based_on.is_some();
+    // The request may have waited in its socket while this node was paused.
+    edit.based_on.get_or_insert_with(|| api.driver.query(|it| it.policy_version_at(arrival)));
+    let outcome = match api.driver.request(Request::ChangePolicy(edit)).await {
+        // The stricter change may be the older, if this node had not heard of it. Now it has.
+        Err(Refusal::PolicyOvertaken) if !names_its_version => Err(Refusal::PolicyConflict),
+        outcome => outcome,
+    };
+    let Response::PolicyChanged(unreached) = outcome? else {
         unreachable!("a change of policy is answered with the peers that lack it")
     };
     let status = if unreached.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED };
@@ -83,6 +103,9 @@ fn to_edit(change: PolicyChange) -> Result<PolicyEdit, Problem> {
         daily_budget: change.daily_budget.map(|budget| budget.min(MAX_BUDGET)),
         groups: change.groups.into_iter().map(entry).collect::<Result<_, Problem>>()?,
         researchers: change.researchers.into_iter().map(entry).collect::<Result<_, Problem>>()?,
+        based_on: change.based_on.map(|PolicyVersion(edits)| {
+            search::PolicyVersion(edits.into_iter().map(|(author, n)| (author.into(), n)).collect())
+        }),
     })
 }
 

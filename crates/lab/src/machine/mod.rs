@@ -48,7 +48,7 @@ use std::time::Instant;
 use directory::RecordedDeposit;
 use library::Digest;
 use net::DualClockInstant;
-use search::{Decisions, Lease};
+use search::{Decisions, Lease, PolicyVersion};
 
 use self::inventory::Inventory;
 pub use self::ledger::Fact;
@@ -222,6 +222,11 @@ impl LabMachine {
     pub fn lease(&self) -> Lease {
         let published = self.services.inventory.ledger().published();
         self.services.peers.lease(self.upkeep.is_ready(&self.services).then_some(published))
+    }
+
+    /// The changes of policy that were in force at this node by then.
+    pub fn policy_version_at(&self, time: Instant) -> PolicyVersion {
+        self.services.policy.version_at(time).clone()
     }
 
     /// The record that a file has already, unless such a deposit would be refused.

@@ -29,6 +29,8 @@ pub enum Request {
     Supersede(Digest),
     Withdraw(DepositName),
     Leave,
+    /// Is answered when the node has the policy of each peer that answers soon.
+    HearPolicies,
     ChangePolicy(PolicyEdit),
     /// A peer says what it knows, and asks what this node does.
     Compare(SyncMessage),

@@ -89,4 +89,9 @@ pub enum Refusal {
     PolicyUnsaved(String),
     #[error("another node of the lab changed the same setting at the same moment; try again")]
     PolicyConflict,
+    #[error(
+        "a stricter change of the same setting has overtaken this one, so nothing was changed; look \
+         at the policy, and repeat this change if you still want it"
+    )]
+    PolicyOvertaken,
 }

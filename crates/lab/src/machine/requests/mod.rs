@@ -14,7 +14,7 @@ use self::admission::Admission;
 use self::catch_up::CatchUp;
 use self::commit::Commit;
 use self::comparison::Comparison;
-use self::policy_change::PolicyChange;
+use self::policy_change::{PolicyCatchUp, PolicyChange};
 use self::removal::Removal;
 use self::superseding::Superseding;
 use super::protocol::{Action, Request, RequestId, Response};
@@ -27,6 +27,7 @@ enum Progress {
     CatchUp(CatchUp),
     Removal(Removal),
     Superseding(Superseding),
+    PolicyCatchUp(PolicyCatchUp),
     PolicyChange(PolicyChange),
     Comparison(Box<Comparison>),
 }
@@ -53,6 +54,7 @@ impl Requests {
             Request::Supersede(digest) => {
                 Progress::Superseding(Superseding::begin(digest, services, turn))
             }
+            Request::HearPolicies => Progress::PolicyCatchUp(PolicyCatchUp::begin(services, turn)),
             Request::ChangePolicy(edit) => {
                 Progress::PolicyChange(PolicyChange::begin(edit, services, turn))
             }
@@ -82,6 +84,9 @@ impl Requests {
                 Progress::CatchUp(catch_up) => catch_up.step(services, turn),
                 Progress::Removal(removal) => removal.step(services, turn).map(done),
                 Progress::Superseding(superseding) => superseding.step(services, turn).map(done),
+                Progress::PolicyCatchUp(catch_up) => {
+                    catch_up.is_over(services, turn).then_some(Ok(Response::Done))
+                }
                 Progress::PolicyChange(change) => {
                     change.step(services, turn).map(|lacking| lacking.map(Response::PolicyChanged))
                 }

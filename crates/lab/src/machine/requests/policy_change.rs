@@ -1,5 +1,5 @@
 //! A curator's change of the policy. The node hears from its peers first, so that the change
-//! replaces what they have decided, and tells the curator afterwards which of them lack it.
+//! is held against what they have decided, and tells the curator afterwards which of them lack it.
 
 use std::time::{Duration, Instant};
 

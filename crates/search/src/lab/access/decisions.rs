@@ -17,6 +17,8 @@ pub struct PolicyEdit {
     pub daily_budget: Option<u64>,
     pub groups: BTreeMap<CompactString, Option<Permission>>,
     pub researchers: BTreeMap<CompactString, Option<Permission>>,
+    /// The edits that came before the curator asked. Without it, that is all of them.
+    pub based_on: Option<PolicyVersion>,
 }
 
 impl PolicyEdit {
@@ -47,7 +49,7 @@ type List = BTreeMap<CompactString, Setting<Permission>>;
 /// Which edits a node has seen: the number of each author's latest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct PolicyVersion(BTreeMap<CompactString, u64>);
+pub struct PolicyVersion(pub BTreeMap<CompactString, u64>);
 
 impl PolicyVersion {
     /// Whether every edit of `other` is among these.
@@ -75,7 +77,13 @@ impl Decisions {
         let Policy { everyone, daily_budget, groups, researchers } = policy;
         let [groups, researchers] = [groups, researchers]
             .map(|list| list.into_iter().map(|(name, given)| (name, Some(given))).collect());
-        let edit = PolicyEdit { everyone: Some(everyone), daily_budget, groups, researchers };
+        let edit = PolicyEdit {
+            everyone: Some(everyone),
+            daily_budget,
+            groups,
+            researchers,
+            based_on: None,
+        };
         Decisions::default().with_edit(&edit, author, number)
     }
 
@@ -83,6 +91,23 @@ impl Decisions {
     /// a new name whenever it starts: its file may have come from a backup.
     pub fn edited(&self, edit: &PolicyEdit, author: &str) -> Decisions {
         self.clone().with_edit(edit, author, self.latest_of(author).saturating_add(1))
+    }
+
+    /// Whether `edit` would loosen a decision that it is not based on. An edit that was held up on
+    /// its way must not.
+    pub fn have_overtaken(&self, edit: &PolicyEdit) -> bool {
+        let Some(known) = &edit.based_on else { return false };
+        let is_stricter = |setting: &Setting<Permission>, asked| {
+            later_than(known, setting).any(|value| looseness(value) < looseness(asked))
+        };
+        let lists = [(&edit.groups, &self.groups), (&edit.researchers, &self.researchers)];
+        edit.everyone.is_some() && is_stricter(&self.everyone, edit.everyone)
+            || later_than(known, &self.daily_budget).any(|budget| budget < edit.daily_budget)
+            || lists.iter().any(|(asked, list)| {
+                asked
+                    .iter()
+                    .any(|(name, given)| list.get(name).is_some_and(|it| is_stricter(it, *given)))
+            })
     }
 
     fn with_edit(mut self, edit: &PolicyEdit, author: &str, number: u64) -> Decisions {
@@ -186,13 +211,24 @@ fn standing<T: Clone + Ord>(nodes: [&Decisions; 2], settings: [&Setting<T>; 2]) 
     settings[0].union(settings[1]).filter(stands).cloned().collect()
 }
 
+/// The values of the decisions that are not within `known`.
+fn later_than<T: Copy>(
+    known: &PolicyVersion,
+    setting: &Setting<T>,
+) -> impl Iterator<Item = Option<T>> {
+    setting.iter().filter(|it| known.0.get(&it.author) < Some(&it.number)).map(|it| it.value)
+}
+
 fn strictest(setting: &Setting<Permission>) -> Option<Permission> {
-    let values = setting.iter().map(|decision| decision.value);
-    values.min_by_key(|value| match value {
+    setting.iter().map(|decision| decision.value).min_by_key(|value| looseness(*value))?
+}
+
+fn looseness(value: Option<Permission>) -> u8 {
+    match value {
         Some(Permission::Blocked) => 0,
         // To remove an entry is to take back what it allowed.
         None => 1,
         Some(Permission::Standard) => 2,
         Some(Permission::Trusted) => 3,
-    })?
+    }
 }
