@@ -7,6 +7,7 @@ mod lapses;
 mod outlet;
 mod paced_body;
 mod reseal;
+mod shutdown;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -29,7 +30,7 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -43,6 +44,7 @@ use self::lapses::Lapses;
 pub use self::outlet::Outlet;
 use self::outlet::widen_send_buffers;
 use self::paced_body::PacedBody;
+use self::shutdown::{BACKLOG_IS_EMPTY, Shutdown, TIME_TO_ACCEPT, TIME_TO_READ};
 pub use self::status::{Monitored, bearer_token, serve_status, status_router};
 pub use self::unsent::MemoryGuard;
 use self::unsent::limit_unsent_bytes;
@@ -54,7 +56,6 @@ const MAX_CONNECTIONS: usize = 8192;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// For a TLS handshake or a request's head, and so also for an idle connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
-const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 const CERTIFICATE_REFRESH: Duration = Duration::from_secs(10);
 
 /// A certificate chain and its key, as PEM files. They are read again when they are renewed.
@@ -135,51 +136,66 @@ impl HttpListener {
         self.serve_until(router, std::future::pending()).await;
     }
 
-    /// Once `shutdown` is ready, takes no more requests and gives those under way 2 s to finish.
-    pub async fn serve_until(mut self, router: Router, shutdown: impl Future<Output = ()>) {
-        let stopping = CancellationToken::new();
-        let mut shutdown = pin!(shutdown);
+    /// Once `signal` is ready, finishes the requests that have come, or refuses them after 10 s.
+    pub async fn serve_until(mut self, router: Router, signal: impl Future<Output = ()>) {
+        let (shutdown, mut signal) = (Shutdown::default(), pin!(signal));
         loop {
-            let (socket, from) = tokio::select! {
-                accepted = socket::accept(&self.socket) => accepted,
-                () = &mut shutdown => break,
+            tokio::select! {
+                accepted = socket::accept(&self.socket) => self.spawn(accepted, &router, &shutdown).await,
+                () = &mut signal => break,
             };
-            let slot = Arc::new(self.connections.admit().await);
-            let acceptor = self.https.as_mut().map(Https::acceptor);
-            let (router, stopping) = (router.clone(), stopping.child_token());
-            let (identify, lapses) = (self.identify.clone(), self.lapses.clone());
-            tokio::spawn(async move {
-                let outlet = Outlet::of(&socket);
-                let (mut socket, arrival) = TimestampedStream::new(socket, lapses);
-                let served = Served {
-                    from,
-                    outlet,
-                    arrival,
-                    handshake: None,
-                    expiry: socket.next_expiry(),
-                    guards: socket.next_guards(),
-                    slot: slot.clone(),
-                    identify,
-                    router,
-                    stopping,
-                };
-                let serve = async {
-                    let refusal = match acceptor {
-                        Some(acceptor) => serve_tls(&mut socket, acceptor, served).await,
-                        None => serve_plain(&mut socket, served).await,
-                    };
-                    if let Some(refusal) = refusal {
-                        socket.end_with(&refusal).await;
-                    }
-                };
-                if slot.evicted.run_until_cancelled(serve).await.is_none() || socket.has_unsent() {
-                    socket.reset();
-                }
-            });
         }
+        shutdown.begun.cancel();
+        // Closing the port resets the connections that wait there.
+        let empty_backlog = async {
+            while let Ok(accepted) = timeout(BACKLOG_IS_EMPTY, socket::accept(&self.socket)).await {
+                self.spawn(accepted, &router, &shutdown).await;
+            }
+        };
+        Countdown::new(TIME_TO_ACCEPT).limit(empty_backlog).await;
         drop(self.socket);
-        stopping.cancel();
-        let _ = timeout(SHUTDOWN_GRACE, self.connections.all_closed()).await;
+        shutdown.finish(self.connections.all_closed()).await;
+    }
+
+    /// Serves one connection, in a task of its own.
+    async fn spawn(
+        &mut self,
+        (socket, from): (TcpStream, SocketAddr),
+        router: &Router,
+        shutdown: &Shutdown,
+    ) {
+        let slot = Arc::new(self.connections.admit().await);
+        let acceptor = self.https.as_mut().map(Https::acceptor);
+        let (router, shutdown) = (router.clone(), shutdown.child());
+        let (identify, lapses) = (self.identify.clone(), self.lapses.clone());
+        tokio::spawn(async move {
+            let outlet = Outlet::of(&socket);
+            let (mut socket, arrival) = TimestampedStream::new(socket, lapses);
+            let served = Served {
+                from,
+                outlet,
+                arrival,
+                handshake: None,
+                expiry: socket.next_expiry(),
+                guards: socket.next_guards(),
+                slot: slot.clone(),
+                identify,
+                router,
+                shutdown,
+            };
+            let serve = async {
+                let refusal = match acceptor {
+                    Some(acceptor) => serve_tls(&mut socket, acceptor, served).await,
+                    None => serve_plain(&mut socket, served).await,
+                };
+                if let Some(refusal) = refusal {
+                    socket.end_with(&refusal).await;
+                }
+            };
+            if slot.evicted.run_until_cancelled(serve).await.is_none() || socket.has_unsent() {
+                socket.reset();
+            }
+        });
     }
 }
 
@@ -212,7 +228,7 @@ struct Served {
     slot: Arc<Slot>,
     identify: Identify,
     router: Router,
-    stopping: CancellationToken,
+    shutdown: Shutdown,
 }
 
 /// Returns the refusal to end with, if a response has expired.
@@ -248,8 +264,9 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         slot,
         identify,
         router,
-        stopping,
+        shutdown,
     } = served;
+    let stopping = shutdown.begun.clone();
     let previous_arrival = Mutex::new(None);
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         if let Some(client) = identify(request.headers()) {
@@ -265,10 +282,10 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
         // A few bytes of pipelined requests buy a client much work, and no usual client sends any.
         let is_pipelined = previous == Some(arrival.0);
         let (response, expiry) = (router.clone().call(request.map(PacedBody::new)), expiry.clone());
-        let guards = guards.clone();
+        let (guards, shutdown) = (guards.clone(), shutdown.clone());
         async move {
-            response.await.map(|mut response| {
-                if is_pipelined {
+            shutdown.response_or_refusal(response).await.map(|mut response| {
+                if is_pipelined || shutdown.begun.is_cancelled() {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
                 *expiry.lock() = response.extensions().get().copied();
@@ -281,7 +298,9 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, served: S
     builder.timer(CountdownTimer::new()).header_read_timeout(HEAD_TIMEOUT);
     builder.max_buf_size(READ_BUFFER_BYTES).writev(true);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    if stopping.run_until_cancelled(&mut connection).await.is_none() {
+    if stopping.run_until_cancelled(&mut connection).await.is_none()
+        && Countdown::new(TIME_TO_READ).limit(&mut connection).await.is_none()
+    {
         connection.as_mut().graceful_shutdown();
         let _ = connection.await;
     }

@@ -32,6 +32,7 @@ const UNTIL_PACKETS_ARE_DATED: Duration = Duration::from_millis(500);
 struct Server {
     address: SocketAddr,
     tls: Option<Arc<ClientConfig>>,
+    stop: CancellationToken,
 }
 
 trait Link: Read + Write + Send {}
@@ -54,6 +55,10 @@ fn router() -> Router {
         .route("/one-write/{length}", respond(later, now))
         .route("/room", get(async |Extension(Outlet { room, .. })| room.to_string()))
         .route("/age", get(age))
+        .route(
+            "/wait/{seconds}",
+            get(async |Path(seconds)| tokio::time::sleep(Duration::from_secs(seconds)).await),
+        )
         .route("/echo", post(async |body: String| body))
 }
 
@@ -83,8 +88,10 @@ impl Server {
             listener = listener.with_tls(files).unwrap();
         }
         let address = listener.local_addr();
-        tokio::spawn(listener.noting_pauses().serve(router()));
-        Self { address, tls }
+        let stop = CancellationToken::new();
+        let signal = stop.clone().cancelled_owned();
+        tokio::spawn(listener.noting_pauses().serve_until(router(), signal));
+        Self { address, tls, stop }
     }
 
     /// Over TLS, the first message of the handshake has been sent when this returns.
@@ -267,5 +274,36 @@ async fn a_silent_client_is_still_cut_off() {
         socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
         let end = tokio::task::spawn_blocking(move || socket.read_to_end(&mut Vec::new()));
         end.await.unwrap().expect("the server has closed the connection");
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_stops_finishes_a_long_request_and_refuses_an_endless_one() {
+    let server = Server::start(None).await;
+    let links = [(5, "200"), (3600, "503")].map(|(seconds, status)| {
+        let mut socket = TcpStream::connect(server.address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        socket.write_all(format!("GET /wait/{seconds} HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+        (socket, status)
+    });
+    move_clock([]).await;
+    server.stop.cancel();
+    move_clock([Duration::from_secs(1); 14]).await;
+    for (socket, status) in links {
+        let (head, _) = finish(Box::new(socket), "").await;
+        assert!(head.starts_with(&format!("HTTP/1.1 {status}")), "{head}");
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_stops_answers_the_requests_that_it_had_not_read() {
+    let server = Server::start(None).await;
+    let mut links = vec![server.dial()];
+    move_clock([]).await;
+    links.extend((0..40).map(|_| server.dial()));
+    links.iter_mut().for_each(|link| link.write_all(ECHO.as_bytes()).unwrap());
+    server.stop.cancel();
+    for link in links {
+        assert_eq!(finish(link, "").await.1, "word");
     }
 }
