@@ -164,11 +164,14 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F321 | [A gateway whose clock leaps ahead drops a request](F321-clock-leap-drops-a-request.md) |
 | F330 | [A leaf's window stayed shut for requests without spectra](F330-window-stays-shut.md) |
 | F331 | [A lab that withheld its pongs could make its leaf remember requests without end](F331-withheld-pongs-fill-a-window.md) |
+| F351 | [A `policy trust` that was given up undid a later block](F351-late-trust-undoes-block.md) |
 | F360 | [`lab watch` deposited a withdrawn run again from its renamed copy](F360-renamed-copy-revives-a-run.md) |
 | F362 | [`lab watch` that started before its share deposited a run again](F362-watch-starts-before-its-share.md) |
 | F363 | [A run whose name is not ASCII did not find its identifications](F363-run-names-beyond-ascii.md) |
 | F364 | [`lab watch` passed over a new file under an old run's name in silence](F364-new-file-under-an-old-name.md) |
 | F366 | [With `--skip-invalid`, another run's table gave a deposit of only wrong peptides](F366-table-of-another-run.md) |
+| F380 | [A gateway dropped its longer batches 2 s after SIGTERM](F380-sigterm-drops-long-batches.md) |
+| F381 | [At SIGTERM a gateway dropped the requests that it had not yet read](F381-sigterm-drops-unread-requests.md) |
 | F410 | [The runs of a Crux search were taken for one](F410-crux-runs-taken-for-one.md) |
 | F411 | [One gateway's bad certificate ended a search](F411-bad-certificate-ends-a-search.md) |
 | F412 | [`follow` never searched the end of a file that is above a lab's budget](F412-follow-starves-later-batches.md) |
