@@ -19,7 +19,7 @@ while the lab was down.
 
 The last was built. Records can be lost only through the recovery that follows a majority's restart
 ([directory.md](directory.md)), so that recovery writes one more entry, which begins an *era* with a random name. An era and a
-revision name one state, which is how running nodes notice a loss and say so. But safety does not rest on their noticing. It
+revision were taken to name one state, which is how running nodes notice a loss and say so. [It takes an entry of the log too](bugs/F352-restore-hides-deposits-from-a-gateway.md). But safety does not rest on their noticing. It
 rests on the labs, the only nodes that are sure to know what was acknowledged.
 
 For that, a lab had to keep what it had been careful not to keep: its own copy of the numbers. The `ledger` file is never

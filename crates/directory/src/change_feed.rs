@@ -81,7 +81,7 @@ impl ChangeFeed {
         if page.cursor.era != self.cursor.era {
             return None;
         }
-        if page.cursor <= self.cursor {
+        if page.cursor.revision <= self.cursor.revision {
             return Some(Delta { cursor: self.cursor, complete: true, ..Delta::default() });
         }
         self.pass(&page);

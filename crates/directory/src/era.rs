@@ -1,12 +1,15 @@
 //! How a node can tell that the directory has gone back, as it does when restored from a backup.
 //!
 //! Records can be lost only when a majority of the replicas restart, and each such restart begins
-//! an *era* with a random name. So an era and a revision stand for one state, even after a restored
-//! directory has counted up to that revision again.
+//! an *era* with a random name. That shows a loss even after a restored directory has counted up to
+//! the same revision again. But a backup may end in entries that were never committed, and that take
+//! revisions which the lost history gave to others. Only an entry of the log stands for one state.
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::raft::LogId;
 
 /// What every node that finds a loss logs, and `spectramesh status` shows.
 pub const WENT_BACK: &str = "the directory has gone back, as it does when restored from a backup. \
@@ -53,11 +56,38 @@ impl Era {
 pub struct Cursor {
     pub era: Era,
     pub revision: u64,
+    /// The last entry that the replica had applied. A state by itself knows of no log.
+    pub(crate) entry: Option<LogId>,
+}
+
+/// A cursor as files hold it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    era: Era,
+    revision: u64,
+}
+
+impl Stamp {
+    /// Sorts after every other.
+    pub(crate) const LAST: Stamp = Stamp { era: Era(u64::MAX), revision: u64::MAX };
 }
 
 impl Cursor {
-    /// Sorts after every other.
-    pub(crate) const LAST: Cursor = Cursor { era: Era(u64::MAX), revision: u64::MAX };
+    pub(crate) fn stamp(self) -> Stamp {
+        Stamp { era: self.era, revision: self.revision }
+    }
+
+    pub(crate) fn write_stamp<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        self.stamp().serialize(out)
+    }
+
+    pub(crate) fn read_stamp<'de, D: Deserializer<'de>>(from: D) -> Result<Cursor, D::Error> {
+        Stamp::deserialize(from).map(|Stamp { era, revision }| Cursor {
+            era,
+            revision,
+            entry: None,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,7 +106,7 @@ impl Eras {
         self.ended.keys().copied()
     }
 
-    /// Whether the cursor has seen changes of an earlier era that are not in this history.
+    /// Whether the cursor has seen more revisions of an earlier era than this history has.
     pub fn have_lost(&self, cursor: Cursor) -> bool {
         let kept = self.ended.get(&cursor.era).copied().unwrap_or(0);
         cursor.era != self.current && cursor.revision > kept

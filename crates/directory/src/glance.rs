@@ -36,15 +36,14 @@ pub struct Census {
 }
 
 impl Census {
-    /// Whether a replica knows of no other lab. What it has not applied may have been acknowledged.
+    /// Whether a replica of the same history knows of no other lab. What it has not applied may
+    /// have been acknowledged.
     pub(crate) fn is_whole(
         self,
         state: &State,
         mut unapplied: impl Iterator<Item = Command>,
     ) -> bool {
-        let is_same_history = state.cursor().era == self.cursor.era || !state.lacks(self.cursor);
-        is_same_history
-            && state.lab_count() <= self.labs
+        state.lab_count() <= self.labs
             && !unapplied.any(|it| matches!(it, Command::AddLabs(_) | Command::AddNewLab(_)))
     }
 }

@@ -28,7 +28,7 @@ mod tests;
 
 pub use change_feed::ChangeFeed;
 pub use client::DirectoryClient;
-pub use era::{Cursor, Era, WENT_BACK, loss_warning};
+pub use era::{Cursor, Era, Stamp, WENT_BACK, loss_warning};
 pub use era_ends::EraEnds;
 pub use error::DirectoryError;
 pub use glance::Census;

@@ -7,7 +7,7 @@ use net::Revoked;
 use serde::{Deserialize, Serialize};
 
 use crate::glance::{Agreement, Census, Glance};
-use crate::state::{Command, LabChange};
+use crate::state::{Amendment, Command, LabChange};
 use crate::{
     Cursor, Delta, DepositPage, DirectoryError, Era, EraEnds, LastCheckIn, News, NodeStatus,
     Reading, ReplicaStatus, Roster, SealedRevocation,
@@ -44,6 +44,7 @@ pub enum Request {
     EraEnds,
     Glance(Cursor),
     HasNoLabsBeyond(Census),
+    Amend { read: Cursor, amendment: Amendment },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

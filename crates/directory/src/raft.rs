@@ -12,7 +12,8 @@ openraft::declare_raft_types!(
 );
 
 pub type Entry = alias::EntryOf<Types>;
-pub type LogId = alias::LogIdOf<Types>;
+/// Spelled out, since the compiler fails on `..` for a struct with a field of the alias.
+pub type LogId = openraft::LogId<openraft::impls::leader_id_adv::LeaderId<u64, Incarnation>>;
 pub type LeaderId = alias::LeaderIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;

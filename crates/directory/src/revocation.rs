@@ -9,7 +9,7 @@ use net::{Revoked, Role};
 use serde::{Deserialize, Serialize};
 use spectra::LabId;
 
-use crate::Cursor;
+use crate::Stamp;
 
 /// Snapshots of every release hold this type: add variants at the end, and change no field.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,10 +22,10 @@ pub enum Revocation {
     Departure(LabId),
     /// By hash. A token that was replaced is revoked too.
     Token([u8; 32]),
-    /// The cursor at which it was made is its name, which no restore can give again.
-    Excluded(Exclusion, Cursor),
+    /// Its name says when it was made. No command that is sent later can get the same.
+    Excluded(Exclusion, Stamp),
     /// Ends the exclusions of these names, and so none that was made after it. It grants nothing.
-    Lifted(Exclusion, Vec<Cursor>),
+    Lifted(Exclusion, Vec<Stamp>),
     /// The administrator gave up the lab's deposit of this digest, perhaps while the lab was down.
     Retirement(LabId, [u8; 32]),
     /// Every certificate of this name whose generation is below the number.
@@ -71,11 +71,11 @@ impl Revocation {
 }
 
 /// The names of the exclusions of `subject` among `all` that have not been lifted.
-pub(crate) fn in_force<T>(all: &BTreeMap<Revocation, T>, subject: &Exclusion) -> Vec<Cursor> {
+pub(crate) fn in_force<T>(all: &BTreeMap<Revocation, T>, subject: &Exclusion) -> Vec<Stamp> {
     let made = |name| Revocation::Excluded(subject.clone(), name);
     let lifted = |names| Revocation::Lifted(subject.clone(), names);
-    let about = (all.range(made(Cursor::default())..=made(Cursor::LAST)))
-        .chain(all.range(lifted(vec![])..=lifted(vec![Cursor::LAST])));
+    let about = (all.range(made(Stamp::default())..=made(Stamp::LAST)))
+        .chain(all.range(lifted(vec![])..=lifted(vec![Stamp::LAST])));
     let mut names = Vec::new();
     for (revocation, _) in about {
         match revocation {

@@ -5,7 +5,7 @@ use tokio::time::Instant;
 use super::{DirectoryClient, GIVE_UP, out_of_turn};
 use crate::protocol::{Reply, Request};
 use crate::state::{Amendment, Command, MAX_MEMBERS_AT_ONCE};
-use crate::{DirectoryError, NewLab, NewResearcher, Roster};
+use crate::{Cursor, DirectoryError, NewLab, NewResearcher, Roster};
 
 impl DirectoryClient {
     /// Adding a lab again only updates its contact.
@@ -102,10 +102,18 @@ impl DirectoryClient {
                 return Err(out_of_turn());
             };
             let may_repeat = amendment.is_removal() && started.elapsed() < GIVE_UP;
-            match self.administer(Command::Amend { read, amendment: amendment.clone() }).await {
+            match self.amend_after(read, amendment.clone()).await {
                 Err(DirectoryError::Overtaken) if may_repeat => {}
                 outcome => return outcome,
             }
         }
+    }
+
+    pub(crate) async fn amend_after(
+        &self,
+        read: Cursor,
+        amendment: Amendment,
+    ) -> Result<(), DirectoryError> {
+        self.call(Request::Amend { read, amendment }).await.map(drop)
     }
 }

@@ -26,7 +26,9 @@ impl Core {
             ) => {
                 self.require_ready()?;
             }
-            Request::ForLab(..) | Request::Administer(_) => self.catch_up().await?,
+            Request::ForLab(..) | Request::Administer(_) | Request::Amend { .. } => {
+                self.catch_up().await?
+            }
             _ => {}
         }
         let is_on_probation = probation::applies_to(caller, &request);

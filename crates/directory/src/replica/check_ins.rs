@@ -87,7 +87,7 @@ impl Core {
         if !self.is_admitted() {
             return Err(DirectoryError::unavailable("the replica has not caught up yet"));
         }
-        Ok(self.machine.read().state.news_since(cursor, node))
+        Ok(self.machine.read().news_since(cursor, node))
     }
 
     /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.

@@ -15,7 +15,8 @@ impl Core {
         // In this order, so that an entry which is applied meanwhile is not overlooked.
         let applied = *self.machine.progress().borrow();
         let unapplied = self.log.commands_from(applied);
-        (is_admitted && known.is_whole(&self.machine.read().state, unapplied))
+        let now = self.machine.read();
+        (is_admitted && !now.has_lost(known.cursor) && known.is_whole(&now.state, unapplied))
             .then(|| Agreement { slot: self.slot, slots: self.peers.slots() })
     }
 
@@ -36,8 +37,7 @@ impl Core {
             self.metrics(|metrics| metrics.membership_config.get_joint_config().clone());
         let applied = self.machine.read();
         voters.extend(applied.meta.last_membership.get_joint_config().iter().cloned());
-        let page = (!applied.state.lacks(cursor))
-            .then(|| applied.state.changes_since(cursor.revision, MOST_BYTES))?;
+        let page = applied.changes_since(cursor, MOST_BYTES)?;
         (page.complete && lab_bytes(&page) <= MOST_BYTES).then_some(Lead { voters, page })
     }
 }

@@ -9,7 +9,7 @@ use super::Core;
 use crate::era::{ON_THE_WORD_OF, loss_warning};
 use crate::protocol::{MAX_PAGE, Reply, Request, Response};
 use crate::revocation::SealKey;
-use crate::state::Command;
+use crate::state::{Amendment, Command};
 use crate::{Cursor, Delta, DirectoryError, NewLab, SealedRevocation};
 
 impl Core {
@@ -71,11 +71,11 @@ impl Core {
             ) => Err(DirectoryError::Forbidden("act in a lab's name".into())),
             Request::Administer(command) => {
                 require_admin(caller, "administer the mesh")?;
-                self.ensure_seal_key().await?;
-                let description = command.to_string();
-                self.administer(command).await?;
-                tracing::info!(by = %caller.name, "done: {description}");
-                Ok(Reply::Done)
+                self.obey(caller, command).await.map(|()| Reply::Done)
+            }
+            Request::Amend { read, amendment } => {
+                require_admin(caller, "administer the mesh")?;
+                self.amend(caller, read, amendment).await.map(|()| Reply::Done)
             }
             Request::Roster => {
                 require_admin(caller, "list the members")?;
@@ -86,7 +86,7 @@ impl Core {
             Request::Cursor => {
                 require_admin(caller, "administer the mesh")?;
                 self.catch_up().await?;
-                Ok(Reply::Cursor(self.machine.read().state.cursor()))
+                Ok(Reply::Cursor(self.machine.read().cursor()))
             }
             Request::Status => Ok(Reply::Status(self.status())),
             Request::Revoked => Ok(self.list_revoked()),
@@ -99,16 +99,37 @@ impl Core {
         }
     }
 
+    async fn obey(
+        self: &Arc<Core>,
+        admin: &Identity,
+        command: Command,
+    ) -> Result<(), DirectoryError> {
+        self.ensure_seal_key().await?;
+        let description = command.to_string();
+        self.administer(command).await?;
+        tracing::info!(by = %admin.name, "done: {description}");
+        Ok(())
+    }
+
+    /// The log judges by revisions, which mean nothing if they were read in a lost history.
+    async fn amend(
+        self: &Arc<Core>,
+        admin: &Identity,
+        read: Cursor,
+        amendment: Amendment,
+    ) -> Result<(), DirectoryError> {
+        if self.machine.read().has_lost(read) {
+            return Err(DirectoryError::Overtaken);
+        }
+        self.obey(admin, Command::Amend { read, amendment }).await
+    }
+
     async fn changes(
         self: &Arc<Core>,
         cursor: Cursor,
         page_bytes: u32,
     ) -> Result<Delta, DirectoryError> {
-        let page = || {
-            let state = &self.machine.read().state;
-            (!state.lacks(cursor))
-                .then(|| state.changes_since(cursor.revision, page_bytes as usize))
-        };
+        let page = || self.machine.read().changes_since(cursor, page_bytes as usize);
         // Only the last page claims to be fresh, so only it waits for a majority.
         if page_bytes == MAX_PAGE
             && let Some(delta @ Delta { complete: false, .. }) = page()

@@ -71,8 +71,9 @@ pub enum Command {
         serial: u64,
         request: [u8; 32],
     },
-    /// How clients send the commands that an [`Amendment`] can be.
+    /// How a replica logs the commands that an [`Amendment`] can be.
     Amend {
+        #[serde(serialize_with = "Cursor::write_stamp", deserialize_with = "Cursor::read_stamp")]
         read: Cursor,
         amendment: Amendment,
     },

@@ -57,19 +57,19 @@ impl State {
         self.labs.len()
     }
 
-    /// Whether a node at `cursor` has seen changes that this state lacks.
+    /// Whether a node at `cursor` has seen revisions that this state lacks. A replica compares the
+    /// cursor's entry too.
     pub fn lacks(&self, cursor: Cursor) -> bool {
         self.eras.have_lost(cursor) || cursor.revision > self.revision
     }
 
     /// The state may be a moment old, so a cursor that is ahead within the era proves no loss.
-    pub fn news_since(&self, cursor: Cursor, node: &Identity) -> News {
-        let has_gone_back = self.eras.have_lost(cursor);
+    pub fn news_since(&self, cursor: Cursor, has_gone_back: bool, node: &Identity) -> News {
         let seen = if has_gone_back { 0 } else { cursor.revision };
         let after = if cursor.era == self.eras.current { seen } else { 0 };
         let lab = node.lab_id().and_then(|id| self.labs.get(&id));
         News {
-            cursor: Cursor { era: self.eras.current, revision: self.revision.max(seen) },
+            cursor: Cursor { revision: self.revision.max(seen), ..self.cursor() },
             revocations: self
                 .sealed_in((Excluded(after), Unbounded), |one| one.concerns(node.role)),
             has_gone_back,

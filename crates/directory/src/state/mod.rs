@@ -148,7 +148,7 @@ impl State {
     }
 
     pub fn cursor(&self) -> Cursor {
-        Cursor { era: self.eras.current, revision: self.revision }
+        Cursor { era: self.eras.current, revision: self.revision, entry: None }
     }
 
     /// The current era, unless it is the first, before which nothing can have been lost.

@@ -6,7 +6,7 @@ use std::ops::RangeBounds;
 use serde::{Deserialize, Serialize};
 
 use crate::revocation::in_force;
-use crate::{Cursor, Exclusion, Revocation};
+use crate::{Exclusion, Revocation, Stamp};
 
 /// A snapshot holds only the order, and the index is made again from that.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ impl RevocationList {
     }
 
     /// The names of the exclusions of `subject` that have not been lifted.
-    pub fn in_force(&self, subject: &Exclusion) -> Vec<Cursor> {
+    pub fn in_force(&self, subject: &Exclusion) -> Vec<Stamp> {
         in_force(&self.revisions, subject)
     }
 }

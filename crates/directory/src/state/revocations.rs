@@ -130,7 +130,7 @@ impl State {
     /// An exclusion that is repeated gets a new name, which no lifting from before can hold.
     pub(super) fn set_excluded(&mut self, subject: Exclusion, is_excluded: bool) {
         if is_excluded {
-            self.note(Revocation::Excluded(subject, self.cursor()));
+            self.note(Revocation::Excluded(subject, self.cursor().stamp()));
         } else {
             let names = self.revocations.in_force(&subject);
             self.revoke(Revocation::Lifted(subject, names));

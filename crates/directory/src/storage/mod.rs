@@ -1,6 +1,7 @@
 //! A replica's disk: `log`, `snapshot` and `records/`.
 
 mod archive;
+mod cursors;
 pub mod file;
 mod lineage;
 mod log;

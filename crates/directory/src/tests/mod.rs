@@ -21,3 +21,4 @@ mod revoked_keys;
 mod sealed_records;
 mod slow_links;
 pub mod trusting;
+mod uncommitted_tails;
