@@ -19,6 +19,8 @@ It still takes check-ins, revocations that are given back, and what a recovery n
 The directory cannot wait for every node, and cannot know whether one that is silent holds anything. So if none that heard of a revocation can reach it in those 2 s, it is like any node that is
 cut off, and obeys the key until one can. That is why the guide says to leave all other nodes running during a restore.
 
+Since [F340](F340-far-labs-late-after-a-blackout.md), up to a second of that time can overlap with the election, and the leader holds these calls instead of turning them away.
+
 ## Tests
 
 `a_restored_directory_obeys_no_key_before_nodes_could_give_its_revocation_back`, and the episode `revocations` of the check.

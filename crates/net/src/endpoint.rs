@@ -212,8 +212,9 @@ impl Endpoint {
 
     /// Connects to `host:port`, or gives up 5 s after the name has been looked up.
     pub async fn dial(&self, address: &str, service: Service) -> Result<Connection> {
-        if self.1 == Purpose::Ordinary {
-            self.released().await;
+        // A replica says nothing until it is called, so that handshake can overlap with a hearing.
+        if !matches!(service, Service::Directory | Service::Raft) {
+            self.held_back().await;
         }
         let unreachable = |problem: String| NetError::Dial { address: address.into(), problem };
         let addresses =
@@ -233,15 +234,18 @@ impl Endpoint {
             service.check(self.identity(), &peer)?;
             secured.greet(&Hello { service, site: self.0.wan.as_ref().map(Wan::site) }).await?;
             secured.greeting::<Welcome>().await?.map_err(NetError::Refused)?;
-            let list: fn(&mut Peers) -> &mut _ = match self.1 {
-                Purpose::Ordinary => |peers| &mut peers.dialled,
-                Purpose::Hearing => |peers| &mut peers.asked,
-            };
-            let connection = self.register(secured, peer, service, Route::default(), list)?;
-            Ok(Connection { is_dialled: true, ..connection })
+            Ok::<_, NetError>((secured, peer))
         };
         let outcome = timeout(HANDSHAKE_TIMEOUT, Box::pin(dial)).await;
-        outcome.map_err(|_| unreachable("it did not answer in time".into()))?
+        let (secured, peer) =
+            outcome.map_err(|_| unreachable("it did not answer in time".into()))??;
+        self.held_back().await;
+        let list: fn(&mut Peers) -> &mut _ = match self.1 {
+            Purpose::Ordinary => |peers| &mut peers.dialled,
+            Purpose::Hearing => |peers| &mut peers.asked,
+        };
+        let connection = self.register(secured, peer, service, Route::default(), list)?;
+        Ok(Connection { is_dialled: true, ..connection })
     }
 
     pub async fn listen(&self, address: &str) -> Result<Listener> {
@@ -254,6 +258,12 @@ impl Endpoint {
         let handshakes = ConnectionLimit::new(within_open_file_limit(MAX_HANDSHAKES, 4));
         tokio::spawn(self.clone().accept_all(socket, handshakes, ready));
         Ok(Listener { address, connections })
+    }
+
+    async fn held_back(&self) {
+        if self.1 == Purpose::Ordinary {
+            self.released().await;
+        }
     }
 
     fn tls(&self) -> Arc<Tls> {
@@ -291,6 +301,10 @@ impl Endpoint {
         let peer = secured.session.peer()?;
         slot.used_by(peer.name.as_str().into());
         let hello = secured.greeting::<Hello>().await;
+        let route = match (&self.0.wan, &hello) {
+            (Some(wan), Ok(hello)) => wan.delay_handshake(&peer.name, hello.site.clone()).await,
+            _ => Route::default(),
+        };
         if hello.as_ref().is_ok_and(|hello| hello.service != Service::Directory) {
             self.released().await;
         }
@@ -300,10 +314,6 @@ impl Endpoint {
                 secured.greet(&Welcome::Err(error.to_string())).await?;
                 return Err(error);
             }
-        };
-        let route = match &self.0.wan {
-            Some(wan) => wan.delay_handshake(&peer.name, hello.site).await,
-            None => Route::default(),
         };
         secured.greet(&Welcome::Ok(())).await?;
         let connection =

@@ -18,6 +18,8 @@ impl Core {
             return Ok(self.list_revoked());
         }
         self.endpoint.released().await;
+        let is_on_probation = probation::applies_to(caller, &request);
+        self.hold_after_recovery(&request, is_on_probation).await;
         match request {
             // They only add, and are too many for another round trip each.
             Request::ForLab(
@@ -31,7 +33,6 @@ impl Core {
             }
             _ => {}
         }
-        let is_on_probation = probation::applies_to(caller, &request);
         self.check_probation(is_on_probation)?;
         self.check_caller(caller)?;
         let response = self.carry_out(caller, request).await;

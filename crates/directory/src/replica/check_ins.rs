@@ -87,7 +87,11 @@ impl Core {
         if !self.is_admitted() {
             return Err(DirectoryError::unavailable("the replica has not caught up yet"));
         }
-        Ok(self.machine.read().news_since(cursor, node))
+        let news = self.machine.read().news_since(cursor, node);
+        if news.has_gone_back {
+            self.probation.note_loss(Instant::now().into());
+        }
+        Ok(news)
     }
 
     /// Shuts revoked nodes out of this replica, and wakes those that wait to hear. Never returns.

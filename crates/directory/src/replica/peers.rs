@@ -20,6 +20,8 @@ use net::rpc::Client;
 pub const MAX_PEER_FRAME: usize = 16 << 20;
 /// Four of the longest round trips, and a sync on a busy disk.
 pub const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Replicas that are started together may begin to listen a moment apart.
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// Long, since a ping may queue behind a snapshot's chunk, and giving up can close the link.
 const PING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -156,9 +158,11 @@ impl Peers {
         let others = (0..self.slots()).filter(|slot| *slot != own_slot);
         let links = others.flat_map(|slot| [(slot, Lane::Control), (slot, Lane::Bulk)]);
         let pings = links.map(|(slot, lane)| async move {
+            let mut pause = FIRST_PAUSE;
             loop {
                 let _ = self.call(slot, lane, &PeerRequest::PeerStatus, PING_TIMEOUT).await;
-                tokio::time::sleep(PING_EVERY).await;
+                tokio::time::sleep(pause).await;
+                pause = (2 * pause).min(PING_EVERY);
             }
         });
         futures::future::join_all(pings).await;

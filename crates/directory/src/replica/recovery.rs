@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use openraft::EntryPayload;
@@ -197,6 +197,9 @@ impl Core {
         }
         let next = self.start_next_instance(granted.then_some(promise.era));
         let id = next.await.map_err(DirectoryError::unavailable)?;
+        if granted {
+            self.probation.note_pledge(promise.era, Instant::now());
+        }
         granted.then_some(id).ok_or_else(refusal)
     }
 }

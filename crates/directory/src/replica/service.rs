@@ -1,6 +1,7 @@
 //! A replica's answers to labs, gateways, aggregators and administrators.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use net::{Identity, Role};
 use spectra::LabId;
@@ -168,6 +169,7 @@ impl Core {
         self.catch_up().await?;
         let lost = self.machine.read().state.lost_among(given);
         if !lost.is_empty() {
+            self.probation.note_loss(Instant::now());
             tracing::warn!(by = %caller.name, count = lost.len(), "lost revocations are given back");
             self.revoke_again(lost).await?;
             self.note_loss(caller.name.clone()).await?;

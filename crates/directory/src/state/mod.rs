@@ -164,6 +164,11 @@ impl State {
         self.erasures
     }
 
+    /// Whether a node has reported a loss in this era.
+    pub(crate) fn has_gone_back(&self) -> bool {
+        self.loss_reported_by.is_some()
+    }
+
     /// Only the first report counts, unless that was a lab's word and this one is better.
     pub fn is_loss_news(&self, finder: &str) -> bool {
         let is_unproven = |finder: &str| finder.starts_with(ON_THE_WORD_OF);

@@ -16,6 +16,7 @@ mod old_format;
 mod partial_cuts;
 mod random_faults;
 mod random_restores;
+mod recovering;
 mod relay;
 mod revoked_keys;
 mod sealed_records;

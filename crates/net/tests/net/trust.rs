@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use net::{
     Authority, CertificateRequest, Credentials, Endpoint, Identity, NetError, Revoked, Role,
     Service,
@@ -109,4 +111,25 @@ async fn silent_and_babbling_dialers_hold_nobody_up() {
         .await
         .unwrap();
     assert_eq!(listener.accept().await.peer().name, "lab");
+}
+
+/// Replicas that start together would otherwise take two handshakes in a row to reach each other.
+#[tokio::test]
+async fn a_handshake_with_a_replica_overlaps_with_the_hearing_and_is_subject_to_it() {
+    let members = Members::new();
+    let [starting, stolen] = ["starting", "stolen"].map(|name| members.node(Role::Directory, name));
+    let mut listener = stolen.listen("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().to_string();
+    let (end_hearing, hearing) = tokio::sync::oneshot::channel();
+    starting.hold_back_during(async { hearing.await.unwrap() });
+    let hear = async {
+        let accepted = tokio::time::timeout(Duration::from_secs(30), listener.accept()).await;
+        let serials = [stolen.identity().serial].into();
+        starting.suspect(Revoked { serials, ..Revoked::default() });
+        end_hearing.send(()).unwrap();
+        accepted
+    };
+    let (dialled, accepted) = tokio::join!(starting.dial(&address, Service::Raft), hear);
+    assert!(accepted.is_ok(), "the handshake has waited");
+    assert!(matches!(dialled, Err(NetError::Revoked(_))), "{dialled:?}");
 }
