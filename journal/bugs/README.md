@@ -21,6 +21,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 |---|---|
 | D5 | [An answer on a new connection got 200 and half a body](D5-answer-cut-on-new-connection.md) |
 | F31 | [A gateway that was frozen with its clocks answers late](F31-frozen-gateway-answers-late.md) |
+| F395 | [A retirement does not reach a lab and a gateway that are both cut off from the directory](F395-retirement-misses-a-cut-off-lab.md) |
 
 ## Fixed
 
@@ -164,6 +165,7 @@ they were being fixed. The ids have gaps. [The README](../../README.md#known-iss
 | F330 | [A leaf's window stayed shut for requests without spectra](F330-window-stays-shut.md) |
 | F331 | [A lab that withheld its pongs could make its leaf remember requests without end](F331-withheld-pongs-fill-a-window.md) |
 | F340 | [Far labs were missing for over 5 s after every node has restarted](F340-far-labs-late-after-a-blackout.md) |
+| F350 | [A retired deposit kept its hits while the gateways were cut off from the directory](F350-retired-deposit-keeps-its-hits.md) |
 | F351 | [A `policy trust` that was given up undid a later block](F351-late-trust-undoes-block.md) |
 | F352 | [After a restore, a gateway could rule a lab out for deposits that have receipts](F352-restore-hides-deposits-from-a-gateway.md) |
 | F360 | [`lab watch` deposited a withdrawn run again from its renamed copy](F360-renamed-copy-revives-a-run.md) |

@@ -169,6 +169,8 @@ pub struct News {
     pub has_gone_back: bool,
     /// How many deposits the node's lab has withdrawn.
     pub withdrawn: u32,
+    /// How many of its deposits are retired, by the lab or by the administrator.
+    pub retired: u32,
     /// The node's lab has left the mesh.
     pub has_left: bool,
 }

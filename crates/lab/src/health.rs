@@ -33,8 +33,8 @@ pub async fn report_forever(
         let reported = trouble();
         driver.until(move |status| summary(status) != reported)
     };
-    let on_reply = |&News { cursor, withdrawn, has_left, .. }: &News| {
-        driver.send(Event::CheckedIn { era: cursor.era, withdrawn, has_left });
+    let on_reply = |&News { cursor, withdrawn, retired, has_left, .. }: &News| {
+        driver.send(Event::CheckedIn { era: cursor.era, withdrawn, retired, has_left });
     };
     check_in::forever_with_hooks(
         endpoint,

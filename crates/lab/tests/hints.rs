@@ -39,3 +39,20 @@ fn a_hint_counts_at_once_and_until_the_directory_is_heard() {
     machine.handle(page(), now);
     assert!(machine.status().retired.is_empty());
 }
+
+/// No gateway may have heard of it, and the node would go on vouching for pins without it.
+#[test]
+fn a_retirement_that_only_a_check_in_tells_of_is_read() {
+    let start = DualClockInstant::now();
+    let mut machine = LabMachine::new(Boot { is_ledger_whole: true, ..Boot::default() }, start);
+    machine.handle(Event::Timer, start);
+    machine.handle(page(), start);
+
+    let now = DualClockInstant { monotonic: start.monotonic + Duration::from_secs(1), ..start };
+    let reads_after = |retired| {
+        let era = Era::numbered(1);
+        let news = Event::CheckedIn { era, withdrawn: 0, retired, has_left: false };
+        machine.handle(news, now).iter().any(|action| matches!(action, Action::Read { .. }))
+    };
+    assert_eq!([0, 1].map(reads_after), [false, true]);
+}

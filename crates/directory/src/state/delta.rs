@@ -74,6 +74,7 @@ impl State {
                 .sealed_in((Excluded(after), Unbounded), |one| one.concerns(node.role)),
             has_gone_back,
             withdrawn: lab.map_or(0, |lab| lab.withdrawn.len() as u32),
+            retired: lab.map_or(0, |lab| lab.retired.len() as u32),
             has_left: lab.is_some_and(|lab| lab.has_left),
         }
     }

@@ -147,3 +147,14 @@ async fn a_directory_of_one_replica_goes_on_serving_while_it_is_idle() {
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(cluster.status(0).phase, Phase::Leading);
 }
+
+#[tokio::test]
+async fn a_lab_that_checks_in_hears_of_the_administrators_retirement() {
+    let cluster = Cluster::start(1, 1000).await;
+    let (lab, admin) = (cluster.lab(0), cluster.admin());
+    record(&lab, 1).await;
+    persist(|| admin.retire_deposit("lab-0", 1)).await;
+    let (cursor, wait) = Default::default();
+    let news = persist(|| lab.check_in(NodeStatus::default(), cursor, wait)).await;
+    assert_eq!((news.retired, news.withdrawn), (1, 0));
+}

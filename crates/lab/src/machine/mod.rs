@@ -131,7 +131,11 @@ impl LabMachine {
             Event::Request(id, request) => requests.begin(id, request, services, turn),
             Event::SyncRequested => reconciler.request(),
             Event::LeaseWanted => _ = peers.ask_all(),
-            Event::CheckedIn { era, withdrawn, has_left } => {
+            Event::CheckedIn { era, withdrawn, retired, has_left } => {
+                // The administrator's, of which no gateway may be able to tell.
+                if !has_left && retired as usize > inventory.ledger().retired().len() {
+                    reconciler.request();
+                }
                 reconciler.on_check_in(era, withdrawn, has_left, inventory.ledger());
             }
             Event::Hint(hint) => upkeep.on_hint(hint, services),

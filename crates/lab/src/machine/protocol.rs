@@ -73,6 +73,7 @@ pub enum Event {
     CheckedIn {
         era: Era,
         withdrawn: u32,
+        retired: u32,
         has_left: bool,
     },
     Hint(CatchUpHint),

@@ -235,12 +235,15 @@ impl World {
         let serve = move |world: &mut World| {
             let (era, page) = (world.directory.state.cursor().era, world.directory.page(lab));
             let has_left = page == Err(DirectoryError::Left);
-            Ok((era, page.unwrap_or_default().withdrawn.len() as u32, has_left))
+            let page = page.unwrap_or_default();
+            Ok((era, page.withdrawn.len() as u32, page.retired.len() as u32, has_left))
         };
         self.call_directory(host, serve, move |world, news| {
-            let Ok((era, withdrawn, has_left)) = news else { return world.check_in(id, seen, due) };
+            let Ok((era, withdrawn, retired, has_left)) = news else {
+                return world.check_in(id, seen, due);
+            };
             world.check_in(id, era, world.now + ms(15_000));
-            world.send(id, Event::CheckedIn { era, withdrawn, has_left });
+            world.send(id, Event::CheckedIn { era, withdrawn, retired, has_left });
         });
     }
 }

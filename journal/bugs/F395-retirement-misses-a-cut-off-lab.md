@@ -1,0 +1,27 @@
+# F395: a retirement does not reach a lab and a gateway that are both cut off from the directory
+
+Found by a tester of the core, as what the fix of [F350](F350-retired-deposit-keeps-its-hits.md) would leave.
+
+**It is open, and has no fix while searches go on without the directory.**
+
+## How it showed
+
+A lab and all gateways were cut off from the directory, and not from each other. The administrator retired a deposit. Over 10 s later an answer had its hits, with `stale_members`.
+
+## Why there is no fix
+
+Take two runs. In the first, the directory is down and nothing is retired. In the second, it runs behind a cut, and a deposit is retired.
+The gateway, the aggregators and the lab get the same messages in both, so they answer alike. In the first run they [must cover the lab](../../docs/reference/promises.md#2-fresh), with that deposit's hits.
+So they give those hits in the second run too.
+
+That leaves two ways, and neither stops the hits without giving up something that is promised:
+
+- **A lab that has not heard the directory for 10 s stops answering.** Then every outage of the directory stops all searches.
+- **`admin retire` fails unless the lab, or every gateway, has heard of it.** The hits go on as before, and only the command's word changes. It would also fail whenever the lab and one gateway are down,
+  since the directory cannot tell that from this case. The command is meant for a lab that has lost its data, and perhaps its machine.
+
+A curator's withdrawal has no such gap, because it is made at the lab.
+
+## Tests
+
+`probes/retirement_misses_a_cut_off_lab.py` shows it, and is expected to fail.
